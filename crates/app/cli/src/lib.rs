@@ -1,6 +1,7 @@
 //! The `superbuilder` command: one file for each subcommand, with its `Arguments` and its `run`.
 
 mod admin;
+mod backup;
 mod balance;
 mod block;
 mod capacity;
@@ -17,6 +18,7 @@ mod node;
 mod output;
 mod receipt;
 mod report;
+mod restore;
 mod run;
 mod send;
 mod sim;
@@ -90,6 +92,10 @@ enum Command {
     Host(host::Arguments),
     /// Change a network while it runs.
     Admin(admin::Arguments),
+    /// Copy what is new in a running network's archives, and the operator's folder, to a folder or an S3 store.
+    Backup(backup::Arguments),
+    /// Lay a whole network out again, from a backup or from surviving archives, so that no bundle is split.
+    Restore(restore::Arguments),
 }
 
 /// Runs the command line of this process. Every node that it starts is this same program, with `extensions`.
@@ -134,6 +140,8 @@ fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<
         Command::Init(arguments) => init::run(arguments),
         Command::Host(arguments) => block_on(host::run(arguments)),
         Command::Admin(arguments) => block_on(admin::run(arguments)),
+        Command::Backup(arguments) => backup::run(arguments),
+        Command::Restore(arguments) => restore::run(arguments),
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
+use sb_archive::restore::Known;
 use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_protocol::{
     ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network,
@@ -205,6 +206,18 @@ impl NetworkFile {
             let Ok(file) = serde_json::from_slice::<Self>(&logged.file) else { return false };
             file.revision().is_sealed_by(key) && file.configuration_for(group) == *logged
         }))
+    }
+
+    /// What a backup or a restore is to check the groups' logs against.
+    pub fn known(&self) -> Known<'_> {
+        let key = self.sealing_key();
+        let seal_check = SealCheck(Arc::new(move |logged| {
+            let file = serde_json::from_slice::<Self>(&logged.file).ok();
+            file.zip(key).is_some_and(|(file, key)| {
+                file.network.revision == logged.network.revision && file.revision().is_sealed_by(key)
+            })
+        }));
+        Known { network: &self.network, founding: &self.founding, seal_check }
     }
 
     fn sealing_key(&self) -> Option<PublicKey> {

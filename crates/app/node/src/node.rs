@@ -166,7 +166,7 @@ impl Node {
 }
 
 /// The usual soft limit of 1,024 is too few for a gateway's clients, or a builder's ledgers.
-fn raise_open_files_limit() -> io::Result<()> {
+pub fn raise_open_files_limit() -> io::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
 }

@@ -25,7 +25,7 @@ use crate::{Credentials, Identity, Listen, NetworkFile, NodeConfig};
 pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
 pub(crate) const SAVED_NETWORK: &str = "network.saved.toml";
-pub(crate) const AUTHORITY: &str = "authority.pem";
+const AUTHORITY: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
 /// Only a restored network has it: the key that seals network files, which its first authority gave it.
 const SEALER_KEY: &str = "sealer.key";
@@ -169,7 +169,7 @@ impl OperatorFolder {
         files::write_toml(&host.config_file(id), &config)
     }
 
-    fn group_key_file(&self, group: Name) -> PathBuf {
+    pub(crate) fn group_key_file(&self, group: Name) -> PathBuf {
         self.path.join("groups").join(format!("{group}.key"))
     }
 

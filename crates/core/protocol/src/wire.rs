@@ -40,6 +40,11 @@ pub fn decode_tagged<'a, T: Deserialize<'a>>(
     bytes.strip_prefix(&FORMAT_TAG).map_or_else(|| from_format_8(bytes), decode)
 }
 
+/// The value that the first of `bytes` encode.
+pub fn decode_start<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {
+    postcard::from_bytes(bytes).map_err(Undecodable)
+}
+
 /// As [`decode`], but gives up after `max_pieces`: each byte of a number is one, and each string of bytes.
 ///
 /// Time and memory follow the pieces, and not the length. A block's 100 MB are one piece, but as a list of

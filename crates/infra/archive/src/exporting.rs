@@ -1,6 +1,10 @@
 //! Answering a backup, from a running archive or from a stopped one's directory.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+};
 
 use sb_host::{Disk, Fatal};
 use sb_protocol::Name;
@@ -18,18 +22,21 @@ pub type ExportJob = Box<dyn FnOnce() -> ExportAnswer + Send>;
 /// The directory of an archive that does not run, or a copy of one that does. Nothing is written to it.
 pub struct StoppedArchive {
     disk: Arc<dyn Disk>,
-    groups: BTreeMap<Name, Kept>,
+    groups: Mutex<BTreeMap<Name, Kept>>,
 }
 
 impl StoppedArchive {
     /// Reads its journal. Blocks.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Fatal> {
-        Ok(Self { groups: disk::read_only(&*disk, Sizes::STANDARD.span_bytes)?.groups, disk })
+        Ok(Self { groups: disk::read_only(&*disk, Sizes::STANDARD.span_bytes)?.groups.into(), disk })
     }
 
     /// Answers as the archive would if it ran. Blocks.
-    pub fn export(&mut self, request: ExportRequest) -> ExportAnswer {
-        plan(self.groups.iter_mut().map(|(&name, kept)| (name, kept)), self.disk.clone(), request, 0)()
+    pub fn export(&self, request: ExportRequest) -> ExportAnswer {
+        let mut groups = self.groups.lock().expect("a panic stops the process");
+        let job = plan(groups.iter_mut().map(|(&name, kept)| (name, kept)), self.disk.clone(), request, 0);
+        drop(groups);
+        job()
     }
 }
 

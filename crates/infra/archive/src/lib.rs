@@ -47,6 +47,7 @@ mod laying_out;
 pub mod message;
 mod other_sets;
 mod peers;
+pub mod restore;
 mod status;
 
 pub use archive::Archive;

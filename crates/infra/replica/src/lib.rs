@@ -69,6 +69,7 @@ mod migrate;
 mod peer;
 pub mod probe;
 mod replica;
+pub mod restore;
 mod samples;
 mod status;
 mod wal;

@@ -136,6 +136,11 @@ impl FrameRange {
         part == Self { end: part.end, ..self }
     }
 
+    /// Whether these are exactly its `frames`, with right checksums.
+    pub fn is_whole(self, frames: &[u8]) -> bool {
+        frames.len() == self.bytes() && self.damage_in(frames).is_empty()
+    }
+
     /// The part of it that is among `frames` of a store with this `layout`.
     pub(crate) fn within(self, layout: Layout, frames: Range<u64>) -> Option<Self> {
         let (first, end) = (self.first.max(frames.start), self.end.min(frames.end));

@@ -100,12 +100,18 @@ impl Manifest {
     }
 
     /// The whole frames that the checkpoint needs from one stream.
-    pub(crate) fn frames(&self, stream: StreamId) -> Range<u64> {
+    pub fn frames(&self, stream: StreamId) -> Range<u64> {
         let summary = self.streams.get(stream.index());
         summary.map_or(0..0, |summary| self.layout.frame_at(summary.start)..self.layout.frame_at(summary.end))
     }
 
-    pub(crate) fn stream_ids(&self) -> impl Iterator<Item = StreamId> + use<> {
+    /// Divides some `frames` of one stream into ranges that can be fetched.
+    pub fn ranges(&self, stream: StreamId, frames: Range<u64>) -> impl Iterator<Item = FrameRange> + use<> {
+        self.layout.pieces(stream, frames)
+    }
+
+    /// Its streams.
+    pub fn stream_ids(&self) -> impl Iterator<Item = StreamId> + use<> {
         StreamId::all().take(self.streams.len())
     }
 

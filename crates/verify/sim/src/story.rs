@@ -122,6 +122,11 @@ impl Story {
         Self::new(Plan::calm(seed, network, genesis))
     }
 
+    /// The same, with sizes at which a few seconds bring several checkpoints.
+    pub fn found_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::new(Plan { has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    }
+
     pub(crate) fn of(plan: Plan) -> Self {
         let mut story = Self::new(plan);
         story.wait_ms(START_MS);

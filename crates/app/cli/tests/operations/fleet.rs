@@ -241,7 +241,7 @@ impl Fleet {
         self.file().members().into_iter().filter(|&id| self.host_of(id) == host).collect()
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub(crate) fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments.split_whitespace()).env("SUPERBUILDER_OPERATOR", "operator");
         command.envs(self.environment.iter().copied()).current_dir(self.directory.path()).kill_on_drop(true);

@@ -152,7 +152,7 @@ pub(crate) fn transaction(network: Name, money: Name, buys: bool) -> SignedBundl
 }
 
 /// The event and address of the merchant who is paid on `money`.
-fn merchant(money: Name) -> (Name, Address) {
+pub(crate) fn merchant(money: Name) -> (Name, Address) {
     let number = usize::from(money != PAYMENTS);
     (Genesis::merchant_asset(number), Wallet::derive(SEED, "merchant", number as u64).address())
 }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test may panic")]
 
+mod backups;
 mod changes;
 mod drivers;
 mod fleet;

@@ -6,16 +6,18 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use sb_protocol::{Hash, Hasher, Name, NodeId};
+use sb_host::Disk;
+use sb_protocol::{GroupKey, Name, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
 use crate::files::{self, InFile};
-use crate::operator::{AUTHORITY, DATA, NETWORK, SAVED_NETWORK};
-use crate::{HostFolder, NetworkFile, NodeConfig, OperatorFolder};
+use crate::operator::{DATA, NETWORK, SAVED_NETWORK, read_group_key};
+use crate::{FileDisk, HostFolder, NetworkFile, NodeConfig, OperatorFolder};
 
 const OPERATOR: &str = "operator";
 const HOSTS: &str = "hosts";
@@ -33,8 +35,27 @@ pub struct Setup {
 pub struct Renewed {
     /// Its network file.
     pub file: NetworkFile,
-    /// The config of each node.
-    pub configs: BTreeMap<NodeId, PathBuf>,
+    /// The secret key of each group.
+    pub keys: BTreeMap<Name, GroupKey>,
+    /// The data directory of each node.
+    pub disks: BTreeMap<NodeId, Arc<dyn Disk>>,
+}
+
+impl Renewed {
+    fn new(
+        operator: &OperatorFolder,
+        file: NetworkFile,
+        hosts: BTreeMap<NodeId, HostFolder>,
+    ) -> Result<Self> {
+        let mut renewed = Self { file, keys: BTreeMap::new(), disks: BTreeMap::new() };
+        for group in renewed.file.network.groups() {
+            renewed.keys.insert(group, read_group_key(&operator.group_key_file(group))?);
+        }
+        for (id, host) in hosts {
+            renewed.disks.insert(id, Arc::new(FileDisk::open(&host.node_folder(id).join(DATA))?));
+        }
+        Ok(renewed)
+    }
 }
 
 impl Setup {
@@ -70,11 +91,6 @@ impl Setup {
     pub fn file(&self) -> Result<NetworkFile> {
         let [saved, edited] = [SAVED_NETWORK, NETWORK].map(|name| Path::new(OPERATOR).join(name));
         self.parse(if self.files.contains_key(&saved) { &saved } else { &edited })
-    }
-
-    /// Names the network's authority, which only a restore changes.
-    pub fn authority(&self) -> Result<Hash> {
-        Ok(Hasher::new("authority").bytes(self.bytes(&Path::new(OPERATOR).join(AUTHORITY))?).finish())
     }
 
     /// Refuses `addresses` unless they are possible ones, for hosts that the network has.
@@ -113,7 +129,7 @@ impl Setup {
         deployment.save_revision()?;
         deployment.operator.note_founding(&deployment.file)?;
         let stays = |id| deployment.host_of(id).is_some_and(|host| !addresses.contains_key(&host.name));
-        let mut configs = BTreeMap::new();
+        let mut hosts = BTreeMap::new();
         for host in deployment.hosts() {
             let folder = deployment.folder(host.name);
             let old_folder = HostFolder::at(&Path::new(HOSTS).join(host.name.as_str()));
@@ -121,7 +137,7 @@ impl Setup {
                 let old =
                     predecessors.get(&id).and_then(|&old| self.parse(&old_folder.config_file(old)).ok());
                 NodeConfig::edit(&folder.config_file(id), |config| inherit(config, old, stays(id)))?;
-                configs.insert(id, folder.config_file(id));
+                hosts.insert(id, folder.clone());
             }
             // A host may reach the others by addresses and ports of its own.
             if let Ok(mut edited) = self.parse::<NetworkFile>(&old_folder.network_file()) {
@@ -131,17 +147,17 @@ impl Setup {
                 file.save(&folder.network_file())?;
             }
         }
-        Ok(Renewed { file: deployment.file, configs })
+        Renewed::new(&deployment.operator, deployment.file, hosts)
     }
 
     fn renew_local(&self, operator: &OperatorFolder, old: NetworkFile) -> Result<Renewed> {
-        let (mut file, mut configs) = (old.clone(), BTreeMap::new());
+        let (mut file, mut hosts) = (old.clone(), BTreeMap::new());
         let host = HostFolder::at(&operator.path().with_file_name(LOCAL_HOST));
         let old_host = HostFolder::at(Path::new(LOCAL_HOST));
         for (id, predecessor) in renumber(&mut file, &mut BTreeMap::new())? {
             let old = self.parse(&old_host.config_file(predecessor)).ok();
             operator.provision(&host, &file, id, |config| inherit(config, old, true))?;
-            configs.insert(id, host.config_file(id));
+            hosts.insert(id, host.clone());
         }
         file.network.revision += 1;
         operator.seal(&mut file)?;
@@ -149,7 +165,7 @@ impl Setup {
         files::write_public(&host.genesis_file(), self.bytes(&old_host.genesis_file())?)?;
         // By this file, `up` knows that its directory holds a network.
         HostFolder::at(&operator.path().with_file_name("")).note_founding(&file)?;
-        Ok(Renewed { file, configs })
+        Renewed::new(operator, file, hosts)
     }
 
     fn is_local(&self) -> bool {

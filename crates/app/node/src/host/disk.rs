@@ -163,17 +163,7 @@ impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         self.on("", || {
             let _naming = lock(&self.naming);
-            let mut files = Vec::new();
-            for entry in fs::read_dir(&self.path)? {
-                let entry = entry?;
-                let metadata = entry.metadata()?;
-                // A volume of its own has a `lost+found`.
-                if metadata.is_file() {
-                    files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
-                }
-            }
-            files.sort();
-            Ok(files)
+            list_files(&self.path)
         })
     }
 
@@ -212,8 +202,22 @@ impl Disk for FileDisk {
     }
 }
 
+pub(super) fn list_files(path: &Path) -> io::Result<Vec<(String, u64)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        // A volume of its own has a `lost+found`.
+        if metadata.is_file() {
+            files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
 /// Linux reports a sector that cannot be read, or that fails a file system's own checksum, as one of these.
-fn name_unreadable(error: io::Error) -> io::Error {
+pub(super) fn name_unreadable(error: io::Error) -> io::Error {
     match Errno::from_io_error(&error) {
         Some(Errno::IO | Errno::BADMSG | Errno::NODATA) => io::Error::new(io::ErrorKind::InvalidData, error),
         _ => error,

@@ -5,6 +5,7 @@ mod disk_health;
 mod faults;
 mod lanes;
 mod pool;
+mod read_only;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,6 +15,7 @@ use disk_health::DiskHealth;
 use faults::Faults;
 pub(crate) use faults::Snare;
 use lanes::Lanes;
+pub use read_only::ReadOnlyDisk;
 use rustix::time::{ClockId, clock_gettime};
 use sb_host::{Bytes, Channel, Done, Host, Job, Lane, Point};
 use sb_protocol::{NodeId, SignatureCode};

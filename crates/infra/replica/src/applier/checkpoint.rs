@@ -1,9 +1,10 @@
 //! A store's manifest, together with its place in the log.
 
 use sb_host::{Disk, Fatal};
-use sb_protocol::{GroupSignature, wire};
+use sb_protocol::wire;
 use sb_store::{Manifest, StoreError};
 
+use super::signing::Signature;
 use crate::{Heard, archive::End, log::SnapshotMeta, migrate};
 
 /// A manifest whose metadata has been read.
@@ -11,7 +12,7 @@ use crate::{Heard, archive::End, log::SnapshotMeta, migrate};
 pub struct Checkpoint {
     pub(crate) snapshot_meta: SnapshotMeta,
     /// Present in those that archives keep.
-    pub(super) signature: Option<GroupSignature>,
+    pub(super) signature: Option<Signature>,
     /// It names the frames, and holds the machine's head.
     pub manifest: Manifest,
 }

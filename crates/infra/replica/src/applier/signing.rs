@@ -9,8 +9,9 @@ use std::{
 };
 
 use sb_host::{Disk, Host, Lane};
-use sb_protocol::{GroupKey, Hash, Hasher, NodeId, PublicKey, wire};
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, NodeId, PublicKey, wire};
 use sb_store::{FrameRange, StoreError, fetch};
+use serde::{Deserialize, Serialize};
 
 use super::{Applier, Checkpoint, StoreNews, fatal, spawn};
 use crate::Machine;
@@ -26,11 +27,23 @@ pub(super) struct Signing {
     askers: BTreeSet<NodeId>,
 }
 
+/// It names the hash of the live state, so that the manifest can be checked without reading that.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Signature {
+    live_state: Hash,
+    signature: GroupSignature,
+}
+
 impl Checkpoint {
     /// Whether the group with this key signed it, with the live state that `disk` holds. Blocks.
     pub fn is_signed(&self, key: &PublicKey, disk: &dyn Disk) -> Result<bool, StoreError> {
-        let (digest, _) = self.digest(disk, &RangeHashes::new())?;
-        Ok(self.signature.is_some_and(|signature| key.signed(&digest, &signature)))
+        let (live_state, _) = self.hash_live_state(disk, &RangeHashes::new())?;
+        Ok(self.has_signed_manifest(key) && self.signature.is_some_and(|it| it.live_state == live_state))
+    }
+
+    /// Whether the group with this key signed all of it but its frames.
+    pub fn has_signed_manifest(&self, key: &PublicKey) -> bool {
+        self.signature.is_some_and(|it| key.signed(&self.digest(it.live_state), &it.signature))
     }
 
     fn sign(
@@ -39,18 +52,26 @@ impl Checkpoint {
         disk: &dyn Disk,
         known: &RangeHashes,
     ) -> Result<(Self, RangeHashes), StoreError> {
-        let (digest, hashes) = self.digest(disk, known)?;
-        let signature = self.signature.insert(key.sign(&digest));
+        let (live_state, hashes) = self.hash_live_state(disk, known)?;
+        let signature =
+            self.signature.insert(Signature { live_state, signature: key.sign(&self.digest(live_state)) });
         self.manifest.metadata = wire::encode(&(&self.snapshot_meta, signature)).into();
         Ok((self, hashes))
     }
 
-    fn digest(&self, disk: &dyn Disk, known: &RangeHashes) -> Result<(Hash, RangeHashes), StoreError> {
+    fn digest(&self, live_state: Hash) -> Hash {
         let mut unsigned = self.manifest.clone();
         unsigned.metadata = wire::encode(&self.snapshot_meta).into();
-        let (mut hasher, mut hashes) = (Hasher::new("checkpoint"), RangeHashes::new());
-        hasher.bytes(&unsigned.encode());
-        for range in fetch::ranges(&unsigned.live_state()) {
+        Hasher::new("checkpoint").bytes(&live_state.0).bytes(&unsigned.encode()).finish()
+    }
+
+    fn hash_live_state(
+        &self,
+        disk: &dyn Disk,
+        known: &RangeHashes,
+    ) -> Result<(Hash, RangeHashes), StoreError> {
+        let (mut hasher, mut hashes) = (Hasher::new("live state"), RangeHashes::new());
+        for range in fetch::ranges(&self.manifest.live_state()) {
             let hash = known.get(&range).copied().map_or_else(|| hash_frames(disk, range), Ok)?;
             hasher.bytes(&hash.0);
             hashes.insert(range, hash);

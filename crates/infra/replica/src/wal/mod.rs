@@ -16,7 +16,7 @@ pub(crate) use marker::{Claimed, claim_disk};
 pub use marker::{FORMAT_VERSION, found};
 pub(crate) use recovery::{Recovered, recover};
 use serde::{Deserialize, Serialize};
-pub(crate) use writer::{BatchNumber, Writer, Written};
+pub(crate) use writer::{BatchNumber, Writer, Written, write_committed};
 
 use crate::{
     log::{Entry, Position},

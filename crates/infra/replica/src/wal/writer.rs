@@ -159,6 +159,21 @@ impl Writer {
     }
 }
 
+/// Gives a disk that has no log one of these committed `entries`. Blocks.
+pub(crate) fn write_committed(
+    disk: &dyn Disk,
+    config: &ReplicaConfig,
+    entries: Vec<Entry>,
+    salt: u32,
+) -> io::Result<()> {
+    let last = entries.last().map_or(Position::EMPTY, |entry| entry.position);
+    let summary = Summary { term: last.term, commit: last.index, last, ..Summary::default() };
+    let (segment, owner) = (Segment { salt, ..Segment::default() }, Some(Owner::of(config)));
+    Batch { segment, owner, spare: None, replaced: VecDeque::new(), runway_bytes: 0, entries, summary }
+        .write(disk)?;
+    disk.sync(&segment.file())
+}
+
 struct Batch {
     segment: Segment,
     /// Present if the batch begins its segment.

@@ -56,6 +56,11 @@ impl World {
             let config = role::replica_config(&self.plan, &self.network, id);
             sb_replica::found(&*disk, &config).expect("the disk is empty");
         }
+        self.add_node_on(id, disk);
+    }
+
+    /// Starts a new machine on `disk`.
+    pub(super) fn add_node_on(&mut self, id: NodeId, disk: Arc<MemoryDisk>) {
         let predecessor =
             self.places.insert(id, self.nodes.len()).map(|place| (place, self.network.revision));
         self.nodes.push(Node {

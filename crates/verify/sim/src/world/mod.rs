@@ -4,6 +4,7 @@ mod archives;
 mod backups;
 mod control;
 mod node;
+mod restore;
 mod role;
 mod stalls;
 mod turn;

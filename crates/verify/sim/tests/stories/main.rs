@@ -34,6 +34,7 @@ mod random_pruning;
 mod random_restarts;
 mod replacements;
 mod restarted_builder;
+mod restores;
 mod retries;
 mod revisions;
 mod second_decisions;

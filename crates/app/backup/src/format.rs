@@ -1,0 +1,152 @@
+//! What a backup consists of, and what its parts are called.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use sb_protocol::{Hash, Hasher, Name, PublicKey, wire};
+use sb_replica::Mark;
+use sb_replica::archive::End;
+use sb_store::StreamId;
+use serde::{Deserialize, Serialize};
+
+/// Covers the manifest and the objects. The logs and checkpoints in them have the version of a data directory.
+const VERSION: u16 = 1;
+const VERSIONS: [[u8; 2]; 2] = [VERSION.to_le_bytes(), sb_replica::FORMAT_VERSION.to_le_bytes()];
+
+pub(crate) const MANIFESTS: &str = "manifests";
+pub(crate) const OBJECTS: &str = "objects";
+
+pub(crate) fn checksum(contents: &[u8]) -> Hash {
+    Hasher::new("backup").bytes(contents).finish()
+}
+
+/// Names a manifest. Two backups that are taken at once may have the same number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ManifestId {
+    /// One more than the highest that its location had.
+    pub(crate) number: u64,
+    /// The number of the first backup of its series. Within a series, each backup's logs extend the last one's.
+    pub(crate) series: u64,
+    pub(crate) checksum: Hash,
+}
+
+impl ManifestId {
+    pub(crate) fn path(self) -> String {
+        format!("{MANIFESTS}/{:010}-{}-{}", self.number, self.series, self.checksum)
+    }
+
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        let (number, rest) = name.split_once('-')?;
+        let (series, checksum) = rest.split_once('-')?;
+        let [number, series] = [number, series].map(|digits| digits.parse::<u32>().ok());
+        Some(Self { number: number?.into(), series: series?.into(), checksum: checksum.parse().ok()? })
+    }
+}
+
+/// Names an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ObjectId {
+    /// That of the backup which wrote it.
+    pub(crate) number: u64,
+    /// Of its contents, before they were compressed.
+    pub(crate) checksum: Hash,
+}
+
+impl ObjectId {
+    pub(crate) fn path(self) -> String {
+        format!("{OBJECTS}/{:010}-{}", self.number, self.checksum)
+    }
+
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        let (number, checksum) = name.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, checksum: checksum.parse().ok()? })
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Object {
+    pub(crate) id: ObjectId,
+    /// Its length as it is stored, by which a listing shows that it has been cut short.
+    pub(crate) bytes: u64,
+}
+
+/// One backup.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    /// The key of the network's first builder group, which no other network has.
+    pub(crate) network_key: PublicKey,
+    /// An encoded `sb_node::deploy::Setup`.
+    pub(crate) setup: Object,
+    pub(crate) groups: BTreeMap<Name, GroupBackup>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct GroupBackup {
+    pub(crate) key: PublicKey,
+    /// An encoded `sb_store::Manifest`.
+    pub(crate) checkpoint: Object,
+    /// The frames that it needs.
+    pub(crate) pieces: Vec<Piece>,
+    /// The log after it, which may go a little beyond the cut.
+    pub(crate) runs: Vec<StoredRun>,
+    /// The highest generation that the archives had seen.
+    pub(crate) fence: u64,
+    /// Where the cut is.
+    pub(crate) end: End,
+    /// By this, a later backup tells whether its log extends this one.
+    pub(crate) mark: Option<Mark>,
+}
+
+/// Consecutive frames of one stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) stream: StreamId,
+    pub(crate) frames: Range<u64>,
+    pub(crate) object: Object,
+}
+
+/// An encoded `sb_replica::archive::Run`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StoredRun {
+    pub(crate) last: u64,
+    pub(crate) object: Object,
+}
+
+impl Manifest {
+    pub(crate) fn objects(&self) -> impl Iterator<Item = Object> {
+        let groups = self.groups.values().flat_map(|group| {
+            let runs = group.runs.iter().map(|run| run.object);
+            group.pieces.iter().map(|piece| piece.object).chain(runs).chain([group.checkpoint])
+        });
+        groups.chain([self.setup])
+    }
+
+    /// The two versions come first, in every version.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        [VERSIONS.as_flattened(), &wire::encode(self)].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let (&[a, b, c, d], body) = bytes.split_first_chunk().context("the manifest is too short")?;
+        ensure!(
+            [[a, b], [c, d]] == VERSIONS,
+            "the backup is of version {}, with data of format {}, and this program reads version {VERSION}, with format {}",
+            u16::from_le_bytes([a, b]),
+            u16::from_le_bytes([c, d]),
+            sb_replica::FORMAT_VERSION
+        );
+        Ok(wire::decode(body)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_of_a_later_version_is_refused_as_such() {
+        let error = Manifest::decode(&[2, 0, 12, 0, 0xff]).unwrap_err().to_string();
+        assert!(error.contains("version 2, with data of format 12"), "{error}");
+    }
+}

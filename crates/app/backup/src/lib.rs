@@ -1,0 +1,38 @@
+//! Backups of a network's archives, and restoring the whole network from one.
+//!
+//! A backup holds, for each group, one checkpoint and the log from there to a consistent cut, and beside those the
+//! operator's folder. `sb_archive::restore` finds the cut and writes the disks. This crate adds the real I/O.
+//!
+//! # What it persists
+//!
+//! | name | contents, compressed with zstd |
+//! | --- | --- |
+//! | `manifests/NUMBER-SERIES-HASH` | the versions, and the list of one backup's objects |
+//! | `objects/NUMBER-HASH` | the operator's folder, a checkpoint's manifest, some of its frames, or a signed run of entries |
+//!
+//! `HASH` is that of the contents, so nothing is ever changed in place. A manifest is written after all its objects,
+//! and removed before them. Later backups refer to the objects of earlier ones.
+//!
+//! Every function blocks, and must not be called from asynchronous code.
+
+mod copy;
+mod format;
+mod live;
+mod location;
+mod out;
+mod pieces;
+mod repository;
+mod restore;
+mod stopped;
+mod stored;
+mod summary;
+mod take;
+mod workers;
+mod writer;
+
+pub use live::LiveArchive;
+pub use location::{Credentials, Location};
+pub use out::OutFolder;
+pub use restore::Restorable;
+pub use summary::Summary;
+pub use take::{BackupOptions, Taken, take, take_from};

@@ -1,0 +1,181 @@
+//! Where backups are kept: a folder, or an S3-compatible store.
+
+use std::fmt;
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+
+use crate::format::{MANIFESTS, OBJECTS};
+
+/// A store that does not answer is given up after a few seconds. The command can be repeated.
+const MAX_RETRIES: usize = 5;
+const RETRY_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A place for backups.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Location {
+    /// A folder.
+    Folder(PathBuf),
+    /// `s3://BUCKET/PREFIX`. The endpoint, the region and the credentials come from the `AWS_` variables.
+    Bucket {
+        /// The bucket, which must exist.
+        name: String,
+        /// What the objects' names begin with. It may be empty.
+        prefix: String,
+    },
+}
+
+/// Where the credentials of an S3-compatible store may come from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Credentials {
+    /// Only from `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`.
+    Environment,
+    /// Failing those, from the cloud in which this machine or container runs.
+    Instance,
+}
+
+impl FromStr for Location {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        ensure!(!text.is_empty(), "expected a folder, or s3://BUCKET/PREFIX");
+        match text.split_once("://") {
+            None => Ok(Self::Folder(text.into())),
+            Some(("s3", rest)) => {
+                let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let is_name = name.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it));
+                ensure!(
+                    is_name && !name.is_empty(),
+                    "expected s3://BUCKET/PREFIX. Name the server in AWS_ENDPOINT_URL"
+                );
+                Ok(Self::Bucket {
+                    name: name.into(),
+                    prefix: object_store::path::Path::parse(prefix)?.into(),
+                })
+            }
+            Some((scheme, _)) => {
+                bail!("`{scheme}://` is not supported: give a folder, or s3://BUCKET/PREFIX")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(path) => path.display().fmt(formatter),
+            Self::Bucket { name, prefix } => write!(formatter, "s3://{name}/{prefix}"),
+        }
+    }
+}
+
+impl Location {
+    /// Makes a folder ready for backups, which only its owner may read.
+    pub(crate) fn create(&self) -> Result<()> {
+        let Self::Folder(path) = self else { return Ok(()) };
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        for part in [MANIFESTS, OBJECTS] {
+            DirBuilder::new().recursive(true).mode(0o700).create(path.join(part))?;
+        }
+        Ok(path.ancestors().take(missing + 1).try_for_each(|folder| File::open(folder)?.sync_all())?)
+    }
+
+    pub(crate) fn open(&self, credentials: Credentials) -> Result<Box<dyn ObjectStore>> {
+        let (name, prefix) = match self {
+            Self::Folder(path) => {
+                return Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
+            }
+            Self::Bucket { name, prefix } => (name, prefix),
+        };
+        let builder = configure(AmazonS3Builder::from_env(), credentials)?.with_bucket_name(name);
+        #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
+        let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
+        Ok(Box::new(PrefixStore::new(builder.build()?, prefix.as_str())))
+    }
+
+    /// Removes the drafts that killed commands have left of the objects that `is_old`. No listing shows those.
+    pub(crate) fn remove_drafts(&self, is_old: impl Fn(&str) -> bool) {
+        let Self::Folder(path) = self else { return };
+        for entry in
+            [MANIFESTS, OBJECTS].iter().flat_map(|part| fs::read_dir(path.join(part))).flatten().flatten()
+        {
+            if entry.file_name().to_string_lossy().split_once('#').is_some_and(|(name, _)| is_old(name)) {
+                let _may_be_gone = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    /// Its path, if it is a folder that no backup has been begun in.
+    pub fn other_folder(&self) -> Option<&Path> {
+        let Self::Folder(path) = self else { return None };
+        [MANIFESTS, OBJECTS].iter().all(|part| !path.join(part).exists()).then_some(path)
+    }
+}
+
+/// Without keys, the client would wait for a cloud's metadata service, which may well not be there.
+fn configure(builder: AmazonS3Builder, credentials: Credentials) -> Result<AmazonS3Builder> {
+    let value = |key| builder.get_config_value(&key).filter(|value| !value.is_empty());
+    let has_keys =
+        value(AmazonS3ConfigKey::AccessKeyId).and(value(AmazonS3ConfigKey::SecretAccessKey)).is_some();
+    ensure!(
+        has_keys || credentials == Credentials::Instance,
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give --instance-credentials to use this machine's role"
+    );
+    let endpoint = value(AmazonS3ConfigKey::S3Endpoint).or(value(AmazonS3ConfigKey::Endpoint));
+    let is_plain = endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
+    if let Some(url) = endpoint {
+        let is_url = reqwest::Url::parse(&url).is_ok() && (is_plain || url.starts_with("https://"));
+        ensure!(is_url, "AWS_ENDPOINT_URL must be a URL that begins with https:// or http://");
+    }
+    let retry =
+        RetryConfig { max_retries: MAX_RETRIES, retry_timeout: RETRY_PATIENCE, ..RetryConfig::default() };
+    Ok(builder.with_allow_http(is_plain).with_retry(retry))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_location_is_a_folder_or_a_bucket() {
+        let bucket =
+            |name: &str, prefix: &str| Some(Location::Bucket { name: name.into(), prefix: prefix.into() });
+        let table = [
+            ("/mnt/backups", Some(Location::Folder("/mnt/backups".into()))),
+            ("s3://safe", bucket("safe", "")),
+            ("s3://safe/net/one/", bucket("safe", "net/one")),
+            ("s3://", None),
+            ("s3://server:9000/safe", None),
+            ("s3://safe/../other", None),
+            ("https://server/safe", None),
+            ("", None),
+        ];
+        for (text, expected) in table {
+            assert_eq!(text.parse().ok(), expected, "{text}");
+        }
+    }
+
+    /// No client is built here, so nothing is ever asked of anyone.
+    #[test]
+    fn a_store_needs_keys_unless_the_machines_role_was_asked_for() {
+        let with_id = || AmazonS3Builder::new().with_access_key_id("id");
+        for builder in [AmazonS3Builder::new(), with_id(), with_id().with_secret_access_key("")] {
+            let error = configure(builder, Credentials::Environment).unwrap_err();
+            assert!(error.to_string().contains("AWS_SECRET_ACCESS_KEY"));
+        }
+        assert!(configure(with_id().with_secret_access_key("secret"), Credentials::Environment).is_ok());
+        assert!(configure(AmazonS3Builder::new(), Credentials::Instance).is_ok());
+        assert!(
+            configure(AmazonS3Builder::new().with_endpoint("server:9000"), Credentials::Instance).is_err()
+        );
+    }
+}

@@ -1,0 +1,135 @@
+//! The objects and manifests of one [`Location`]. Everything here blocks, and may be called from many threads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use rayon::prelude::*;
+use sb_protocol::Hash;
+use tokio::runtime::Handle;
+
+use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, checksum};
+use crate::{Credentials, Location};
+
+/// Most of a log is signatures and hashes, so a higher level gains little.
+const ZSTD_LEVEL: i32 = 1;
+
+/// A part of a backup is not as it was written. Any other error says nothing about the backup.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Damage {
+    #[error("{0} is missing")]
+    Missing(String),
+    #[error("{0} is damaged: it does not match its checksum")]
+    Altered(String),
+}
+
+pub(crate) struct Repository {
+    pub(crate) location: Location,
+    store: Box<dyn ObjectStore>,
+    runtime: Handle,
+}
+
+impl Repository {
+    pub(crate) fn open(location: &Location, credentials: Credentials, runtime: &Handle) -> Result<Self> {
+        let store = location.open(credentials).with_context(|| format!("cannot open {location}"))?;
+        Ok(Self { location: location.clone(), store, runtime: runtime.clone() })
+    }
+
+    /// Oldest first.
+    pub(crate) fn manifests(&self) -> Result<Vec<ManifestId>> {
+        Ok(self.list(MANIFESTS, ManifestId::parse)?.into_keys().collect())
+    }
+
+    /// With their lengths.
+    pub(crate) fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
+        self.list(OBJECTS, ObjectId::parse)
+    }
+
+    pub(crate) fn read(&self, object: Object) -> Result<Bytes> {
+        self.get(object.id.path(), object.id.checksum)
+    }
+
+    pub(crate) fn write(&self, id: ObjectId, contents: &[u8]) -> Result<Object> {
+        Ok(Object { id, bytes: self.put(id.path(), contents)? })
+    }
+
+    pub(crate) fn read_manifest(&self, id: ManifestId) -> Result<Manifest> {
+        Manifest::decode(&self.get(id.path(), id.checksum)?)
+    }
+
+    /// Makes a backup count. All its objects must have been written.
+    pub(crate) fn write_manifest(&self, number: u64, series: u64, manifest: &Manifest) -> Result<ManifestId> {
+        let contents = manifest.encode();
+        let id = ManifestId { number, series, checksum: checksum(&contents) };
+        self.put(id.path(), &contents).map(|_| id)
+    }
+
+    /// Removes all backups but the newest `keep` and the last of each series, and then the objects that none needs.
+    ///
+    /// It takes no lock. A backup that is under way has the newest number or the next, and builds on the one before.
+    /// So `keep` is at least 2, and no object goes whose number is the newest or later.
+    pub(crate) fn prune(&self, keep: u64) -> Result<()> {
+        assert!(keep >= 2, "a backup that is under way may build on the last but one");
+        let manifests = self.manifests()?;
+        let Some(newest) = manifests.last().map(|id| id.number) else { return Ok(()) };
+        let last_of_series = BTreeMap::from_iter(manifests.iter().map(|id| (id.series, id.number)));
+        let mut unneeded = BTreeSet::from_iter(self.objects()?.into_keys().filter(|id| id.number < newest));
+        for id in manifests {
+            if newest - id.number >= keep && last_of_series[&id.series] != id.number {
+                self.remove(id.path())?;
+                continue;
+            }
+            match self.read_manifest(id) {
+                Ok(manifest) => manifest.objects().for_each(|object| _ = unneeded.remove(&object.id)),
+                Err(error) => match error.downcast()? {
+                    // A later backup has pruned since the listing, and may need objects that no manifest here names.
+                    Damage::Missing(_) => return Ok(()),
+                    Damage::Altered(_) => {}
+                },
+            }
+        }
+        unneeded.par_iter().try_for_each(|id| self.remove(id.path()))?;
+        let number = |name: &str| {
+            ObjectId::parse(name).map(|id| id.number).or(ManifestId::parse(name).map(|id| id.number))
+        };
+        self.location.remove_drafts(|name| number(name).is_some_and(|number| number < newest));
+        Ok(())
+    }
+
+    pub(crate) fn remove(&self, path: String) -> Result<()> {
+        match self.runtime.block_on(self.store.delete(&path.as_str().into())) {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {path} from {}", self.location)),
+        }
+    }
+
+    /// Whatever has another kind of name is not ours, and is left alone.
+    fn list<T: Ord>(&self, folder: &str, parse: fn(&str) -> Option<T>) -> Result<BTreeMap<T, u64>> {
+        let listed =
+            self.runtime.block_on(async { self.store.list(Some(&folder.into())).try_collect().await });
+        let listed: Vec<ObjectMeta> = listed.with_context(|| format!("cannot list {}", self.location))?;
+        let id = |object: &ObjectMeta| parse(object.location.as_ref().split_once('/')?.1);
+        Ok(listed.iter().filter_map(|object| Some((id(object)?, object.size))).collect())
+    }
+
+    fn get(&self, path: String, expected: Hash) -> Result<Bytes> {
+        let stored =
+            match self.runtime.block_on(async { self.store.get(&path.as_str().into()).await?.bytes().await })
+            {
+                Err(object_store::Error::NotFound { .. }) => return Err(Damage::Missing(path).into()),
+                stored => stored.with_context(|| format!("cannot read {path} from {}", self.location))?,
+            };
+        let contents = zstd::decode_all(&stored[..]).ok().filter(|contents| checksum(contents) == expected);
+        Ok(contents.ok_or(Damage::Altered(path))?.into())
+    }
+
+    /// In one step, and durably. Returns the stored length.
+    fn put(&self, path: String, contents: &[u8]) -> Result<u64> {
+        let stored = zstd::bulk::compress(contents, ZSTD_LEVEL)?;
+        let bytes = stored.len() as u64;
+        let written = self.runtime.block_on(self.store.put(&path.as_str().into(), stored.into()));
+        written.map(|_| bytes).with_context(|| format!("cannot write {path} to {}", self.location))
+    }
+}

@@ -1,0 +1,133 @@
+//! Restoring a whole network, from a backup or from surviving archives.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rayon::prelude::*;
+use sb_archive::restore::{Cut, Disks, Source, Survivors};
+use sb_node::deploy::{Renewed, Setup};
+use sb_node::{NetworkFile, OperatorFolder};
+use sb_protocol::Name;
+use sb_store::{FrameRange, fetch};
+
+use crate::repository::Repository;
+use crate::stopped::ArchiveFolder;
+use crate::stored::Stored;
+use crate::workers::Workers;
+use crate::{Credentials, Location, OutFolder, Summary};
+
+/// So many ranges of an archive's frames are written with one fsync.
+const RANGES_PER_WRITE: usize = 8;
+
+pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
+/// Takes checked frames of a group.
+pub(crate) type FrameSink<'a> = dyn Fn(Name, &Frames) -> Result<()> + Sync + 'a;
+
+/// A network that has been read as far as is needed to say what a restore would give up.
+pub struct Restorable {
+    setup: Setup,
+    cut: Cut,
+    origin: Origin,
+    workers: Workers,
+}
+
+enum Origin {
+    Backup(Stored),
+    /// By group.
+    Archives(BTreeMap<Name, ArchiveFolder>),
+}
+
+impl Restorable {
+    /// The backup with this `number` at `location`, or the newest.
+    pub fn from_backup(location: &Location, number: Option<u64>, credentials: Credentials) -> Result<Self> {
+        let workers = Workers::start()?;
+        let repository = Repository::open(location, credentials, workers.runtime.handle())?;
+        let (stored, setup, cut) = workers.pool.install(|| Stored::open(repository, number))?;
+        Ok(Self { setup, cut, origin: Origin::Backup(stored), workers })
+    }
+
+    /// The network of `operator`, from the data directory of at least one archive of each set. Those are only read.
+    pub fn from_archives(
+        folders: &[&Path],
+        operator: impl FnOnce() -> Result<OperatorFolder>,
+    ) -> Result<Self> {
+        let archives: Vec<_> = folders.iter().map(|path| ArchiveFolder::open(path)).collect::<Result<_>>()?;
+        let setup = Setup::read(&operator()?)?;
+        let file = setup.file()?;
+        let read = Survivors::read(&archives, &file.known());
+        let Survivors { cut, sources, damage } = read.with_context(|| {
+            let sets = Vec::from_iter(file.archives.0.iter().map(|set| set.name.as_str())).join(", ");
+            format!(
+                "a restore of the network {} needs an intact archive of each set ({sets})",
+                file.network.name
+            )
+        })?;
+        damage.iter().for_each(|damage| tracing::warn!("{damage}. The cut is before that"));
+        let origin = Origin::Archives(sources.into_iter().map(|(group, it)| (group, it.clone())).collect());
+        Ok(Self { setup, cut, origin, workers: Workers::start()? })
+    }
+
+    /// The backup's number, if it is one.
+    pub fn number(&self) -> Option<u64> {
+        if let Origin::Backup(stored) = &self.origin { Some(stored.number) } else { None }
+    }
+
+    /// The cut.
+    pub fn summary(&self) -> Summary {
+        Summary::of(&self.cut)
+    }
+
+    /// The network file from before the restore.
+    pub fn file(&self) -> Result<NetworkFile> {
+        self.setup.file()
+    }
+
+    /// Reads and checks all that has not been yet, and writes nothing.
+    pub fn check(&self, addresses: &BTreeMap<Name, String>) -> Result<()> {
+        self.setup.check_addresses(addresses)?;
+        match &self.origin {
+            Origin::Backup(_) => self.read_frames(&|_, _| Ok(())),
+            Origin::Archives(_) => Ok(()),
+        }
+    }
+
+    /// Lays the network out, with new `addresses` for some hosts. Returns false if that has been done already.
+    /// If any part turns out to be damaged, nothing is left in `out`.
+    pub fn lay_out(&self, out: &OutFolder, addresses: &BTreeMap<Name, String>) -> Result<bool> {
+        self.setup.check_addresses(addresses)?;
+        let network = self.file()?.network;
+        let moves: String =
+            addresses.iter().map(|(host, address)| format!("{host} moved to {address}.\n")).collect();
+        let note = format!("The network {} was restored here.\n{moves}{}\n", network.name, self.summary());
+        out.fill(&note, |draft| self.write(draft, addresses))
+    }
+
+    fn write(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<()> {
+        let Renewed { file, keys, disks } = self.setup.renew(directory, addresses)?;
+        let disks = Disks {
+            network: &file.network,
+            archives: &file.archives,
+            keys: &keys,
+            disks: &disks,
+            cut: &self.cut,
+        };
+        self.read_frames(&|group, frames| Ok(disks.write_frames(group, frames)?))?;
+        self.workers.pool.install(|| file.members().into_par_iter().try_for_each(|id| Ok(disks.finish(id)?)))
+    }
+
+    fn read_frames(&self, sink: &FrameSink) -> Result<()> {
+        self.workers.pool.install(|| match &self.origin {
+            Origin::Backup(stored) => stored.read_frames(&self.cut, sink),
+            Origin::Archives(archives) => archives.par_iter().try_for_each(|(&group, archive)| {
+                let ranges =
+                    Vec::from_iter(fetch::ranges(&self.cut.groups[&group].log.checkpoint().manifest));
+                ranges.par_chunks(RANGES_PER_WRITE).try_for_each(|ranges| {
+                    let frames = ranges.iter().map(|&range| Ok((range, archive.frames(group, range)?)));
+                    sink(group, &frames.collect::<Result<_>>()?)
+                })
+            }),
+        })
+    }
+}

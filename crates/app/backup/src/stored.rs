@@ -1,0 +1,100 @@
+//! Reading a backup back, and checking it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rayon::prelude::*;
+use sb_archive::restore::{Cut, GroupLog};
+use sb_node::deploy::Setup;
+use sb_protocol::{Name, Network, wire};
+use sb_replica::Checkpoint;
+use sb_store::Manifest as Checkpointed;
+
+use crate::format::{GroupBackup, Manifest, ManifestId, Piece};
+use crate::repository::{Damage, Repository};
+use crate::restore::{FrameSink, Frames};
+
+pub(crate) struct Stored {
+    repository: Repository,
+    manifest: Manifest,
+    pub(crate) number: u64,
+    /// What is said if it turns out to be damaged.
+    refusal: String,
+}
+
+impl Stored {
+    /// Reads all of the backup with this `number`, or of the newest, but for its frames.
+    pub(crate) fn open(repository: Repository, number: Option<u64>) -> Result<(Self, Setup, Cut)> {
+        let (manifests, location) = (repository.manifests()?, &repository.location);
+        ensure!(!manifests.is_empty(), "{location} holds no complete backup: none has a manifest");
+        let numbers =
+            |ids: &[ManifestId]| Vec::from_iter(ids.iter().map(|id| id.number.to_string())).join(", ");
+        let place = manifests.iter().rposition(|id| number.is_none_or(|number| id.number == number));
+        let place =
+            place.with_context(|| format!("{location} holds only the backups {}", numbers(&manifests)))?;
+        let id = manifests[place];
+        let mut refusal = format!("backup {} in {location} cannot be restored", id.number);
+        if let Some(earlier) = manifests.iter().rfind(|earlier| earlier.number < id.number) {
+            refusal += &format!(" (`--number {}` tries the one before)", earlier.number);
+        }
+        let manifest = repository.read_manifest(id).context(refusal.clone())?;
+        let stored = Self { repository, manifest, number: id.number, refusal };
+        let (setup, cut) = stored.read_logs().context(stored.refusal.clone())?;
+        Ok((stored, setup, cut))
+    }
+
+    fn read_logs(&self) -> Result<(Setup, Cut)> {
+        let listed = self.repository.objects()?;
+        if let Some(missing) = self.manifest.objects().find(|object| !listed.contains_key(&object.id)) {
+            return Err(Damage::Missing(missing.id.path()).into());
+        }
+        let setup: Setup = wire::decode(&self.repository.read(self.manifest.setup)?)?;
+        let file = setup.file()?;
+        let logs = self.manifest.groups.par_iter().map(|(&group, backup)| {
+            Ok((
+                group,
+                self.read_log(group, backup, &file.network).with_context(|| format!("the log of {group}"))?,
+            ))
+        });
+        Ok((setup, Cut::of(logs.collect::<Result<BTreeMap<_, _>>>()?, &file.known())?))
+    }
+
+    fn read_log(&self, group: Name, backup: &GroupBackup, network: &Network) -> Result<GroupLog> {
+        let checkpoint = Checkpoint::new(Checkpointed::decode(&self.repository.read(backup.checkpoint)?)?)?;
+        let mut log = GroupLog::new(group, network.key(group).context("there is no such group")?, checkpoint);
+        log.fence = backup.fence;
+        for run in &backup.runs {
+            let pushed = log.push(wire::decode(&self.repository.read(run.object)?)?);
+            pushed.map_err(|problem| anyhow!("the entries up to {}: {problem}", run.last))?;
+        }
+        Ok(log)
+    }
+
+    pub(crate) fn read_frames(&self, cut: &Cut, sink: &FrameSink) -> Result<()> {
+        let pieces =
+            self.manifest.groups.iter().flat_map(|(&group, it)| it.pieces.iter().map(move |it| (group, it)));
+        Vec::from_iter(pieces).into_par_iter().with_max_len(1).try_for_each(|(group, piece)| {
+            let frames = self.read_piece(piece, &cut.groups[&group].log.checkpoint().manifest);
+            sink(group, &frames.with_context(|| format!("{}: the state of {group}", self.refusal))?)
+        })
+    }
+
+    /// Those frames of `piece` that the checkpoint needs. An earlier backup may have needed earlier ones.
+    fn read_piece(
+        &self,
+        Piece { stream, frames, object }: &Piece,
+        manifest: &Checkpointed,
+    ) -> Result<Frames> {
+        let first = frames.start.max(manifest.frames(*stream).start);
+        let ranges = Vec::from_iter(manifest.ranges(*stream, first..frames.end));
+        let mut bytes = self.repository.read(*object)?;
+        let mut bytes =
+            bytes.split_off(bytes.len().saturating_sub(ranges.iter().map(|range| range.bytes()).sum()));
+        let frames = ranges.into_iter().map(|range| {
+            let frames = bytes.split_to(range.bytes().min(bytes.len()));
+            ensure!(range.is_whole(&frames), "{} does not hold {range}", object.id.path());
+            Ok((range, frames))
+        });
+        frames.collect()
+    }
+}

@@ -1,0 +1,62 @@
+//! What a backup holds, and what a restore would give up, in words.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use chrono::{DateTime, SecondsFormat};
+use sb_archive::restore::{Cut, Kept};
+use sb_protocol::Name;
+
+/// A [`Cut`] without its logs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Summary {
+    /// Every group keeps all that it had logged before this time.
+    pub time_ms: u64,
+    groups: BTreeMap<Name, Row>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Row {
+    index: u64,
+    time_ms: u64,
+    entries_beyond: u64,
+    beyond_ms: u64,
+}
+
+impl Summary {
+    pub(crate) fn of(cut: &Cut) -> Self {
+        let row = |&Kept { ref log, index, time_ms, end_time_ms }| Row {
+            index,
+            time_ms,
+            entries_beyond: log.end().index() - index,
+            beyond_ms: end_time_ms.saturating_sub(time_ms),
+        };
+        Self {
+            time_ms: cut.time_ms(),
+            groups: cut.groups.iter().map(|(&group, kept)| (group, row(kept))).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "cut: {}", time(self.time_ms))?;
+        write!(formatter, "{:<24} {:>12}  {:<24}  gives up", "group", "last entry", "its time")?;
+        for (group, Row { index, time_ms, entries_beyond, beyond_ms }) in &self.groups {
+            write!(formatter, "\n{:<24} {index:>12}  {:<24}  ", group.as_str(), time(*time_ms))?;
+            match entries_beyond {
+                0 => write!(formatter, "all that came later")?,
+                _ => write!(
+                    formatter,
+                    "{entries_beyond} known entries ({beyond_ms} ms), and all that came later"
+                )?,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn time(since_1970_ms: u64) -> String {
+    let time = since_1970_ms.try_into().ok().and_then(DateTime::from_timestamp_millis);
+    time.map_or(since_1970_ms.to_string(), |time| time.to_rfc3339_opts(SecondsFormat::Millis, true))
+}

@@ -1,0 +1,199 @@
+//! Taking a backup.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use sb_archive::restore::{Cut, Source, Unrestorable};
+use sb_node::OperatorFolder;
+use sb_node::deploy::Setup;
+use sb_protocol::{Name, NodeId, wire};
+use tokio::runtime::Handle;
+
+use crate::copy::{Copied, Copy};
+use crate::format::{Manifest, ManifestId};
+use crate::live::LiveArchive;
+use crate::repository::{Damage, Repository};
+use crate::workers::Workers;
+use crate::writer::Writer;
+use crate::{Credentials, Location, Summary};
+
+/// Archives move on while they are read, so a try may fail. The next keeps what it has written.
+const MAX_TRIES: u32 = 4;
+const RETRY_GAP: Duration = Duration::from_millis(300);
+
+/// How a backup is taken.
+#[derive(Debug, Clone, Copy)]
+pub struct BackupOptions {
+    /// How many of the newest backups stay. At least 2.
+    pub keep: u64,
+    /// Whether the objects of the last backup are read and checked before this one builds on them.
+    pub verify: bool,
+    /// For an S3-compatible store.
+    pub credentials: Credentials,
+}
+
+/// A backup that is complete and durable.
+#[derive(Debug, Clone)]
+pub struct Taken {
+    /// Its number at its location.
+    pub number: u64,
+    /// The cut that it holds.
+    pub summary: Summary,
+    /// The size of all its objects.
+    pub bytes: u64,
+    /// How much had to be written for it.
+    pub written_bytes: u64,
+}
+
+/// A later backup must never push out one that holds more.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the archives hold less of {group} than backup {number} does, so that backup stays the newest. If they were put \
+     back in time, restore from it. If this network was restored from something older, give it another destination"
+)]
+struct Behind {
+    group: Name,
+    number: u64,
+}
+
+/// The backup that a new one builds on.
+struct Base {
+    id: ManifestId,
+    manifest: Manifest,
+}
+
+/// Backs up the running network of `operator`.
+pub fn take(operator: &OperatorFolder, location: &Location, options: BackupOptions) -> Result<Taken> {
+    let admin = operator.admin()?;
+    take_from(operator, location, options, |id, runtime| LiveArchive::new(id, &admin, runtime))
+}
+
+/// The same, from the archives that `connect` gives for each try.
+pub fn take_from<S: Source>(
+    operator: &OperatorFolder,
+    location: &Location,
+    options: BackupOptions,
+    connect: impl Fn(NodeId, &Handle) -> S + Sync,
+) -> Result<Taken> {
+    let file = Setup::read(operator)?.file()?;
+    ensure!(
+        !file.archives.is_empty(),
+        "this network has no archives to back up: run `superbuilder admin add-archives`"
+    );
+    location.create().with_context(|| format!("cannot create {location}"))?;
+    let Workers { runtime, pool } = Workers::start()?;
+    let repository = Repository::open(location, options.credentials, runtime.handle())?;
+    pool.install(|| {
+        for _ in 0..MAX_TRIES {
+            let manifests = repository.manifests()?;
+            let base = newest_intact(&repository, &manifests)?;
+            let is_ours =
+                base.as_ref().is_none_or(|it| it.manifest.network_key == file.network.builders[0].key);
+            ensure!(is_ours, "{location} holds the backups of another network");
+            let number = manifests.last().map_or(1, |last| last.number + 1);
+            let writer =
+                Writer::new(&repository, number, base.as_ref().map(|it| &it.manifest), options.verify)?;
+            let backup = Backup { operator, repository: &repository, writer, number, base };
+            if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
+                let pruned = repository.prune(options.keep);
+                return pruned
+                    .map(|()| taken)
+                    .with_context(|| format!("backup {number} is complete, but older ones stay"));
+            }
+        }
+        bail!("other backups to {location} keep overtaking this one")
+    })
+}
+
+fn newest_intact(repository: &Repository, manifests: &[ManifestId]) -> Result<Option<Base>> {
+    for &id in manifests.iter().rev() {
+        match repository.read_manifest(id) {
+            Ok(manifest) => return Ok(Some(Base { id, manifest })),
+            Err(error) => {
+                let damage = error.downcast::<Damage>()?;
+                tracing::warn!("{damage}, so this backup does not build on it");
+            }
+        }
+    }
+    Ok(None)
+}
+
+struct Backup<'a> {
+    operator: &'a OperatorFolder,
+    repository: &'a Repository,
+    writer: Writer<'a>,
+    number: u64,
+    base: Option<Base>,
+}
+
+impl Backup<'_> {
+    /// `None` if later backups have meanwhile been taken, and may have removed its objects.
+    fn take<S: Source>(mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Taken>> {
+        let mut tries = 0;
+        let (manifest, summary) = loop {
+            tries += 1;
+            match self.write_objects(&connect) {
+                Ok(Some(written)) => break written,
+                Ok(None) => {}
+                Err(error) if tries < MAX_TRIES && (error.is::<Unrestorable>() || error.is::<Behind>()) => {
+                    tracing::debug!("trying again: {error}");
+                    std::thread::sleep(RETRY_GAP);
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let Self { repository, number, .. } = self;
+        let id =
+            repository.write_manifest(number, self.base.map_or(number, |base| base.id.series), &manifest)?;
+        if repository.manifests()?.last().is_some_and(|newest| newest.number > number) {
+            let listed = repository.objects()?;
+            if manifest.objects().any(|object| !listed.contains_key(&object.id)) {
+                repository.remove(id.path())?;
+            }
+            return Ok(None);
+        }
+        let bytes = manifest.objects().map(|object| object.bytes).sum();
+        Ok(Some(Taken { number, summary, bytes, written_bytes: self.writer.written_bytes() }))
+    }
+
+    /// `None` if the logs turn out not to extend those of the base, which is then given up.
+    fn write_objects<S: Source>(
+        &mut self,
+        connect: impl Fn(NodeId) -> S,
+    ) -> Result<Option<(Manifest, Summary)>> {
+        let setup = Setup::read(self.operator)?;
+        let (file, base) = (&setup.file()?, self.base.as_ref().map(|base| &base.manifest));
+        let sources = &Vec::from_iter(file.archives.nodes().map(connect));
+        let Copied { cut, groups } = Copy { file, sources, base, writer: &self.writer }.run()?;
+        if let Some(base) = &self.base
+            && !base.is_extended_by(&cut)?
+        {
+            tracing::warn!(
+                "the logs do not go on from those of backup {}, so this is a full backup. That one stays until you remove {}",
+                base.id.number,
+                base.id.path()
+            );
+            self.base = None;
+            self.writer.forget_pieces();
+            return Ok(None);
+        }
+        let setup = self.writer.write(&wire::encode(&setup))?;
+        Ok(Some((Manifest { network_key: file.network.builders[0].key, setup, groups }, Summary::of(&cut))))
+    }
+}
+
+impl Base {
+    fn is_extended_by(&self, cut: &Cut) -> Result<bool, Behind> {
+        let mut is_extended = true;
+        for (&group, earlier) in &self.manifest.groups {
+            let Some(kept) = cut.groups.get(&group) else { continue };
+            let history = kept.log.history_to(kept.index);
+            // A group that was withdrawn may have left its name to another.
+            if kept.log.key() == earlier.key && history.end().rank() < earlier.end.rank() {
+                return Err(Behind { group, number: self.id.number });
+            }
+            is_extended &= earlier.mark.is_none_or(|mark| history.contains(&mark));
+        }
+        Ok(is_extended)
+    }
+}

@@ -1,0 +1,63 @@
+//! `superbuilder backup`
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use rustix::fs::Mode;
+use sb_backup::{BackupOptions, Credentials, Location, Taken};
+
+use crate::output::{note, say};
+use crate::status::Operator;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// A folder, or s3://BUCKET/PREFIX. It will hold every secret key of the network, unencrypted.
+    destination: Location,
+    /// How many of the newest backups to keep there.
+    #[arg(long, default_value_t = 3, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(2..))]
+    keep: u64,
+    // Gain: an object that has rotted in the store is found and written again, so that later backups do not inherit
+    // the damage. Off because it reads the whole backup. Turn it on once a day. Journal: journal/backups.md.
+    /// First read the last backup back, and write again whatever is damaged.
+    #[arg(long)]
+    verify: bool,
+    #[command(flatten)]
+    store: Store,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+/// How to get into an S3-compatible store.
+#[derive(clap::Args)]
+pub(crate) struct Store {
+    // Gain: no keys need be kept on a machine in a cloud. Off because elsewhere the command would wait for a metadata
+    // service that is not there. Turn it on where the machine has a role. Journal: journal/backups.md.
+    /// Without AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, use the role of this machine or container.
+    #[arg(long)]
+    instance_credentials: bool,
+}
+
+impl Store {
+    pub(crate) fn credentials(&self) -> Credentials {
+        if self.instance_credentials { Credentials::Instance } else { Credentials::Environment }
+    }
+}
+
+pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Arguments) -> Result<ExitCode> {
+    // The store's library has no way to set a file's mode.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    let options = BackupOptions { keep, verify, credentials: store.credentials() };
+    let Taken { number, summary, bytes, written_bytes } =
+        sb_backup::take(&operator.open()?, &destination, options)?;
+    let [all_mb, written_mb] = [bytes, written_bytes].map(|bytes| bytes as f64 / 1e6);
+    say!(
+        "Backup {number} is complete in {destination}: {all_mb:.1} MB, with {written_mb:.1} MB newly written."
+    )?;
+    say!("{summary}")?;
+    if number == 1 {
+        note!(
+            "{destination} holds every secret key of the network, unencrypted: keep it as safe as the operator's folder."
+        );
+    }
+    Ok(ExitCode::SUCCESS)
+}

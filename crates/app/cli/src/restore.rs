@@ -1,0 +1,98 @@
+//! `superbuilder restore`
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use sb_backup::{Location, OutFolder, Restorable};
+use sb_node::{NetworkFile, OperatorFolder};
+use sb_protocol::Name;
+
+use crate::backup::Store;
+use crate::output::say;
+use crate::status::Operator;
+
+const WARNING: &str = "\
+Whatever the network did after the cut is lost, also what it acknowledged or called final. No bundle is split.
+An id that was alive after the cut, and has left no trace, will read as in_doubt.";
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// A backup's folder or s3://BUCKET/PREFIX. Or the data directory of one archive of each set, with --operator.
+    #[arg(required = true, value_name = "SOURCE")]
+    sources: Vec<Location>,
+    /// Where to write `operator/` and `hosts/`. It must be new or empty.
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+    /// Give a host a new address.
+    #[arg(long, value_name = "NAME=ADDRESS", value_parser = name_and_address)]
+    host: Vec<(Name, String)>,
+    /// Restore the backup with this number, and not the newest.
+    #[arg(long)]
+    number: Option<u64>,
+    // Gain: none; it is the operator's consent. Off because a restore gives up all that came after its cut. Turn it on
+    // once you have read what that is. Journal: journal/backups.md.
+    /// Go on, and give up what came after the cut. Without this, the source is only checked.
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    store: Store,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+fn name_and_address(text: &str) -> Result<(Name, String)> {
+    let (name, address) = text.split_once('=').context("expected NAME=ADDRESS")?;
+    Ok((name.parse()?, address.into()))
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
+    let (out, addresses) = (OutFolder::at(&arguments.out)?, BTreeMap::from_iter(arguments.host.clone()));
+    ensure!(addresses.len() == arguments.host.len(), "--host: a host is given two addresses");
+    sb_node::raise_open_files_limit()?;
+    let network = read(&arguments)?;
+    if let Some(number) = network.number() {
+        say!("Backup {number}.")?;
+    }
+    say!("{}\n\n{WARNING}\n", network.summary())?;
+    if !arguments.accept_data_loss {
+        network.check(&addresses)?;
+        bail!("the source is intact, and nothing has been written. To go on, give --accept-data-loss");
+    }
+    if !network.lay_out(&out, &addresses)? {
+        say!("This restore had been done already.")?;
+    }
+    advise(&arguments.out).map(|()| ExitCode::SUCCESS)
+}
+
+fn read(Arguments { sources, number, store, operator, .. }: &Arguments) -> Result<Restorable> {
+    let folders = Vec::from_iter(sources.iter().filter_map(Location::other_folder));
+    match &sources[..] {
+        [backup] if folders.is_empty() => Restorable::from_backup(backup, *number, store.credentials()),
+        _ if folders.len() < sources.len() => bail!("give either one backup, or archives' data directories"),
+        _ if number.is_some() => bail!("--number is for a backup, and {} is none", sources[0]),
+        _ => Restorable::from_archives(&folders, || {
+            operator.open().context("a restore from archives needs the operator's folder: give --operator")
+        }),
+    }
+}
+
+fn advise(out: &Path) -> Result<()> {
+    let (operator, hosts) = (out.join("operator"), out.join("hosts"));
+    if !hosts.exists() {
+        return say!("The network is laid out. Run `superbuilder up --directory {}`.", out.display());
+    }
+    let file = NetworkFile::load(&OperatorFolder::open(&operator)?.network_file())?;
+    say!("network: {}\ngateways: {}\n", file.network.name, file.gateway_urls().join(" "))?;
+    say!(
+        "1. Stop every node of the old network for good. None can join this one, but clients could still reach it."
+    )?;
+    say!("2. Copy each folder in {} to its host, with its permissions. The data is in it.", hosts.display())?;
+    say!("3. There, run `superbuilder host FOLDER`, without --found.")?;
+    say!("4. From now on use {} as the operator's folder, and take a backup.", operator.display())?;
+    if !file.founding.is_empty() || file.announcement.is_some() {
+        say!("5. A group was being added: run `superbuilder admin finish`.")?;
+    }
+    Ok(())
+}

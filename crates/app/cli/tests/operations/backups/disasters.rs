@@ -1,0 +1,182 @@
+//! Losses that no override can mend.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use sb_node::{NodeConfig, OperatorFolder};
+use sb_protocol::{Name, NodeId};
+
+use super::buyers::Buyers;
+use super::{assert_refused, copy, cut_in, files_in, lose_everything, restore_and_start};
+use crate::PAYMENTS;
+use crate::fleet::Fleet;
+
+fn node_folder(id: NodeId) -> String {
+    format!("nodes/{}.{}", id.group, id.number)
+}
+
+fn node_on(fleet: &Fleet, host: u8, group: Name) -> NodeId {
+    fleet.nodes_on(host).into_iter().find(|id| id.group == group).unwrap()
+}
+
+fn archive_data(fleet: &Fleet, host: u8, set: usize) -> PathBuf {
+    let id = node_on(fleet, host, fleet.file().archives.0[set].name);
+    fleet.path(&format!("machine-{host}/{}/data", node_folder(id)))
+}
+
+#[tokio::test]
+async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network_back() {
+    let mut fleet = Fleet::found(3).await;
+    let config = |fleet: &Fleet| {
+        fleet.path(&format!("hosts/h1/{}/node.toml", node_folder(node_on(fleet, 1, PAYMENTS))))
+    };
+    let policy = toml::toml! { deny = ["0x0101010101010101010101010101010101010101"] };
+    NodeConfig::edit(&config(&fleet), |config| config.policy = policy.clone()).unwrap();
+    let buyers = Buyers::start(&fleet).await;
+    assert!(fleet.run("backup safe").await.unwrap().contains("every secret key"));
+    let receipt = fleet.run(&format!(
+        "receipt {} --json --gateway {}",
+        buyers.buy().await,
+        fleet.file().gateway_urls()[0]
+    ));
+    fs::write(fleet.path("receipt.json"), receipt.await.unwrap()).unwrap();
+    let begun = SystemTime::now();
+    let stated = cut_in(&fleet.run("backup safe").await.unwrap());
+    buyers.buy().await;
+    let old = fleet.file();
+    copy(&fleet.path("operator"), &fleet.path("old-operator"));
+    lose_everything(&mut fleet, 0..3).await;
+    buyers.stop();
+
+    let asked = fleet.run("restore safe --out restored").await.unwrap_err();
+    assert!(asked.contains("--accept-data-loss") && !fleet.path("restored").exists(), "{asked}");
+    let new_address = fleet.address(101);
+    let cut = restore_and_start(&mut fleet, &format!("safe --host h1={new_address}")).await;
+
+    assert_eq!((cut_in(&asked), cut), (stated, stated));
+    assert!(cut + Duration::from_secs(2) > begun, "the backup was older than its command");
+    assert!(buyers.check(&fleet, cut).await > 0);
+    fleet.run("verify receipt.json --network operator/network.toml").await.unwrap();
+    assert_eq!(NodeConfig::load(&config(&fleet)).unwrap().policy, policy);
+    assert_eq!(fleet.file().nodes[&node_on(&fleet, 1, PAYMENTS)].address, new_address);
+    assert!(fleet.file().members().iter().all(|id| !old.nodes.contains_key(id)));
+    fs::copy(fleet.path("operator/network.toml"), fleet.path("old-operator/network.toml")).unwrap();
+    let old_admin = OperatorFolder::open(&fleet.path("old-operator")).unwrap().admin().unwrap();
+    assert!(old_admin.statuses(fleet.file().members()).await.values().all(Result::is_err));
+    assert!(files_in(&fleet.path("safe")).keys().all(|file| fs::metadata(file).unwrap().mode() & 0o077 == 0));
+
+    // It is a network like any other, whose backups go on where they were.
+    fleet.change(&format!("replace-replica {}", node_on(&fleet, 2, PAYMENTS))).await;
+    let said = fleet.run("backup safe").await.unwrap();
+    assert!(said.contains("Backup 3 is complete") && !said.contains("full backup"), "{said}");
+}
+
+#[tokio::test]
+async fn two_hosts_of_three_are_lost_and_the_third_ones_archive_brings_the_network_back() {
+    let mut fleet = Fleet::found(3).await;
+    copy(&fleet.path("operator"), &fleet.path("stale"));
+    fleet.change(&format!("replace-replica {}", node_on(&fleet, 0, PAYMENTS))).await;
+    let buyers = Buyers::start(&fleet).await;
+    let lost_at = SystemTime::now();
+    fleet.destroy(0).await;
+    fleet.destroy(1).await;
+    fleet.stop(2).await;
+    buyers.stop();
+    fs::create_dir(fleet.path("kept")).unwrap();
+    for (from, to) in [(archive_data(&fleet, 2, 0), "archive"), (fleet.path("machine-2"), "machine")] {
+        fs::rename(from, fleet.path("kept").join(to)).unwrap();
+    }
+    ["operator", "hosts"]
+        .iter()
+        .for_each(|it| fs::rename(fleet.path(it), fleet.path("kept").join(it)).unwrap());
+    let before = files_in(&fleet.path("kept"));
+
+    let restore = |arguments| fleet.run(&format!("restore {arguments} --out restored --accept-data-loss"));
+    assert_refused(restore("kept/archive").await, "give --operator");
+    assert_refused(restore("kept/archive --operator stale").await, "out of date");
+    assert_refused(restore("kept/machine --operator kept/operator").await, "neither a backup nor");
+    assert_refused(restore("kept/archive --operator kept/operator --host h7=127.0.0.1").await, "no host h7");
+    let cut = restore_and_start(&mut fleet, "kept/archive --operator kept/operator").await;
+
+    assert!(cut + Duration::from_secs(2) > lost_at);
+    buyers.check(&fleet, cut).await;
+    assert!(files_in(&fleet.path("kept")) == before, "the restore has changed its source");
+}
+
+/// Copies that were made so once left 89 payments with 63 tickets.
+#[tokio::test]
+async fn copies_of_running_archives_that_are_made_one_group_after_another_split_nothing_in_any_order() {
+    let mut fleet = Fleet::init(3).await;
+    lose_everything(&mut fleet, []).await;
+    fleet.run("init hosts.toml --out . --scenario scenario.toml --set network.archive_sets=3").await.unwrap();
+    assert_eq!(fleet.file().archives.0.len(), 3);
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    let buyers = Buyers::start(&fleet).await;
+    for moment in 0..3 {
+        (0..3).for_each(|set| {
+            copy(&archive_data(&fleet, moment, set), &fleet.path(&format!("copy-{set}-{moment}")))
+        });
+        buyers.buy().await;
+        buyers.buy().await;
+    }
+    fleet.run("backup safe").await.unwrap();
+    buyers.buy().await;
+    buyers.stop();
+    copy(&fleet.path("operator"), &fleet.path("kept"));
+    assert_refused(fleet.run("restore copy-0-0 copy-1-0 --out restored").await, "of each set");
+
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    let copies = orders.map(|[a, b, c]| format!("copy-0-{a} copy-1-{b} copy-2-{c} --operator kept"));
+    for source in copies.iter().map(String::as_str).chain(["safe"]) {
+        lose_everything(&mut fleet, 0..3).await;
+        let cut = restore_and_start(&mut fleet, source).await;
+        assert!(buyers.check(&fleet, cut).await > 0, "{source}");
+    }
+}
+
+#[tokio::test]
+async fn a_network_that_was_put_back_as_a_whole_does_not_push_out_the_backup_that_has_more() {
+    let mut fleet = Fleet::found(3).await;
+    for host in 0..3 {
+        fleet.stop(host).await;
+    }
+    (0..3).for_each(|host| {
+        copy(&fleet.path(&format!("machine-{host}")), &fleet.path(&format!("image-{host}")))
+    });
+    (0..3).for_each(|host| fleet.boot(host, ""));
+    fleet.all_is_well().await;
+    let buyers = Buyers::start(&fleet).await;
+    for _ in 0..5 {
+        buyers.buy().await;
+    }
+    fleet.run("backup safe").await.unwrap();
+    buyers.stop();
+    for host in 0..3 {
+        fleet.destroy(host).await;
+    }
+    for host in 0..3 {
+        fs::rename(fleet.path(&format!("image-{host}")), fleet.path(&format!("machine-{host}"))).unwrap();
+        fleet.boot(host, "");
+    }
+    fleet.all_is_well().await;
+
+    assert_refused(fleet.run("backup safe").await, "the archives hold less");
+    let others = Buyers::start(&fleet).await;
+    let said =
+        crate::eventually("the new history is the longer", async || fleet.run("backup safe").await.ok())
+            .await;
+    assert!(said.contains("full backup"), "{said}");
+    for _ in 0..4 {
+        fleet.run("backup safe").await.unwrap();
+    }
+    others.stop();
+
+    for (source, buyers) in [("safe", others), ("safe --number 1", buyers)] {
+        lose_everything(&mut fleet, 0..3).await;
+        let cut = restore_and_start(&mut fleet, source).await;
+        buyers.check(&fleet, cut).await;
+    }
+}

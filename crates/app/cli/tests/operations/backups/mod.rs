@@ -1,0 +1,64 @@
+//! `superbuilder backup` and `superbuilder restore`.
+
+mod buyers;
+mod damage;
+mod disasters;
+mod interruptions;
+mod liars;
+mod s3;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::SystemTime;
+
+use crate::fleet::Fleet;
+
+/// Every machine that is left dies, and the operator's folders are lost.
+async fn lose_everything(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
+    for host in hosts {
+        fleet.destroy(host).await;
+    }
+    ["operator", "hosts"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
+}
+
+/// Restores from `source` and starts the three hosts. Returns the time of the cut that the command has stated.
+async fn restore_and_start(fleet: &mut Fleet, source: &str) -> SystemTime {
+    let said = fleet.run(&format!("restore {source} --out restored --accept-data-loss")).await.unwrap();
+    start_restored(fleet).await;
+    cut_in(&said)
+}
+
+async fn start_restored(fleet: &mut Fleet) {
+    for name in ["operator", "hosts"] {
+        fs::rename(fleet.path("restored").join(name), fleet.path(name)).unwrap();
+    }
+    fs::remove_dir_all(fleet.path("restored")).unwrap();
+    (0..3).for_each(|host| fleet.start(host, ""));
+    fleet.all_is_well().await;
+}
+
+fn cut_in(said: &str) -> SystemTime {
+    let time = said.lines().find_map(|line| line.strip_prefix("cut: ")).unwrap_or_else(|| panic!("{said}"));
+    chrono::DateTime::parse_from_rfc3339(time).unwrap().into()
+}
+
+/// Files of a running node may vanish meanwhile, so its exit status means nothing.
+fn copy(from: &Path, to: &Path) {
+    Command::new("cp").arg("-a").args([from, to]).output().unwrap();
+}
+
+/// Every file under `folder`, with its contents.
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| {
+        if path.is_dir() { files_in(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+    };
+    paths.flat_map(read).collect()
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<String, String>, words: &str) {
+    assert!(outcome.as_ref().is_err_and(|said| said.contains(words)), "expected `{words}`: {outcome:?}");
+}

@@ -1,0 +1,187 @@
+//! How much of each group's log a restore keeps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_group::{Reached, SealCheck};
+use sb_protocol::{Name, Network, PublicKey};
+use sb_replica::restore::History;
+use sb_store::fetch;
+
+use super::{Catalogues, GroupLog, Source, Unrestorable};
+use crate::cut::{Heard, LogSpan, greatest_cut};
+use crate::export::Listing;
+
+/// The greatest consistent cut of a network's logs.
+#[derive(Debug, Clone)]
+pub struct Cut {
+    /// By group.
+    pub groups: BTreeMap<Name, Kept>,
+}
+
+/// What one group keeps.
+#[derive(Debug, Clone)]
+pub struct Kept {
+    /// All that was read of its log.
+    pub log: GroupLog,
+    /// The last entry that it keeps.
+    pub index: u64,
+    /// The group's time there, since 1970.
+    pub time_ms: u64,
+    /// Its time at the end of the log.
+    pub end_time_ms: u64,
+}
+
+/// What the operator knows of the network whose logs are read.
+pub struct Known<'a> {
+    /// By the operator's file.
+    pub network: &'a Network,
+    /// The groups that are being added, and so may have no log yet.
+    pub founding: &'a BTreeSet<Name>,
+    /// Tells the operator's revisions from those that a thief has logged.
+    pub seal_check: SealCheck,
+}
+
+impl Cut {
+    /// The cut of `logs`. Nothing is kept that rests on a group of `network` which has none.
+    pub fn of(
+        logs: BTreeMap<Name, GroupLog>,
+        Known { network, seal_check, .. }: &Known,
+    ) -> Result<Self, Unrestorable> {
+        let histories = logs.iter().map(|(&group, log)| (group, log.history_to(u64::MAX))).collect();
+        let mut spans = BTreeMap::from_iter(network.groups().map(|group| (group, LogSpan::default())));
+        spans.extend(logs.iter().map(|(&group, log)| (group, span(log, &histories))));
+        let (cut, mut groups) = (greatest_cut(&spans), BTreeMap::new());
+        for (group, log) in logs {
+            let index = cut[&group];
+            if index < log.checkpoint.index() {
+                return Err(Unrestorable::NoCut { group, index });
+            }
+            let [kept, all] = [index, u64::MAX].map(|index| reached(&log, index));
+            let mut later = kept.revisions.iter().filter(|it| it.network.revision > network.revision);
+            if let Some(logged) = later.rfind(|it| seal_check.0(it)).map(|it| it.network.revision) {
+                return Err(Unrestorable::OldFile { group, logged, own: network.revision });
+            }
+            groups.insert(group, Kept { log, index, time_ms: kept.time_ms, end_time_ms: all.time_ms });
+        }
+        Ok(Self { groups })
+    }
+
+    /// Every group keeps all that it had logged before this time.
+    pub fn time_ms(&self) -> u64 {
+        self.groups.values().map(|kept| kept.time_ms).min().unwrap_or(0)
+    }
+}
+
+fn span(log: &GroupLog, histories: &BTreeMap<Name, History>) -> LogSpan {
+    let before = log.checkpoint.heard().map(|heard| (log.checkpoint.index(), heard));
+    let entries = log.entries_to(u64::MAX);
+    let since =
+        entries.flat_map(|entry| entry.payload.heard().iter().map(|heard| (entry.position.index, heard)));
+    let heard = before.chain(since).map(|(at, heard)| {
+        let needed = histories.get(&heard.group).and_then(|history| history.needed_for(&heard.mark));
+        // No length of a log is enough for a mark of a branch that the log has not taken.
+        Heard { at, group: heard.group, index: needed.unwrap_or(u64::MAX) }
+    });
+    LogSpan { last: log.end().index(), heard: heard.collect() }
+}
+
+fn reached(log: &GroupLog, index: u64) -> Reached {
+    let commands = log.entries_to(index).flat_map(|entry| entry.payload.commands());
+    Reached::by(&log.checkpoint.manifest.head, commands.map(|command| &command[..]))
+}
+
+/// The cut of some stopped archives.
+pub struct Survivors<'a, S> {
+    /// Each log in it begins at the newest checkpoint that is intact and not beyond the cut.
+    pub cut: Cut,
+    /// By group, the archive that has the frames of that checkpoint.
+    pub sources: BTreeMap<Name, &'a S>,
+    /// The damage for which a log ends earlier than its archive's did.
+    pub damage: Vec<Unrestorable>,
+}
+
+impl<'a, S: Source> Survivors<'a, S> {
+    /// Reads and checks all that a restore needs.
+    pub fn read(sources: &'a [S], known: &Known) -> Result<Self, Unrestorable> {
+        let (network, catalogues) = (known.network, Catalogues::of(sources));
+        let (mut logs, mut holders, mut damage) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        for group in network.groups() {
+            let key = network.key(group).expect("it is one of the network's");
+            let candidates = catalogues.holders(group, &key);
+            if candidates.is_empty() && known.founding.contains(&group) {
+                continue;
+            }
+            let (log, shortfall) = longest_log(group, key, &candidates)?;
+            damage.extend(shortfall);
+            logs.insert(group, log);
+            holders.insert(group, candidates);
+        }
+        let (mut cut, mut sources) = (Cut::of(logs, known)?, BTreeMap::new());
+        for (&group, kept) in &mut cut.groups {
+            sources.insert(group, kept.move_to_intact_checkpoint(group, &holders[&group])?);
+        }
+        Ok(Self { cut, sources, damage })
+    }
+}
+
+/// The log that reaches furthest, from the oldest checkpoint that leads there, and any damage that ends it.
+fn longest_log<S: Source>(
+    group: Name,
+    key: PublicKey,
+    holders: &[(&S, &Listing)],
+) -> Result<(GroupLog, Option<Unrestorable>), Unrestorable> {
+    let mut best: Result<(GroupLog, _), _> = Err(Unrestorable::NoLog(group));
+    for &(source, listing) in holders {
+        for &index in &listing.checkpoints {
+            match source
+                .checkpoint(group, &key, index)
+                .map(|checkpoint| GroupLog::new(group, key, checkpoint))
+            {
+                Ok(mut log) => {
+                    let shortfall = log.read_all(source, &listing.holding).err();
+                    let is_whole = shortfall.is_none();
+                    if !best.as_ref().is_ok_and(|(best, _)| best.end().rank() >= log.end().rank()) {
+                        best = Ok((log, shortfall));
+                    }
+                    if is_whole {
+                        return best;
+                    }
+                }
+                Err(error) => best = best.or(Err(error)),
+            }
+        }
+    }
+    best
+}
+
+impl Kept {
+    /// Begins the log at the newest checkpoint before the cut whose frames are all there. Returns who has them.
+    fn move_to_intact_checkpoint<'a, S: Source>(
+        &mut self,
+        group: Name,
+        holders: &[(&'a S, &Listing)],
+    ) -> Result<&'a S, Unrestorable> {
+        let offers =
+            holders.iter().flat_map(|&(source, it)| it.checkpoints.iter().map(move |&index| (index, source)));
+        let usable = self.log.checkpoint.index()..=self.index;
+        let mut offers = Vec::from_iter(offers.filter(|(index, _)| usable.contains(index)));
+        offers.sort_by_key(|&(index, _)| index);
+        let mut failure = Unrestorable::NoCut { group, index: self.index };
+        while let Some((index, source)) = offers.pop() {
+            let intact = source.checkpoint(group, &self.log.key(), index).and_then(|checkpoint| {
+                fetch::ranges(&checkpoint.manifest)
+                    .try_for_each(|range| source.frames(group, range).map(drop))?;
+                Ok(checkpoint)
+            });
+            match intact {
+                Ok(checkpoint) if checkpoint.end() == self.log.history_to(index).end() => {
+                    self.log.checkpoint = checkpoint;
+                    return Ok(source);
+                }
+                Ok(_of_another_branch) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}

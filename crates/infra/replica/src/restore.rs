@@ -1,0 +1,78 @@
+//! Making a replica's disk from a checkpoint and entries that archives have kept.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use sb_host::{Disk, Fatal};
+use sb_store::fetch;
+
+use crate::{
+    Checkpoint, Entry, Generation, Mark, Membership, ReplicaConfig, archive::End, log::SnapshotMeta, wal,
+};
+
+/// What a committed log says about itself.
+#[derive(Debug, Clone)]
+pub struct History(SnapshotMeta);
+
+impl History {
+    /// That of `checkpoint` and the `entries` that follow it.
+    pub fn of<'a>(checkpoint: &Checkpoint, entries: impl IntoIterator<Item = &'a Entry>) -> Self {
+        let mut meta = checkpoint.snapshot_meta.clone();
+        for entry in entries {
+            meta.position = entry.position;
+            meta.lineage.extend(entry);
+            meta.archival.extend(entry, meta.archival.end.then(entry));
+            entry.payload.members().into_iter().for_each(|members| meta.members.clone_from(members));
+        }
+        Self(meta)
+    }
+
+    /// Where the log ends.
+    pub fn end(&self) -> End {
+        self.0.archival.end
+    }
+
+    /// The mark of the last entry that a leader wrote.
+    pub fn mark(&self) -> Option<Mark> {
+        self.0.lineage.mark(self.0.members.epoch)
+    }
+
+    /// Whether `mark` is surely of this log's past.
+    pub fn contains(&self, mark: &Mark) -> bool {
+        self.0.lineage.accounts_for(mark, 0) && !self.0.lineage.is_too_old(mark)
+    }
+
+    /// How far this log must be kept for a group that has heard `mark`. `None` if it lacks what is marked.
+    pub fn needed_for(&self, mark: &Mark) -> Option<u64> {
+        let SnapshotMeta { members, lineage, archival, .. } = &self.0;
+        if mark.progress.epoch < members.epoch || archival.forged.contains(&mark.lead) && !self.contains(mark)
+        {
+            return Some(0);
+        }
+        lineage.accounts_for(mark, members.epoch).then_some(mark.progress.position.index)
+    }
+
+    /// The entry with which these `voters`, and no earlier member, go on in the generation `number`.
+    pub fn next_generation(&self, number: u64, voters: BTreeSet<u16>, commands: Vec<Bytes>) -> Entry {
+        let old = &self.0.members;
+        let retired =
+            old.all().chain(old.retired.iter().copied()).filter(|it| !voters.contains(it)).collect();
+        let members = Membership { voters, learners: BTreeSet::new(), retired, ..old.clone() };
+        Generation { number, members, forged: Vec::new(), commands }.into_entry(self.0.position, 0)
+    }
+}
+
+/// Makes `disk`, which holds only the frames of `checkpoint`, that of a replica which has committed `entries` after
+/// it. Blocks.
+pub fn lay_out(
+    disk: &dyn Disk,
+    config: &ReplicaConfig,
+    checkpoint: &Checkpoint,
+    entries: Vec<Entry>,
+) -> Result<(), Fatal> {
+    // No command can have foreseen the hash of a log that holds it, so none can imitate a record.
+    let salt = crc32fast::hash(&History::of(checkpoint, &entries).end().hash.0);
+    wal::write_committed(disk, config, entries, salt)?;
+    wal::claim_disk(disk, config)?;
+    Ok(fetch::install(disk, &checkpoint.manifest)?)
+}

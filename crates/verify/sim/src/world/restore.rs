@@ -1,0 +1,66 @@
+//! Restoring the whole network from archives' disks, with the code that `superbuilder restore` runs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_archive::{
+    StoppedArchive,
+    restore::{Disks, Known, Source, Survivors, Unrestorable},
+};
+use sb_group::SealCheck;
+use sb_host::{Disk, MemoryDisk};
+use sb_store::fetch;
+
+use super::EPOCH_MS;
+use crate::{Story, plan::group_key};
+
+impl Story {
+    /// Switches every machine off, and starts new ones at the greatest consistent cut of `archives`, which are
+    /// copies of at least one disk of each set. Returns the story's time before which nothing is lost.
+    ///
+    /// Replicas and archives get new numbers. Gateways keep theirs, and have empty disks.
+    pub fn restore(&mut self, archives: &[MemoryDisk]) -> Result<u64, Unrestorable> {
+        let open =
+            |disk: &MemoryDisk| StoppedArchive::open(Arc::new(disk.copy())).expect("it is an archive's");
+        let sources = Vec::from_iter(archives.iter().map(open));
+        let known =
+            Known { network: &self.world.network, founding: &[].into(), seal_check: SealCheck::accept_all() };
+        let Survivors { cut, sources, .. } = Survivors::read(&sources, &known)?;
+
+        for id in self.nodes() {
+            self.kill(id);
+            self.world.switched_off.extend((!id.is_gateway()).then_some(id));
+        }
+        self.wait_ms(1);
+        self.forget_outcomes();
+        let first = self.world.nodes.iter().map(|node| node.id.number + 1).max().unwrap_or(0);
+        self.world.draft(|network, archives| {
+            let renumber = |members: &mut Vec<u16>| *members = (first..).take(members.len()).collect();
+            network.ledgers.iter_mut().for_each(|it| renumber(&mut it.members));
+            network.builders.iter_mut().for_each(|it| renumber(&mut it.members));
+            archives.0.iter_mut().for_each(|it| renumber(&mut it.members));
+        });
+
+        let (network, archives) = (&*self.world.network, self.world.archives());
+        let new = BTreeMap::from_iter(self.nodes().into_iter().map(|id| (id, Arc::new(MemoryDisk::new()))));
+        let disks = &new.iter().map(|(&id, disk)| (id, disk.clone() as Arc<dyn Disk>)).collect();
+        let keys = &network.groups().map(|group| (group, group_key(group))).collect();
+        let disks = Disks { network, archives, keys, disks, cut: &cut };
+        for (&group, kept) in &cut.groups {
+            for range in fetch::ranges(&kept.log.checkpoint().manifest) {
+                let frames = [(range, sources[&group].frames(group, range)?)];
+                disks.write_frames(group, &frames).expect("a new disk does not fail");
+            }
+        }
+        new.keys().for_each(|&id| disks.finish(id).expect("a new disk does not fail"));
+        for (id, disk) in new {
+            if id.is_gateway() {
+                self.wipe(id);
+                self.publish(id);
+                self.boot(id);
+            } else {
+                self.world.add_node_on(id, disk);
+            }
+        }
+        Ok(cut.time_ms().saturating_sub(EPOCH_MS))
+    }
+}

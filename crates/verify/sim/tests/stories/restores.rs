@@ -1,0 +1,281 @@
+//! The whole network is restored from copies of archives' disks, however old, uneven or damaged those are.
+
+use sb_archive::restore::Unrestorable;
+use sb_client::{ApiError, api};
+use sb_host::{Disk, MemoryDisk};
+use sb_protocol::{ArchiveSet, BundleId, Name, NodeId, Status, Step};
+use sb_sim::Story;
+
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, GIG, SHOP, TICKETS, buy_seats,
+    chance::{Dice, tell_all},
+    genesis,
+    machines::override_on,
+};
+
+const USERS: u64 = 20;
+/// Healthy clocks differ by less.
+const CLOCK_ERROR_MS: u64 = 10;
+const LIFETIME_S: u32 = 8;
+const TILL: u64 = 99;
+
+/// A story whose clients buy tickets and pay tips, and remember what they were told, and when.
+struct Shop {
+    story: Story,
+    sent: Vec<Sent>,
+}
+
+struct Sent {
+    id: BundleId,
+    saved_ms: u64,
+    applied: Option<(u64, Status)>,
+}
+
+impl Shop {
+    /// Each of `apart` has a set of archives of its own.
+    fn open(seed: u64, apart: &[Name]) -> Self {
+        let mut story =
+            Story::found_with_tiny_files(seed, Story::network(&CASH_AND_TICKETS), genesis(USERS, 100_000));
+        story.revise_archives(|sets| {
+            sets.0[0].groups.retain(|group| !apart.contains(group));
+            sets.0.extend(apart.iter().map(|&group| ArchiveSet {
+                name: set_of(group),
+                members: vec![0, 1, 2],
+                groups: vec![group],
+            }));
+        });
+        story.wait_ms(3000);
+        Self { story, sent: Vec::new() }
+    }
+
+    fn trade(&mut self, duration_ms: u64) {
+        let (end_ms, story) = (self.story.now_ms() + duration_ms, &mut self.story);
+        while story.now_ms() < end_ms {
+            let (buyer, seat) = (Story::user(self.sent.len() as u64 / 2 % USERS), story.now_ms() as u32);
+            let tip = vec![Step::transfer(CASH, buyer.address(), Story::user(TILL).address(), 1)];
+            let bundles =
+                [buy_seats(buyer.address(), CASH, seat, 1), tip].map(|it| story.sign(&buyer, LIFETIME_S, it));
+            let ids = story.send_all(&bundles);
+            self.sent.extend(ids.into_iter().map(|id| Sent { id, saved_ms: story.now_ms(), applied: None }));
+            let open =
+                Vec::from_iter(self.sent.iter_mut().filter(|it| it.applied.is_none()).take(api::MAX_ITEMS));
+            let reports =
+                story.ask(0, api::GetStatuses { ids: open.iter().map(|it| it.id).collect() }).unwrap();
+            for (sent, report) in open.into_iter().zip(reports) {
+                let status =
+                    report.0.ok().map(|it| it.status).filter(|it| matches!(it, Status::Applied { .. }));
+                sent.applied = status.map(|status| (story.now_ms(), status));
+            }
+            story.wait_ms(end_ms.saturating_sub(story.now_ms()).min(100));
+        }
+    }
+
+    fn copy(&self, set: Name, place: usize) -> MemoryDisk {
+        self.story.back_up(self.story.members(set)[place])
+    }
+
+    /// Restores, and checks every promise. Returns the time of the cut, and how many ids are in doubt.
+    fn restore(&mut self, copies: &[MemoryDisk]) -> Result<(u64, usize), Unrestorable> {
+        let story = &mut self.story;
+        let cut_ms = story.restore(copies)?;
+        story.heal();
+        story.wait_ms(u64::from(LIFETIME_S) * 1000 + 4000);
+        let (mut purchases, mut tips, sent) = (0, 0, self.sent.len());
+        self.sent.retain_mut(|Sent { id, saved_ms, applied }| {
+            let status = story.ask(0, api::GetStatus { id: *id }).map(|report| report.status);
+            if let Some((_, told)) = applied.filter(|(told_ms, _)| told_ms + CLOCK_ERROR_MS < cut_ms) {
+                assert_eq!(status, Ok(told), "{id} was told before the cut");
+            }
+            match status {
+                Ok(Status::Applied { .. }) if id.single_on().is_some() => tips += 1,
+                Ok(Status::Applied { .. }) => purchases += 1,
+                Ok(Status::Failed(_)) => {}
+                Err(ApiError::InDoubt) => {
+                    assert!(*saved_ms + CLOCK_ERROR_MS >= cut_ms, "{id} was saved before the cut")
+                }
+                ref other => panic!("{id} was acknowledged, and reads as {other:?}"),
+            }
+            *applied = status.clone().ok().map(|status| (story.now_ms(), status));
+            status.is_ok()
+        });
+        let event = story.ask(0, api::GetEvent { ledger: TICKETS, event: GIG }).unwrap().value.unwrap();
+        assert_eq!((story.balance(CASH, SHOP), event.seats - event.seats_left), (Ok(purchases), purchases));
+        assert_eq!(story.balance(CASH, Story::user(TILL).address()), Ok(tips));
+
+        let (in_doubt, before) = (sent - self.sent.len(), self.sent.len());
+        self.trade(3000);
+        assert!(self.sent[before..][..2].iter().all(|it| it.applied.is_some()), "the network does not serve");
+        Ok((cut_ms, in_doubt))
+    }
+
+    /// From now on, `archive` hears from no other archive, and nothing of `group`.
+    fn starve(&mut self, archive: NodeId, group: Name) {
+        self.story.lose(move |_, from, to, _| to == archive && [group, archive.group].contains(&from.group));
+    }
+}
+
+fn set_of(group: Name) -> Name {
+    Name::new(&format!("of-{group}"))
+}
+
+#[test]
+fn a_copy_from_any_moment_of_a_slot_loses_only_what_came_after_it() {
+    for age_ms in (0..1000).step_by(125) {
+        let mut shop = Shop::open(age_ms, &[]);
+        shop.trade(4000 + age_ms);
+        let (copy, copied_ms) = (shop.copy(Story::ARCHIVES, 0), shop.story.now_ms());
+        shop.trade(2500);
+
+        let (cut_ms, in_doubt) = shop.restore(&[copy]).unwrap();
+
+        assert!(
+            (copied_ms - 1100..=copied_ms + CLOCK_ERROR_MS).contains(&cut_ms),
+            "{cut_ms} for {copied_ms}"
+        );
+        assert!(in_doubt > 0);
+    }
+}
+
+#[test]
+fn an_archive_that_lags_for_one_group_takes_the_others_back_too() {
+    for group in [BUILDER, CASH, TICKETS] {
+        let mut shop = Shop::open(1, &[]);
+        shop.trade(4000);
+        let starved_ms = shop.story.now_ms();
+        shop.starve(shop.story.archives()[2], group);
+        // Long enough for several checkpoints of the others, which must not push out those before the cut.
+        shop.trade(15_000);
+
+        let (cut_ms, _) = shop.restore(&[shop.copy(Story::ARCHIVES, 2)]).unwrap();
+
+        assert!(cut_ms.abs_diff(starved_ms) < 1100, "{cut_ms} for {starved_ms}");
+    }
+}
+
+#[test]
+fn copies_of_three_sets_that_are_made_one_after_another_split_nothing_in_any_order() {
+    let sets = [Story::ARCHIVES, set_of(CASH), set_of(TICKETS)];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut shop = Shop::open(2, &[CASH, TICKETS]);
+        shop.trade(4000);
+        let copies = order.map(|place| {
+            shop.trade(1200);
+            shop.copy(sets[place], place)
+        });
+
+        assert!(shop.restore(&copies).unwrap().1 > 0);
+    }
+}
+
+#[test]
+fn copies_that_are_too_far_apart_are_refused_and_so_is_a_missing_set() {
+    let mut shop = Shop::open(3, &[CASH]);
+    shop.trade(2000);
+    let early = shop.copy(set_of(CASH), 0);
+    shop.trade(30_000);
+    let late = shop.copy(Story::ARCHIVES, 0);
+
+    assert_eq!(shop.restore(&[late.copy()]), Err(Unrestorable::NoLog(CASH)));
+    assert!(matches!(shop.restore(&[early, late]), Err(Unrestorable::NoCut { .. })));
+}
+
+/// By indexes alone, the ledger's log would seem to reach all that the builder group has heard of it.
+#[test]
+fn a_long_branch_that_a_recovery_has_given_up_does_not_pass_for_the_one_that_was_heard() {
+    let mut shop = Shop::open(4, &[CASH]);
+    shop.trade(3000);
+    let (lone, survivor) =
+        (NodeId { group: set_of(CASH), number: 0 }, crate::machines::follower(&mut shop.story, CASH));
+    shop.story.lose(move |_, from, to, _| {
+        [from, to].contains(&survivor)
+            || to.group == lone.group && to != lone && (from.group == CASH || from == lone)
+    });
+    let forked_ms = shop.story.now_ms();
+    for _ in 0..300 {
+        let step = Step::transfer(CASH, Story::user(1).address(), Story::user(2).address(), 1);
+        let single = shop.story.sign(&Story::user(1), LIFETIME_S, vec![step]);
+        shop.story.send(&single).unwrap();
+    }
+    let branch = shop.story.back_up(lone);
+    shop.story.kill(lone);
+    crate::machines::kill_all_but(&mut shop.story, survivor);
+    shop.story.begin_recovery(survivor);
+    assert!(shop.story.operate(survivor, sb_replica::Operation::AcceptLoss));
+    // The other set's archive keeps its old checkpoints, since it hears nothing of this one's progress.
+    let witness = NodeId { group: Story::ARCHIVES, number: 0 };
+    shop.story.lose(move |_, from, to, _| to == witness && [lone.group, witness.group].contains(&from.group));
+    shop.story.finish_recovery(survivor);
+    shop.trade(3000);
+    assert!(
+        shop.sent
+            .iter()
+            .any(|it| it.saved_ms > forked_ms && it.id.single_on().is_none() && it.applied.is_some())
+    );
+
+    let (cut_ms, in_doubt) = shop.restore(&[branch, shop.story.back_up(witness)]).unwrap();
+
+    assert!(cut_ms + 1100 > forked_ms && in_doubt > 0);
+}
+
+#[test]
+fn a_restored_network_can_be_recovered_and_restored_again() {
+    let mut shop = Shop::open(5, &[]);
+    for group in [CASH, BUILDER] {
+        shop.trade(2000);
+        shop.restore(&[shop.copy(Story::ARCHIVES, 1)]).unwrap();
+        let survivor = shop.story.members(group)[0];
+        shop.story.kill(survivor);
+        shop.story.wipe(survivor);
+        crate::machines::kill_peers(&mut shop.story, survivor);
+        shop.story.boot(survivor);
+        override_on(&mut shop.story, survivor);
+    }
+    shop.trade(2000);
+    shop.restore(&[shop.copy(Story::ARCHIVES, 1)]).unwrap();
+}
+
+/// Each file is copied at another moment, as `cp` would on a slow disk, and one may be damaged or missing too.
+fn uneven_copy(shop: &mut Shop, dice: &mut Dice, set: Name, is_damaged: bool) -> MemoryDisk {
+    let (copy, place) = (MemoryDisk::new(), dice.below(3) as usize);
+    let mut names = shop.copy(set, place).list().unwrap();
+    let victim = names[dice.below(names.len() as u64) as usize].0.clone();
+    let (mut disk, count) = (shop.copy(set, place), names.len() as u64);
+    while !names.is_empty() {
+        let (name, _) = names.swap_remove(dice.below(names.len() as u64) as usize);
+        if dice.below(count) < 4 {
+            shop.trade(dice.below(200));
+            disk = shop.copy(set, place);
+        }
+        let Some((_, length)) = disk.list().unwrap().into_iter().find(|it| it.0 == name) else { continue };
+        let mut bytes = vec![0; length as usize];
+        disk.read(&name, 0, &mut bytes).unwrap();
+        if is_damaged && length > 0 && name == victim {
+            bytes[dice.below(length) as usize] ^= 0x10;
+        }
+        copy.write(&name, 0, &bytes).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn uneven_copies_of_running_archives_are_restored_whole_and_damaged_ones_whole_or_not_at_all() {
+    tell_all(0..12, |seed| {
+        let mut dice = Dice(seed);
+        let apart = &[CASH, BUILDER][..dice.below(3) as usize];
+        let mut shop = Shop::open(seed, apart);
+        shop.trade(1000 + dice.below(12_000));
+        if dice.below(2) == 0 {
+            let leader = shop.story.leader(dice.pick(&[BUILDER, CASH, TICKETS]));
+            shop.story.kill(leader);
+            shop.trade(dice.below(1500));
+        }
+        let is_damaged = seed % 2 == 1;
+        let sets = apart.iter().map(|&group| set_of(group)).chain([Story::ARCHIVES]);
+        let copies = Vec::from_iter(sets.map(|set| uneven_copy(&mut shop, &mut dice, set, is_damaged)));
+        shop.trade(dice.below(2000));
+
+        let restored = shop.restore(&copies);
+
+        assert!(is_damaged || restored.is_ok(), "{restored:?}");
+    });
+}
