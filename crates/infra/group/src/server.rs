@@ -586,6 +586,7 @@ impl<L: Leader> Server<L> {
             if mark.unprotected_in.is_some() || lead.witness.challenge(host, network, &route, mark) {
                 return;
             }
+            lead.latest_marks.hear_pong(host, &route, &message);
             lead.witness.overhear(network, from.group, &message);
             self.note_heard(from.group, mark);
         }

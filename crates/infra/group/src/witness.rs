@@ -30,7 +30,7 @@ use sb_replica::{Heard, Machine, Mark, Replica};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupMachine, Message, RoleState, Route, SignedMark,
+    GroupMachine, Message, RoleState, Route, SignedMark, Stamp,
     format::StoredWitness,
     signed_mark::{OwnMarks, Tellable},
 };
@@ -261,15 +261,27 @@ impl Witness {
     }
 }
 
-/// The latest of the marks that each group has sent for keeping. A lead never goes back by those, but from a snapshot.
+/// Each group's latest archived mark, and its latest unprotected one. A lead never goes back by those, but from a snapshot.
 #[derive(Default)]
-pub struct LatestMarks(BTreeMap<Name, SignedMark>);
+pub struct LatestMarks(BTreeMap<(Name, bool), SignedMark>);
 
 impl LatestMarks {
     /// Shows a lead that has gone back how far it had come. If a message was only late, nothing comes of that.
     pub fn hear(&mut self, host: &mut dyn Host, route: &Route, witness_message: &WitnessMessage) {
-        let WitnessMessage::Keep { signed, replaces: None } = *witness_message else { return };
-        let latest = self.0.entry(route.peer.group).or_insert(signed);
+        if let WitnessMessage::Keep { signed, replaces: None } = *witness_message {
+            self.compare(host, route, signed);
+        }
+    }
+
+    /// The same for the marks of pongs, which come more often.
+    pub fn hear_pong(&mut self, host: &mut dyn Host, route: &Route, message: &Message) {
+        if let Message::Pong { stamp: Stamp { mark: Some(signed), .. }, .. } = *message {
+            self.compare(host, route, signed);
+        }
+    }
+
+    fn compare(&mut self, host: &mut dyn Host, route: &Route, signed: SignedMark) {
+        let latest = self.0.entry((route.peer.group, signed.unprotected_in.is_some())).or_insert(signed);
         if latest.mark.lead == signed.mark.lead && latest.mark.progress > signed.mark.progress {
             WitnessMessage::Show(*latest).send_by(host, route);
         } else {
@@ -370,6 +382,11 @@ impl Marking {
                     .into_iter()
                     .for_each(|signed| WitnessMessage::Keep { signed, replaces: None }.send(host, to));
             }
+            // Other groups show their marks in answer to a new one, and without the archives it has none for them.
+            if is_unprotected {
+                let ask = WitnessMessage::Ask { nonce: None, acquaintance: Acquaintance::Stranger };
+                witnesses(network, me.group).filter(|it| !it.is_gateway()).for_each(|it| ask.clone().send(host, it));
+            }
         }
     }
 
@@ -414,8 +431,9 @@ impl Marking {
         let (now_ms, vouches) = (host.uptime_ms(), has_mark || !witness.is_gateway());
         hearing.vouched_ms = hearing.vouched_ms.or(vouches.then_some(now_ms));
         let Some(vouched_ms) = hearing.vouched_ms else { return };
+        // The archives get that time too. If they answer sooner, they vouch by themselves.
         if now_ms >= vouched_ms + HEARING_MS + 2 * network.delay_ms
-            || witnesses(network, group).all(|witness| hearing.sworn.contains(&witness))
+            || !replica.has_archives() && witnesses(network, group).all(|witness| hearing.sworn.contains(&witness))
         {
             replica.vouch(host);
         }

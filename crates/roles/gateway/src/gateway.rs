@@ -342,6 +342,7 @@ impl Process for Gateway {
                 }
                 (mut message, state) => {
                     let network = &self.config.network;
+                    self.latest_marks.hear_pong(host, &route, &message);
                     self.witness.overhear(network, group, &message);
                     // A leader on a snapshot has watches that no call has renewed. Asking again shows it the marks.
                     if let (Message::Notice { stamp, outcomes }, Some(state)) = (&mut message, state)

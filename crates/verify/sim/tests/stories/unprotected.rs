@@ -16,7 +16,7 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis,
     machines::{back_up, boot, follower, grow_back, has_stopped, kill, nodes, put_back, switch_off},
-    messages::{is_certificate, is_offer, is_vote, is_witness_message},
+    messages::{is_certificate, is_offer, is_vote},
 };
 
 const ARCHIVES: Name = Story::ARCHIVES;
@@ -235,16 +235,15 @@ fn replicas_that_run_on_after_a_recovery_can_tell_no_client_anything() {
     let mut story = start(4);
     let survivor = follower(&mut story, CASH);
     let is_old = move |id: NodeId| id.group == CASH && id != survivor;
-    let is_new = move |id: NodeId| id.group == ARCHIVES || id == survivor;
-    // A witness would stop them, by showing them a mark of the new generation.
-    story.lose(move |_, from, to, message| {
-        is_old(from) && is_new(to) || is_old(to) && (is_new(from) || is_witness_message(message))
-    });
+    story.lose(move |_, from, to, _| is_old(from) != is_old(to));
     story.wait_ms(1000);
     let status = try_recovery(&mut story, survivor);
     assert!(matches!(status, RecoveryStatus::Done { lost: 0, is_complete: true, .. }), "{status:?}");
 
+    // Nobody who holds a mark of the new generation is left to stop them.
     story.kill(survivor);
+    switch_off(&mut story, &[ARCHIVES, BUILDER, GATEWAYS]);
+    story.heal();
     restart(&mut story, &[GATEWAYS]);
     assert!(is_old(story.leader(CASH)), "the story needs the old replicas to go on");
     let signed = payment(&mut story, 1);
