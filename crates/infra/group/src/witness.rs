@@ -385,7 +385,9 @@ impl Marking {
             // Other groups show their marks in answer to a new one, and without the archives it has none for them.
             if is_unprotected {
                 let ask = WitnessMessage::Ask { nonce: None, acquaintance: Acquaintance::Stranger };
-                witnesses(network, me.group).filter(|it| !it.is_gateway()).for_each(|it| ask.clone().send(host, it));
+                witnesses(network, me.group)
+                    .filter(|it| !it.is_gateway())
+                    .for_each(|it| ask.clone().send(host, it));
             }
         }
     }
@@ -433,7 +435,8 @@ impl Marking {
         let Some(vouched_ms) = hearing.vouched_ms else { return };
         // The archives get that time too. If they answer sooner, they vouch by themselves.
         if now_ms >= vouched_ms + HEARING_MS + 2 * network.delay_ms
-            || !replica.has_archives() && witnesses(network, group).all(|witness| hearing.sworn.contains(&witness))
+            || !replica.has_archives()
+                && witnesses(network, group).all(|witness| hearing.sworn.contains(&witness))
         {
             replica.vouch(host);
         }

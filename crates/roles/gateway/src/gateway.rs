@@ -340,25 +340,21 @@ impl Process for Gateway {
                 (Message::Recovery(message), _) => {
                     self.notes.hear_recovery(&self.config.network, route.peer, &message)
                 }
-                (mut message, state) => {
+                (mut message, _) => {
                     let network = &self.config.network;
                     self.latest_marks.hear_pong(host, &route, &message);
                     self.witness.overhear(network, group, &message);
                     // A leader on a snapshot has watches that no call has renewed. Asking again shows it the marks.
-                    if let (Message::Notice { stamp, outcomes }, Some(state)) = (&mut message, state)
-                        && network.ledger(group).is_some()
+                    if let Message::Notice { stamp, outcomes } = &mut message
                         && self.witness.has_unchecked(network, group, stamp.mark)
                     {
                         outcomes.clear();
-                        state.watches.doubt_all();
+                        self.caller.lose_watches(group);
                     }
                     self.caller.receive(host, route, message)
                 }
             }
-            // A builder group asks the ledgers whether it has forgotten anything. A ledger asks nobody.
-            if self.config.network.ledger(group).is_some() {
-                self.caller.show_marks(group, self.witness.to_show(group));
-            }
+            self.caller.show_marks(group, self.witness.to_show(group));
         }
     }
 

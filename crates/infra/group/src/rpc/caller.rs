@@ -259,6 +259,11 @@ impl<T> Caller<T> {
         (trip_ms.unwrap_or(0) / 2).min(self.network.delay_ms)
     }
 
+    /// Has [`CallEvent::WatchesLost`] follow the events so far.
+    pub fn lose_watches(&mut self, group: Name) {
+        self.groups.entry(group).and_modify(|it| it.watches_lost = true);
+    }
+
     /// The next thing heard.
     pub fn next_event(&mut self) -> Option<CallEvent<T>> {
         self.events.pop_front().or_else(|| {

@@ -19,7 +19,7 @@ use crate::{Configuration, RecoveryMessage, SignedMark, TimeReading, WitnessMess
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum Message {
     /// One attempt at a request. Each attempt has a `serial` of its own. Only a leader answers.
-    /// A builder group's has a `mark` that covers the request, as a [`Stamp`]'s does. A gateway's call to a ledger has one of that ledger.
+    /// A builder group's has a `mark` that covers the request, as a [`Stamp`]'s does. A gateway's has one of the group that it calls.
     Call { serial: u64, request: Arc<Request>, mark: Option<SignedMark> },
     /// The answer to that attempt.
     Answer { serial: u64, stamp: Stamp, response: Response },
@@ -31,7 +31,7 @@ pub enum Message {
     /// The final statuses of watched bundles.
     Notice { stamp: Stamp, outcomes: Vec<(BundleId, Status)> },
     /// A gateway whose leader is slow to answer asks every replica which of these bundles are final.
-    /// It shows a ledger the same `marks` as with a call. A replica that does not account for them all stays silent.
+    /// It shows the same `marks` as with a call. A replica that does not account for them all stays silent.
     Poll { ids: Vec<BundleId>, marks: Vec<SignedMark> },
     /// Those that a replica knows to be. An outcome never changes, so it need not lead to tell one.
     /// The `mark` covers them, as a [`Stamp`]'s does.
