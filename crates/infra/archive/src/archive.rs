@@ -23,7 +23,7 @@ use crate::{
     exporting::{self, ExportJob},
     group::Group,
     job::{self, Finished},
-    message::{Exchange, PeerMessage},
+    message::{Exchange, Hello, PeerMessage},
     other_sets::OtherSets,
     peers::Peers,
 };
@@ -142,7 +142,9 @@ impl Archive {
         status.troubles.extend(
             (status.fsync_ms >= SLOW_FSYNC_MS).then(|| format!("a write took {} ms", status.fsync_ms)),
         );
-        status.troubles.extend(self.groups.iter().flat_map(|(&name, group)| group.troubles(shared, name)));
+        status
+            .troubles
+            .extend(self.groups.iter().flat_map(|(&name, group)| group.troubles(shared, name, now_ms)));
         status
     }
 
@@ -237,15 +239,14 @@ impl Archive {
 
     fn hear_archive(&mut self, host: &mut dyn Host, from: NodeId, message: PeerMessage) {
         let is_peer = from.group == self.shared.id.group;
-        if let PeerMessage::Hello(crate::message::Hello { revision, .. })
-        | PeerMessage::Progress { revision, .. } = message
+        if let PeerMessage::Hello(Hello { revision, .. }) | PeerMessage::Progress { revision, .. } = message
             && revision < self.revision()
         {
             send(host, from, &PeerMessage::Configuration((*self.shared.file).clone()));
         }
         match message {
             PeerMessage::Hello(hello) if is_peer => {
-                self.shared.must_renew |= self.shared.peers.shows_another_past(&hello);
+                self.shared.must_renew |= self.shared.peers.shows_another_past(host.uptime_ms(), &hello);
                 self.shared.peers.hear(host.uptime_ms(), from.number, hello);
                 self.stirred
                     .extend(self.groups.iter().filter(|(_, it)| !it.has_caught_up()).map(|(name, _)| name));

@@ -5,6 +5,7 @@ use std::io;
 use bytes::Bytes;
 use sb_host::{Done, Host, Lane};
 use sb_protocol::{Name, NodeId};
+use sb_replica::RangeHashes;
 use sb_store::FrameRange;
 
 use crate::{
@@ -36,8 +37,10 @@ pub(crate) enum News {
     Loaded { file: CheckpointFile, head: Option<Bytes> },
     /// Frames of a checkpoint that is being fetched are durable. The answers left these out.
     Fetched(Vec<FrameRange>),
-    /// Its manifest is durable too.
-    Installed,
+    /// The group has signed that checkpoint, and its manifest is durable too.
+    Installed(RangeHashes),
+    /// It is not installed, since these frames are damaged or else since the signature is false.
+    Rejected(Option<FrameRange>),
     /// These frames were found damaged.
     Scrubbed(Vec<FrameRange>),
     /// Frames that replace damaged ones are durable. The answers left these out.

@@ -14,12 +14,15 @@ use crate::message::{Hello, Stamp};
 const HELLO_EVERY_MS: u64 = 200;
 /// A peer that has not been heard for this long is silent.
 const SILENCE_MS: u64 = 1_500;
+/// A peer that shows another past is believed only this often, so that a liar cannot keep an archive starting.
+const BELIEVE_EVERY_MS: u64 = 600_000;
 
 pub(crate) struct Peers {
     number: u16,
     /// That of the last hello.
     stamp: Stamp,
     peers: BTreeMap<u16, Peer>,
+    believe_at_ms: u64,
 }
 
 #[derive(Default)]
@@ -39,7 +42,7 @@ struct Peer {
 
 impl Peers {
     pub(crate) fn new(number: u16, incarnation: u64) -> Self {
-        Self { number, stamp: Stamp { incarnation, count: 0 }, peers: BTreeMap::new() }
+        Self { number, stamp: Stamp { incarnation, count: 0 }, peers: BTreeMap::new(), believe_at_ms: 0 }
     }
 
     pub(crate) fn set_members(&mut self, members: &[u16]) {
@@ -56,8 +59,14 @@ impl Peers {
     }
 
     /// Whether `hello` echoes one that this incarnation has yet to send, as after its machine went back to a snapshot.
-    pub(crate) fn shows_another_past(&self, hello: &Hello) -> bool {
-        hello.echo.is_some_and(|it| it.incarnation == self.stamp.incarnation && it.count > self.stamp.count)
+    pub(crate) fn shows_another_past(&mut self, now_ms: u64, hello: &Hello) -> bool {
+        let is_ahead =
+            |echo: Stamp| echo.incarnation == self.stamp.incarnation && echo.count > self.stamp.count;
+        let is_shown = now_ms >= self.believe_at_ms && hello.echo.is_some_and(is_ahead);
+        if is_shown {
+            self.believe_at_ms = now_ms + BELIEVE_EVERY_MS;
+        }
+        is_shown
     }
 
     pub(crate) fn hear(&mut self, now_ms: u64, from: u16, hello: Hello) {

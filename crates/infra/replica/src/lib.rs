@@ -74,7 +74,7 @@ mod samples;
 mod status;
 mod wal;
 
-pub use applier::{Checkpoint, Download, HeadDownload, Transfer};
+pub use applier::{Checkpoint, Download, HeadDownload, RangeHashes, Transfer};
 pub use archival::Generation;
 pub use config::ReplicaConfig;
 pub use lineage::{Heard, Mark};

@@ -13,12 +13,15 @@ use sb_replica::archive::{Choice, End, Holding, Run, Wanted, choose};
 
 use super::{
     Group, Ticket,
+    fetch::Purpose,
     graft::{Fit, Graft},
 };
 use crate::{context::Context, disk::Grant};
 
 /// The time between rounds, and for how long another archive must have been ahead for one to be needed.
 const REST_MS: u64 = 200;
+/// Another archive that stands still for this long, behind this one, may be on another branch.
+const LAG_MS: u64 = 2_000;
 /// After a pause, an archive waits this long for a silent peer before it takes appends again.
 const PATIENCE_MS: u64 = 1_000;
 
@@ -34,6 +37,9 @@ pub(super) struct CatchUp {
     rest_until_ms: u64,
     /// The furthest end among the others at the last look.
     ahead: Option<End>,
+    /// The shortest that differed from this archive's, and when to compare with it if it stays.
+    laggard: Option<End>,
+    suspect_at_ms: u64,
     /// The archive that failed to supply its log in the last round. The next leaves it out, if it may.
     shunned: Option<u16>,
 }
@@ -131,7 +137,7 @@ impl Group {
         }
         let mut others: Vec<_> = heard.collect();
         if !(is_starting && may_decide(others.len())) {
-            if !self.is_serving(now_ms) || !self.is_behind(now_ms, &others) {
+            if !self.is_serving(now_ms) || !self.is_out_of_step(now_ms, &others) {
                 return None;
             }
             let shunned = self.catch_up.shunned.take();
@@ -160,16 +166,25 @@ impl Group {
         })
     }
 
-    /// Whether the log still lacks what another archive had at the last look.
-    fn is_behind(&mut self, now_ms: u64, others: &[(u16, Holding)]) -> bool {
-        let ends = others.iter().filter_map(|(_, holding)| holding.end());
-        let furthest = ends.filter(|end| end.generation >= self.fence).max_by_key(End::rank);
-        self.catch_up.rest_until_ms = now_ms + REST_MS;
-        let before = mem::replace(&mut self.catch_up.ahead, furthest);
+    /// Whether the log still lacks what another archive had at the last look, or another has long stood still behind it.
+    fn is_out_of_step(&mut self, now_ms: u64, others: &[(u16, Holding)]) -> bool {
+        let (own, fence, state) = (self.end(), self.fence, &mut self.catch_up);
+        let ends =
+            others.iter().filter_map(|(_, holding)| holding.end()).filter(|end| end.generation >= fence);
+        let lacks = |end: &End| own.is_none_or(|own| own != *end && own.rank() <= end.rank());
         let is_behind =
-            before.is_some_and(|it| self.end().is_none_or(|own| own != it && own.rank() <= it.rank()));
-        self.catch_up.is_forked &= is_behind;
-        is_behind
+            mem::replace(&mut state.ahead, ends.clone().max_by_key(End::rank)).is_some_and(|it| lacks(&it));
+        let laggard = ends.filter(|end| Some(*end) != own).min_by_key(End::rank);
+        if mem::replace(&mut state.laggard, laggard) != laggard || laggard.is_none() {
+            state.suspect_at_ms = now_ms + LAG_MS;
+        }
+        let is_due = is_behind || state.is_forked || now_ms >= state.suspect_at_ms;
+        if is_due {
+            state.suspect_at_ms = now_ms + LAG_MS;
+        }
+        state.is_forked &= laggard.is_some();
+        state.rest_until_ms = now_ms + REST_MS;
+        is_due
     }
 
     /// Cuts the log back to before a hole that no other archive reaches. What follows it was never archived, and a
@@ -241,7 +256,11 @@ impl Group {
                 });
             }
             let Some(own) = self.end().filter(|_| copying.cursor >= first) else {
-                let has_begun = self.copy_checkpoint(context, source, target);
+                let has_begun = self.copy_checkpoint(
+                    context,
+                    source,
+                    Purpose::Copy { generation: target.generation, is_outvoted },
+                );
                 return Poll::Ready(if has_begun { Step::Fetching(source) } else { Step::Failed(None) });
             };
             if let Some(graft) = &mut copying.graft {
@@ -268,7 +287,7 @@ impl Group {
                 let wanted = Wanted { after: copying.cursor, up_to: target.index() };
                 let ticket = *copying.asked.get_or_insert_with(|| self.queries.ask(source, wanted));
                 let start = ready!(self.queries.end(ticket));
-                if self.catch_up.is_done && own.rank() > target.rank() {
+                if self.catch_up.is_done && !is_outvoted && own.rank() > target.rank() {
                     return Poll::Ready(Step::Done);
                 } else if context.shared.journal.is_full() || start != Some(own) && !self.is_durable(context)
                 {

@@ -4,10 +4,12 @@ use sb_protocol::Name;
 use sb_replica::archive::End;
 
 use super::Group;
-use crate::{GroupStatus, context::Shared};
+use crate::{GroupStatus, context::Shared, disk::Stored};
 
 /// The log since the last checkpoint is a trouble once it is this many times as long as it should be.
 const OVERDUE_CHECKPOINTS: u64 = 16;
+/// So is a checkpoint that the consistent cut has kept for this long.
+const UNPRUNED_MS: u64 = 600_000;
 
 impl Group {
     pub(crate) fn status(&self, shared: &Shared, name: Name, now_ms: u64) -> GroupStatus {
@@ -35,13 +37,15 @@ impl Group {
         self.catch_up.is_done
     }
 
-    pub(crate) fn troubles(&self, shared: &Shared, name: Name) -> impl Iterator<Item = String> {
+    pub(crate) fn troubles(&self, shared: &Shared, name: Name, now_ms: u64) -> impl Iterator<Item = String> {
         let newest = self.kept.holding().checkpoint;
         let is_damaged = self.kept.holes().any(|hole| hole.up_to.index() > newest)
             || self.repair.frames.ranges_left() > 0
             || newest < self.kept.floor();
         let is_overdue = self.kept.grown_bytes > OVERDUE_CHECKPOINTS * shared.sizes.checkpoint_after_bytes;
+        let is_unpruned = |oldest: &Stored| now_ms > oldest.used_at_ms + shared.sizes.linger_ms + UNPRUNED_MS;
         [
+self.kept.checkpoints.first().is_some_and(is_unpruned).then(|| format!("the log of {name} rests on entries that are in no archive's, so none of it can be dropped")),
             self.catch_up
                 .is_forked
                 .then(|| format!("the archives' logs of {name} differ, and no two of them agree")),
@@ -49,7 +53,7 @@ impl Group {
             is_overdue.then(|| {
                 format!("no replica of {name} has supplied a checkpoint, so its journal keeps growing")
             }),
-            self.intake.has_seen_forgery.then(|| format!("a replica of {name} has sent a false signature")),
+            (now_ms < self.intake.wary_until_ms).then(|| format!("a replica of {name} has sent a false signature")),
         ]
         .into_iter()
         .flatten()

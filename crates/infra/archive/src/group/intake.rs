@@ -22,6 +22,7 @@ const EARLY_MS: u64 = 1_000;
 const MAX_EARLY_RUNS: usize = 256;
 /// The signature of one append in this time is checked for each sender. See [`Group::is_credible`].
 const CHECK_EVERY_MS: u64 = 1_000;
+const WARY_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -31,10 +32,10 @@ pub(super) struct Intake {
     early: BTreeMap<u64, Offered>,
     /// A run of a later generation that may cut the log back, and that generation.
     graft: Option<(u64, Graft)>,
-    /// The replica that last lengthened the log. It is usually the leader.
+    /// The replica of the present generation that last lengthened the log. It is usually the leader.
     pub(super) shipper: Option<u16>,
-    /// Whether a replica has sent a signature that is not its group's.
-    pub(super) has_seen_forgery: bool,
+    /// Until when every signature is checked, since a replica has sent one that is not its group's.
+    pub(super) wary_until_ms: u64,
     /// The furthest mark of this group in the archive's other logs.
     pub(super) heard: Option<Heard>,
 }
@@ -117,12 +118,14 @@ impl Group {
     /// The connection shows that a replica of the group sent `end`, and each replica has the group's key. So a check
     /// can only find a replica that is set up wrongly or is faulty, and a sample finds that too.
     fn is_credible(&mut self, now_ms: u64, asker: &mut Asker, end: &SignedEnd) -> bool {
-        if now_ms < asker.check_at_ms && !self.intake.has_seen_forgery {
+        if now_ms < asker.check_at_ms && now_ms >= self.intake.wary_until_ms {
             return true;
         }
         asker.check_at_ms = now_ms + CHECK_EVERY_MS;
         let is_signed = end.is_signed(&self.key);
-        self.intake.has_seen_forgery |= !is_signed;
+        if !is_signed {
+            self.intake.wary_until_ms = now_ms + WARY_MS;
+        }
         is_signed
     }
 
@@ -166,7 +169,12 @@ impl Group {
         if let Some((generation, mut graft)) = self.intake.graft.take() {
             match self.poll_graft(&mut graft) {
                 Poll::Pending => self.intake.graft = Some((generation, graft)),
-                Poll::Ready(Fit::Branches) if generation == self.fence => self.append(context, graft.run),
+                Poll::Ready(Fit::Branches) if generation == self.fence => {
+                    self.append(context, graft.run);
+                    let awaited =
+                        self.intake.askers.values_mut().filter_map(|asker| asker.awaited_batch.as_mut());
+                    awaited.for_each(|batch| *batch = self.last_batch);
+                }
                 Poll::Ready(_) => {}
             }
         }
@@ -178,13 +186,10 @@ impl Group {
     fn send_reports(&mut self, context: &mut Context) {
         let Intake { askers, graft, heard, .. } = &mut self.intake;
         for (&number, asker) in askers {
-            if graft.is_some() {
-                asker.awaited_batch = asker.awaited_batch.map(|_| u64::MAX);
-            } else if asker.awaited_batch == Some(u64::MAX) {
-                asker.awaited_batch = Some(self.last_batch);
-            }
-            let is_done =
-                asker.awaited_batch.take_if(|batch| context.shared.journal.is_durable(*batch)).is_some();
+            let is_done = asker
+                .awaited_batch
+                .take_if(|batch| graft.is_none() && context.shared.journal.is_durable(*batch))
+                .is_some();
             if !std::mem::take(&mut asker.is_owed_report) && !is_done {
                 continue;
             }

@@ -98,7 +98,7 @@ impl Group {
 
     fn set_fence(&mut self, context: &mut Context, grant: Grant) {
         assert!(grant.fence.generation > self.fence, "a fence only rises");
-        self.fence = grant.fence.generation;
+        (self.fence, self.intake.shipper) = (grant.fence.generation, None);
         self.last_batch = context.shared.journal.push(context.group, Change::Fence(grant));
     }
 
@@ -171,9 +171,13 @@ impl Group {
             }
             News::Loaded { file, head } => self.loaded(context, file, head),
             News::Fetched(unserved) => self.fetched(context, unserved),
-            News::Installed => self.installed(context),
+            News::Installed(hashes) => self.installed(context, hashes),
+            News::Rejected(damaged) => self.rejected(context, damaged),
             News::Scrubbed(damaged) => self.scrubbed(context, damaged),
-            News::Repaired(unserved) => self.repair.repaired(unserved),
+            News::Repaired(unserved) => {
+                self.fetcher.hashes.clear();
+                self.repair.repaired(unserved);
+            }
         }
     }
 

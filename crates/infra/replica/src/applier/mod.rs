@@ -24,12 +24,13 @@ pub use head::HeadDownload;
 use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
 use sb_protocol::NodeId;
 use sb_store::{FrameRange, Store, StoreError};
+pub use signing::RangeHashes;
 pub use transfer::Transfer;
 
 use self::{
     fetch::{Fetch, Target},
     running::Running,
-    signing::{RangeHashes, Signing},
+    signing::Signing,
     transfer::OfferedHead,
 };
 use crate::{

@@ -17,7 +17,7 @@ use super::{Applier, Checkpoint, StoreNews, fatal, spawn};
 use crate::Machine;
 
 /// The hash of each range of a checkpoint's live state. Frames never change, so the next need read only its new ones.
-pub(super) type RangeHashes = BTreeMap<FrameRange, Hash>;
+pub type RangeHashes = BTreeMap<FrameRange, Hash>;
 
 /// What a running replica offers to archives.
 #[derive(Default)]
@@ -37,8 +37,7 @@ pub(super) struct Signature {
 impl Checkpoint {
     /// Whether the group with this key signed it, with the live state that `disk` holds. Blocks.
     pub fn is_signed(&self, key: &PublicKey, disk: &dyn Disk) -> Result<bool, StoreError> {
-        let (live_state, _) = self.hash_live_state(disk, &RangeHashes::new())?;
-        Ok(self.has_signed_manifest(key) && self.signature.is_some_and(|it| it.live_state == live_state))
+        Ok(self.verify(key, disk, &RangeHashes::new())?.is_some())
     }
 
     /// Whether the group with this key signed all of it but its frames.
@@ -46,7 +45,20 @@ impl Checkpoint {
         self.signature.is_some_and(|it| key.signed(&self.digest(it.live_state), &it.signature))
     }
 
-    fn sign(
+    /// The same, without reading the `known` ranges. If it is signed, this gives what the next check may know.
+    pub fn verify(
+        &self,
+        key: &PublicKey,
+        disk: &dyn Disk,
+        known: &RangeHashes,
+    ) -> Result<Option<RangeHashes>, StoreError> {
+        let (live_state, hashes) = self.hash_live_state(disk, known)?;
+        let has_state = self.signature.is_some_and(|it| it.live_state == live_state);
+        Ok((has_state && self.has_signed_manifest(key)).then_some(hashes))
+    }
+
+    /// Signs it with the live state that `disk` holds. Blocks.
+    pub fn sign(
         mut self,
         key: &GroupKey,
         disk: &dyn Disk,

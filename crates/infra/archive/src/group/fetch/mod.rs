@@ -1,25 +1,20 @@
 //! Fetching a checkpoint: the next one from a replica, or one for the log to begin at.
 //!
-//! Only the frames beyond the last checkpoint are fetched. They all come from the node that offered the manifest,
-//! since a frame does not show which history it is of. A fetch that fails leaves its frames to the next.
+//! This file gets an offer, and ties it to a log that the group has signed. `install` gets the rest.
+
+mod install;
 
 use std::task::{Poll, ready};
 
-use sb_host::Lane;
 use sb_protocol::NodeId;
 use sb_replica::{
-    Checkpoint, Download, HeadDownload, Transfer,
+    Checkpoint, Download, HeadDownload, RangeHashes, Transfer,
     archive::{End, Holding, Run, SignedEnd},
 };
-use sb_store::{FrameRange, Manifest, fetch};
+use sb_store::Manifest;
 
 use super::{Group, Ticket};
-use crate::{
-    context::Context,
-    disk::{CheckpointFile, StoreDisk, Stored},
-    job::News,
-    message::Exchange,
-};
+use crate::{context::Context, disk::CheckpointFile, message::Exchange};
 
 /// A source has this long to offer a manifest.
 const OFFER_TIMEOUT_MS: u64 = 500;
@@ -27,8 +22,6 @@ const OFFER_TIMEOUT_MS: u64 = 500;
 const TIMEOUT_MS: u64 = 2_000;
 /// The time between a failed fetch of the next checkpoint and another.
 const REST_MS: u64 = 500;
-/// History is taken to be lost once the sources of so many fetches in a row have lacked some.
-const MAX_SOURCES_LACKING: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Fetcher {
@@ -41,6 +34,9 @@ pub(super) struct Fetcher {
     /// Since the last success.
     pub(super) failures: usize,
     sources_lacking: usize,
+    unsigned: usize,
+    /// Those of the newest checkpoint's live state, if this process has fetched it and repaired none of it.
+    pub(super) hashes: RangeHashes,
     rest_until_ms: u64,
     installed_at_ms: Option<u64>,
     /// The node that supplied the last checkpoint.
@@ -65,13 +61,13 @@ struct Fetch {
 }
 
 #[derive(Clone, Copy)]
-enum Purpose {
+pub(super) enum Purpose {
     /// A later checkpoint of the log that the archive has.
     Next,
     /// The group wants the log to begin anew here.
     Seed(SignedEnd),
-    /// Another archive has a log that ends here, and that begins beyond this one's or on another branch.
-    Copy(End),
+    /// Another archive has a log of this generation that begins beyond this one's, or that is on the chosen branch.
+    Copy { generation: u64, is_outvoted: bool },
 }
 
 enum Step {
@@ -114,11 +110,11 @@ impl Group {
         }
     }
 
-    /// Begins to fetch the checkpoint of another archive, whose log ends at `end`.
-    pub(super) fn copy_checkpoint(&mut self, context: &mut Context, source: u16, end: End) -> bool {
+    /// Begins to fetch the checkpoint of another archive.
+    pub(super) fn copy_checkpoint(&mut self, context: &mut Context, source: u16, purpose: Purpose) -> bool {
         let may_begin = self.make_way();
         if may_begin {
-            self.begin_fetch(context, context.peer(source), Purpose::Copy(end));
+            self.begin_fetch(context, context.peer(source), purpose);
         }
         may_begin
     }
@@ -151,18 +147,25 @@ impl Group {
             return;
         }
         self.fetcher.rest_until_ms = now_ms + REST_MS;
+        let is_damaged =
+            newest < self.kept.floor() || self.kept.holes().any(|hole| hole.up_to.index() > newest);
         let is_due = self.kept.grown_bytes >= sizes.checkpoint_after_bytes
-            || now_ms >= since_ms + sizes.checkpoint_after_ms
-            || self.kept.newest().is_none()
-            || self.kept.holes().any(|hole| hole.up_to.index() > newest);
-        let mut replicas = context.shared.file.network.members(context.group).unwrap_or_default().to_vec();
-        replicas.retain(|&number| Some(number) != self.intake.shipper);
-        let turn = usize::from(context.shared.id.number).checked_rem(replicas.len());
-        replicas.rotate_left(turn.unwrap_or(0));
-        replicas.extend(self.intake.shipper);
-        if is_due && !replicas.is_empty() && self.end().is_some_and(|end| end.index() > newest) {
-            let number = replicas[self.fetcher.failures % replicas.len()];
-            self.begin_fetch(context, NodeId { group: context.group, number }, Purpose::Next);
+            || now_ms >= since_ms + sizes.checkpoint_after_ms;
+        if !(is_due || is_damaged) || self.end().is_none_or(|end| end.index() == newest) {
+            return;
+        }
+        let mut followers = context.shared.file.network.members(context.group).unwrap_or_default().to_vec();
+        followers.retain(|&number| Some(number) != self.intake.shipper);
+        let turn = usize::from(context.shared.id.number).checked_rem(followers.len());
+        followers.rotate_left(turn.unwrap_or(0));
+        let replicas = followers
+            .into_iter()
+            .chain(self.intake.shipper)
+            .map(|number| NodeId { group: context.group, number });
+        let peers = context.shared.peers.numbers().filter(|_| is_damaged).map(|number| context.peer(number));
+        let sources = Vec::from_iter(replicas.chain(peers));
+        if let Some(turn) = self.fetcher.failures.checked_rem(sources.len()) {
+            self.begin_fetch(context, sources[turn], Purpose::Next);
         }
     }
 
@@ -205,7 +208,7 @@ impl Group {
         let (index, mut own, mut others) = (offer.index(), None, Vec::new());
         match fetch.purpose {
             Purpose::Seed(_) => {}
-            Purpose::Copy(_) => others.push(self.queries.ask_end(fetch.source.number, index)),
+            Purpose::Copy { .. } => others.push(self.queries.ask_end(fetch.source.number, index)),
             Purpose::Next => {
                 // An entry is archived once a majority have it, and an entry of the generation that they serve.
                 let reaches = |holding: &Holding| {
@@ -262,7 +265,7 @@ impl Group {
             Purpose::Seed(signed) => {
                 Some(Box::new(Run { after: signed.end, entries: Vec::new(), end: signed }))
             }
-            Purpose::Copy(_) => ready!(queries.take(others[0])),
+            Purpose::Copy { .. } => ready!(queries.take(others[0])),
             Purpose::Next => None,
         };
         let agree = |tickets: &[Ticket]| {
@@ -278,107 +281,5 @@ impl Group {
         }
         let head = std::mem::take(head);
         Poll::Ready(self.aim_at((**offer).clone()).map(|()| Step::Downloading { head, first_run }))
-    }
-
-    /// Lists what the disk lacks of `checkpoint`, with live state first: replicas do not keep that for long.
-    ///
-    /// Frames that no checkpoint on the disk vouches for may be of a history that was given up, and are written over.
-    fn aim_at(&mut self, checkpoint: Checkpoint) -> Option<()> {
-        let stores = self.kept.checkpoints.iter().map(|it| it.file.store);
-        let new_store =
-            stores.chain(self.fetcher.target.as_ref().map(|it| it.store)).max().map_or(0, |it| it + 1);
-        let last = self.fetcher.target.as_ref().filter(|last| checkpoint.continues(&last.checkpoint));
-        let newest = self.kept.newest().and_then(|it| Some((it.file.store, it.checkpoint.as_ref()?)));
-        let base =
-            last.map(|it| (it.store, &it.checkpoint)).or(newest.filter(|it| checkpoint.continues(it.1)));
-        let manifest = &checkpoint.manifest;
-        let mut ranges = fetch::beyond(manifest, base.map(|it| &it.1.manifest)).ok()?;
-        ranges.extend(
-            last.iter().flat_map(|it| it.download.ranges()).filter_map(|&range| manifest.needs(range)),
-        );
-        let (live, mut download) = (manifest.live_state(), Download::default());
-        ranges.sort_by_key(|&range| live.needs(range).is_none());
-        download.extend(ranges);
-        self.fetcher.target = Some(Target { store: base.map_or(new_store, |it| it.0), checkpoint, download });
-        Some(())
-    }
-
-    fn download(&mut self, context: &mut Context, fetch: &mut Fetch) -> Poll<Option<Step>> {
-        let Step::Downloading { head, first_run } = &mut fetch.step else {
-            unreachable!("it is downloading")
-        };
-        let Target { store, checkpoint, download } =
-            self.fetcher.target.as_mut().expect("a download has a target");
-        let (group, store, now_ms, sources) = (context.group, *store, context.now_ms, [fetch.source]);
-        head.ask(now_ms, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
-        download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
-        if let Some(arrived) = download.take_arrived() {
-            self.fetcher.writing_bytes = arrived.keys().map(|range| range.bytes()).sum();
-            let accept =
-                move |disk: &dyn sb_host::Disk| fetch::accept(&StoreDisk::new(disk, group, store), arrived);
-            context.spawn(Lane::Store, move |disk| accept(disk).map(News::Fetched));
-        }
-        if head.is_stuck(&sources) {
-            return Poll::Ready(None);
-        } else if head.bytes_left() > 0 || download.ranges_pending() > 0 {
-            return Poll::Pending;
-        } else if download.ranges_left() > 0 {
-            self.fetcher.sources_lacking += 1;
-            let live = checkpoint.manifest.live_state();
-            let lacks_state = download.ranges().any(|&range| live.needs(range).is_some());
-            if lacks_state || self.fetcher.sources_lacking < MAX_SOURCES_LACKING {
-                return Poll::Ready(None);
-            }
-        }
-        let series = self.series + u64::from(first_run.is_some());
-        let file = CheckpointFile { group, series, index: checkpoint.index(), store };
-        let (key, head, mut manifest) = (self.key, std::mem::take(head), checkpoint.manifest.clone());
-        context.spawn(Lane::Store, move |disk| {
-            manifest.head = head.join();
-            file.write(disk, key, &manifest).map(|()| News::Installed)
-        });
-        Poll::Ready(Some(Step::Installing { file, first_run: first_run.take() }))
-    }
-
-    /// Notes that frames are durable, and that the answers left out `unserved`.
-    pub(super) fn fetched(&mut self, context: &Context, unserved: Vec<FrameRange>) {
-        let Fetcher { fetch, target, writing_bytes, .. } = &mut self.fetcher;
-        let download = &mut target.as_mut().expect("the target stays while its frames are written").download;
-        let bytes = |ranges: &[FrameRange]| ranges.iter().map(|range| range.bytes()).sum::<usize>();
-        if let Some(fetch) = fetch.as_mut().filter(|_| bytes(&unserved) < *writing_bytes) {
-            fetch.until_ms = context.now_ms + context.patience_ms(TIMEOUT_MS);
-        }
-        download.written(unserved);
-        *writing_bytes = 0;
-    }
-
-    /// Takes the checkpoint whose manifest is now durable, unless the log has moved on in a way that rules it out.
-    pub(super) fn installed(&mut self, context: &mut Context) {
-        let Fetch { source, purpose, fence, step, .. } =
-            *self.fetcher.fetch.take().expect("it was installing");
-        let Step::Installing { file, first_run } = step else { unreachable!("nothing interrupts that") };
-        let is_in_time = match purpose {
-            Purpose::Next => true,
-            Purpose::Seed(signed) => self.is_serving(context.now_ms) && self.ends_before(signed.end),
-            Purpose::Copy(end) => {
-                let is_overtaken = self.end().is_some_and(|own| own.rank() >= (end.generation, file.index));
-                !self.is_serving(context.now_ms) || end.generation == fence && !is_overtaken
-            }
-        };
-        self.wants_sweep = true;
-        if !is_in_time || fence != self.fence {
-            return self.fail_fetch(context);
-        }
-        let Target { checkpoint, download, .. } = self.fetcher.target.take().expect("it was downloaded");
-        let installed_at_ms = Some(context.now_ms);
-        self.fetcher =
-            Fetcher { has_installed: true, installed_at_ms, last_source: Some(source), ..Fetcher::default() };
-        self.repair.want_frames(file.store, download.ranges().copied());
-        let stored =
-            Stored { file, checkpoint: Some(checkpoint), key: Some(self.key), used_at_ms: context.now_ms };
-        let Some(run) = first_run else { return self.kept.add_checkpoint(stored) };
-        tracing::info!(node = %context.shared.id, group = %file.group, file.index, %source, "a log begins at a checkpoint");
-        (self.series, self.kept.next_first) = (file.series, Some(stored));
-        self.append(context, *run);
     }
 }

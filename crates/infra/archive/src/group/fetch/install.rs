@@ -1,0 +1,161 @@
+//! Getting a checkpoint's frames and head, checking its signature, and keeping it.
+//!
+//! Only the frames beyond the last checkpoint are fetched. They all come from the node that offered the manifest,
+//! since a frame does not show which history it is of. A fetch that fails leaves its frames to the next.
+
+use std::task::Poll;
+
+use sb_host::Lane;
+use sb_replica::{Checkpoint, Download, RangeHashes};
+use sb_store::{FrameRange, StoreError, fetch};
+
+use super::{Fetch, Fetcher, Purpose, Step, TIMEOUT_MS, Target};
+use crate::{
+    context::Context,
+    disk::{CheckpointFile, StoreDisk, Stored},
+    group::Group,
+    job::News,
+    message::Exchange,
+};
+
+/// History is taken to be lost once the sources of so many fetches in a row have lacked some.
+const MAX_SOURCES_LACKING: usize = 4;
+/// After so many false signatures in a row, the frames that the archive already has are to blame.
+const MAX_UNSIGNED: usize = 4;
+
+impl Group {
+    /// Lists what the disk lacks of `checkpoint`, with live state first: replicas do not keep that for long.
+    ///
+    /// Frames that no checkpoint on the disk vouches for may be of a history that was given up, and are written over.
+    pub(super) fn aim_at(&mut self, checkpoint: Checkpoint) -> Option<()> {
+        let stores = self.kept.checkpoints.iter().map(|it| it.file.store);
+        let new_store =
+            stores.chain(self.fetcher.target.as_ref().map(|it| it.store)).max().map_or(0, |it| it + 1);
+        let last = self.fetcher.target.as_ref().filter(|last| checkpoint.continues(&last.checkpoint));
+        let newest = self.kept.newest().and_then(|it| Some((it.file.store, it.checkpoint.as_ref()?)));
+        let newest = newest.filter(|_| self.fetcher.unsigned < MAX_UNSIGNED);
+        let base =
+            last.map(|it| (it.store, &it.checkpoint)).or(newest.filter(|it| checkpoint.continues(it.1)));
+        let manifest = &checkpoint.manifest;
+        let mut ranges = fetch::beyond(manifest, base.map(|it| &it.1.manifest)).ok()?;
+        ranges.extend(
+            last.iter().flat_map(|it| it.download.ranges()).filter_map(|&range| manifest.needs(range)),
+        );
+        let (live, mut download) = (manifest.live_state(), Download::default());
+        ranges.sort_by_key(|&range| live.needs(range).is_none());
+        download.extend(ranges);
+        self.fetcher.target = Some(Target { store: base.map_or(new_store, |it| it.0), checkpoint, download });
+        Some(())
+    }
+
+    pub(super) fn download(&mut self, context: &mut Context, fetch: &mut Fetch) -> Poll<Option<Step>> {
+        let Step::Downloading { head, first_run } = &mut fetch.step else {
+            unreachable!("it is downloading")
+        };
+        let Target { store, checkpoint, download } =
+            self.fetcher.target.as_mut().expect("a download has a target");
+        let (group, store, now_ms, sources) = (context.group, *store, context.now_ms, [fetch.source]);
+        head.ask(now_ms, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        if let Some(arrived) = download.take_arrived() {
+            self.fetcher.writing_bytes = arrived.keys().map(|range| range.bytes()).sum();
+            let accept =
+                move |disk: &dyn sb_host::Disk| fetch::accept(&StoreDisk::new(disk, group, store), arrived);
+            context.spawn(Lane::Store, move |disk| accept(disk).map(News::Fetched));
+        }
+        if head.is_stuck(&sources) {
+            return Poll::Ready(None);
+        } else if head.bytes_left() > 0 || download.ranges_pending() > 0 {
+            return Poll::Pending;
+        } else if download.ranges_left() > 0 {
+            self.fetcher.sources_lacking += 1;
+            let live = checkpoint.manifest.live_state();
+            let lacks_state = download.ranges().any(|&range| live.needs(range).is_some());
+            if lacks_state || self.fetcher.sources_lacking < MAX_SOURCES_LACKING {
+                return Poll::Ready(None);
+            }
+        }
+        let series = self.series + u64::from(first_run.is_some());
+        let file = CheckpointFile { group, series, index: checkpoint.index(), store };
+        let (key, head, mut checkpoint) = (self.key, std::mem::take(head), checkpoint.clone());
+        let is_same_store = self.kept.newest().is_some_and(|newest| newest.file.store == store);
+        let known = if is_same_store { self.fetcher.hashes.clone() } else { RangeHashes::new() };
+        context.spawn(Lane::Store, move |disk| {
+            checkpoint.manifest.head = head.join();
+            match checkpoint.verify(&key, &file.store(disk), &known) {
+                Ok(Some(hashes)) => {
+                    file.write(disk, key, &checkpoint.manifest).map(|()| News::Installed(hashes))
+                }
+                Err(StoreError::Disk(error)) => Err(error),
+                Err(StoreError::Damaged { range }) => Ok(News::Rejected(Some(range))),
+                Ok(None) | Err(_) => Ok(News::Rejected(None)),
+            }
+        });
+        Poll::Ready(Some(Step::Installing { file, first_run: first_run.take() }))
+    }
+
+    /// Notes that frames are durable, and that the answers left out `unserved`.
+    pub(in crate::group) fn fetched(&mut self, context: &Context, unserved: Vec<FrameRange>) {
+        let Fetcher { fetch, target, writing_bytes, .. } = &mut self.fetcher;
+        let download = &mut target.as_mut().expect("the target stays while its frames are written").download;
+        let bytes = |ranges: &[FrameRange]| ranges.iter().map(|range| range.bytes()).sum::<usize>();
+        if let Some(fetch) = fetch.as_mut().filter(|_| bytes(&unserved) < *writing_bytes) {
+            fetch.until_ms = context.now_ms + context.patience_ms(TIMEOUT_MS);
+        }
+        download.written(unserved);
+        *writing_bytes = 0;
+    }
+
+    /// Notes that the target has `damaged` frames, which the next fetch replaces, or else a false signature.
+    pub(in crate::group) fn rejected(&mut self, context: &mut Context, damaged: Option<FrameRange>) {
+        let source = self.fetcher.fetch.take().expect("it was installing").source;
+        match (damaged, &mut self.fetcher.target) {
+            (Some(range), Some(target)) => _ = target.download.want(range),
+            (_, target) => {
+                tracing::warn!(node = %context.shared.id, %source, "a checkpoint is not what its group has signed");
+                (*target, self.wants_sweep) = (None, true);
+                self.fetcher.unsigned += 1;
+            }
+        }
+        self.fail_fetch(context);
+    }
+
+    /// Takes the checkpoint whose manifest is now durable, unless the log has moved on in a way that rules it out.
+    pub(in crate::group) fn installed(&mut self, context: &mut Context, hashes: RangeHashes) {
+        let Fetch { source, purpose, fence, step, .. } =
+            *self.fetcher.fetch.take().expect("it was installing");
+        let Step::Installing { file, first_run } = step else { unreachable!("nothing interrupts that") };
+        let is_in_time = match purpose {
+            Purpose::Next => true,
+            Purpose::Seed(signed) => self.is_serving(context.now_ms) && self.ends_before(signed.end),
+            Purpose::Copy { generation, is_outvoted } => {
+                let is_ahead = self.end().is_none_or(|own| own.rank() < (generation, file.index));
+                if self.is_serving(context.now_ms) {
+                    is_ahead && generation == fence
+                } else {
+                    is_ahead || is_outvoted
+                }
+            }
+        };
+        self.wants_sweep = true;
+        if !is_in_time || fence != self.fence {
+            return self.fail_fetch(context);
+        }
+        let Target { checkpoint, download, .. } = self.fetcher.target.take().expect("it was downloaded");
+        let installed_at_ms = Some(context.now_ms);
+        self.fetcher = Fetcher {
+            hashes,
+            has_installed: true,
+            installed_at_ms,
+            last_source: Some(source),
+            ..Fetcher::default()
+        };
+        self.repair.want_frames(file.store, download.ranges().copied());
+        let stored =
+            Stored { file, checkpoint: Some(checkpoint), key: Some(self.key), used_at_ms: context.now_ms };
+        let Some(run) = first_run else { return self.kept.add_checkpoint(stored) };
+        tracing::info!(node = %context.shared.id, group = %file.group, file.index, %source, "a log begins at a checkpoint");
+        (self.series, self.kept.next_first) = (file.series, Some(stored));
+        self.append(context, *run);
+    }
+}

@@ -1,0 +1,159 @@
+//! Failed writes, power losses and damaged files.
+
+use sb_host::Disk;
+use sb_replica::archive::{Holding, Request};
+
+use crate::{
+    appends::fence,
+    checkpoints::offer_and_wait,
+    history::{CASH, History},
+    world::{A, ALL, B, C, World, one_set},
+};
+
+fn files(world: &mut World, id: sb_protocol::NodeId, part: &str) -> Vec<(String, u64)> {
+    let mut files = world.machine(id).disk.list().unwrap();
+    files.retain(|(file, _)| file.contains(part));
+    files
+}
+
+/// Seeds a lone archive, appends, recovers and has it prune, for as long as it runs. Returns its last report.
+fn live_a_life(world: &mut World) -> Holding {
+    let (start, mut told) = (History::new(CASH), Holding::NOTHING);
+    let old = start.with('b', 90);
+    let new = old.up_to(95).with_generation(1).with('c', 6);
+    world.seed(&[A], &start);
+    let appends = [(10, 12), (12, 90), (90, 100)].map(|(after, last)| old.up_to(last).append_after(after));
+    for request in [Request::Report].into_iter().chain(appends).chain([fence(1), new.append_after(93)]) {
+        told = world.ask(A, request).map_or(told, |report| report.holding);
+    }
+    if world.machine(A).archive.is_some() {
+        offer_and_wait(world, &new.up_to(100));
+    }
+    told
+}
+
+mod slow {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_fails_at_any_write_loses_nothing_that_was_reported() {
+        for changes in 0.. {
+            let mut world = World::of(changes, one_set(&[0]));
+            world.machine(A).disk.fail_after(changes);
+            let mut told = live_a_life(&mut world);
+            if world.machine(A).archive.is_some() {
+                assert!(changes > 100 && world.kept(A, CASH).first == 100);
+                break;
+            }
+            // What a failed fsync has left can be read, and so be reported, until the power goes.
+            for cuts_power in [changes % 2 == 0, true] {
+                world.machine(A).disk.stop_failing();
+                if cuts_power {
+                    world.cut_power(A);
+                }
+                world.boot(A);
+                world.wait_ms(4);
+                let holding = world.ask(A, Request::Report).unwrap().holding;
+                let progress = |it: Holding| (it.fence.generation, it.end().map(|end| end.rank()));
+                assert!(progress(holding) >= progress(told), "after {changes} changes");
+                assert_eq!(world.read_back(A, CASH), Ok(holding), "after {changes} changes");
+                told = holding;
+            }
+        }
+    }
+
+    #[test]
+    fn damage_to_any_file_is_repaired_from_the_other_archives() {
+        let begin = || {
+            let (mut world, start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 10));
+            world.seed(&ALL, &start);
+            let history = start.with('b', 200);
+            world.ship(&ALL, &history, 20);
+            world.offers.clear();
+            world.kill(A);
+            (world, history)
+        };
+        for (file, length) in files(&mut begin().0, A, "") {
+            for offset in [Some(0), Some(length / 2), Some(length - 1), None] {
+                let (mut world, history) = begin();
+                match offset {
+                    Some(0) if file.starts_with("journal") => world.machine(A).disk.lose_sector(&file, 0),
+                    Some(offset) => world.machine(A).disk.flip_byte(&file, offset),
+                    None => world.machine(A).disk.remove(&file).unwrap(),
+                }
+                world.boot(A);
+                world.wait_ms(4000);
+                assert_eq!(world.status(A).troubles, [""; 0], "{file} at {offset:?}");
+                assert_eq!(
+                    world.read_back(A, CASH).map(|it| it.end()),
+                    Ok(Some(history.end())),
+                    "{file} at {offset:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn archives_that_are_all_damaged_in_different_places_repair_each_other() {
+    let (mut world, start) = World::seeded(0);
+    let history = start.with('b', 300);
+    world.ship(&ALL, &history, 10);
+    for (place, id) in ALL.into_iter().enumerate() {
+        let (file, length) = files(&mut world, id, "journal").remove(place);
+        world.machine(id).disk.flip_byte(&file, length / 2);
+        assert!(world.read_back(id, CASH).is_err());
+        world.boot(id);
+    }
+    world.wait_ms(2000);
+    world.assert_holds(&ALL, &history);
+}
+
+#[test]
+fn damage_that_a_read_finds_is_repaired_and_reaches_no_other_archive() {
+    let (mut world, start) = World::seeded(0);
+    let history = start.with('b', 300);
+    world.kill(C);
+    world.ship(&[A, B], &history, 10);
+    let (file, length) = files(&mut world, A, "journal").remove(1);
+    world.machine(A).disk.flip_byte(&file, length / 2);
+    world.boot(C);
+    world.wait_ms(3000);
+    world.assert_holds(&ALL, &history);
+}
+
+#[test]
+fn a_damaged_tail_that_no_other_archive_has_is_given_up() {
+    let (mut world, start) = World::seeded(0);
+    let history = start.with('b', 60);
+    world.cut_off.insert(A);
+    world.ship(&[A], &history, 10);
+    world.ship(&[B, C], &history.up_to(20), 10);
+    let (file, _) = files(&mut world, A, "journal").remove(0);
+    world.machine(A).disk.flip_byte(&file, 8000);
+    world.cut_off.clear();
+    world.boot(A);
+    world.wait_ms(3000);
+    let end = world.kept(A, CASH).end.unwrap();
+    assert!((20..70).contains(&end));
+    world.assert_holds(&ALL, &history.up_to(end));
+}
+
+#[test]
+fn a_lone_archive_gets_past_damage_with_the_next_checkpoint() {
+    for part in ["journal", "checkpoint", "store-000"] {
+        let (mut world, start) = (World::of(0, one_set(&[0])), History::new(CASH));
+        world.seed(&[A], &start);
+        let history = start.with('b', 200);
+        world.ship(&[A], &history, 10);
+        let (file, length) = files(&mut world, A, part).remove(0);
+        world.machine(A).disk.flip_byte(&file, length / 2);
+        world.offers.clear();
+        world.boot(A);
+        world.wait_ms(500);
+        assert_eq!((world.status(A).is_serving, world.status(A).troubles.len()), (true, 1), "{part}");
+        offer_and_wait(&mut world, &history);
+        assert!(world.status(A).troubles.is_empty(), "{part}");
+        world.assert_holds(&[A], &history);
+    }
+}

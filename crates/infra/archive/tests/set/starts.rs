@@ -1,0 +1,171 @@
+//! An archive does not trust its disk when it starts.
+
+use sb_archive::{Archive, ArchiveConfig, Operation};
+use sb_host::{Disk, Fatal};
+use sb_protocol::NodeId;
+use sb_replica::archive::{Report, Request};
+
+use crate::{
+    appends::fence,
+    history::{CASH, FEES},
+    world::{A, ALL, B, C, World, file, one_set},
+};
+
+fn count_together(first: (NodeId, &Report), second: (NodeId, &Report)) -> bool {
+    first.1.archives.agree_with(first.0.number, &second.1.archives, second.0.number)
+}
+
+fn vouch(world: &mut World, id: NodeId) {
+    world.turn(id, |archive, host| {
+        archive.as_mut().unwrap().operate(host, Operation::Vouch);
+        Ok(())
+    });
+}
+
+#[test]
+fn it_answers_only_once_it_has_the_fence_and_the_log_that_it_had_shared_with_one_other() {
+    for is_emptied in [false, true] {
+        let (mut world, start) = World::seeded(0);
+        let (history, old) = (start.with('b', 100), world.machine(A).disk.copy());
+        world.cut_off.insert(C);
+        world.ship(&[A, B], &history, 10);
+        [A, B].into_iter().for_each(|to| assert!(world.ask(to, fence(1)).unwrap().is_granted));
+        world.kill(A);
+        if is_emptied {
+            world.machine(A).disk.wipe()
+        } else {
+            world.machine(A).disk.roll_back_to(&old)
+        }
+        world.cut_off = [B].into();
+        world.boot(A);
+        world.wait_ms(5000);
+        assert_eq!(world.ask(A, Request::Report), None);
+        assert_eq!((world.status(A).is_serving, world.status(A).silent_peers), (false, vec![1]));
+
+        world.cut_off.clear();
+        let report = (0..200).find_map(|_| world.ask(A, Request::Report)).unwrap();
+        assert_eq!((report.holding.end(), report.holding.fence.generation), (Some(history.end()), 1));
+        assert!(!world.ask(A, fence(1)).unwrap().is_granted, "it may have granted that to another");
+        world.assert_holds(&[A], &history);
+    }
+}
+
+#[test]
+fn a_report_from_before_a_start_never_counts_again_though_old_hellos_arrive() {
+    let (mut world, _) = World::seeded(0);
+    let before = world.ask(A, Request::Report).unwrap();
+    assert!(count_together((A, &before), (B, &world.ask(B, Request::Report).unwrap())));
+    let mut late = Vec::new();
+    for _ in 0..300 {
+        world.wait_ms(2);
+        late.extend(world.letters.extract_if(.., |letter| letter.from == A));
+    }
+    world.boot(A);
+    world.wait_ms(100);
+    let after = world.ask(A, Request::Report).unwrap();
+    world.kill(A);
+    assert!(late.len() >= 4);
+    world.letters.extend(late);
+    let other = world.ask(B, Request::Report).unwrap();
+    assert!(!count_together((A, &before), (B, &other)) && count_together((A, &after), (B, &other)));
+}
+
+#[test]
+fn a_fork_goes_to_the_branch_that_two_share_and_not_to_the_longer() {
+    for restarted in [None, Some(A), Some(C)] {
+        let (mut world, start) = World::seeded(0);
+        let (shared, longer) = (start.with('b', 12), start.with('b', 3).with('x', 100));
+        world.cut_off.insert(C);
+        world.ship(&[A, B], &shared, 10);
+        world.ship(&[C], &longer, 10);
+        world.cut_off.clear();
+        restarted.into_iter().for_each(|id| world.boot(id));
+        world.wait_ms(5000);
+        world.assert_holds(&ALL, &shared);
+        assert!(ALL.iter().all(|&id| world.status(id).troubles.is_empty()));
+    }
+}
+
+#[test]
+fn an_emptied_archive_takes_no_side_between_two_branches_and_serves_its_other_groups() {
+    let (mut world, start) = World::seeded(0);
+    world.kill(A);
+    world.machine(A).disk.wipe();
+    let (short, long) = (start.with('b', 2), start.with('x', 9));
+    world.cut_off.insert(C);
+    world.ship(&[B], &short, 10);
+    world.ship(&[C], &long, 10);
+    world.cut_off.clear();
+    world.boot(A);
+    world.wait_ms(5000);
+    assert!(!world.kept(A, CASH).is_serving && world.kept(A, FEES).is_serving);
+    assert!(ALL.iter().all(|&id| !world.status(id).troubles.is_empty()));
+    world.assert_holds(&[B], &short);
+    world.assert_holds(&[C], &long);
+}
+
+#[test]
+fn a_vouch_stands_in_for_a_dead_archive() {
+    let (mut world, start) = World::seeded(0);
+    let history = start.with('b', 5);
+    world.kill(A);
+    world.kill(C);
+    world.ship(&[B], &history, 10);
+    world.boot(A);
+    world.wait_ms(3000);
+    assert_eq!(world.ask(A, Request::Report), None);
+    vouch(&mut world, A);
+    world.wait_ms(100);
+    let report = world.ask(A, Request::Report).unwrap();
+    assert_eq!(report.holding.end(), Some(history.end()));
+    assert!(count_together((A, &report), (B, &world.ask(B, Request::Report).unwrap())));
+}
+
+#[test]
+fn after_a_pause_beside_a_dead_archive_it_takes_appends_but_grants_no_fence() {
+    let (mut world, start) = World::seeded(0);
+    world.kill(C);
+    world.now_ms += 3000;
+    world.wait_ms(1200);
+    world.ship(&[A, B], &start.with('b', 5), 10);
+    assert_eq!(world.ask(A, fence(1)), None);
+    world.boot(C);
+    world.wait_ms(500);
+    assert!(world.ask(A, fence(1)).unwrap().is_granted);
+}
+
+#[test]
+fn a_replacement_serves_only_once_the_others_no_longer_count_the_old_archive() {
+    let (mut world, start) = World::seeded(0);
+    let (history, new) = (start.with('b', 50), NodeId { number: 3, ..A });
+    world.ship(&ALL, &history, 10);
+    world.file = file(2, one_set(&[0, 1, 3]));
+    world.boot(new);
+    world.wait_ms(1000);
+    assert!(!world.status(new).is_serving);
+    let file = world.file.clone();
+    world.machine(A).archive.as_mut().unwrap().configure(file);
+    world.wait_ms(1500);
+    assert_eq!((world.status(B).revision, world.status(new).is_serving), (2, true));
+    world.assert_holds(&[new], &history);
+    let old = world.ask(C, Request::Report).unwrap();
+    assert!(!count_together((C, &old), (B, &world.ask(B, Request::Report).unwrap())));
+}
+
+#[test]
+fn the_directory_of_another_node_or_network_is_refused() {
+    let (mut world, _) = World::seeded(0);
+    let mut other_network = world.file.clone();
+    std::sync::Arc::make_mut(&mut other_network.network).ledgers.swap(0, 1);
+    world.machine(C).disk.write("marker", 0, &[]).unwrap();
+    for (id, owner, file) in [(B, A, world.file.clone()), (A, A, other_network), (C, C, world.file.clone())] {
+        let disk = world.machine(owner).disk.clone();
+        world.turn(id, |_, host| {
+            assert!(matches!(
+                Archive::new(ArchiveConfig::tiny(id, file), disk, host),
+                Err(Fatal::Mismatch(_))
+            ));
+            Ok(())
+        });
+    }
+}
