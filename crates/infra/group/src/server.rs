@@ -572,14 +572,16 @@ impl<L: Leader> Server<L> {
         }
     }
 
-    fn serve_as_leader(&mut self, host: &mut dyn Host, route: Route, mut message: Message) {
+    fn serve_as_leader(&mut self, host: &mut dyn Host, route: Route, message: Message) {
         let from = route.peer;
-        // If the group has lost what that mark covers, it stops before it has confirmed this call.
-        if let Message::Call { mark, .. } = &mut message
-            && let Some(shown) = mark.take_if(|_| from.is_gateway())
-            && !shown.is_in_the_past_of(&self.replica)
-        {
-            self.marking.check(host, &self.newest.network, &mut self.replica, (&route, shown));
+        // If the group has lost what one of those marks covers, it stops before it has confirmed this call.
+        if let Message::Call { shown, .. } = &message {
+            for &mark in shown.iter().take(1 + witness::MAX_SHOWN_LEADS) {
+                // With several, the gateway waits to hear that the older ones have been checked.
+                if shown.len() > 1 || !mark.is_in_the_past_of(&self.replica) {
+                    self.marking.check(host, &self.newest.network, &mut self.replica, (&route, mark));
+                }
+            }
         }
         if let (Some(mark), Some((lead, _))) = (message.mark(), &mut self.lead) {
             let network = &self.newest.network;

@@ -47,7 +47,7 @@ const IGNORE_FORGER_MS: u64 = 1000;
 /// A witness keeps the marks of so many unchecked leads of one group. The group remembers no more of its leads.
 pub(crate) const MAX_UNCHECKED_LEADS: usize = 128;
 /// So many of those go with each call of a gateway. A group that invents leads must not multiply its calls.
-const MAX_SHOWN_LEADS: usize = 3;
+pub(crate) const MAX_SHOWN_LEADS: usize = 3;
 
 /// The newest mark of each group.
 pub type Marks = BTreeMap<Name, SignedMark>;

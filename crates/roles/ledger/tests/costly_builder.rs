@@ -126,7 +126,12 @@ fn a_candidate_that_repeats_one_heavy_bundle_costs_no_more_than_a_blocks_weight(
 
 /// How much the payments ledger allocates to refuse `certificate`. A list is laid out in memory to be hashed.
 fn bytes_to_refuse(net: &mut Net, serial: u64, certificate: Certificate) -> usize {
-    let call = Message::Call { serial, request: Request::Settle(signed(certificate)).into(), mark: None };
+    let call = Message::Call {
+        serial,
+        request: Request::Settle(signed(certificate)).into(),
+        mark: None,
+        shown: Vec::new(),
+    };
     let before = BYTES_ALLOCATED.get();
     net.node(CASH).receive(BUILDER, &call);
     let taken = BYTES_ALLOCATED.get() - before;

@@ -29,10 +29,10 @@ impl Message {
     /// Decodes what `origin` has sent, unless it is larger than anything that it has reason to send.
     pub fn decode(bytes: &[u8], origin: NodeId) -> Result<Self, wire::Undecodable> {
         if Bug::LookWithoutBound.is_planted()
-            && let Ok(Self::Call { serial, request, mark }) = wire::decode(bytes)
+            && let Ok(Self::Call { serial, request, mark, shown }) = wire::decode(bytes)
             && matches!(*request, Request::Look { .. })
         {
-            return Ok(Self::Call { serial, request, mark });
+            return Ok(Self::Call { serial, request, mark, shown });
         }
         wire::decode_within(bytes, if origin.is_gateway() { MAX_GATEWAY_PIECES } else { MAX_PIECES })
     }

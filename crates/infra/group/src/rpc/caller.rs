@@ -9,9 +9,7 @@ use std::{
 use sb_host::Host;
 use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
-use crate::{
-    Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, WitnessMessage, rpc::answers,
-};
+use crate::{Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, rpc::answers};
 
 /// Between pings to a leader.
 const PING_MS: u64 = 100;
@@ -421,10 +419,8 @@ impl<T> Caller<T> {
         call.serial.replace(serial).map(|superseded| group.attempts.remove(&superseded));
         group.attempts.insert(serial, (id.number, host.uptime_ms()));
         let leader = group.leader.as_ref().expect("a known leader");
-        let mut shown = group.shown.iter().copied();
-        let mark = self.mark.or(shown.next());
-        shown.for_each(|it| leader.route.send(host, &Message::WitnessMessage(WitnessMessage::Show(it))));
-        leader.route.send(host, &Message::Call { serial, request: call.request.clone(), mark });
+        let (mark, shown) = (self.mark, group.shown.clone());
+        leader.route.send(host, &Message::Call { serial, request: call.request.clone(), mark, shown });
     }
 
     fn overdue_ms(&self) -> u64 {

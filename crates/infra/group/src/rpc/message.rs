@@ -19,8 +19,9 @@ use crate::{Configuration, RecoveryMessage, SignedMark, TimeReading, WitnessMess
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum Message {
     /// One attempt at a request. Each attempt has a `serial` of its own. Only a leader answers.
-    /// A builder group's has a `mark` that covers the request, as a [`Stamp`]'s does. A gateway's has one of the group that it calls.
-    Call { serial: u64, request: Arc<Request>, mark: Option<SignedMark> },
+    /// A builder group's has a `mark` that covers the request, as a [`Stamp`]'s does.
+    /// A gateway has the marks that it holds of the group `shown` to it, so that no answer comes from an earlier state.
+    Call { serial: u64, request: Arc<Request>, mark: Option<SignedMark>, shown: Vec<SignedMark> },
     /// The answer to that attempt.
     Answer { serial: u64, stamp: Stamp, response: Response },
     /// Looks for the leader, and asks after the attempts that are still `awaited`.

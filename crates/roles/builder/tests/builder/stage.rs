@@ -189,7 +189,7 @@ impl Stage {
         let asked = self.serial;
         self.deliver(
             NodeId::gateway(0),
-            &Message::Call { serial: asked, request: request.into(), mark: None },
+            &Message::Call { serial: asked, request: request.into(), mark: None, shown: Vec::new() },
         );
         (0..1000 / TICK_MS).find_map(|_| {
             self.machine.uptime_ms += TICK_MS;
@@ -255,7 +255,10 @@ impl Stage {
             self.serial += 1;
             let request =
                 Request::Save { bundles: batch.to_vec(), watch: false, within_ms: Vec::new() }.into();
-            self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request, mark: None });
+            self.deliver(
+                NodeId::gateway(0),
+                &Message::Call { serial: self.serial, request, mark: None, shown: Vec::new() },
+            );
         }
         self.await_verdicts(bundles.len())
     }
@@ -266,7 +269,8 @@ impl Stage {
             self.serial += 1;
             let request =
                 Request::Save { bundles: vec![bundle.clone()], watch: false, within_ms: Vec::new() }.into();
-            let call = wire::encode(&Message::Call { serial: self.serial, request, mark: None });
+            let call =
+                wire::encode(&Message::Call { serial: self.serial, request, mark: None, shown: Vec::new() });
             self.builder.receive(&mut self.machine, NodeId::gateway(0), Channel::Service, call.into());
         }
         self.await_verdicts(bundles.len())

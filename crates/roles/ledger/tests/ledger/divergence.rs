@@ -133,7 +133,7 @@ fn run(
 }
 
 fn call(serial: u64, request: Request) -> Message {
-    Message::Call { serial, request: request.into(), mark: None }
+    Message::Call { serial, request: request.into(), mark: None, shown: Vec::new() }
 }
 
 fn bundle_of(steps: Vec<Step>) -> (BundleId, SignedBundle) {

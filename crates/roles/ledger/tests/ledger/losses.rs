@@ -56,8 +56,12 @@ fn many_copies_of_a_certificate_are_logged_once() {
         let link = net.link(&[&sale]);
         let lost = Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), link.at(CASH), CASH);
         let (node, mut serials) = (net.node(CASH), 1000..1000 + copies);
-        let copy =
-            |serial| Message::Call { serial, request: Request::Settle(lost.clone()).into(), mark: None };
+        let copy = |serial| Message::Call {
+            serial,
+            request: Request::Settle(lost.clone()).into(),
+            mark: None,
+            shown: Vec::new(),
+        };
         node.receive_at_once(BUILDER, serials.clone().map(copy));
         assert!(serials.all(|serial| matches!(node.answer(serial), Some(Response::Done))));
         node.ledger.status().replica.commit_index

@@ -144,7 +144,8 @@ impl Net {
 
     pub(crate) fn send(&mut self, from: NodeId, ledger: Name, request: Request) -> Asked {
         self.serial += 1;
-        let call = Message::Call { serial: self.serial, request: request.into(), mark: None };
+        let call =
+            Message::Call { serial: self.serial, request: request.into(), mark: None, shown: Vec::new() };
         self.node(ledger).receive(from, &call);
         Asked(ledger, self.serial)
     }

@@ -346,7 +346,7 @@ impl Liar {
         // A call is served only once under each serial.
         let bytes = match wire::decode(&bytes) {
             Ok(Message::Call { request, mark, .. }) => {
-                wire::encode(&Message::Call { serial: self.dice.roll(), request, mark })
+                wire::encode(&Message::Call { serial: self.dice.roll(), request, mark, shown: Vec::new() })
             }
             _ => bytes,
         };
@@ -372,8 +372,12 @@ impl Liar {
                 status.pulse.open.iter().filter(|link| link.group == from.group && is_stuck(link.slot));
             let voids = stuck.flat_map(|link| self.scripts.void_all(&world.network, *link, to.group));
             for request in voids.collect::<Vec<_>>() {
-                let call =
-                    Message::Call { serial: self.dice.roll(), request: Arc::new(request), mark: self.mark };
+                let call = Message::Call {
+                    serial: self.dice.roll(),
+                    request: Arc::new(request),
+                    mark: self.mark,
+                    shown: Vec::new(),
+                };
                 world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });
             }
         }

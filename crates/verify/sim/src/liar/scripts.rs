@@ -265,6 +265,7 @@ mod tests {
                 serial: 0,
                 request: Arc::new(request),
                 mark: None,
+                shown: Vec::new(),
             }));
         }
 

@@ -195,7 +195,11 @@ fn claim_an_epoch_with(story: &mut Story, thief: NodeId, key: &GroupKey, request
     let mark = SignedMark::new(key, &Story::network(&THREE_LEDGERS), BUILDER, Mark { progress, lead: 1 });
     let request = Arc::new(request);
     for to in [CASH, FEES, TICKETS].map(|ledger| story.leader(ledger)) {
-        story.forge(thief, to, &Message::Call { serial: 1, request: request.clone(), mark: Some(mark) });
+        story.forge(
+            thief,
+            to,
+            &Message::Call { serial: 1, request: request.clone(), mark: Some(mark), shown: Vec::new() },
+        );
     }
     story.wait_ms(2000);
 }

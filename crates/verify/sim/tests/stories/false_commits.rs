@@ -61,7 +61,7 @@ fn lie_before_an_override(
         certificate.parts = ids.into_iter().zip(*lie).collect();
         certificate.signature = Story::key(BUILDER).sign(&certificate.digest(network.name));
         let request = Request::Settle(certificate.clone()).into();
-        story.forge(from, to, &Message::Call { serial, request, mark: None });
+        story.forge(from, to, &Message::Call { serial, request, mark: None, shown: Vec::new() });
         story.wait_ms(100);
     }
     story.wait_ms(wait_ms);
