@@ -9,16 +9,21 @@ use sb_protocol::wire;
 use super::Server;
 use crate::{Configuration, Leader};
 
-/// A leader asks for a newer file this often. A new one waits this long for it, since an archive's claim may be false.
-const PATIENCE_MS: u64 = 500;
+/// A leader asks for a newer file this often...
+const ASK_EVERY_MS: u64 = 1000;
+/// ...but a new one about this often, while it holds back its answers.
+const ASK_FIRST_EVERY_MS: u64 = 25;
+/// It stops holding them back after so many questions, since an archive's claim may be false.
+const MAX_FIRST_QUESTIONS: u32 = 20;
 
 /// How far one lead has come with comparing its revision to the archives'.
 #[derive(Default)]
 pub(super) struct RevisionCheck {
     /// The newest revision that it has seen to add no builder group.
     harmless: u64,
-    /// The uptime from which it may ask again, if it has asked.
-    ask_at_ms: Option<u64>,
+    /// The uptime from which it may ask again.
+    ask_at_ms: u64,
+    questions: u32,
     has_passed: bool,
 }
 
@@ -31,9 +36,11 @@ impl<L: Leader> Server<L> {
         let Some(claimed) = self.replica.archives_revision().filter(|_| is_checked) else { return true };
         if claimed <= network.revision.max(check.harmless) {
             check.has_passed = true;
-        } else if check.ask_at_ms.is_none_or(|at_ms| at_ms <= host.uptime_ms()) {
-            let next_ms = host.uptime_ms() + PATIENCE_MS + 2 * network.delay_ms;
-            check.has_passed |= check.ask_at_ms.replace(next_ms).is_some();
+        } else if check.ask_at_ms <= host.uptime_ms() {
+            check.has_passed |= check.questions == MAX_FIRST_QUESTIONS;
+            check.questions += u32::from(!check.has_passed);
+            let first_ms = ASK_FIRST_EVERY_MS + network.delay_ms / 4;
+            check.ask_at_ms = host.uptime_ms() + if check.has_passed { ASK_EVERY_MS } else { first_ms };
             self.replica.ask_for_configuration(host);
         }
         check.has_passed

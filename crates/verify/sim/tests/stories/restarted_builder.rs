@@ -914,8 +914,7 @@ fn a_builder_group_that_was_down_during_a_change_fails_a_bundle_once_it_has_the_
 }
 
 /// The group is cut off, so no witness has a mark that its backups lack. The newer file has moved the id's home.
-#[test]
-fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed() {
+fn restore_a_file_that_lacks_a_builder_group() -> (Story, SignedBundle, BundleId) {
     let mut network = Story::network(&CASH_AND_TICKETS);
     let mut story = Story::start(0, network.clone(), genesis(5, 100));
     story.lose(|_, from, to, _| (from.group == BUILDER) != (to.group == BUILDER));
@@ -941,6 +940,35 @@ fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one
         story.restore_machine(id, backup);
         story.boot(id);
     }
+    (story, sale, id)
+}
+
+/// In some runs the archives' file is lost, and their word that they have the saved bundle is not.
+#[test]
+fn a_builder_group_whose_restored_file_lacks_another_saves_none_of_its_bundles_in_its_first_moments() {
+    for seed in 0..12u64 {
+        let (mut story, sale, id) = restore_a_file_that_lacks_a_builder_group();
+        let archives = story.archives();
+        story.lose(move |now_ms, from, to, _| {
+            let draw = sb_protocol::Hasher::new("loss").number(seed).number(now_ms / 3).finish().0[0];
+            archives.contains(&from) && to.group == BUILDER && draw < 128
+        });
+        let until_ms = story.now_ms() + 5000;
+        while story.now_ms() < until_ms {
+            let answer = story.ask(1, SendBundle { bundle: sale.clone().into() });
+            assert!(answer.is_err(), "seed {seed}: {id} has landed, and is saved anew: {answer:?}");
+            story.wait_ms(1);
+        }
+        assert!(
+            story.replica(story.members(BUILDER)[0]).unwrap().leader.is_some(),
+            "the story needs a leader"
+        );
+    }
+}
+
+#[test]
+fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed() {
+    let (mut story, sale, id) = restore_a_file_that_lacks_a_builder_group();
     story.wait_ms(3000);
     _ = story.ask(1, SendBundle { bundle: sale.into() });
     story.wait_ms(30_000);
