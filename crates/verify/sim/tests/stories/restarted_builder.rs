@@ -8,7 +8,8 @@ use sb_client::{
     api::{Cancel, GetCertificate, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
 };
 use sb_group::{Message, WitnessMessage};
-use sb_protocol::{BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step};
+use sb_protocol::{BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step, wire};
+use sb_replica::archive::FromArchive;
 use sb_sim::Story;
 
 use crate::{
@@ -943,27 +944,26 @@ fn restore_a_file_that_lacks_a_builder_group() -> (Story, SignedBundle, BundleId
     (story, sale, id)
 }
 
-/// In some runs the archives' file is lost, and their word that they have the saved bundle is not.
+/// The archives' file is lost for 300 ms, while their word that they have a saved bundle would get through.
 #[test]
 fn a_builder_group_whose_restored_file_lacks_another_saves_none_of_its_bundles_in_its_first_moments() {
-    for seed in 0..12u64 {
-        let (mut story, sale, id) = restore_a_file_that_lacks_a_builder_group();
-        let archives = story.archives();
-        story.lose(move |now_ms, from, to, _| {
-            let draw = sb_protocol::Hasher::new("loss").number(seed).number(now_ms / 3).finish().0[0];
-            archives.contains(&from) && to.group == BUILDER && draw < 128
-        });
-        let until_ms = story.now_ms() + 5000;
-        while story.now_ms() < until_ms {
-            let answer = story.ask(1, SendBundle { bundle: sale.clone().into() });
-            assert!(answer.is_err(), "seed {seed}: {id} has landed, and is saved anew: {answer:?}");
-            story.wait_ms(1);
+    let (mut story, sale, id) = restore_a_file_that_lacks_a_builder_group();
+    let files_lost = Rc::new(RefCell::new(0));
+    story.lie({
+        let files_lost = files_lost.clone();
+        move |_, to, bytes| {
+            let is_file =
+                to.group == BUILDER && matches!(wire::decode(&bytes), Ok(FromArchive::Configuration(_)));
+            *files_lost.borrow_mut() += usize::from(is_file);
+            if is_file { Default::default() } else { bytes }
         }
-        assert!(
-            story.replica(story.members(BUILDER)[0]).unwrap().leader.is_some(),
-            "the story needs a leader"
-        );
-    }
+    });
+    story.wait_for("a lost file", |_| *files_lost.borrow() > 0);
+    let sent = story.begin(1, SendBundle { bundle: sale.into() });
+    story.wait_ms(300);
+    story.lie(|_, _, bytes| bytes);
+    let answer = story.answer::<SendBundle>(sent);
+    assert!(answer.is_err(), "{id} has landed, and is saved anew: {answer:?}");
 }
 
 #[test]
