@@ -310,8 +310,8 @@ impl World {
     pub(crate) fn read_back(&self, id: NodeId, group: Name) -> Result<Holding, String> {
         let disk = Arc::new(self.machines[&id].disk.copy());
         disk.fail_after(0);
-        let mut archive = StoppedArchive::open(disk).unwrap();
-        let mut export = |request| match archive.export(request) {
+        let archive = StoppedArchive::open(disk).unwrap();
+        let export = |request| match archive.export(request) {
             ExportAnswer::Lacks(reason) => Err(reason),
             answer => Ok(answer),
         };
