@@ -268,13 +268,27 @@ impl Archive {
 
     /// Tells the other sets how far its logs go, and drops what the consistent cut has left behind.
     fn prune(&mut self, host: &mut dyn Host) {
-        let (set, revision) = (self.shared.id.group, self.revision());
-        let mut logs = BTreeMap::from_iter(self.groups.iter().map(|(&name, group)| (name, group.log_span())));
-        for to in self.sets.nodes().filter(|to| to.group != set) {
-            send(host, to, &PeerMessage::Progress { revision, logs: logs.clone() });
+        let (set, network) = (self.shared.id.group, self.shared.file.network.clone());
+        let summaries = |groups: &BTreeMap<Name, Group>| {
+            BTreeMap::from_iter(groups.iter().map(|(&name, group)| (name, group.summary())))
+        };
+        let mut logs = self.other_sets.logs(&self.sets, set);
+        logs.extend(summaries(&self.groups));
+        let is_forged = |Heard { group, mark, signature }: &Heard| {
+            logs.get(group).is_none_or(|log| log.forged.contains(&mark.lead))
+                || network
+                    .key(*group)
+                    .is_some_and(|key| !key.signed(&mark.digest(network.name, *group), signature))
+        };
+        for group in self.groups.values_mut() {
+            group.kept.heard.drop_forged(|name| logs.get(&name).map_or(0, |log| log.span.last), is_forged);
         }
-        logs.extend(self.other_sets.logs(&self.sets, set));
-        for (name, cut) in greatest_cut(&logs) {
+        let own = summaries(&self.groups);
+        for to in self.sets.nodes().filter(|to| to.group != set) {
+            send(host, to, &PeerMessage::Progress { revision: network.revision, logs: own.clone() });
+        }
+        let spans = logs.into_iter().chain(own).map(|(name, log)| (name, log.span)).collect();
+        for (name, cut) in greatest_cut(&spans) {
             self.with_group(host, name, |group, context| group.prune(context, cut));
         }
         let kept = self.groups.values().map(|group| &group.kept).chain(self.unlisted.values());

@@ -24,10 +24,19 @@ pub enum PeerMessage {
         /// That of the sender's network file.
         revision: u64,
         /// The logs that the sender keeps.
-        logs: BTreeMap<Name, LogSpan>,
+        logs: BTreeMap<Name, LogSummary>,
     },
     /// To an archive that has shown an older network file.
     Configuration(Configuration),
+}
+
+/// What the consistent cut needs to know of one log.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct LogSummary {
+    /// How far it goes, and what it has heard.
+    pub span: LogSpan,
+    /// The leads of its group whose marks the operator has called forged.
+    pub forged: Vec<u64>,
 }
 
 /// Says which incarnation runs, and what it has.

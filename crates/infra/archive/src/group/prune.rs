@@ -8,6 +8,7 @@ use crate::{
     cut::LogSpan,
     disk::Sweep,
     job::{self, Finished},
+    message::LogSummary,
 };
 
 /// With more than this, one between the oldest and the newest goes. That happens only while the cut stands still.
@@ -15,11 +16,11 @@ const MAX_CHECKPOINTS: usize = 8;
 
 impl Group {
     /// What the consistent cut needs to know of its durable log.
-    pub(crate) fn log_span(&self) -> LogSpan {
-        LogSpan {
-            last: self.kept.log.end.map_or(0, |it| it.end.index()),
-            heard: self.kept.heard.steps.clone(),
-        }
+    pub(crate) fn summary(&self) -> LogSummary {
+        let last = self.kept.log.end.map_or(0, |it| it.end.index());
+        let newest = self.kept.newest().and_then(|stored| stored.checkpoint.as_ref());
+        let forged = newest.map(|checkpoint| checkpoint.forged().to_vec()).unwrap_or_default();
+        LogSummary { span: LogSpan { last, heard: self.kept.heard.steps() }, forged }
     }
 
     /// `cut` is its index in the greatest consistent cut. A restore needs a checkpoint that is no later.

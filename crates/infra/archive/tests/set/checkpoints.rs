@@ -6,10 +6,11 @@ use sb_archive::{
 };
 use sb_host::Disk;
 use sb_protocol::{ArchiveSet, Name, NodeId};
+use sb_replica::{Heard, Payload};
 use sb_store::fetch;
 
 use crate::{
-    history::{CASH, FEES, History},
+    history::{CASH, FEES, History, THIEF_LEAD},
     world::{A, ALL, B, C, SET, World, one_set},
 };
 
@@ -146,6 +147,27 @@ fn a_checkpoint_stays_until_the_consistent_cut_has_passed_the_next_also_across_s
         world.wait_ms(PRUNING_MS);
         assert_eq!(world.kept(A, CASH).first, 16);
     }
+}
+
+#[test]
+fn a_mark_that_is_unsigned_or_has_been_called_forged_keeps_no_checkpoint() {
+    let (mut world, cash, fees) = (World::of(0, one_set(&[0])), History::new(CASH), History::new(FEES));
+    world.seed(&[A], &cash);
+    world.seed(&[A], &fees);
+    let thiefs = fees.with_lead(THIEF_LEAD).with('x', 99);
+    let heard = cash.having_heard(&fees.with('x', 200)).run_after(10).entries[0].payload.heard()[0];
+    let mut cash = cash;
+    cash.push(Payload::Heard(vec![Heard { signature: Default::default(), ..heard }]));
+    let cash = cash.having_heard(&thiefs);
+    world.ship(&[A], &cash, 10);
+    for index in [11, 12] {
+        offer_and_wait(&mut world, &cash.up_to(index));
+        assert_eq!((world.kept(A, CASH).first, world.kept(A, CASH).checkpoint), (11, index));
+    }
+    let fees = fees.with_generation(1);
+    world.ship(&[A], &fees, 10);
+    offer_and_wait(&mut world, &fees);
+    assert_eq!(world.kept(A, CASH).first, 12);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_host::{Bytes, MemoryDisk};
-use sb_protocol::{GroupKey, GroupSignature, Hasher, Name, wire};
+use sb_protocol::{GroupKey, Hasher, Name, wire};
 use sb_replica::{
     Checkpoint, Entry, Generation, Heard, Mark, Membership, Payload, Position,
     archive::{End, Request, Run, SignedEnd, SignedFence},
@@ -11,8 +11,11 @@ use sb_replica::{
 };
 use sb_store::{RecordLog, Store, StoreConfig, StreamId, Table};
 
+pub(crate) const NETWORK: Name = Name::new("test");
 pub(crate) const CASH: Name = Name::new("payments-0");
 pub(crate) const FEES: Name = Name::new("payments-1");
+/// Every recovery calls this lead forged.
+pub(crate) const THIEF_LEAD: u64 = 666;
 
 pub(crate) fn key(group: Name) -> GroupKey {
     GroupKey::from_secret(Hasher::new("key").name(group).finish().0)
@@ -45,7 +48,7 @@ impl History {
         history.with('a', 8)
     }
 
-    fn push(&mut self, payload: Payload) {
+    pub(crate) fn push(&mut self, payload: Payload) {
         let Position { term, index } = self.end().position;
         let position = Position { term: term.max(1), index: index + 1 };
         self.push_entry(Entry { position, previous_term: term, payload });
@@ -70,7 +73,8 @@ impl History {
     }
 
     pub(crate) fn with_generation(&self, number: u64) -> Self {
-        let generation = Generation { number, members: members(), forged: Vec::new(), commands: Vec::new() };
+        let generation =
+            Generation { number, members: members(), forged: vec![THIEF_LEAD], commands: Vec::new() };
         let mut longer = self.clone();
         longer.push_entry(generation.into_entry(self.end().position, 0));
         longer.with_lead(1000 + number)
@@ -84,7 +88,7 @@ impl History {
         longer.push(Payload::Heard(vec![Heard {
             group: other.group,
             mark,
-            signature: GroupSignature::default(),
+            signature: key(other.group).sign(&mark.digest(NETWORK, other.group)),
         }]));
         longer
     }
@@ -145,7 +149,13 @@ impl History {
             heard.extend(entry.payload.heard().iter().map(|it| (it.group, *it)));
         }
         // The fields of a replica's own metadata, in order.
-        let archival = (self.end(), Position::default(), true, heard, Vec::<u64>::new());
+        let archival = (
+            self.end(),
+            Position::default(),
+            true,
+            heard,
+            Vec::from_iter((self.end().generation > 0).then_some(THIEF_LEAD)),
+        );
         let metadata = wire::encode(&(self.end().position, members(), leads, archival));
         let head = self.end().hash.0.repeat(1500);
         let manifest = store.checkpoint(metadata, head).run().unwrap().manifest().unwrap().clone();

@@ -21,7 +21,7 @@ use sb_replica::{
 };
 use sb_store::{Manifest, fetch};
 
-use crate::history::{CASH, FEES, History, Offer, key};
+use crate::history::{CASH, FEES, History, NETWORK, Offer, key};
 
 const STEP_MS: u64 = 2;
 const HEAD_PIECE_BYTES: usize = 16 << 10;
@@ -35,7 +35,7 @@ pub(crate) fn file(revision: u64, sets: Vec<ArchiveSet>) -> Configuration {
     let ledger =
         |name| LedgerInfo { name, kind: Name::new("payments"), key: key(name).public(), members: vec![0] };
     let network = Network {
-        name: Name::new("test"),
+        name: NETWORK,
         revision,
         slot_ms: 1000,
         delay_ms: 1,

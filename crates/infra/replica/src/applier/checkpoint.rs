@@ -49,6 +49,11 @@ impl Checkpoint {
         self.snapshot_meta.archival.heard.values()
     }
 
+    /// The leads of its group whose marks the operator has called forged.
+    pub fn forged(&self) -> &[u64] {
+        &self.snapshot_meta.archival.forged
+    }
+
     /// Whether the log of `earlier` is the beginning of this one's, or is too old to tell. Then they share frames.
     pub fn continues(&self, earlier: &Self) -> bool {
         self.snapshot_meta.lineage.continues(&earlier.snapshot_meta.lineage)
