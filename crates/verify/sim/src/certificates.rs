@@ -1,7 +1,7 @@
 //! Holds the certificates that the ledgers show against their blocks.
 //!
-//! An override finishes links by those certificates. So one that disagrees with its block splits a bundle later, though
-//! every answer so far was right.
+//! Those certificates are the evidence against a builder group that lies. So one that disagrees with its block is a bug,
+//! even if every other answer was right.
 
 use std::{collections::BTreeMap, net::Ipv4Addr};
 

@@ -13,10 +13,9 @@ use sb_client::{
     api::{Cancel, GetPart, GetReceipt, GetStatuses, SendBundle, WaitForOutcome},
 };
 use sb_gateway::CallId;
-use sb_group::{Message, Request, Response};
+use sb_group::{Message, RecoveryStatus, Request, Response};
 use sb_protocol::{
-    Address, BundleId, Name, Network, NodeId, PartStatus, Reason, SignedBundle, Status, Step,
-    action::kind::PAYMENTS,
+    Address, BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step, action::kind::PAYMENTS,
 };
 use sb_replica::{Operation, Standing};
 use sb_sim::Story;
@@ -70,7 +69,7 @@ enum Episode {
     BadDisk,
     Replacement,
     Override,
-    LossyOverride,
+    OverrideBehind,
     AllClocks,
     GroupsClocks,
     RightClocks,
@@ -165,11 +164,6 @@ impl Medley {
         self.dice.pick(&groups)
     }
 
-    fn everyone(&self) -> Vec<NodeId> {
-        let groups = self.groups().into_iter().chain([NodeId::GATEWAYS]);
-        groups.flat_map(|group| self.story.members(group)).collect()
-    }
-
     fn leader(&self, group: Name) -> Option<NodeId> {
         let replicas = self.story.members(group).into_iter().filter_map(|id| self.story.replica(id));
         Some(replicas.filter(|it| it.leading).max_by_key(|it| it.term)?.id)
@@ -178,7 +172,7 @@ impl Medley {
     fn revise(&mut self, change: impl Fn(&mut Network)) {
         change(&mut self.network);
         self.story.revise(&change);
-        self.everyone().into_iter().for_each(|id| self.story.publish(id));
+        self.story.nodes().into_iter().for_each(|id| self.story.publish(id));
     }
 
     fn sign(&mut self) -> usize {
@@ -260,9 +254,6 @@ impl Medley {
         };
         let holds = match (told, status) {
             (_, Status::Pruned) => true,
-            (Status::Failed(_), Status::Failed(failure)) if failure.reason == Reason::Overridden => true,
-            // An overridden builder group cannot rule out an id that its lost replicas may have saved.
-            (Status::Never, Status::Unknown) => true,
             _ => told == status || !is_lasting && asked_ms <= told_ms,
         };
         let ledgers = transaction.signed.bundle.ledgers();
@@ -373,7 +364,7 @@ impl Medley {
         while !is_done(self) {
             self.has_faults &= self.story.now_ms() < began_ms + 10_000;
             if self.story.now_ms() > began_ms + 90_000 {
-                let replicas = self.everyone().into_iter().filter_map(|id| self.story.replica(id));
+                let replicas = self.story.nodes().into_iter().filter_map(|id| self.story.replica(id));
                 panic!(
                     "still waiting for {what}: {:?}",
                     Vec::from_iter(replicas.filter_map(|it| Some((it.id, it.waiting_for?))))
@@ -439,7 +430,7 @@ impl Medley {
         self.revise(|network| network.members_mut(group).unwrap().retain(|&it| it != old.number));
     }
 
-    /// The survivor has the newest log, so nothing that was acknowledged is lost.
+    /// The survivor has the newest log, so not even a single that was told unprotected is lost.
     fn override_on_the_newest_log(&mut self, group: Name) {
         self.story.wait_until_slot_age(self.dice.pick(&[5, 10, 20, 60, 150, 400, 700]) + self.dice.below(10));
         let members = self.story.members(group).into_iter();
@@ -455,6 +446,9 @@ impl Medley {
         self.run_for(down_ms);
         self.revise(|network| *network.members_mut(group).unwrap() = vec![survivor.number]);
         self.run_until("the override", |it| it.story.operate(survivor, Operation::Override));
+        self.run_until("the recovery", |it| {
+            matches!(it.story.recovery(survivor), Some(RecoveryStatus::Done { .. }))
+        });
         self.run_for(200);
         self.has_faults = had_faults;
         let alone_ms = self.dice.below(8_000);
@@ -490,7 +484,6 @@ impl Medley {
         self.story.publish(late);
     }
 
-    /// What was told of bundles before it may be lost, but each must still be whole.
     fn override_on_an_older_log(&mut self) {
         let group = self.dice.pick(&Vec::from_iter(self.network.builders.iter().map(|it| it.name)));
         self.run_until("a whole group", |it| it.is_whole(group));
@@ -503,12 +496,6 @@ impl Medley {
         self.story.members(group).into_iter().filter(|&id| id != survivor).for_each(|id| self.story.kill(id));
         self.boots.retain(|it| it.1.group != group);
         self.story.wait_ms(400);
-        self.take_answers();
-        self.asked.clear();
-        self.transactions
-            .iter_mut()
-            .filter(|it| it.id.single_on().is_none())
-            .for_each(|it| (it.told, it.is_acknowledged) = (None, false));
         self.override_on(survivor);
     }
 
@@ -542,7 +529,8 @@ impl Medley {
                 self.revise(|it| (it.retention_s, it.max_lifetime_s) = (retention_s, max_lifetime_s));
             }
             PowerCut => {
-                let all = if self.dice.below(2) == 0 { self.everyone() } else { self.story.members(group) };
+                let all =
+                    if self.dice.below(2) == 0 { self.story.nodes() } else { self.story.members(group) };
                 let back_ms = self.story.now_ms() + self.dice.pick(&[0, 3_000, 25_000]);
                 all.into_iter().for_each(|id| {
                     let until_ms = back_ms + self.dice.below(1_000);
@@ -567,7 +555,7 @@ impl Medley {
             Override => self.override_on_the_newest_log(group),
             AllClocks => {
                 self.common_skew_s += by_s;
-                self.move_clocks(self.everyone(), by_s);
+                self.move_clocks(self.story.nodes(), by_s);
                 self.run_for(25_000);
             }
             GroupsClocks => {
@@ -576,7 +564,7 @@ impl Medley {
             }
             RightClocks => self.correct_clocks(),
             NewBuilder => self.add_builder_group(),
-            LossyOverride => self.override_on_an_older_log(),
+            OverrideBehind => self.override_on_an_older_log(),
         }
         let pause_ms = self.dice.below(6_000);
         self.run_for(pause_ms);
@@ -624,7 +612,7 @@ impl Medley {
 fn tell(seed: u64) -> bool {
     let mut medley = Medley::start(seed);
     let kinds: &[Episode] = match seed % 4 {
-        0 => &[Delay, Retention, PowerCut, BadDisk, Replacement, LossyOverride, LossyOverride],
+        0 => &[Delay, Retention, PowerCut, BadDisk, Replacement, OverrideBehind, OverrideBehind],
         1 => &[
             Retention,
             PowerCut,
@@ -632,8 +620,8 @@ fn tell(seed: u64) -> bool {
             AllClocks,
             GroupsClocks,
             RightClocks,
-            LossyOverride,
-            LossyOverride,
+            OverrideBehind,
+            OverrideBehind,
         ],
         2 => &[Retention, PowerCut, Replacement, AllClocks, AllClocks, GroupsClocks, RightClocks, NewBuilder],
         _ => &[

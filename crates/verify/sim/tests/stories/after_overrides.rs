@@ -354,7 +354,7 @@ fn a_bundle_that_was_told_as_applied_lands_though_no_ledger_has_settled_it_and_o
 
 /// The survivor's own record of the link says that the purchase is void.
 #[test]
-fn a_part_whose_void_an_override_has_overturned_comes_back_when_its_ledger_loses_it() {
+fn a_part_that_only_a_deposed_leader_had_voided_comes_back_when_its_ledger_loses_it() {
     for is_behind_early in [true, false] {
         let (mut story, _) = start(Story::network(&THREE_LEDGERS));
         let (survivor, behind) = (story.leader(BUILDER), follower(&mut story, TICKETS));

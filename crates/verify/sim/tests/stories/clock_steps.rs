@@ -262,7 +262,7 @@ fn a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_t
 
 /// The ledger has its part back, and serves again, before the builder group loses the link.
 #[test]
-fn a_ledger_that_was_overridden_on_slow_clocks_vouches_for_a_part_that_it_has_had_restored() {
+fn a_bundle_stays_whole_though_a_ledger_is_overridden_on_slow_clocks_before_its_builder_group() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let (leader, mut lost) = (story.leader(CASH), story.members(CASH));
     let behind = lost.remove(lost.iter().position(|&id| id != leader).unwrap());

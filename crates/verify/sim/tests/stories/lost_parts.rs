@@ -1281,7 +1281,7 @@ fn a_saved_single_that_has_failed_does_not_land_after_an_override() {
 
 /// The first bundle spends what a lost single gave, and the second brings as much again.
 #[test]
-fn an_owed_part_gets_what_the_last_lost_part_brings_before_a_saved_single_can_spend_it() {
+fn a_saved_single_that_has_failed_takes_nothing_that_lost_parts_need() {
     let mut sale = sale_with_one_unit();
     let (survivor, _) = miss_a_failure(&mut sale);
     sale.pay(CASH, [1, 6], 1).unwrap();

@@ -10,9 +10,9 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, GATEWAYS, PAYMENTS, SHOP,
-    chance::Dice,
+    chance::{Dice, marker},
     is_certificate, is_offer,
-    machines::{boot, kill},
+    machines::{boot, kill, kill_peers},
     tell_all,
 };
 
@@ -135,7 +135,6 @@ fn no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_under_a_burst(
 fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledger() {
     tell_all(0..6, |seed| {
         let (dice, mut story) = (&mut Dice(seed), start(seed, None));
-        let marker = |number: usize| Story::user(1000 + number as u64).address();
         let mut survivors = [BUILDER, CASH].map(|group| dice.pick(&story.members(group)));
         let cuts_ms = survivors.map(|_| story.now_ms() + dice.below(3000));
         story.lose(move |now_ms, from, to, _| {
@@ -149,11 +148,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
             story.wait_ms(dice.below(300));
         }
         for survivor in survivors {
-            story
-                .members(survivor.group)
-                .into_iter()
-                .filter(|&id| id != survivor)
-                .for_each(|id| story.kill(id));
+            kill_peers(&mut story, survivor);
         }
         kill(&mut story, &[FEES]);
         story.heal();
@@ -168,8 +163,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
                 for (number, item) in items.enumerate() {
                     denied[number] |= match item.0.map(|it| it.status) {
                         Ok(Status::Failed(_) | Status::Never) => true,
-                        // Only the first few are sent again.
-                        Ok(Status::Unknown) => number >= 4,
+                        Ok(Status::Unknown) => panic!("{number} was acknowledged"),
                         _ => false,
                     };
                 }
@@ -185,6 +179,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
         }
         for survivor in survivors.into_iter().filter(|_| seed % 2 == 0) {
             story.wait_ms(2000);
+            story.await_recovery(survivor);
             story.kill(survivor);
             story.boot(survivor);
             ask_for_a_while(&mut story, dice);
@@ -196,7 +191,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
             let paid = pair.map(|it| story.balance(it, marker(number)).expect("no hold stays"));
             assert_eq!(paid[0], paid[1], "{number} is half applied");
             assert!(paid[0] == 0 || !denied[number], "{number} has landed, and was denied");
-            assert!(paid[0] == 0 || matches!(story.status(*id), Status::Applied { .. }));
+            assert_eq!(paid[0] == 1, matches!(story.status(*id), Status::Applied { .. }));
         }
     });
 }

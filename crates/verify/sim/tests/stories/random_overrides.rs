@@ -64,6 +64,7 @@ fn send_until_the_end(story: &mut Story, dice: &mut Dice, survivor: NodeId) -> V
 /// The group gets a second replica, and loses one of the two.
 fn override_again(story: &mut Story, dice: &mut Dice, first: NodeId) {
     let second = NodeId { number: 3, ..first };
+    story.await_recovery(first);
     story.revise(|network| network.builders[0].members = vec![first.number, second.number]);
     story.wait_ms(1000);
     assert!(story.operate(first, Operation::AddMember(second.number)));

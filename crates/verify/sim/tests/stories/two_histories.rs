@@ -287,11 +287,12 @@ fn a_link_of_the_earlier_history_stays_whole_though_the_clocks_have_stepped_back
 const LEDGERS: [Name; 4] = [CASH, FEES, Name::new("payments-2"), Name::new("payments-3")];
 
 /// Sends bundles for some seconds, while ledgers miss certificates. Half of the payers have only what others give them.
-fn send_at_random(story: &mut Story, dice: &mut Dice, sent: &mut Vec<SignedBundle>) {
+fn send_at_random(story: &mut Story, dice: &mut Dice, sent: &mut Vec<SignedBundle>, has_gone_back: bool) {
     let end_ms = story.now_ms() + 1000 + dice.below(6000);
     let deaf = LEDGERS.map(|ledger| (ledger, end_ms + 1000 - dice.below(4000).min(end_ms)));
-    story.lose(move |now_ms, _, to, message| {
+    story.lose(move |now_ms, from, to, message| {
         is_witness_message(message)
+            || has_gone_back && is_with_archives(from, to)
             || is_certificate(message) && deaf.iter().any(|&(it, from_ms)| it == to.group && now_ms > from_ms)
     });
     while story.now_ms() < end_ms {
@@ -313,14 +314,14 @@ fn tell(seed: u64) {
     network.retention_s = dice.pick(&[None, None, Some(3), Some(15), Some(50)]);
     let mut story = Story::start(seed, network.clone(), Story::genesis(5, 1000));
     let (members, mut sent) = (story.members(BUILDER), Vec::new());
-    send_at_random(&mut story, dice, &mut sent);
+    send_at_random(&mut story, dice, &mut sent, false);
     // In half of the stories a link is being decided.
     let age_ms = dice.below(20);
     story.wait_until_slot_age(if seed.is_multiple_of(2) { 900 } else { age_ms });
     let backups = back_up(&story, &[BUILDER]);
-    send_at_random(&mut story, dice, &mut sent);
+    send_at_random(&mut story, dice, &mut sent, false);
     let true_disks = go_back(&mut story, &backups);
-    send_at_random(&mut story, dice, &mut sent);
+    send_at_random(&mut story, dice, &mut sent, true);
 
     members.iter().for_each(|&id| story.kill(id));
     let (survivor, keeps_the_earlier) = (dice.pick(&members), dice.below(2) == 0);
@@ -346,7 +347,8 @@ fn tell(seed: u64) {
         let paid = ledgers.map(|ledger| story.balance(ledger, marker(number)).expect("no hold stays"));
         let (paid, status) = (paid.collect::<Vec<_>>(), story.status(signed.bundle.id(&network).unwrap()));
         assert!(paid == [0, 0] || paid == [1, 1], "it is half applied: {paid:?}");
-        assert!(paid == [1, 1] || !matches!(status, Status::Applied { .. }), "it is called applied");
+        let is_true = (paid == [1, 1]) == matches!(status, Status::Applied { .. });
+        assert!(is_true || status == Status::Pruned, "it has paid {paid:?}, and is {status:?}");
     }
 }
 
