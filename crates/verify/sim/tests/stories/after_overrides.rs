@@ -16,11 +16,11 @@ use crate::{
     chance::tell_each,
     clocks::pay_on,
     is_certificate, is_offer,
-    lost_links::{
-        assert_applied, assert_only_told, buy, ending, lose_a_cancelled_purchase, pay_twice, purchase, start,
-    },
     machines::{boot, follower, kill, kill_all_but, kill_peers, override_on},
     messages::{is_vote, request},
+    purchases::{
+        assert_applied, assert_only_told, buy, ending, lose_a_cancelled_purchase, pay_twice, purchase, start,
+    },
 };
 
 /// The most weight that a builder group keeps for one ledger that is down.

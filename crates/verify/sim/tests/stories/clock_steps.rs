@@ -12,8 +12,8 @@ use crate::{
     BUILDER, CASH, FEES, GATEWAYS, SHOP, THREE_LEDGERS, TICKETS,
     clocks::{HOUR_MS, members, pay_on, reboot, three_ledgers},
     is_certificate,
-    lost_links::{ending, purchase, send_a_chain, start},
     machines::{follower, kill_all_but, kill_peers, override_on},
+    purchases::{ending, purchase, send_a_chain, start},
 };
 
 const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, GATEWAYS];

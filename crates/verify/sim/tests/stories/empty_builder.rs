@@ -8,9 +8,9 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, THREE_LEDGERS, TICKETS, buy_seats, genesis,
     is_certificate,
-    lost_links::assert_only_told,
     machines::{boot, kill},
     messages::is_witness_message,
+    purchases::assert_only_told,
 };
 
 const SURVIVOR: NodeId = NodeId { group: BUILDER, number: 0 };

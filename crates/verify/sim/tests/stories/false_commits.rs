@@ -14,8 +14,8 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, GIG, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
-    lost_links::{assert_applied, buy, ending, start},
     machines::{kill_peers, override_on},
+    purchases::{assert_applied, buy, ending, start},
 };
 
 /// No true call has a serial this high.

@@ -7,8 +7,8 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
-    lost_links::{buy, ending, pay_twice, start},
     machines::boot,
+    purchases::{buy, ending, pay_twice, start},
 };
 
 /// `CASH` settles a purchase by an instalment, which `TICKETS` does not get, while a bundle with `FEES` waits for

@@ -17,11 +17,11 @@ use crate::{
     buy_seats,
     clocks::pay_on,
     genesis, is_certificate, is_offer,
-    lost_links::{assert_applied, ending},
     machines::{
         Backups, back_up, boot, grow_back, has_stopped, kill, kill_peers, override_on, put_back, switch_off,
     },
     messages::{is_vote, is_witness_message},
+    purchases::{assert_applied, ending},
 };
 
 pub(crate) fn start() -> Story {

@@ -11,12 +11,12 @@ use crate::{
     ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, THREE_LEDGERS, TICKETS, buy_seats,
     chance::{Dice, marker},
     genesis, is_certificate,
-    lost_links::{ending, pay_twice, purchase},
     machines::{
         Backups, back_up, boot, kill, kill_peers, override_on, put_back, recover_within, switch_off,
         vouch_for,
     },
     messages::{is_vote, is_witness_message},
+    purchases::{ending, pay_twice, purchase},
     tell_all,
 };
 
