@@ -208,8 +208,8 @@ impl<L: Leader> Leadership<L> {
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
         // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
-        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
-        let next_cut_ms = next_cut_ms(cx);
+        let earliest_ms = cx.earliest_ms().max(cx.foreseen_ms()).max(cx.archives_time_ms());
+        let (latest_expiry_s, next_cut_ms) = (cx.latest_expiry_s(), next_cut_ms(cx));
         let overtaken_ms = cx.overtaken_ms(next_cut_ms);
         let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
         let mut checked = verdicts.into_iter();

@@ -5,7 +5,10 @@
 
 use std::cell::Cell;
 
-use crate::{Context, Leader, OutsideTime, time::running::TimeBounds};
+use crate::{
+    Context, Leader, OutsideTime,
+    time::running::{AGREEMENT_MS, TimeBounds},
+};
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
@@ -87,6 +90,13 @@ impl<L: Leader> Context<'_, L> {
     pub(crate) fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
         foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)
+    }
+
+    /// A second before the time that most gateways and most archives have reached, or 0. Neither can tell an outage
+    /// from a wrong step, so this only refuses new transactions, and fails none that is saved.
+    pub(crate) fn archives_time_ms(&self) -> u64 {
+        let archives_ms = self.replica.archives_time_ms(self.host.uptime_ms());
+        archives_ms.min(self.outside_time().gateways_from_ms).map_or(0, |it| it.saturating_sub(AGREEMENT_MS))
     }
 
     /// The latest expiry that a bundle may have now.

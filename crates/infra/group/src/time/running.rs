@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::OutsideTime;
 
 /// Times that are this close agree.
-const AGREEMENT_MS: u64 = 1000;
+pub(super) const AGREEMENT_MS: u64 = 1000;
 /// A cut may come this much late, or hear witnesses whose readings took that much less time to come.
 const CUT_SLACK_MS: u64 = 200;
 /// A pending bundle's life may be this much off, since each change of leader loses some running time.

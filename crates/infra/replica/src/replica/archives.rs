@@ -82,9 +82,9 @@ impl<M: Machine> Replica<M> {
         self.applier.applied()?.archival.heard.get(&group).copied()
     }
 
-    /// What the wall clock of each archive that answers shows at this uptime.
-    pub fn archive_times(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, u64)> {
-        self.consensus.archives().into_iter().flat_map(move |archives| archives.times(now_ms))
+    /// The time that the wall clocks of most archives have reached at this uptime, if most answer.
+    pub fn archives_time_ms(&self, now_ms: u64) -> Option<u64> {
+        self.consensus.archives()?.time_ms(now_ms)
     }
 
     /// The newest revision of the network file that any archive claims to have, once most have answered.

@@ -393,20 +393,29 @@ fn a_ledger_takes_good_singles_though_the_builder_group_lies_that_the_gateways_a
 }
 
 /// The ledger is off for 90 s, and so is the builder group. The gateways run on, with right clocks.
-// Known issue: a ledger that comes back behind lands a single late, if no witness group can show how long it was off.
-// It sees here what it would see after an outage of 30 s, with the others' clocks a minute ahead since then.
-#[test]
-#[should_panic(expected = "it has landed after its expiry")]
-fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_builder_is_down() {
+fn come_back_behind_without(down: &[Name]) {
     let mut story = three_ledgers();
     let single = pay_on(&mut story, &[CASH], 60);
-    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    members(&story, down).into_iter().for_each(|id| story.kill(id));
     let replicas = story.members(CASH);
     reboot(&mut story, &replicas, 90_000, -60_000);
     story.wait_ms(3000);
     let Ok(id) = story.send(&single) else { return };
     story.wait_ms(2000);
     assert!(!matches!(story.status(id), Status::Applied { .. }), "it has landed after its expiry");
+}
+
+#[test]
+fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_builder_is_down() {
+    come_back_behind_without(&[BUILDER]);
+}
+
+// Known issue: a ledger that comes back behind lands a single late, if only the gateways can show how long it was off.
+// It sees here what it would see after an outage of 30 s, with the gateways' clocks a minute ahead since then.
+#[test]
+#[should_panic(expected = "it has landed after its expiry")]
+fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_archives_are_down_too() {
+    come_back_behind_without(&[BUILDER, Story::ARCHIVES]);
 }
 
 // Known issue: with most of the whole network's clocks ahead, a bundle fails as expired before its expiry.
@@ -854,9 +863,7 @@ fn a_builder_outage_costs_no_single_while_the_gateways_are_ahead() {
 }
 
 /// The builder group comes back too, with right clocks, and doubts their step.
-// Known issue: a ledger that comes back behind lands a single late, if no witness group can show how long it was off.
 #[test]
-#[should_panic(expected = "it has landed after its expiry")]
 fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_after_an_outage_of_the_builder_too() {
     let mut story = three_ledgers();
     let single = pay_on(&mut story, &[CASH], 60);

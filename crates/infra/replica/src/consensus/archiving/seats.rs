@@ -136,11 +136,12 @@ impl Archives {
     }
 
     /// What each archive's wall clock shows now, by its last report.
-    pub(crate) fn times(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, u64)> {
-        self.seats.iter().filter_map(move |(&id, seat)| {
-            let age_ms = now_ms.saturating_sub(seat.heard_at_ms);
-            Some((id, seat.recent_report(now_ms)?.wall_ms.saturating_add(age_ms)))
-        })
+    pub(crate) fn time_ms(&self, now_ms: u64) -> Option<u64> {
+        let mut times_ms = Vec::from_iter(self.seats.values().filter_map(|seat| {
+            Some(seat.recent_report(now_ms)?.wall_ms.saturating_add(now_ms.saturating_sub(seat.heard_at_ms)))
+        }));
+        times_ms.sort_unstable();
+        times_ms.into_iter().nth_back(self.set.majority() - 1)
     }
 
     /// The newest revision of the network file that any archive claims, once a majority have answered.
