@@ -141,7 +141,7 @@ impl Status {
         matches!(self, Self::Applied { .. } | Self::Failed(_))
     }
 
-    /// Whether a saved bundle can end so. After an override, one can end as pruned.
+    /// Whether a saved bundle can end so. After an override of format 8, one can end as pruned.
     pub fn is_ending(&self) -> bool {
         self.is_final() || *self == Self::Pruned
     }

@@ -25,7 +25,7 @@ use crate::{
         early_calls::EarlyCalls,
         responder::{RecentCalls, Responder},
     },
-    signed_mark::{OwnMarks, Tellable},
+    signed_mark::{CheckedMarks, OwnMarks, Tellable},
     time::{leader::LeaderClock, outside::Readings},
     witness::{self, Marking},
 };
@@ -82,6 +82,7 @@ pub struct Server<L: Leader> {
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
     marking: Marking,
+    checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
     /// That of its last recovery.
@@ -130,6 +131,7 @@ impl<L: Leader> Server<L> {
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
             marking: Marking::default(),
+            checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
             survey: None,
             readings: Readings::default(),
@@ -479,7 +481,8 @@ impl<L: Leader> Server<L> {
         }
         match (witness_message, &mut self.lead, self.replica.machine()) {
             (WitnessMessage::Keep { signed, .. }, ..)
-                if from.group == self.group || signed.unprotected_in.is_some() => {}
+                if from.group == self.group
+                    || !self.checked_marks.admit(&self.newest.network, from.group, *signed) => {}
             (&WitnessMessage::Show(shown), ..) => {
                 let is_true =
                     self.marking.check(host, &self.newest.network, &mut self.replica, (route, shown));
@@ -585,7 +588,9 @@ impl<L: Leader> Server<L> {
         }
         if let (Some(mark), Some((lead, _))) = (message.mark(), &mut self.lead) {
             let network = &self.newest.network;
-            if mark.unprotected_in.is_some() || lead.witness.challenge(host, network, &route, mark) {
+            if !self.checked_marks.admit(network, from.group, mark)
+                || lead.witness.challenge(host, network, &route, mark)
+            {
                 return;
             }
             lead.latest_marks.hear_pong(host, &route, &message);

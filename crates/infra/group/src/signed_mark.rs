@@ -1,8 +1,13 @@
 //! A group's signed word of how far it has come.
 
+use std::collections::BTreeMap;
+
 use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId};
 use sb_replica::{Machine, Mark, Replica, probe::Position};
 use serde::{Deserialize, Serialize};
+
+/// See [`CheckedMarks`].
+const MAX_UNCHECKED_ENTRIES: u64 = 64;
 
 /// A mark, with its group's signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +115,32 @@ impl OwnMarks {
     /// The one for an answer that was made from the state at `index`, and may be sent.
     pub(crate) fn covering(&self, index: u64) -> Option<SignedMark> {
         self.archived.filter(|it| it.position().index >= index).or(self.for_gateways())
+    }
+}
+
+/// The last mark of each other group whose signature a leader has checked.
+///
+/// Checkpoints keep only the furthest mark that was heard, so a false one that is far ahead would hide all true ones.
+/// One that is near a true one is soon passed, and checking every mark would delay each vote and certificate.
+#[derive(Default)]
+pub(crate) struct CheckedMarks(BTreeMap<Name, SignedMark>);
+
+impl CheckedMarks {
+    /// Whether `signed` may be kept as an archived mark of `group`.
+    pub(crate) fn admit(&mut self, network: &Network, group: Name, signed: SignedMark) -> bool {
+        let lead = |it: &SignedMark| (it.epoch(), it.position().term, it.lead());
+        let is_near = |it: &SignedMark| {
+            lead(it) == lead(&signed)
+                && it.position().index.abs_diff(signed.position().index) < MAX_UNCHECKED_ENTRIES
+        };
+        if signed.unprotected_in.is_some() {
+            return false;
+        } else if self.0.get(&group).is_some_and(is_near) {
+            return true;
+        }
+        let is_signed = signed.is_signed_by(network, group);
+        self.0.extend(is_signed.then_some((group, signed)));
+        is_signed
     }
 }
 

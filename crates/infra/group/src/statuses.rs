@@ -7,7 +7,7 @@ use sb_store::{Found, IdIndex, IdIndexReader, PackedStatus, Store, StoreError, S
 
 /// Marks a failure. No height or link's number has its top byte set.
 const FAILED: u8 = 0xff;
-/// Marks a bundle whose outcome an override has lost, and its ledgers have pruned.
+/// Marks a bundle whose outcome an override of format 8 has lost, and its ledgers have pruned.
 const PRUNED: PackedStatus = [0xfe; 8];
 
 /// Marks a bundle that a ledger has staged and dropped. It has no status there. The rest is its builder group's epoch.
@@ -33,7 +33,7 @@ impl Statuses {
         Ok(Self { id_index: IdIndex::open(store, StreamId(0))?, ledgers: Arc::new(ledgers), late })
     }
 
-    /// Records the final status of `id`. Only after an override can that replace another.
+    /// Records the final status of `id`.
     pub(crate) fn insert(&mut self, store: &mut Store, id: BundleId, status: Status) {
         let mark = match status {
             Status::Applied { at } => at.to_be_bytes(),

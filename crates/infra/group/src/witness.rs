@@ -204,7 +204,6 @@ impl Witness {
     }
 
     /// Whether it holds a mark that the lead of `signed` has yet to check.
-    /// An override that no witness was heard for may take an epoch again. Its inquiry would pass over that epoch's links.
     pub fn has_unchecked(&self, network: &Network, group: Name, signed: Option<SignedMark>) -> bool {
         let Some(signed) = signed else { return false };
         let is_unchecked = |it: &SignedMark| it.epoch() >= signed.epoch() && it.mark.lead != signed.mark.lead;

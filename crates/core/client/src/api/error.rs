@@ -20,7 +20,9 @@ pub enum ApiError {
     OutcomeUnknown,
     #[error("no leader could be reached in time, and this call changed nothing: make the same call again")]
     Unavailable,
-    #[error("in doubt: an undecided bundle touches this, so ask again shortly")]
+    #[error(
+        "in doubt: an undecided bundle touches this, so ask again shortly; or a restore may have given it up"
+    )]
     InDoubt,
     #[error("this is older than the history that is kept")]
     Pruned,

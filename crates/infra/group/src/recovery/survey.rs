@@ -120,7 +120,8 @@ impl Survey {
                 if page.fence.generation > self.fence.generation && page.fence.is_signed_by(network, group) {
                     return Err(format!(
                         "{from} has heard of generation {} of {group}, which is later than this one. Unless another \
-                         override is running, the archives have gone back too, and only `superbuilder restore` is safe",
+                         override is running, the archives have gone back too, and only `superbuilder restore` is safe. \
+                         If a thief has signed that generation, empty the data directory of {from}",
                         page.fence.generation
                     ));
                 }

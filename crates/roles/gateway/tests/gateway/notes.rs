@@ -225,3 +225,21 @@ fn another_gateways_directory_is_refused() {
     let refusal = Stage::new().start_as(1).err().expect("a refusal").to_string();
     assert!(refusal.contains("belongs to gateway/0"), "{refusal}");
 }
+
+mod slow {
+    use super::*;
+
+    /// Each start begins a new segment.
+    #[test]
+    fn beyond_its_bound_it_drops_the_oldest_notes_and_says_so() {
+        let mut stage = without_archives();
+        for salt in 0..1026 {
+            stage.stamp(MONEY).mark = Some(unprotected(20 + salt));
+            save(&mut stage, salt);
+            stage.restart();
+        }
+        let (singles, complete_after) = collect(&mut stage);
+        assert_eq!((singles.len(), singles[0].id), (1024, id_of(&payment(2))));
+        assert_eq!((segments(&stage).len(), complete_after), (1024, Some(unprotected(21))));
+    }
+}

@@ -107,12 +107,14 @@ fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
     let mut story = start(0);
     let kept = pay(&mut story, 0, 1);
     cut_off_from_archives(&mut story, CASH);
-    let mut lost = [pay(&mut story, 0, 10), pay(&mut story, 1, 100)];
+    let first = pay(&mut story, 0, 10);
+    restart(&mut story, &[GATEWAYS]);
+    let mut lost = [first, pay(&mut story, 0, 20), pay(&mut story, 1, 100)];
     lost.sort_by_key(|it| it.id);
     lose_every_disk(&mut story, CASH);
     restart(&mut story, &[GATEWAYS]);
 
-    let asks = RecoveryStatus::NeedsConsent { lost: 2, is_complete: true };
+    let asks = RecoveryStatus::NeedsConsent { lost: 3, is_complete: true };
     assert_eq!(try_recovery(&mut story, CASH_0), asks);
     story.wait_ms(10_000);
     assert_eq!((story.recovery(CASH_0), story.lost_singles(CASH_0)), (Some(asks.clone()), lost.to_vec()));
