@@ -24,6 +24,11 @@ struct Row {
 }
 
 impl Summary {
+    /// How far the longest log goes beyond the cut.
+    pub fn lag_ms(&self) -> u64 {
+        self.groups.values().map(|row| row.beyond_ms).max().unwrap_or(0)
+    }
+
     pub(crate) fn of(cut: &Cut) -> Self {
         let row = |&Kept { ref log, index, time_ms, end_time_ms }| Row {
             index,

@@ -9,6 +9,9 @@ use sb_backup::{BackupOptions, Credentials, Location, Taken};
 use crate::output::{note, say};
 use crate::status::Operator;
 
+/// The cut normally trails the logs by as long as it takes to read them.
+const MAX_LAG_MS: u64 = 60_000;
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// A folder, or s3://BUCKET/PREFIX. It will hold every secret key of the network, unencrypted.
@@ -43,6 +46,7 @@ impl Store {
     }
 }
 
+/// The exit status is 1 if the backup is complete, but its cut has stood still.
 pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Arguments) -> Result<ExitCode> {
     // The store's library has no way to set a file's mode.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
@@ -58,6 +62,13 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
         note!(
             "{destination} holds every secret key of the network, unencrypted: keep it as safe as the operator's folder."
         );
+    }
+    if summary.lag_ms() > MAX_LAG_MS {
+        note!(
+            "The cut is {} s behind the logs: one group has heard of more than the archives that answered have of another. See `superbuilder status`.",
+            summary.lag_ms() / 1000
+        );
+        return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -49,7 +49,7 @@ impl Cut {
     ) -> Result<Self, Unrestorable> {
         let histories = logs.iter().map(|(&group, log)| (group, log.history_to(u64::MAX))).collect();
         let mut spans = BTreeMap::from_iter(network.groups().map(|group| (group, LogSpan::default())));
-        spans.extend(logs.iter().map(|(&group, log)| (group, span(log, &histories))));
+        spans.extend(logs.iter().map(|(&group, log)| (group, span(log, &histories, network))));
         let (cut, mut groups) = (greatest_cut(&spans), BTreeMap::new());
         for (group, log) in logs {
             let index = cut[&group];
@@ -72,15 +72,17 @@ impl Cut {
     }
 }
 
-fn span(log: &GroupLog, histories: &BTreeMap<Name, History>) -> LogSpan {
+fn span(log: &GroupLog, histories: &BTreeMap<Name, History>, network: &Network) -> LogSpan {
     let before = log.checkpoint.heard().map(|heard| (log.checkpoint.index(), heard));
     let entries = log.entries_to(u64::MAX);
     let since =
         entries.flat_map(|entry| entry.payload.heard().iter().map(|heard| (entry.position.index, heard)));
-    let heard = before.chain(since).map(|(at, heard)| {
-        let needed = histories.get(&heard.group).and_then(|history| history.needed_for(&heard.mark));
-        // No length of a log is enough for a mark of a branch that the log has not taken.
-        Heard { at, group: heard.group, index: needed.unwrap_or(u64::MAX) }
+    let heard = before.chain(since).filter_map(|(at, &sb_replica::Heard { group, mark, signature })| {
+        let needed = histories.get(&group).and_then(|history| history.needed_for(&mark));
+        // No length of a log is enough for a mark that it lacks, unless its group never made that mark.
+        let is_signed = |key: &PublicKey| key.signed(&mark.digest(network.name, group), &signature);
+        let index = needed.or_else(|| network.key(group).filter(is_signed).map(|_| u64::MAX))?;
+        Some(Heard { at, group, index })
     });
     LogSpan { last: log.end().index(), heard: heard.collect() }
 }
