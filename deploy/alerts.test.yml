@@ -57,3 +57,53 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, node: gateway/0 }
             exp_annotations: { summary: "gateway/0 tells clients to come back later" }
+
+  - name: only a group of replicas needs a leader
+    interval: 5s
+    input_series:
+      - { series: 'superbuilder_leading{group="payments-0"}', values: 0x10 }
+      - { series: 'superbuilder_voters{group="payments-0"}', values: 0x10 }
+      - { series: 'superbuilder_leading{group="archive-0"}', values: 0x10 }
+      - { series: 'superbuilder_leading{group="gateway"}', values: 0x10 }
+    alert_rule_test:
+      - eval_time: 30s
+        alertname: GroupHasNoLeader
+        exp_alerts:
+          - exp_labels: { severity: page, group: payments-0 }
+            exp_annotations: { summary: "payments-0 has no leader, and does nothing" }
+
+  - name: the leader says whether a group is protected
+    interval: 5s
+    input_series:
+      - { series: 'superbuilder_leading{group="payments-0",node="payments-0/0"}', values: 1x10 }
+      - { series: 'superbuilder_protected{group="payments-0",node="payments-0/0"}', values: 1x4 0x6 }
+      - { series: 'superbuilder_leading{group="payments-0",node="payments-0/1"}', values: 0x10 }
+      - { series: 'superbuilder_protected{group="payments-0",node="payments-0/1"}', values: 0x4 1x6 }
+    alert_rule_test:
+      - { eval_time: 20s, alertname: GroupIsUnprotected, exp_alerts: [] }
+      - eval_time: 45s
+        alertname: GroupIsUnprotected
+        exp_alerts:
+          - exp_labels: { severity: page, group: payments-0 }
+            exp_annotations: { summary: "The log of payments-0 does not reach a majority of its archives" }
+
+  - name: one archive of a set is silent, and another's disk fills
+    interval: 1m
+    input_series:
+      - { series: 'superbuilder_archive_serving{group="archive-0",node="archive-0/0"}', values: 1x70 }
+      - { series: 'superbuilder_archive_silent_peers{group="archive-0",node="archive-0/0"}', values: 0x4 1x65 }
+      - { series: 'superbuilder_archive_bytes{group="archive-0",node="archive-0/0"}', values: 9x70 }
+      - { series: 'superbuilder_disk_days_left{group="archive-0",node="archive-0/0"}', values: 6x70 }
+      - { series: 'superbuilder_disk_days_left{group="gateway",node="gateway/0"}', values: 6x70 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ArchivesHaveNoSpare, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: ArchivesHaveNoSpare
+        exp_alerts:
+          - exp_labels: { severity: page, group: archive-0 }
+            exp_annotations: { summary: "An archive of archive-0 is out, and one more would stop bundles" }
+      - eval_time: 65m
+        alertname: ArchiveRunsOutOfRoom
+        exp_alerts:
+          - exp_labels: { severity: ticket, group: archive-0, node: archive-0/0 }
+            exp_annotations: { summary: "The disk of archive-0/0 is full within a week" }

@@ -5,7 +5,7 @@ groups:
   - name: superbuilder
     rules:
       - alert: GroupHasNoLeader
-        expr: max by (group) (superbuilder_leading{group!="gateway"}) == 0
+        expr: max by (group) (superbuilder_leading) == 0 and max by (group) (superbuilder_voters)
         for: 5s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has no leader, and does nothing" }
@@ -21,6 +21,25 @@ groups:
         expr: max by (group) (superbuilder_stopped_for_loss) == 1
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has stopped, because acknowledged data may be gone" }
+
+      # A network that has no archives at all raises this for every group.
+      - alert: GroupIsUnprotected
+        expr: max by (group) (superbuilder_protected and superbuilder_leading == 1) == 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "The log of {{ $labels.group }} does not reach a majority of its archives" }
+
+      - alert: ArchivesHaveNoSpare
+        expr: max by (group) (superbuilder_archive_silent_peers + 1 - superbuilder_archive_serving) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "An archive of {{ $labels.group }} is out, and one more would stop bundles" }
+
+      - alert: ArchiveRunsOutOfRoom
+        expr: superbuilder_disk_days_left < 7 and superbuilder_archive_bytes
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of {{ $labels.node }} is full within a week" }
 
       - alert: LedgerMissesSlots
         expr: max by (group) (irate(superbuilder_height[3m])) < 0.8 and max by (group) (max_over_time(superbuilder_keys_stored[1h]))

@@ -10,13 +10,8 @@ use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Name, NodeId};
 
 use crate::output::{note, say};
+use crate::overriding;
 use crate::status::Operator;
-
-const OVERRIDE_WARNING: &str = "\
-WARNING: an override breaks rule 9. The chosen replica will trust its own disk and become its whole group,
-and the other replicas are revoked for good. Whatever only they held is lost: acknowledged bundles may
-vanish, final statuses may change, blocks may fork, and a bundle may end up applied on some of its ledgers
-only. If any other replica's disk can be brought back, start that replica instead.";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -48,9 +43,9 @@ enum Change {
         #[arg(long)]
         address: Option<String>,
     },
-    /// Put a new replica in place of one, such as one that `replace-host` had to leave on the old machine.
+    /// Put a new replica or archive in place of one, such as a replica that `replace-host` had to leave on the old machine.
     ReplaceReplica {
-        /// The replica, such as payments-0/2.
+        /// The replica or archive, such as payments-0/2.
         node: NodeId,
         /// The host of the new one. The default is wherever there is most room.
         #[arg(long, value_name = "HOST")]
@@ -65,6 +60,9 @@ enum Change {
         /// Its data centre or zone.
         #[arg(long)]
         site: Option<Name>,
+        /// Keep it for archives: no other node goes there unless `--on` names it.
+        #[arg(long)]
+        only_archives: bool,
     },
     /// Give a group more replicas, or with `gateway` the network more gateways.
     Grow {
@@ -103,18 +101,17 @@ enum Change {
         /// Its name.
         name: Name,
     },
-    /// Have one replica trust its disk and become its whole group. This can lose acknowledged bundles.
-    Override {
-        /// The replica, such as payments-0/2.
-        node: NodeId,
-        // Gain: a group that has lost most of its disks serves again. Not measured. Off because what only the lost
-        // replicas had is then gone. Turn it on only when no majority of the group's disks can be brought back.
-        // Journal: journal/rejoining.md, journal/bug-08-builder-override.md,
-        // journal/bug-new-a-ledgers-lost-parts.md.
-        /// Go ahead in spite of the warning.
-        #[arg(long)]
-        accept_data_loss: bool,
+    /// Give archives to a network that has none, and wait until they have every group's log.
+    AddArchives {
+        /// How many sets of them. The groups are dealt round the sets [default: 1]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+        sets: Option<u16>,
+        /// The host of each archive, set by set. The default is wherever there is most room.
+        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+        on: Vec<Name>,
     },
+    /// Have one replica recover its group from the archives and become the whole group. The others are revoked.
+    Override(overriding::Arguments),
     /// Write a node's config and keys into its host's folder again, if every copy is lost. It gets no policy.
     WriteNode {
         /// The node, such as payments-0/2.
@@ -154,9 +151,10 @@ enum Upkeep {
         /// The replica, such as payments-0/2.
         node: NodeId,
     },
-    /// Let a group that has restarted go on, though none of its witnesses can be started.
+    /// Let a group that has restarted go on, though none of its witnesses can be started, or archives though one of
+    /// their set is dead.
     Vouch {
-        /// The ledger or builder group.
+        /// The ledger, builder group or set of archives.
         group: Name,
         // Gain: the group stops waiting for witnesses that are down. Not measured. Off because only a witness can
         // tell an old disk from a current one. Turn it on if no witness can be started and you know that no disk
@@ -165,10 +163,22 @@ enum Upkeep {
         #[arg(long, required = true)]
         no_disk_is_old: bool,
     },
+    /// Look after the archives.
+    #[command(subcommand)]
+    Archive(ArchiveUpkeep),
     /// Have nodes read their `[policy]`, their host's network file and any public certificate again.
     Reload {
         /// Only the nodes of these groups.
         groups: Vec<Name>,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum ArchiveUpkeep {
+    /// Give a group's archives its newest checkpoint, if they are too far behind to follow its log.
+    Seed {
+        /// The ledger or builder group.
+        group: Name,
     },
 }
 
@@ -194,12 +204,14 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         _ => Vec::new(),
     };
     let is_for_all = matches!(change, Change::Finish);
+    let adds_archives = matches!(change, Change::AddArchives { .. });
     let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address)?,
         Change::ReplaceReplica { node, on } => deployment.replace_replica(node, on.as_slice())?,
-        Change::AddHost { host: name, address, site } => {
+        Change::AddHost { host: name, address, site, only_archives } => {
+            let runs = if only_archives { [Role::Archive].into() } else { Role::all() };
             let site = site.unwrap_or_default();
-            return deployment.add_host(Host { name, address, listen: None, site, runs: Role::all() });
+            return deployment.add_host(Host { name, address, listen: None, site, runs });
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
         Change::AddLedger { name, kind, replicas } => {
@@ -212,13 +224,8 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::AddBuilderGroup { name, replicas, notice_s } => {
             deployment.add_builder_group(name, replicas.count, &replicas.on, notice_s)?
         }
-        Change::Override { node, accept_data_loss } => {
-            note!("{OVERRIDE_WARNING}");
-            ensure!(accept_data_loss, "nothing was done: add --accept-data-loss to go ahead");
-            deployment.override_standing(node).await?;
-            note!("{node} is now alone. Give it peers with `superbuilder admin grow {}`.", node.group);
-            vec![node]
-        }
+        Change::AddArchives { sets, on } => deployment.add_archives(sets, &on)?,
+        Change::Override(arguments) => return overriding::run(arguments, deployment, patience).await,
         Change::WriteNode { node } => return deployment.write_node(node),
         Change::Finish => Vec::new(),
     };
@@ -228,13 +235,20 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted: `superbuilder admin finish` carries on")),
     };
     if finished.is_err() {
-        Deployment::suspend_announcement(operator).await?;
+        Deployment::suspend_announcement(operator.clone()).await?;
     }
     for id in finished? {
         note!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
     }
     if let Some(id) = left {
         bail!("{id} was left behind, and is not revoked");
+    }
+    if adds_archives {
+        // Unlike other changes, it also waits for the groups that have no leader.
+        let (admin, file) = (operator.admin()?, NetworkFile::load(&operator.network_file())?);
+        for group in file.network.groups() {
+            deploy::seed(&admin, &file, group, patience).await?;
+        }
     }
     Ok(())
 }
@@ -256,6 +270,17 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
         }
         Upkeep::Lead { node } => deploy::make_leader(&admin, &file, node, patience).await?,
         Upkeep::Rebuild { node } => admin.operate(node, Operation::Rebuild).await?,
+        Upkeep::Archive(ArchiveUpkeep::Seed { group }) => {
+            deploy::seed(&admin, &file, group, patience).await?
+        }
+        Upkeep::Vouch { group, .. } if file.archives.named(group).is_some() => {
+            // They wait because one of them is dead.
+            let running: Vec<_> = admin.statuses(file.group(group)).await.into_values().flatten().collect();
+            ensure!(!running.is_empty(), "no archive of {group} answers");
+            for archive in running {
+                admin.operate(archive.id, Operation::Vouch).await?;
+            }
+        }
         Upkeep::Vouch { group, .. } => {
             ensure!(file.network.members(group).is_some(), "there is no ledger or builder group {group}");
             for node in file.group(group) {
@@ -305,9 +330,9 @@ async fn reload(admin: &Admin, file: &NetworkFile, groups: &[Name]) -> Result<bo
     Ok(failures == 0)
 }
 
-/// With no groups named, all of them. The gateways come last.
+/// With no groups named, all of them. The archives come first, and the gateways last.
 fn chosen(file: &NetworkFile, groups: &[Name]) -> Result<Vec<Name>> {
-    let mut all: Vec<Name> = file.network.groups().chain([NodeId::GATEWAYS]).collect();
+    let mut all: Vec<Name> = file.groups().collect();
     for group in groups {
         ensure!(all.contains(group), "there is no group {group}");
     }

@@ -20,7 +20,8 @@ const LIFETIME_S: u32 = 60;
 pub(crate) async fn run() -> Result<ExitCode> {
     until_stopped(async {
         let directory = tempfile::Builder::new().prefix("superbuilder-demo-").tempdir()?;
-        let (shape, event, started) = (Shape::default(), up::cup_final(1), Instant::now());
+        let shape = Shape { archives: Some(1), ..Shape::default() };
+        let (event, started) = (up::cup_final(1), Instant::now());
         let site = Site::new(directory.path(), std::env::current_exe()?);
         let local = LocalNetwork::create(site, &shape, &up::genesis(event.clone()))?;
         let (ledgers, processes) = (local.network().ledgers.len(), local.nodes().count());
@@ -29,6 +30,7 @@ pub(crate) async fn run() -> Result<ExitCode> {
             shape.replicas
         )?;
         local.ready(READY_PATIENCE).await?;
+        local.protected(READY_PATIENCE).await?;
         say!("{processes} processes are ready after {:.1} s.", started.elapsed().as_secs_f64())?;
 
         let demo = Demo { client: Client::new(local.gateway_urls()), network: shape.name, event };

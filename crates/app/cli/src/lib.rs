@@ -16,6 +16,7 @@ mod key;
 mod logging;
 mod node;
 mod output;
+mod overriding;
 mod receipt;
 mod report;
 mod restore;

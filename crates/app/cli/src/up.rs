@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use sb_lab::local::{LocalNetwork, Shape, Site};
-use sb_node::NetworkFile;
 use sb_protocol::{Genesis, Name, Network, ScarceEvent, Wallet, action::ANYONE};
 
 use crate::controls::Controls;
@@ -72,6 +71,7 @@ impl Shaping {
             builder_groups: self.builder_groups.unwrap_or(usual.builder_groups),
             gateways: self.gateways.unwrap_or(usual.gateways),
             slot_ms: self.slot_ms.unwrap_or(usual.slot_ms),
+            archives: Some(1),
             ..usual
         }
     }
@@ -111,7 +111,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             ..Site::new(&directory, std::env::current_exe()?)
         };
         let network = if site.holds_network() {
-            let file = NetworkFile::load(&directory.join("operator/network.toml"))?;
+            let file = site.file()?;
             if let Some(option) = shaping.contradicted_by(&file.network) {
                 bail!(
                     "{option} is not that of the network in {}: remove that to start afresh",
@@ -119,21 +119,31 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
                 );
             }
             say!("Carrying on with the network in {} ...", directory.display())?;
-            let network = LocalNetwork::reopen(site)?;
-            // One folder goes back as a whole or not at all. If this takes too long, `ready` says why.
-            let _ = tokio::time::timeout(READY_PATIENCE, network.vouch_for_lone_replicas()).await;
-            network
+            if file.archives.is_empty() {
+                // Its file changes only once its data has opened, since the previous release cannot read the new file.
+                reopen(site.clone()).await?.ready(READY_PATIENCE).await?;
+                site.add_archive()?;
+            }
+            reopen(site).await?
         } else {
             say!("Founding a network in {} ...", directory.display())?;
             let shape = shaping.shape();
             LocalNetwork::create(site, &shape, &genesis(cup_final(5000)))?
         };
         network.ready(READY_PATIENCE).await?;
+        network.protected(READY_PATIENCE).await?;
         describe(&network)?;
         let network = Arc::new(network);
         match tokio::try_join!(controls.serve(network.clone()), keep_running(&network))? {}
     })
     .await
+}
+
+async fn reopen(site: Site) -> Result<LocalNetwork> {
+    let network = LocalNetwork::reopen(site)?;
+    // One folder goes back as a whole or not at all. If this takes too long, `ready` says why.
+    let _ = tokio::time::timeout(READY_PATIENCE, network.vouch_for_lone_replicas()).await;
+    Ok(network)
 }
 
 async fn keep_running(network: &LocalNetwork) -> Result<Infallible> {

@@ -12,7 +12,8 @@ use sb_protocol::{Name, NodeId};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
-use crate::admin::{ExportJob, Health, NodeStatus, Operation, RoleStatus};
+use crate::admin::{ExportJob, Health, NodeStatus, NotedSingle, Operation, RoleStatus};
+use crate::disk_trend::{DiskTrend, Room};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
 use crate::policy::PolicySource;
@@ -50,6 +51,11 @@ pub trait Hosted: Process + 'static {
     /// Answers a backup. Only an archive has anything for one.
     fn export(&mut self, _request: ExportRequest) -> ExportJob {
         Box::new(|| ExportAnswer::Lacks("this node is not an archive".into()))
+    }
+
+    /// The singles that a replica's recovery gives up.
+    fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
+        std::iter::empty()
     }
 
     /// Takes another policy. Only a ledger has a use for one.
@@ -111,6 +117,7 @@ pub(crate) struct Core<P> {
     run: u64,
     policy: PolicySource,
     kinds: Vec<Name>,
+    disk_trend: DiskTrend,
 }
 
 impl<P: Hosted> Core<P> {
@@ -122,7 +129,17 @@ impl<P: Hosted> Core<P> {
         policy: PolicySource,
         kinds: Vec<Name>,
     ) -> Self {
-        Self { process, host, file, routed_by: None, id, run: rand::random(), policy, kinds }
+        Self {
+            process,
+            host,
+            file,
+            routed_by: None,
+            id,
+            run: rand::random(),
+            policy,
+            kinds,
+            disk_trend: DiskTrend::default(),
+        }
     }
 
     pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
@@ -131,6 +148,10 @@ impl<P: Hosted> Core<P> {
             self.follow_veto_switch();
             let wake_at_ms = self.process.advance(&mut self.host)?;
             self.follow_newest();
+            if self.disk_trend.is_due(woke_ms) {
+                let free_bytes = self.host.disk_free_bytes().unwrap_or(0);
+                self.disk_trend.note(Room { uptime_ms: woke_ms, free_bytes });
+            }
             let turn_ms = self.host.uptime_ms() - woke_ms;
             if turn_ms >= LONG_TURN_MS {
                 self.host.observe("long_turn_ms", turn_ms);
@@ -154,6 +175,8 @@ impl<P: Hosted> Core<P> {
         let mut role = self.process.status(&self.host);
         if let Some(free_bytes) = self.host.disk_free_bytes() {
             role.gauges.insert("disk_free_bytes".into(), free_bytes as f64);
+            let days_left = self.disk_trend.days_left(Room { uptime_ms: self.host.uptime_ms(), free_bytes });
+            role.gauges.extend(days_left.map(|days| ("disk_days_left".into(), days)));
             if free_bytes < LOW_DISK_BYTES && role.health == Health::Good {
                 role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
             }

@@ -1,4 +1,4 @@
-//! Hosts a ledger, builder or gateway on a real machine.
+//! Hosts a ledger, builder, gateway or archive on a real machine.
 //!
 //! # Threads
 //!
@@ -22,13 +22,15 @@
 //! # What it persists
 //!
 //! Nothing of its own but the network file, when the operator publishes a new one. The data directory
-//! is the replica's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
+//! is the role's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
 
 pub mod admin;
+mod archive;
 mod child;
 mod config;
 mod core_thread;
 pub mod deploy;
+mod disk_trend;
 mod files;
 mod host;
 mod listener;

@@ -274,16 +274,18 @@ impl NetworkFile {
     pub fn configuration_for(&self, group: Name) -> Configuration {
         let mut network = self.network.clone();
         let is_builder = network.builder(group).is_some();
+        // Archives keep a new group's log from its first entry, before anyone else knows of the group.
+        let is_archive = self.archives.named(group).is_some();
         for id in &self.starting {
             network.members_mut(id.group).into_iter().for_each(|it| it.retain(|&number| number != id.number));
         }
-        if !is_builder {
+        if !is_builder && !is_archive {
             network.builders.truncate(self.confirmed_builders().len());
         }
-        if network.ledgers.last().is_some_and(|last| last.name != group) {
+        if !is_archive && network.ledgers.last().is_some_and(|last| last.name != group) {
             network.ledgers.truncate(self.founded_ledgers().len());
         }
-        let has_announcement = is_builder && self.announcement.is_some();
+        let has_announcement = (is_builder || is_archive) && self.announcement.is_some();
         let file = serde_json::to_vec(self).expect("its keys are strings").into();
         Configuration { network: Arc::new(network), has_announcement, file }
     }

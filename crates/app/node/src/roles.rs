@@ -12,7 +12,7 @@ use sb_host::Host;
 use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
 use sb_protocol::{GroupKey, PublicKey};
 
-use crate::admin::{Health, MemberStatus, Operation, ReplicaStatus, RoleStatus, Standing};
+use crate::admin::{Health, MemberStatus, NotedSingle, Operation, Protection, ReplicaStatus, RoleStatus, Standing};
 use crate::operator::read_group_key;
 use crate::rpc::live_page;
 use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
@@ -44,6 +44,7 @@ impl Node {
         match (network.ledger(group), network.builder(group)) {
             (Some(ledger), _) => self.run_ledger(ledger.key, rulebook),
             (_, Some(builder)) => self.run_builder(builder.key, rulebook),
+            _ if self.file.archives.has_node(self.config.id) => self.run_archive(),
             _ => self.run_gateway(rulebook, live_page(&self.config)),
         }
     }
@@ -118,13 +119,17 @@ impl<L: Governed> Hosted for Server<L> {
         self.operate(host, operation).map_err(|error| error.to_string())
     }
 
+    fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
+        self.lost_singles()
+    }
+
     fn set_policy(&mut self, policy: Box<dyn Policy>) {
         L::set_policy(self.settings_mut(), policy);
     }
 }
 
 impl From<ServerStatus> for RoleStatus {
-    fn from(ServerStatus { replica, gauges, mut troubles, .. }: ServerStatus) -> Self {
+    fn from(ServerStatus { replica, gauges, mut troubles, recovery, .. }: ServerStatus) -> Self {
         troubles.extend(troubles_of(&replica));
         let health = match (&replica.stoppage, &replica.waiting_for) {
             (Some(stoppage), _) => Health::Down(stoppage.to_string()),
@@ -143,6 +148,8 @@ impl From<ServerStatus> for RoleStatus {
             term: replica.term,
             gauges: gauges.into_iter().map(series).chain(gauges_of(&replica)).collect(),
             replica: Some(replica),
+            recovery,
+            archive: None,
             committed: None,
         }
     }
@@ -189,6 +196,9 @@ fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
         ("stopped_for_loss", f64::from(replica.stoppage.is_some())),
         ("lacks_history", u8::from(replica.lacks_history).into()),
         ("commit_index", replica.commit_index as f64),
+        ("archived_index", replica.archived_index as f64),
+        ("generation", replica.generation as f64),
+        ("protected", f64::from(replica.protection == Protection::Protected)),
         ("applied_index", replica.applied_index as f64),
         ("checkpoint_index", replica.checkpoint_index as f64),
         ("log_bytes", replica.log_bytes as f64),

@@ -9,6 +9,7 @@ use sb_protocol::{Name, Status};
 
 use crate::fleet::Fleet;
 use crate::load::{Load, transaction};
+use crate::operators::found_with_archives_apart;
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
 const GROUPS: [Name; 3] = [PAYMENTS, TICKETING, BUILDER];
@@ -178,7 +179,7 @@ async fn leaders_are_spread_over_the_hosts() {
         let leaders = fleet.statuses().await.into_iter().filter(|status| status.role.leading);
         leaders.map(|status| fleet.host_of(status.id)).collect::<BTreeSet<u8>>()
     };
-    for node in fleet.nodes_on(0).into_iter().filter(|id| !id.is_gateway()) {
+    for node in fleet.nodes_on(0).into_iter().filter(|&id| fleet.file().is_replica(id)) {
         fleet.run_admin(&format!("lead {node}")).await.unwrap();
     }
     assert_eq!(leading_hosts().await, [0].into());
@@ -189,13 +190,12 @@ async fn leaders_are_spread_over_the_hosts() {
 
 #[tokio::test]
 async fn an_override_revives_a_group_that_has_lost_its_majority() {
-    let mut fleet = Fleet::found(3).await;
+    let mut fleet = found_with_archives_apart(3, "").await;
     let kept = fleet.host_of(crate::id("gateway/0"));
     let survivors: Vec<_> = fleet.nodes_on(kept).into_iter().filter(|id| !id.is_gateway()).collect();
     let needless = fleet.run_admin(&format!("override {} --accept-data-loss", survivors[0])).await;
     assert!(needless.unwrap_err().contains("needs no override"));
 
-    // A leader holds all that is committed, so that this override happens to lose nothing.
     for survivor in &survivors {
         fleet.run_admin(&format!("lead {survivor}")).await.unwrap();
     }
@@ -206,14 +206,13 @@ async fn an_override_revives_a_group_that_has_lost_its_majority() {
     let stepped_down =
         async || fleet.statuses().await.iter().all(|status| !status.role.leading).then_some(());
     eventually("the lone leaders step down", stepped_down).await;
-    let leaderless_at = std::time::Instant::now();
     for survivor in &survivors {
-        assert!(fleet.run_admin(&format!("override {survivor}")).await.unwrap_err().contains("WARNING"));
+        // One of the gateways is gone, so a ledger cannot know that it loses nothing.
         fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
         assert_eq!(fleet.voters(survivor.group).await, [survivor.number]);
     }
     load.flows().await;
-    load.check_after_override(Some(leaderless_at)).await;
+    load.check().await;
 
     let output = fleet.run("admin grow payments-0 --replicas 3 --patience-s 3").await.unwrap_err();
     assert!(output.contains("may be down"), "{output}");

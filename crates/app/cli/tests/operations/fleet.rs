@@ -6,15 +6,18 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
-use sb_client::Client;
-use sb_node::admin::{Admin, NodeStatus};
+use sb_client::{Client, api};
+use sb_node::admin::{Admin, NodeStatus, Standing};
 use sb_node::{NetworkFile, OperatorFolder};
-use sb_protocol::{Name, NodeId};
+use sb_protocol::{BundleId, Name, NodeId, Status};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::load::{LIFETIME_S, SEED, USERS};
-use crate::{BINARY, GIVE_UP, eventually};
+use crate::load::{LIFETIME_S, SEED, USERS, transaction};
+use crate::{BINARY, GIVE_UP, PAYMENTS, eventually};
+
+/// The hosts that only run archives, in a fleet that has such.
+pub(crate) const ARCHIVE_HOSTS: [u8; 3] = [50, 51, 52];
 
 pub(crate) struct Fleet {
     /// By host number. Killing one kills its nodes, as if the machine had died.
@@ -49,6 +52,16 @@ impl Fleet {
         );
         fs::write(fleet.path("hosts.toml"), description).unwrap();
         fleet
+    }
+
+    /// Describes hosts for the archives alone, so that they outlast what is done to the others.
+    pub(crate) fn with_archives_apart(self) -> Self {
+        let mut description = fs::read_to_string(self.path("hosts.toml")).unwrap();
+        description.extend(ARCHIVE_HOSTS.map(|host| {
+            format!("[[host]]\nname = 'h{host}'\naddress = '{}'\nruns = ['archive']\n", self.address(host))
+        }));
+        fs::write(self.path("hosts.toml"), description).unwrap();
+        self
     }
 
     /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
@@ -224,6 +237,26 @@ impl Fleet {
             NodeStatus::leader(statuses.iter().filter(|status| status.id.group == group)).cloned()
         };
         eventually("the group has a leader", leader).await
+    }
+
+    /// Waits until a replica has read its disk.
+    pub(crate) async fn until_loaded(&self, id: NodeId) {
+        let standing = async || Some(self.admin().status(id).await.ok()?.role.replica?.standing);
+        eventually("it has read its disk", async || standing().await.filter(|&it| it != Standing::Loading))
+            .await;
+    }
+
+    /// Sends a single, or a bundle that `buys` a ticket, and sees it applied.
+    pub(crate) async fn pay(&self, buys: bool) -> BundleId {
+        let report =
+            self.client().send_and_wait(transaction(self.file().network.name, PAYMENTS, buys)).await.unwrap();
+        assert!(matches!(report.status, Status::Applied { .. }), "{report:?}");
+        report.id
+    }
+
+    pub(crate) async fn assert_applied(&self, id: BundleId) {
+        let status = self.client().call(api::GetStatus { id }).await.unwrap().status;
+        assert!(matches!(status, Status::Applied { .. }), "{id} was applied, and is now {status:?}");
     }
 
     /// The voters, as the group's own log has them.

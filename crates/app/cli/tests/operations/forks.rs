@@ -1,15 +1,12 @@
-//! Subscribers to a chain that an override forks.
-//!
-//! A slow override ends them as unavailable, so the error itself is tested in `sb-node`, with a scripted gateway.
+//! Subscribers to a chain whose ledger is overridden on a replica that had missed some of its blocks.
 
 use sb_client::api::{GetHead, SubscribeBlocks, SubscribeHeaders};
 use sb_client::{Connection, Stream};
-use sb_node::admin::Standing;
 use sb_protocol::{Hash, SignedHeader};
 use serde::de::DeserializeOwned;
 
-use crate::operators::{found, replica_on};
-use crate::{GIVE_UP, PAYMENTS, eventually};
+use crate::operators::{found_with_archives_apart, replica_on};
+use crate::{GIVE_UP, PAYMENTS};
 
 /// Reads on from the block with the hash `last`, up to the height `until`. `None` if the subscription ends first.
 async fn read<T: DeserializeOwned>(
@@ -28,10 +25,10 @@ async fn read<T: DeserializeOwned>(
 }
 
 #[tokio::test]
-async fn a_subscription_ends_once_an_override_has_lost_blocks_that_it_has_sent() {
+async fn an_override_keeps_the_blocks_that_a_subscription_has_sent() {
     let placement = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h0', 'h2', 'h4'], \
         builder-0 = ['h0', 'h2', 'h4'], gateway = ['h2', 'h4'] }";
-    let mut fleet = found(5, 3, placement).await;
+    let mut fleet = found_with_archives_apart(5, placement).await;
     let (behind, ledger, from_height) = (replica_on(&fleet, 0, PAYMENTS), PAYMENTS, Some(1));
     fleet.stop(0).await;
     let lost = fleet.client().call(GetHead { ledger }).await.unwrap().height + 3;
@@ -46,13 +43,14 @@ async fn a_subscription_ends_once_an_override_has_lost_blocks_that_it_has_sent()
     fleet.stop(1).await;
     fleet.stop(3).await;
     fleet.start(0, "");
-    let admin = fleet.admin();
-    let has_loaded =
-        async || (admin.status(behind).await.ok()?.role.replica?.standing != Standing::Loading).then_some(());
-    eventually("it has read its disk", has_loaded).await;
-    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
+    fleet.run_admin(&format!("override {behind}")).await.unwrap();
 
-    read(&mut blocks, |block| block.seal, (last, u64::MAX)).await;
-    read(&mut headers, |seal| seal, (last, u64::MAX)).await;
+    // These may have ended as unavailable meanwhile.
+    read(&mut blocks, |block| block.seal, (last, lost + 5)).await;
+    read(&mut headers, |seal| seal, (last, lost + 5)).await;
+    fleet.pay(false).await;
+    let mut later =
+        connection.subscribe(&SubscribeHeaders { ledger, from_height: Some(lost + 1) }).await.unwrap();
+    read(&mut later, |seal| seal, (last, lost + 5)).await.unwrap();
     assert!(connection.is_open());
 }

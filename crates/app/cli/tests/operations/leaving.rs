@@ -2,14 +2,12 @@
 
 use std::fs;
 
-use sb_client::api;
-use sb_node::admin::{Admin, Operation, Standing};
-use sb_node::{Credentials, NetworkFile, NodeConfig, Switches};
-use sb_protocol::{BundleId, Name, NodeId, Status};
+use sb_node::admin::Operation;
+use sb_protocol::{Name, NodeId};
 
 use crate::fleet::Fleet;
-use crate::load::{Load, transaction};
-use crate::operators::{config_of, edit, found, init, open, ready, replica_on, steal};
+use crate::load::Load;
+use crate::operators::{config_of, edit, found, found_with_archives_apart, open, ready, replica_on, steal};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
 const PLACEMENT: &str = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h0', 'h1', 'h2'], \
@@ -30,7 +28,7 @@ async fn is_revoked(fleet: &Fleet, old: NodeId, groups: &[Name]) -> bool {
 }
 
 /// Of the payments ledger only the replica on host 0 still runs.
-async fn stop_payments(fleet: &Fleet) {
+pub(crate) async fn stop_payments(fleet: &Fleet) {
     for host in [1, 3] {
         fs::remove_file(config_of(fleet, replica_on(fleet, host, PAYMENTS))).unwrap();
     }
@@ -244,27 +242,34 @@ async fn a_group_that_stops_before_the_removal_can_be_overridden_though_a_revisi
 }
 
 #[tokio::test]
-async fn an_override_is_refused_while_a_replica_that_is_being_replaced_has_a_newer_log() {
-    let mut fleet = found(4, 3, PLACEMENT).await;
+async fn a_replica_that_is_being_replaced_can_be_chosen_for_an_override() {
+    override_during_a_replacement(3).await;
+}
+
+#[tokio::test]
+async fn an_override_loses_nothing_that_only_a_replica_which_is_being_replaced_has() {
+    override_during_a_replacement(0).await;
+}
+
+async fn override_during_a_replacement(chosen_host: u8) {
+    let mut fleet = found_with_archives_apart(4, PLACEMENT).await;
     let [behind, lost, old] = [0, 1, 3].map(|host| replica_on(&fleet, host, PAYMENTS));
     record_replacement(&fleet, old, "h2").await;
     fleet.stop(0).await;
-    fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, false)).await.unwrap();
+    let single = fleet.pay(false).await;
     fleet.stop(3).await;
     fs::remove_file(config_of(&fleet, lost)).unwrap();
     let admin = fleet.admin();
     eventually("the third has stopped", async || admin.status(lost).await.err()).await;
     [0, 3].into_iter().for_each(|host| fleet.start(host, ""));
-    let has_loaded =
-        async |id| (admin.status(id).await.ok()?.role.replica?.standing != Standing::Loading).then_some(());
-    eventually("both have read their disks", async || has_loaded(behind).await.and(has_loaded(old).await))
-        .await;
+    fleet.until_loaded(behind).await;
+    fleet.until_loaded(old).await;
+    let chosen = replica_on(&fleet, chosen_host, PAYMENTS);
 
-    let output = fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap_err();
+    fleet.run_admin(&format!("override {chosen}")).await.unwrap();
 
-    assert!(output.contains(&format!("{old} holds more of the log")), "{output}");
-    fleet.run_admin(&format!("override {old} --accept-data-loss")).await.unwrap();
-    assert_eq!(fleet.voters(PAYMENTS).await, [old.number]);
+    assert_eq!(fleet.voters(PAYMENTS).await, [chosen.number]);
+    fleet.assert_applied(single).await;
 }
 
 #[tokio::test]
@@ -280,295 +285,6 @@ async fn a_change_that_an_override_has_undone_is_not_called_done() {
 
     let output = growing.await.unwrap().unwrap_err();
     assert!(output.contains("has been overridden"), "{output}");
-}
-
-#[tokio::test]
-async fn a_group_that_comes_back_after_its_override_was_cut_short_is_not_stopped_by_finish() {
-    let fleet = found(4, 3, PLACEMENT).await;
-    let survivor = replica_on(&fleet, 0, PAYMENTS);
-    let configs = [1, 3].map(|host| config_of(&fleet, replica_on(&fleet, host, PAYMENTS)));
-    let kept = configs.each_ref().map(|path| fs::read(path).unwrap());
-    stop_payments(&fleet).await;
-    // The command ends before any node has saved its revision.
-    let (before, admin) = (fleet.file(), fleet.admin());
-    let file_of = |host| fleet.path(&format!("machine-{host}/network.toml"));
-    (0..4).for_each(|host| fs::write(file_of(host), "unreadable").unwrap());
-    fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap_err();
-    assert_eq!(fleet.file().group(PAYMENTS), [survivor]);
-    (0..4).for_each(|host| before.save(&file_of(host)).unwrap());
-    configs.iter().zip(kept).for_each(|(path, config)| fs::write(path, config).unwrap());
-    eventually("the group serves again", async || {
-        let statuses = admin.statuses(before.group(PAYMENTS)).await;
-        statuses.values().all(|status| status.as_ref().is_ok_and(|it| it.role.ready)).then_some(())
-    })
-    .await;
-
-    fleet.run_admin("finish").await.unwrap();
-
-    assert_eq!(fleet.voters(PAYMENTS).await, [0, 1, 2]);
-    assert_eq!(fleet.file().group(PAYMENTS), before.group(PAYMENTS));
-}
-
-/// The payments replicas on hosts 1 and 3 apply a single that the one on host 0 misses, and are stopped. An override
-/// of the latter is cut short once it has revoked them, and the nodes of hosts 0 and 2 have heard of that.
-/// Returns the three replicas, and the single.
-async fn cut_an_override_short() -> (Fleet, [NodeId; 3], BundleId) {
-    let placement = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h0', 'h2', 'h4'], \
-        builder-0 = ['h0', 'h2', 'h4'], gateway = ['h2', 'h4'] }";
-    let mut fleet = found(5, 3, placement).await;
-    let replicas @ [behind, ..] = [0, 1, 3].map(|host| replica_on(&fleet, host, PAYMENTS));
-    fleet.stop(0).await;
-    let network = fleet.file().network;
-    let single = transaction(network.name, PAYMENTS, false);
-    let id = single.bundle.id(&network).unwrap();
-    assert!(matches!(fleet.client().send_and_wait(single).await.unwrap().status, Status::Applied { .. }));
-    fleet.stop(1).await;
-    fleet.stop(3).await;
-    fleet.start(0, "");
-    until_loaded(&fleet.admin(), behind).await;
-    // The command ends since the survivor cannot save its revision.
-    let path = fleet.path("machine-0/network.toml");
-    fs::write(&path, "unreadable").unwrap();
-    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap_err();
-    assert_eq!(fleet.file().group(PAYMENTS), [behind]);
-    fleet.file().save(&path).unwrap();
-    fleet.admin().reload(behind).await.unwrap();
-    (fleet, replicas, id)
-}
-
-async fn until_loaded(admin: &Admin, id: NodeId) {
-    let has_loaded =
-        async || (admin.status(id).await.ok()?.role.replica?.standing != Standing::Loading).then_some(());
-    eventually("it has read its disk", has_loaded).await;
-}
-
-/// Starts the host of a replica that the operator's file no longer has.
-async fn start_revoked(fleet: &mut Fleet, host: u8, id: NodeId) {
-    let own = NetworkFile::load(&fleet.path(&format!("machine-{host}/network.toml"))).unwrap();
-    let pem = |name| fleet.path(&format!("operator/{name}.pem"));
-    let credentials = Credentials::load(own.network.name, &pem("authority"), &pem("identity")).unwrap();
-    fleet.start(host, "");
-    until_loaded(&Admin::new(credentials, own.nodes), id).await;
-}
-
-async fn assert_applied(fleet: &Fleet, id: BundleId) {
-    let status = fleet.client().call(api::GetStatus { id }).await.unwrap().status;
-    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
-}
-
-#[tokio::test]
-async fn an_override_that_is_repeated_is_refused_if_a_newer_log_has_come_back_meanwhile() {
-    let (mut fleet, [behind, ahead, _], single) = cut_an_override_short().await;
-    start_revoked(&mut fleet, 1, ahead).await;
-
-    let output = fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap_err();
-
-    assert!(output.contains(&format!("{ahead} holds more of the log")), "{output}");
-    fleet.run_admin(&format!("override {ahead} --accept-data-loss")).await.unwrap();
-    assert_applied(&fleet, single).await;
-}
-
-#[tokio::test]
-async fn finish_takes_back_an_override_that_was_cut_short_and_the_group_loses_nothing() {
-    let (mut fleet, replicas, single) = cut_an_override_short().await;
-    // One of the hosts has heard that its replica is revoked, and does not start it.
-    fleet.file().save(&fleet.path("machine-3/network.toml")).unwrap();
-    [1, 3].into_iter().for_each(|host| fleet.start(host, ""));
-
-    fleet.run_until("finish", async || fleet.file().group(PAYMENTS) == replicas).await;
-    fleet.file().save(&fleet.path("machine-3/network.toml")).unwrap();
-    fleet.run_admin("finish").await.unwrap();
-
-    fleet.all_is_well().await;
-    assert_applied(&fleet, single).await;
-    assert!(replicas.iter().all(|&id| fleet.is_written(id)));
-}
-
-#[tokio::test]
-async fn another_replica_can_be_chosen_if_the_survivor_dies_after_its_override_was_cut_short() {
-    let (mut fleet, [_, ahead, _], single) = cut_an_override_short().await;
-    fleet.destroy(0).await;
-    start_revoked(&mut fleet, 1, ahead).await;
-
-    fleet.run_admin(&format!("override {ahead} --accept-data-loss")).await.unwrap();
-
-    assert_applied(&fleet, single).await;
-}
-
-/// The same, but the survivor is told to go on alone, and cannot write that down. Its host is then stopped.
-async fn override_on_a_failing_disk() -> (Fleet, [NodeId; 3], BundleId) {
-    let (mut fleet, replicas @ [behind, ..], single) = cut_an_override_short().await;
-    fleet.stop(0).await;
-    NodeConfig::edit(&config_of(&fleet, behind), |config| config.lab = Some(Switches::default())).unwrap();
-    fleet.start(0, "");
-    until_loaded(&fleet.admin(), behind).await;
-    let mut deployment = open(&fleet).await;
-    fleet.admin().switch(behind, Switches { full_disk: true, ..Switches::default() }).await.unwrap();
-    let _may_die_before_it_answers = deployment.override_standing(behind).await;
-    assert_eq!(fleet.file().group(PAYMENTS), [behind]);
-    fleet.stop(0).await;
-    (fleet, replicas, single)
-}
-
-#[tokio::test]
-async fn an_override_that_its_survivor_could_not_write_is_taken_back() {
-    let (mut fleet, [behind, ahead, _], single) = override_on_a_failing_disk().await;
-    fleet.start(0, "");
-    until_loaded(&fleet.admin(), behind).await;
-    start_revoked(&mut fleet, 1, ahead).await;
-
-    let output = fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap_err();
-
-    assert!(output.contains(&format!("{ahead} holds more of the log")), "{output}");
-    fleet.run_admin(&format!("override {ahead} --accept-data-loss")).await.unwrap();
-    assert_applied(&fleet, single).await;
-}
-
-/// A host may run on its folder in `hosts/`, and then has no other copy.
-#[tokio::test]
-async fn the_others_keep_their_files_while_an_override_may_yet_be_taken_back() {
-    let (fleet, [_, ahead, _], _) = override_on_a_failing_disk().await;
-
-    fleet.run("admin finish --patience-s 1").await.unwrap_err();
-
-    assert!(fleet.path(&format!("hosts/h1/nodes/{PAYMENTS}.{}/node.toml", ahead.number)).exists());
-}
-
-#[tokio::test]
-async fn a_new_node_leaves_room_for_a_replica_whose_override_may_yet_be_taken_back() {
-    let (fleet, [_, ahead, _], _) = override_on_a_failing_disk().await;
-    let old = NetworkFile::load(&fleet.path("machine-1/network.toml")).unwrap().nodes[&ahead].peer_port;
-
-    fleet.run("admin grow gateway --replicas 3 --on h1 --patience-s 1").await.unwrap_err();
-
-    let new = replica_on(&fleet, 1, NodeId::GATEWAYS);
-    assert_ne!(fleet.file().nodes[&new].peer_port, old);
-    assert!(fleet.is_written(new));
-}
-
-// Known issue: a survivor that is silent may have been overridden, so no command lets the others in again.
-#[tokio::test]
-#[should_panic(expected = "the ledger is out of reach")]
-async fn another_replica_can_be_chosen_if_the_survivor_dies_as_it_writes_its_override() {
-    let (mut fleet, [behind, ahead, _], single) = override_on_a_failing_disk().await;
-    start_revoked(&mut fleet, 1, ahead).await;
-
-    let output = fleet.run_admin(&format!("override {ahead} --accept-data-loss")).await;
-
-    assert!(
-        output.is_ok() || fleet.file().group(PAYMENTS) == [behind],
-        "a refused choice has let a replica in"
-    );
-    output.expect("the ledger is out of reach");
-    assert_applied(&fleet, single).await;
-}
-
-#[tokio::test]
-async fn an_override_that_was_carried_out_is_not_taken_back() {
-    let (mut fleet, [behind, ahead, _], _) = cut_an_override_short().await;
-    // The command is killed just after its last step.
-    open(&fleet).await.override_standing(behind).await.unwrap();
-    fleet.leader(PAYMENTS).await;
-    start_revoked(&mut fleet, 1, ahead).await;
-
-    fleet.run_admin(&format!("override {ahead} --accept-data-loss")).await.unwrap_err();
-    fleet.run_admin("finish").await.unwrap();
-
-    assert_eq!(fleet.file().group(PAYMENTS), [behind]);
-}
-
-#[tokio::test]
-async fn an_override_that_was_carried_out_is_not_taken_back_though_the_survivor_answers_from_an_empty_disk() {
-    let (mut fleet, [survivor, ..], _) = cut_an_override_short().await;
-    open(&fleet).await.override_standing(survivor).await.unwrap();
-    fleet.leader(PAYMENTS).await;
-    fleet.stop(0).await;
-    fs::remove_dir_all(config_of(&fleet, survivor).with_file_name("data")).unwrap();
-    fleet.start(0, "");
-    until_loaded(&fleet.admin(), survivor).await;
-
-    open(&fleet).await;
-
-    assert_eq!(fleet.file().group(PAYMENTS), [survivor]);
-}
-
-/// Each payments replica shares its host with a node of another group. The hosts' folders are `edited` before the first
-/// start. The replicas on hosts 1 and 3 are stopped by hand while an override is cut short, so their hosts hear of it.
-async fn cut_short_where_every_host_hears(edited: impl Fn(&mut NetworkFile)) -> (Fleet, BundleId) {
-    let placement = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h1', 'h2', 'h3'], \
-        builder-0 = ['h1', 'h2', 'h3'], gateway = ['h2', 'h3'] }";
-    let mut fleet = init(4, 3, placement).await;
-    let mut file = fleet.file();
-    edited(&mut file);
-    (0..4).for_each(|host| file.save(&fleet.path(&format!("hosts/h{host}/network.toml"))).unwrap());
-    (0..4).for_each(|host| fleet.start(host, "--found"));
-    fleet.all_is_well().await;
-    let single = fleet.client().send_and_wait(transaction(file.network.name, PAYMENTS, false)).await.unwrap();
-    let survivor = replica_on(&fleet, 0, PAYMENTS);
-    let configs = [1, 3].map(|host| config_of(&fleet, replica_on(&fleet, host, PAYMENTS)));
-    let kept = configs.each_ref().map(|path| fs::read(path).unwrap());
-    stop_payments(&fleet).await;
-    let path = fleet.path("machine-0/network.toml");
-    fs::write(&path, "unreadable").unwrap();
-    fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap_err();
-    assert_eq!(fleet.file().group(PAYMENTS), [survivor]);
-    file.save(&path).unwrap();
-    configs.iter().zip(kept).for_each(|(path, config)| fs::write(path, config).unwrap());
-    (fleet, single.id)
-}
-
-#[tokio::test]
-async fn finish_takes_back_an_override_that_was_cut_short_though_its_survivor_has_died() {
-    let (mut fleet, single) = cut_short_where_every_host_hears(|_| {}).await;
-    let others = [1, 2].map(|number| NodeId { group: PAYMENTS, number });
-    fleet.destroy(0).await;
-
-    // Both others have restarted, so they wait for the dead one.
-    fleet.run("admin finish --patience-s 0").await.unwrap_err();
-
-    assert!(others.iter().all(|id| fleet.file().nodes.contains_key(id)), "they are still revoked");
-    let (admin, mut ends) = (fleet.admin(), Vec::new());
-    for id in others {
-        until_loaded(&admin, id).await;
-        ends.push((admin.status(id).await.unwrap().role.replica.unwrap().sound_end, id));
-    }
-    fleet.run_admin(&format!("override {} --accept-data-loss", ends.iter().max().unwrap().1)).await.unwrap();
-
-    assert_applied(&fleet, single).await;
-}
-
-#[tokio::test]
-async fn an_override_asks_a_replica_whose_host_has_missed_that_it_is_no_longer_revoked() {
-    let (mut fleet, _) = cut_short_where_every_host_hears(|_| {}).await;
-    let (survivor, stopped) = (replica_on(&fleet, 0, PAYMENTS), NodeId { group: PAYMENTS, number: 1 });
-    let neighbour = replica_on(&fleet, 1, TICKETING);
-    fleet.stop(1).await;
-    fleet.stop(3).await;
-    open(&fleet).await;
-    fleet.boot(1, "");
-    until_loaded(&fleet.admin(), neighbour).await;
-    // With the survivor gone, the command is refused before it changes anything.
-    fleet.stop(0).await;
-
-    fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap_err();
-
-    until_loaded(&fleet.admin(), stopped).await;
-}
-
-#[tokio::test]
-async fn an_override_that_is_taken_back_keeps_the_ports_that_were_edited() {
-    let edit = |file: &mut NetworkFile| file.nodes.values_mut().for_each(|it| it.peer_port += 500);
-    let (fleet, _) = cut_short_where_every_host_hears(edit).await;
-
-    open(&fleet).await;
-
-    let mut edited = fleet.file();
-    edit(&mut edited);
-    for folder in ["hosts/h1", "machine-1"] {
-        let file = NetworkFile::load(&fleet.path(folder).join("network.toml")).unwrap();
-        assert_eq!(file.nodes, edited.nodes, "{folder}");
-    }
-    fleet.all_is_well().await;
 }
 
 #[tokio::test]

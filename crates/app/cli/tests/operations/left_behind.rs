@@ -109,7 +109,7 @@ async fn an_old_copy_of_the_operators_folder_is_refused_whatever_revision_is_wri
     copy.args(["-a", "operator", "backup"]).current_dir(fleet.path("")).status().unwrap();
     fleet.destroy(2).await;
     eventually("every group serves without it", async || {
-        (fleet.statuses().await.iter().filter(|it| it.role.ready && !it.id.is_gateway()).count() == 6)
+        (fleet.statuses().await.iter().filter(|it| it.role.ready && it.role.replica.is_some()).count() == 6)
             .then_some(())
     })
     .await;

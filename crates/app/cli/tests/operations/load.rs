@@ -1,7 +1,7 @@
 //! Steady traffic for a network that is being changed, and the check that none of it was lost or repeated.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use sb_client::{ApiError, Client, api};
 use sb_lab::workload::user;
@@ -24,7 +24,6 @@ pub(crate) struct Ended {
     pub(crate) id: BundleId,
     bundle: SignedBundle,
     status: Status,
-    sent_at: Instant,
 }
 
 /// 200 transactions a second: singles that pay a merchant, and bundles that buy one of its tickets.
@@ -75,16 +74,9 @@ impl Load {
     /// Stops sending, sends everything once more, and checks that every outcome still stands and
     /// that the ledgers show each success exactly once.
     pub(crate) async fn check(self) -> Vec<Ended> {
-        self.check_after_override(None).await
-    }
-
-    /// The same after an override of a builder group, which can fail only bundles sent before it was `leaderless_at`.
-    pub(crate) async fn check_after_override(self, leaderless_at: Option<Instant>) -> Vec<Ended> {
         self.stop.send_replace(true);
         self.sending.await.unwrap();
         let ended = self.ended.lock().unwrap().clone();
-        let mut overridden = ended.iter().filter(|it| has_failed_as(it.status, Reason::Overridden));
-        assert!(overridden.all(|it| leaderless_at.is_some_and(|at| it.sent_at < at)));
         Self::still_stands(&self.client, self.money, &ended).await;
         ended
     }
@@ -120,18 +112,17 @@ async fn send(client: Client, money: Name, ended: Arc<Mutex<Vec<Ended>>>, stoppe
     while !*stopped.borrow() {
         ticks.tick().await;
         let bundle = transaction(network, money, rand::random());
-        let (client, ended, sent_at) = (client.clone(), ended.clone(), Instant::now());
+        let (client, ended) = (client.clone(), ended.clone());
         clients.spawn(async move {
             let id = client
                 .send(bundle.clone())
                 .await
                 .unwrap_or_else(|error: ApiError| panic!("not saved: {error}"));
             let status = client.wait(id).await.unwrap().status;
-            // Every payer is rich and no event sells out, so only time or an override can fail a transaction.
-            let is_overridden = has_failed_as(status, Reason::Overridden) && id.single_on().is_none();
-            let is_excused = has_failed_as(status, Reason::Expired) || is_overridden;
+            // Every payer is rich and no event sells out, so only time can fail a transaction.
+            let is_excused = has_failed_as(status, Reason::Expired);
             assert!(matches!(status, Status::Applied { .. }) || is_excused, "{id} ended as {status:?}");
-            ended.lock().unwrap().push(Ended { id, bundle, status, sent_at });
+            ended.lock().unwrap().push(Ended { id, bundle, status });
         });
         while let Some(outcome) = clients.try_join_next() {
             outcome.unwrap();

@@ -3,6 +3,7 @@
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test may panic")]
 
 mod backups;
+mod archives;
 mod changes;
 mod drivers;
 mod fleet;
@@ -23,6 +24,7 @@ mod mistakes;
 mod nodes;
 mod old_disks;
 mod operators;
+mod overrides;
 mod small_print;
 mod stale_nodes;
 mod state;
@@ -40,6 +42,7 @@ const GIVE_UP: Duration = Duration::from_secs(60);
 
 const PAYMENTS: Name = Name::new("payments-0");
 const TICKETING: Name = Name::new("ticketing-0");
+const ARCHIVES: Name = Name::new("archive-0");
 const BUILDER: Name = Name::new("builder-0");
 
 fn id(text: &str) -> NodeId {

@@ -11,6 +11,7 @@ use sb_protocol::{Name, NodeId};
 
 use crate::fleet::Fleet;
 use crate::load::Load;
+use crate::operators::found_with_archives_apart;
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
 /// Runs a command that is to be refused, or to give up, within a few seconds. Returns what it printed.
@@ -53,6 +54,13 @@ async fn a_mistyped_command_changes_nothing() {
         ("grow payments-0 --replicas 3", "3 replicas already"),
         ("withdraw-ledger payments-0", "in service"),
         ("override payments-0/7 --accept-data-loss", "payments-0"),
+        ("override archive-0/0", "no replica"),
+        ("override payments-0", "name a replica"),
+        ("override payments-0 --on h9", "no host h9"),
+        ("grow archive-0 --replicas 5", "keeps its size"),
+        ("add-archives --sets 2", "other archives already"),
+        ("archive seed archive-0", "no ledger or builder group"),
+        ("lead archive-0/0", "no replica"),
         ("lead payments-0/7", "no replica"),
         ("restart paymnets-0", "no group paymnets-0"),
     ] {
@@ -172,7 +180,7 @@ async fn a_network_that_has_lost_every_disk_is_not_founded_again() {
 
     // A host remembers, whatever becomes of its data.
     found(&fleet, 1).await.unwrap();
-    for id in fleet.nodes_on(1).into_iter().filter(|id| !id.is_gateway()) {
+    for id in fleet.nodes_on(1).into_iter().filter(|&id| fleet.file().is_replica(id)) {
         fs::remove_dir_all(fleet.path(&format!("machine-1/nodes/{}.{}/data", id.group, id.number))).unwrap();
     }
     assert!(found(&fleet, 1).await.unwrap_err().contains("founded already"));
@@ -193,9 +201,9 @@ async fn a_network_that_has_lost_every_disk_is_not_founded_again() {
 
 #[tokio::test]
 async fn a_host_of_gateways_alone_can_have_its_first_start_after_the_groups() {
-    let mut fleet = Fleet::init(11).await;
+    let mut fleet = Fleet::init(14).await;
     let (late, early): (Vec<u8>, Vec<u8>) =
-        (0..11).partition(|&host| fleet.nodes_on(host).iter().all(NodeId::is_gateway));
+        (0..14).partition(|&host| fleet.nodes_on(host).iter().all(NodeId::is_gateway));
     early.into_iter().for_each(|host| fleet.start(host, "--found"));
     let is_noted = async || {
         fleet.run("status").await.unwrap_err();
@@ -290,12 +298,12 @@ async fn with_a_host_down_nothing_is_placed_on_it_and_no_lead_is_handed_to_it() 
 }
 
 #[tokio::test]
-async fn an_override_is_refused_while_a_replica_with_a_longer_log_answers() {
-    let mut fleet = Fleet::found(3).await;
+async fn an_override_loses_nothing_though_a_replica_with_a_longer_log_answers() {
+    let mut fleet = found_with_archives_apart(3, "").await;
     let [behind, ahead, last] = fleet.file().group(PAYMENTS)[..] else { unreachable!() };
     let [behind_on, ahead_on, last_on] = [behind, ahead, last].map(|id| fleet.host_of(id));
     fleet.stop(behind_on).await;
-    Load::start(fleet.client()).await.check().await;
+    let ended = Load::start(fleet.client()).await.check().await;
     fleet.stop(ahead_on).await;
     fleet.stop(last_on).await;
     // Restarted replicas wait for the one that stays away.
@@ -307,10 +315,8 @@ async fn an_override_is_refused_while_a_replica_with_a_longer_log_answers() {
     };
     eventually("both have read their disks", async || has_loaded(behind).await.and(has_loaded(ahead).await))
         .await;
-    let before = fleet.file();
-    let output = complaint(&fleet, &format!("override {behind} --accept-data-loss")).await;
-    assert!(output.contains(&format!("{ahead} holds more of the log")), "{output}");
-    assert_eq!(fleet.file(), before);
+    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
+    Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
 }
 
 #[tokio::test]

@@ -252,10 +252,8 @@ async fn one_later_disk_does_not_hide_that_a_network_which_serves_was_put_back()
     assert!(output.contains("the network has been put back"), "{output}");
 }
 
-// Known issue: nothing keeps an operator from giving restored hosts a later network file by hand. It revokes the
-// replicas that have served since the restore, and no override can choose them.
+/// That file revokes the replicas that have served since the restore.
 #[tokio::test]
-#[should_panic(expected = "the payment is lost")]
 async fn a_later_network_file_that_is_copied_to_restored_hosts_loses_no_payment() {
     let mut fleet = put_back_after(replace_two).await;
     let behind = NodeId { group: PAYMENTS, number: 2 };

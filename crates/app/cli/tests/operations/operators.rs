@@ -10,13 +10,16 @@ use sb_node::{NetworkFile, NodeConfig, OperatorFolder, Switches};
 use sb_protocol::{Name, Network, NodeId, Status};
 use tokio::process::Child;
 
-use crate::fleet::Fleet;
+use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::{SEED, USERS, transaction};
 use crate::{BINARY, BUILDER, PAYMENTS, TICKETING, eventually};
 
 /// Like [`Fleet::init_with`], with so many `replicas` in each group.
 pub(crate) async fn init(hosts: u8, replicas: u8, settings: &str) -> Fleet {
-    let fleet = Fleet::describe(hosts, settings);
+    lay_out(Fleet::describe(hosts, settings), replicas).await
+}
+
+pub(crate) async fn lay_out(fleet: Fleet, replicas: u8) -> Fleet {
     let network = format!(
         "payments = 1, ticketing = 1, gateways = 2, replicas = {replicas}, accounts = 20000, users = {USERS}"
     );
@@ -32,6 +35,14 @@ pub(crate) async fn init(hosts: u8, replicas: u8, settings: &str) -> Fleet {
 pub(crate) async fn found(hosts: u8, replicas: u8, settings: &str) -> Fleet {
     let mut fleet = init(hosts, replicas, settings).await;
     (0..hosts).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    fleet
+}
+
+/// The same, with groups of three, and the archives on hosts of their own.
+pub(crate) async fn found_with_archives_apart(hosts: u8, settings: &str) -> Fleet {
+    let mut fleet = lay_out(Fleet::describe(hosts, settings).with_archives_apart(), 3).await;
+    (0..hosts).chain(ARCHIVE_HOSTS).for_each(|host| fleet.start(host, "--found"));
     fleet.all_is_well().await;
     fleet
 }
@@ -363,8 +374,8 @@ async fn an_edit_that_went_to_a_replaced_file_does_not_undo_a_later_one() {
 }
 
 #[tokio::test]
-async fn an_override_is_refused_while_a_replica_with_a_newer_log_answers_and_is_still_reading_it() {
-    let mut fleet = found(3, 3, "hosts.lab = true\nplacement.gateway = ['h1', 'h2']").await;
+async fn an_override_loses_nothing_while_a_replica_with_a_newer_log_is_still_reading_it() {
+    let mut fleet = found_with_archives_apart(3, "hosts.lab = true\nplacement.gateway = ['h1', 'h2']").await;
     let [behind, ahead] = [0, 1].map(|host| replica_on(&fleet, host, PAYMENTS));
     fleet.stop(0).await;
     let client = fleet.client();
@@ -384,11 +395,9 @@ async fn an_override_is_refused_while_a_replica_with_a_newer_log_answers_and_is_
     };
     eventually("both answer", both_answer).await;
 
-    let output = fleet.run_admin(&format!("override {behind} --accept-data-loss")).await;
+    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
 
-    // On a busy machine it may have read its log by now, and is then refused for that.
-    let is_refused = output.as_ref().is_err_and(|why| why.contains(&ahead.to_string()));
-    assert!(is_refused && fleet.file().nodes.contains_key(&ahead), "{ahead} has the newer log: {output:?}");
+    fleet.assert_applied(report.id).await;
 }
 
 #[tokio::test]
@@ -409,7 +418,7 @@ async fn a_new_machine_gets_no_key_of_a_replica_that_an_override_revoked() {
 }
 
 /// Founds the hosts on the very folders that `init` wrote, as on one machine or a shared file system.
-async fn found_in_place(fleet: &Fleet) -> [Child; 3] {
+pub(crate) async fn found_in_place(fleet: &Fleet) -> [Child; 3] {
     let hosts = [0, 1, 2].map(|host| {
         let mut command = tokio::process::Command::new(BINARY);
         let parent = std::process::id().to_string();
@@ -420,7 +429,7 @@ async fn found_in_place(fleet: &Fleet) -> [Child; 3] {
     hosts
 }
 
-fn folder_of(fleet: &Fleet, host: u8, id: NodeId) -> std::path::PathBuf {
+pub(crate) fn folder_of(fleet: &Fleet, host: u8, id: NodeId) -> std::path::PathBuf {
     fleet.path(&format!("hosts/h{host}/nodes/{}.{}", id.group, id.number))
 }
 

@@ -8,8 +8,8 @@ use sb_client::{Client, api};
 use sb_lab::workload::user;
 use sb_protocol::{Address, Bundle, Name, NodeId, Salt, SignedBundle, Status, Step};
 
-use crate::fleet::Fleet;
 use crate::load::{LIFETIME_S, SEED};
+use crate::operators::found_with_archives_apart;
 use crate::{PAYMENTS, eventually};
 
 fn now_s() -> u32 {
@@ -25,7 +25,7 @@ fn pay(network: Name, to: Address, amount: u64) -> SignedBundle {
 /// One disk of three is old, and the other two hold all that was acknowledged.
 #[tokio::test]
 async fn a_machine_that_is_restored_to_just_after_an_override_does_not_serve_alone() {
-    let mut fleet = Fleet::found(3).await;
+    let mut fleet = found_with_archives_apart(3, "").await;
     let (kept, network) = (fleet.host_of(NodeId::gateway(0)), fleet.file().network.name);
     let survivors: Vec<_> = fleet.nodes_on(kept).into_iter().filter(|id| !id.is_gateway()).collect();
     for survivor in &survivors {

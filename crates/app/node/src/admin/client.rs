@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
-use super::{NodeStatus, Operation, Request, read_line, write_line};
+use super::{NodeStatus, NotedSingle, Operation, Request, read_line, write_line};
 use crate::tls::Purpose;
 use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
 
@@ -106,6 +106,18 @@ impl Admin {
     /// Has a replica begin `operation`. Its status shows when that is done.
     pub async fn operate(&self, node: NodeId, operation: Operation) -> Result<(), AdminError> {
         self.call(node, &Request::Operate(operation)).await
+    }
+
+    /// The singles that a replica's recovery gives up.
+    pub async fn lost_singles(&self, node: NodeId) -> Result<Vec<NotedSingle>, AdminError> {
+        let mut singles = Vec::new();
+        loop {
+            let page: Vec<_> = self.call(node, &Request::LostSingles { skip: singles.len() }).await?;
+            if page.is_empty() {
+                return Ok(singles);
+            }
+            singles.extend(page);
+        }
     }
 
     /// Ends the node's process, for its supervisor to start it again.

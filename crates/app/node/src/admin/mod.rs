@@ -9,9 +9,11 @@ use std::io;
 
 pub use client::{Admin, AdminError, Trap};
 pub use export::{ExportConnection, ExportJob};
+pub use sb_archive::ArchiveStatus;
+pub use sb_group::{NotedSingle, RecoveryStatus};
 use sb_host::Point;
 use sb_protocol::{Name, NodeId};
-pub use sb_replica::{MemberStatus, Operation, ReplicaStatus, Standing};
+pub use sb_replica::{MemberStatus, Operation, Protection, ReplicaStatus, Standing};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use server::AdminServer;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -37,6 +39,11 @@ pub enum Request {
     Operate(Operation),
     /// Turns the connection into one on which a backup reads an archive: see [`ExportConnection`].
     Export,
+    /// Answered with some of the singles that a replica's recovery gives up, and with none beyond the last.
+    LostSingles {
+        /// How many to pass over.
+        skip: usize,
+    },
     /// Ends the process, for its supervisor to start it again.
     Exit,
     /// Replaces a lab node's fault switches.
@@ -75,8 +82,12 @@ pub struct RoleStatus {
     pub term: u64,
     /// Its gauges, by their names in `/metrics`.
     pub gauges: BTreeMap<String, f64>,
-    /// Its replica's view of the group. A gateway has none.
+    /// Its replica's view of the group. A gateway or an archive has none.
     pub replica: Option<ReplicaStatus>,
+    /// How far a replica has come with the last override that this process was given.
+    pub recovery: Option<RecoveryStatus>,
+    /// What an archive keeps.
+    pub archive: Option<ArchiveStatus>,
     /// The network file that its group decides by, as far as it has applied the log.
     pub committed: Option<Revision>,
 }
@@ -127,7 +138,18 @@ pub struct NodeStatus {
 impl NodeStatus {
     /// Which of one group's replicas leads it.
     pub fn leader<'a>(replicas: impl IntoIterator<Item = &'a Self>) -> Option<&'a Self> {
-        replicas.into_iter().filter(|status| status.role.leading).max_by_key(|status| status.role.term)
+        replicas.into_iter().filter(|status| status.role.leading).max_by_key(|status| status.rank())
+    }
+
+    /// Of two replicas that both think they lead, the greater does. Old replicas can raise their term, but not their generation.
+    pub(crate) fn rank(&self) -> (u64, u64) {
+        (self.role.replica.as_ref().map_or(0, |replica| replica.generation), self.role.term)
+    }
+
+    /// Whether it leads a group that has been recovered, and has no other member.
+    pub fn leads_alone_after_a_recovery(&self) -> bool {
+        self.role.leading
+            && self.role.replica.as_ref().is_some_and(|it| it.generation > 0 && it.members.len() == 1)
     }
 
     /// How often this process has reached `point`.

@@ -20,6 +20,8 @@ use crate::tls::{Purpose, refusal};
 use crate::{Credentials, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike};
 
 const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
+/// So many of the largest singles still fit in one line.
+const LOST_SINGLES_PER_PAGE: usize = 500;
 
 type Stream = BufReader<TlsStream<TcpStream>>;
 
@@ -47,6 +49,12 @@ impl<P: Hosted> AdminServer<P> {
             Request::Status => {
                 let status = self.remote.with_core(|core| core.status()).await;
                 return write_line(&mut stream, &Ok::<_, String>(status)).await;
+            }
+            Request::LostSingles { skip } => {
+                let page = self.remote.call(move |process, _| {
+                    Vec::from_iter(process.lost_singles().skip(skip).take(LOST_SINGLES_PER_PAGE).cloned())
+                });
+                return write_line(&mut stream, &Ok::<_, String>(page.await)).await;
             }
             Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
             Request::Export => {

@@ -12,7 +12,7 @@ use sb_group::LATEST_EXPIRY_GAUGE;
 use sb_protocol::{BuilderInfo, Name, NodeId};
 
 use super::{Deployment, changes::NO_KEY_YET};
-use crate::admin::NodeStatus;
+use crate::admin::{Admin, NodeStatus};
 use crate::{Announcement, OperatorFolder};
 
 /// The share of a group that nobody is waiting for any more.
@@ -67,10 +67,14 @@ impl Deployment {
     }
 
     /// Puts the announced share off if half its notice is gone, or else confirms it if the new group is
-    /// founded and every builder group has committed it.
-    pub(super) fn advance_announcement(&mut self) -> Result<()> {
+    /// founded and every builder group has committed and archived it.
+    pub(super) async fn advance_announcement(&mut self, admin: &Admin) -> Result<()> {
         let Some(Announcement { notice_s }) = self.file.announcement else { return Ok(()) };
-        let (latest_expiry_s, may_confirm) = (self.latest_expiry_s()?, self.announcement_awaits().is_none());
+        let mut may_confirm = self.announcement_awaits().is_none();
+        for group in &self.file.network.builders {
+            may_confirm = may_confirm && self.has_archived(admin, group.name).await;
+        }
+        let latest_expiry_s = self.latest_expiry_s()?;
         let announced = self.file.network.builders.last_mut().expect("the file has been checked");
         let is_too_near = announced.from_expiry_s <= latest_expiry_s.saturating_add(notice_s / 2);
         if is_too_near || announced.from_expiry_s == NEVER_S {

@@ -1,19 +1,14 @@
 //! The changes that an operator can begin. Each needs [`Deployment::finish`] afterwards, for the nodes that it returns.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use sb_protocol::{LedgerInfo, Name, NodeId, PublicKey};
-use sb_replica::probe::Loss;
 
-use super::{Deployment, Host, Role, description, persist};
-use crate::admin::{NodeStatus, Operation, Standing};
+use super::{Deployment, Host, Role, description};
+use crate::admin::NodeStatus;
 use crate::files::InFile;
 
 /// Stands in for a new group's key until [`Deployment::draw_key`].
 pub(super) const NO_KEY_YET: PublicKey = PublicKey([0; 32]);
-/// A builder group's opening state is empty, so this is only for a disk that hangs.
-const BLANK_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Deployment {
     /// Makes a machine known, for later changes to put nodes on.
@@ -43,10 +38,10 @@ impl Deployment {
         let old_nodes = self.nodes_on(host);
         let serves = |group| !self.file.founding.contains(&group) && self.has_majority(group, None);
         let (replaced, staying): (Vec<NodeId>, Vec<NodeId>) =
-            old_nodes.iter().partition(|id| id.is_gateway() || serves(id.group));
+            old_nodes.iter().partition(|&&id| !self.file.is_replica(id) || serves(id.group));
         replaced.iter().try_for_each(|&old| self.check_spared(old))?;
         // At the old address, the new machine would be given a replica that stays, under the same number.
-        let is_refused = address.is_none() || replaced.iter().all(NodeId::is_gateway);
+        let is_refused = address.is_none() || !replaced.iter().any(|&id| self.file.is_replica(id));
         if let Some(&old) = staying.first().filter(|_| is_refused) {
             bail!("{} has no ready majority without {old}: {}", old.group, self.way_on(old.group));
         }
@@ -79,7 +74,7 @@ impl Deployment {
         self.replace(replaced, &[name])
     }
 
-    /// Revokes one replica, and gives its group a new one: on `hosts`, or wherever there is most room.
+    /// Revokes one replica or archive, and gives its group a new one: on `hosts`, or wherever there is most room.
     pub fn replace_replica(&mut self, old: NodeId, hosts: &[Name]) -> Result<Vec<NodeId>> {
         ensure!(!old.is_gateway() && self.file.nodes.contains_key(&old), "there is no replica {old}");
         ensure!(!self.is_leaving(old), "{old} is being replaced already: run `superbuilder admin finish`");
@@ -88,6 +83,15 @@ impl Deployment {
     }
 
     fn check_spared(&self, old: NodeId) -> Result<()> {
+        if let Some(set) = self.file.archives.named(old.group) {
+            ensure!(
+                self.can_spare_archive(set, old),
+                "{0} has no ready majority without {old}, and some of its groups do not serve: start the other \
+                 archives, and if they wait for {old}, run `superbuilder admin vouch {0}`",
+                set.name
+            );
+            return Ok(());
+        }
         let is_spared = old.is_gateway() || self.has_majority(old.group, Some(old));
         ensure!(is_spared, "{} has no ready majority without {old}", old.group);
         Ok(())
@@ -95,7 +99,12 @@ impl Deployment {
 
     fn replace(&mut self, old: Vec<NodeId>, hosts: &[Name]) -> Result<Vec<NodeId>> {
         self.estate.leaving.extend(old.iter().map(|&id| (id, self.file.nodes[&id].clone())));
-        old.iter().filter(|id| id.is_gateway()).for_each(|&id| self.retire(id));
+        // A gateway or an archive is in no group's log, and is revoked at once.
+        for &id in &old {
+            if !self.file.is_replica(id) {
+                self.retire(id);
+            }
+        }
         let mut added = Vec::new();
         for id in &old {
             added.extend(self.grow_in_service(id.group, 1, hosts)?);
@@ -114,6 +123,7 @@ impl Deployment {
 
     /// Brings `group`, or the gateways, up to `replicas` nodes.
     pub fn add_replicas(&mut self, group: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
+        ensure!(self.role(group)? != Role::Archive, "a set of archives keeps its size");
         let present = self.staying(group).len();
         ensure!(usize::from(replicas) > present, "{group} has {present} replicas already");
         let added = self.grow_in_service(group, usize::from(replicas) - present, hosts)?;
@@ -121,10 +131,15 @@ impl Deployment {
     }
 
     fn grow_in_service(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<Vec<NodeId>> {
-        if self.role(group)? == Role::Gateway {
+        let role = self.role(group)?;
+        if role == Role::Gateway {
             return self.grow(group, count, hosts);
         }
-        ensure!(self.has_majority(group, None), "{group} has no ready majority: {}", self.way_on(group));
+        ensure!(
+            role == Role::Archive || self.has_majority(group, None),
+            "{group} has no ready majority: {}",
+            self.way_on(group)
+        );
         let added = self.grow(group, count, hosts)?;
         self.file.starting.extend(&added);
         Ok(added)
@@ -164,7 +179,9 @@ impl Deployment {
 
     /// Builders and gateways run every ledger's rules. They are asked, since a team may have added kinds.
     fn check_kind(&self, kind: Name) -> Result<()> {
-        let is_user = |status: &&NodeStatus| self.file.network.ledger(status.id.group).is_none();
+        let is_user = |status: &&NodeStatus| {
+            matches!(self.file.role(status.id.group), Some(Role::Builder | Role::Gateway))
+        };
         let answers: Vec<_> = self.answers.iter().filter(is_user).collect();
         ensure!(
             !answers.is_empty(),
@@ -188,87 +205,13 @@ impl Deployment {
         ensure!(is_new, "{name} is in service, and cannot be withdrawn");
         self.file.group(name).into_iter().for_each(|id| self.retire(id));
         self.estate.leaving.retain(|id, _| id.group != name);
+        self.estate.overriding.remove(&name);
+        self.estate.sizes.remove(&name);
         self.file.network.ledgers.retain(|ledger| ledger.name != name);
         self.file.network.builders.retain(|builder| builder.name != name);
         self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
         self.file.announcement.take_if(|_| role == Role::Builder);
         self.file.founding.remove(&name);
         self.save_revision()
-    }
-
-    /// Rule 9's override: `survivor` trusts its disk and becomes its whole group. Whatever only the
-    /// others held is lost. They are revoked first, so that they can never answer for the group again.
-    pub async fn override_standing(&mut self, survivor: NodeId) -> Result<()> {
-        let first = self.first_builder();
-        ensure!(
-            !self.estate.is_held_back || survivor.group == first,
-            "{first} has yet to commit a new group's place: first run `superbuilder admin finish`"
-        );
-        self.wake_replicas(survivor.group).await?;
-        let admin = self.operator.admin()?;
-        let mut statuses = admin.statuses(self.file.group(survivor.group)).await;
-        let leader = NodeStatus::leader(statuses.values().flatten());
-        // A replica is ready only under a leader, which the operator's machine may be cut off from.
-        let is_led = leader.is_some() || statuses.values().flatten().any(|status| status.role.ready);
-        ensure!(!is_led, "{} has a leader, and needs no override", survivor.group);
-        let chosen = statuses.remove(&survivor).with_context(|| format!("there is no node {survivor}"))??;
-        let own = chosen.role.replica.with_context(|| format!("{survivor} is not a replica"))?;
-        // A builder group learns from the ledgers what has landed, so it can go on from nothing. A ledger cannot.
-        let is_empty = self.role(survivor.group)? == Role::Builder
-            && own.standing == Standing::Fetching
-            && own.sound_end.index == 0;
-        ensure!(
-            is_empty || !matches!(own.standing, Standing::Loading | Standing::Fetching | Standing::Diverged),
-            "{survivor} has no state to go on from"
-        );
-        ensure!(own.standing != Standing::Retired, "{survivor} has been removed from its group");
-        let others = || statuses.values().flatten().filter_map(|status| status.role.replica.as_ref());
-        let is_forked = others().chain([&own]).flat_map(|it| &it.stoppage).any(|it| it.loss == Loss::Forked);
-        for other in others() {
-            // It does not know yet where its log ends.
-            ensure!(
-                other.standing != Standing::Loading,
-                "{} is still reading its disk: wait, or stop it",
-                other.id
-            );
-            // The newest log may be of either history, so it is no reason to choose that replica.
-            ensure!(
-                other.sound_end <= own.sound_end || !is_forked,
-                "{} has two histories: if {survivor} has the one to keep, stop the other replicas first",
-                survivor.group
-            );
-            ensure!(
-                other.sound_end <= own.sound_end,
-                "{} holds more of the log than {survivor}: choose it, or stop it",
-                other.id
-            );
-        }
-        if !statuses.is_empty() {
-            let hosts = statuses.keys().filter_map(|&other| self.host_of(other));
-            let lost: Vec<Name> = hosts.filter(|host| self.may_be_down(host)).map(|host| host.name).collect();
-            self.estate.lost.extend(lost);
-            self.begin_override(survivor, own.epoch);
-            self.estate
-                .leaving
-                .extend(statuses.keys().map(|&other| (other, self.file.nodes[&other].clone())));
-            statuses.keys().for_each(|&other| self.retire(other));
-            self.estate.leaving.remove(&survivor);
-            self.file.starting.remove(&survivor);
-            self.file.network.revision += 1;
-        }
-        self.save()?;
-        if let Some(error) = self.publish(&admin, self.file.members()).await.remove(&survivor) {
-            return Err(error.into());
-        }
-        if is_empty {
-            persist(BLANK_PATIENCE, async || {
-                let replica = admin.status(survivor).await?.role.replica;
-                let has_state =
-                    replica.is_some_and(|it| !matches!(it.standing, Standing::Loading | Standing::Fetching));
-                Ok((!has_state).then(|| format!("{survivor} to write its opening state")))
-            })
-            .await?;
-        }
-        self.carry_out_override(&admin, survivor).await
     }
 }

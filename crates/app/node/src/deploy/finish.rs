@@ -48,17 +48,20 @@ impl Deployment {
         Ok(())
     }
 
-    /// Sends the file to `nodes`, and returns those that did not take it. Gateways come last, so that
-    /// clients are offered nothing that the groups do not know of.
+    /// Sends the file to `nodes`, and returns those that did not take it. Archives come first, so that they keep
+    /// a new group's log from its start. Gateways come last, so that clients are offered nothing that the groups
+    /// do not know of.
     pub(super) async fn publish(
         &self,
         admin: &Admin,
         mut nodes: Vec<NodeId>,
     ) -> BTreeMap<NodeId, AdminError> {
         nodes.retain(|id| !self.estate.is_held_back || id.group == self.first_builder());
-        let (gateways, replicas): (Vec<_>, Vec<_>) = nodes.into_iter().partition(NodeId::is_gateway);
+        let (replicas, others): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|&id| self.file.is_replica(id));
+        let (gateways, archives) = others.into_iter().partition(NodeId::is_gateway);
         let mut uninformed = BTreeMap::new();
-        for wave in [replicas, gateways] {
+        for wave in [archives, replicas, gateways] {
             let mut calls = JoinSet::new();
             for id in wave {
                 let (admin, file) = (admin.clone(), self.file_for(self.host_of(id)));
@@ -87,10 +90,10 @@ impl Deployment {
         {
             self.save()?;
         }
-        if !self.take_back_overrides().await?.is_empty() {
+        if self.conclude_overrides()? {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
-        if self.estate.is_held_back && self.has_committed(self.first_builder()) {
+        if self.estate.is_held_back && self.has_archived(&admin, self.first_builder()).await {
             self.estate.is_held_back = false;
             self.save()?;
         }
@@ -98,7 +101,7 @@ impl Deployment {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
         if self.file.new_builder().is_some_and(|new| is_concerned(&new)) {
-            self.advance_announcement()?;
+            self.advance_announcement(&admin).await?;
         }
         if let Some(awaited) = self.spread_revision(&admin).await {
             return Ok(Some(awaited));
@@ -110,6 +113,9 @@ impl Deployment {
         }
         let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
         let mut awaited = gateways.find_map(|&id| self.to_start(id));
+        for set in self.file.archives.0.iter().filter(|set| is_concerned(&set.name)) {
+            awaited = awaited.or(self.fill_archives(&admin, set).await);
+        }
         for group in self.file.network.groups().filter(is_concerned) {
             awaited = awaited.or(self.change_members(&admin, group).await);
         }
@@ -129,7 +135,7 @@ impl Deployment {
             let (staying, answers) =
                 (self.staying(id.group), self.answers.iter().filter(|it| it.id.group == id.group));
             let may_serve = answers.clone().any(|it| it.role.ready) || leaders::can_elect(answers);
-            if id.is_gateway()
+            if !self.file.is_replica(id)
                 || may_serve && leaders::dismiss(&admin, &with_them, id, &staying, patience).await.is_ok()
             {
                 removed.push(id);
@@ -167,12 +173,14 @@ impl Deployment {
         Some(awaited)
     }
 
-    /// Lists the new replicas that have caught up, and ends the founding of groups whose replicas are all ready.
+    /// Lists the new replicas and archives that have caught up, and ends the founding of groups whose replicas are all ready.
     /// Says whether that changed the file.
     fn put_into_service(&mut self) -> bool {
         let before = (self.file.starting.len(), self.file.founding.len());
-        self.file.starting = self.file.starting.iter().copied().filter(|&id| !self.may_vote(id)).collect();
         let is_ready = |id: &NodeId| self.answers.iter().any(|status| status.id == *id && status.role.ready);
+        let has_started =
+            |&id: &NodeId| if self.file.is_replica(id) { self.may_vote(id) } else { is_ready(&id) };
+        self.file.starting = self.file.starting.iter().copied().filter(|id| !has_started(id)).collect();
         let mut unready: BTreeSet<Name> =
             self.file.nodes.keys().filter(|id| !is_ready(id)).map(|id| id.group).collect();
         let new_ledger = self.file.new_ledger();
@@ -192,8 +200,12 @@ impl Deployment {
     }
 
     /// What the operator must do if `id` does not answer.
-    fn to_start(&self, id: NodeId) -> Option<String> {
-        let host = self.host_of(id).filter(|_| self.silent.contains(&id))?;
+    pub(super) fn to_start(&self, id: NodeId) -> Option<String> {
+        self.how_to_start(id).filter(|_| self.silent.contains(&id))
+    }
+
+    pub(super) fn how_to_start(&self, id: NodeId) -> Option<String> {
+        let host = self.host_of(id)?;
         if !self.estate.provisioned.contains(&id) {
             return Some(format!(
                 "the files of {id}, which are written once the groups have committed the change"

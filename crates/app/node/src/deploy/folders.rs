@@ -15,13 +15,13 @@ impl Deployment {
         let Some(host) = self.host_of(id) else { return false };
         let folder = self.folder(host.name);
         // Until its group has committed a new replica's number, a backup of this folder could give that out again.
-        let has_its_number = !self.file.starting.contains(&id) || self.has_committed(id.group);
+        let has_its_number = !self.file.starting.contains(&id)
+            || match self.file.archives.named(id.group) {
+                Some(set) => self.has_revoked_old_archives(set),
+                None => self.has_committed(id.group),
+            };
         // The folder is about to be copied, and must not bring an old replica to a second machine.
-        let holds_old_replica = self
-            .estate
-            .leaving
-            .keys()
-            .any(|&old| folder.config_file(old).exists() && !self.may_be_let_in_again(old, host));
+        let holds_old_replica = self.estate.leaving.keys().any(|&old| folder.config_file(old).exists());
         let is_written = self.estate.provisioned.contains(&id) || folder.config_file(id).exists();
         !is_written && has_its_number && !holds_old_replica
     }
@@ -147,7 +147,7 @@ impl Deployment {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
                     let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id);
-                    if !is_kept && !self.may_be_let_in_again(id, host) {
+                    if !is_kept {
                         folder.discard_keys(id)?;
                     }
                 }

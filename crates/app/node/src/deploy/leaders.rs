@@ -16,13 +16,13 @@ const UNREADY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
-    ensure!(!node.is_gateway() && file.nodes.contains_key(&node), "there is no replica {node}");
+    ensure!(file.is_replica(node) && file.nodes.contains_key(&node), "there is no replica {node}");
     hand_over(admin, file, node.group, Some(node.number), |leader| leader == node, patience).await
 }
 
 /// Has `node` pass the lead to the fittest of its peers, if it has any, and waits until another leads.
 async fn relieve(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
-    if node.is_gateway() || file.group(node.group).len() == 1 {
+    if !file.is_replica(node) || file.group(node.group).len() == 1 {
         return Ok(());
     }
     hand_over(admin, file, node.group, None, |leader| leader != node, patience).await
@@ -189,7 +189,7 @@ async fn first_unready(admin: &Admin, group: &[NodeId], old_run: Option<u64>) ->
                 .iter()
                 .any(|member| member.number == status.id.number && member.standing == Some(Standing::Good))
         });
-        status.role.ready && Some(status.run) != old_run && (status.id.is_gateway() || is_counted_on)
+        status.role.ready && Some(status.run) != old_run && (status.role.replica.is_none() || is_counted_on)
     };
     statuses.iter().find(|(_, status)| !status.as_ref().is_ok_and(is_ready)).map(|(&id, _)| id)
 }

@@ -5,7 +5,7 @@
 //! interrupted is never begun again, only finished.
 //!
 //! Where a group's members change, its log decides first and the file follows. So every file that is
-//! saved is safe to give to any node at any time. An override is the exception, and is taken back if it is cut short.
+//! saved is safe to give to any node at any time.
 //!
 //! Commands that run at once take turns at the folder, and each turn begins by reading it afresh.
 //!
@@ -15,18 +15,20 @@
 //! ```
 
 mod announcement;
+mod archives;
 mod changes;
 mod description;
 mod edits;
 mod finish;
 mod folders;
 mod leaders;
+mod migrate;
+mod milestones;
+mod overrides;
 mod placement;
-mod put_back;
 mod recovery;
 mod setup;
 mod shape;
-mod take_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -34,15 +36,17 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+pub use archives::seed;
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
 pub use leaders::{make_leader, restart_in_turn, spread_leaders};
-use put_back::Milestones;
-pub use recovery::{OverrideOptions, Recovered, recover};
+use milestones::Milestones;
+use overrides::Intent;
+pub use overrides::Override;
+pub use recovery::LostSingles;
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use setup::{Renewed, Setup};
 pub use shape::Shape;
-use take_back::BegunOverride;
 
 use crate::admin::{Admin, NodeStatus, Operation};
 use crate::files::{self, InFile};
@@ -83,12 +87,12 @@ struct Estate {
     /// node a policy since, or have stopped it by renaming its config.
     #[serde(default)]
     provisioned: BTreeSet<NodeId>,
-    /// By group, the overrides whose survivors have not been told to go on alone.
+    /// By group, the overrides that are under way.
     #[serde(default)]
-    overrides: BTreeMap<Name, BegunOverride>,
-    /// Those whose survivors have been told, but may not have written it down.
+    overriding: BTreeMap<Name, Intent>,
+    /// For each group that has been overridden, the most replicas that it had before.
     #[serde(default)]
-    told: BTreeMap<Name, BegunOverride>,
+    sizes: BTreeMap<Name, usize>,
     /// By these, a network that has been put back from backups is told from one that has only missed a change.
     #[serde(default)]
     milestones: Milestones,
@@ -140,8 +144,8 @@ impl Deployment {
             is_held_back: false,
             leaving: BTreeMap::new(),
             provisioned: BTreeSet::new(),
-            overrides: BTreeMap::new(),
-            told: BTreeMap::new(),
+            overriding: BTreeMap::new(),
+            sizes: BTreeMap::new(),
             milestones: Milestones::default(),
         };
         let mut deployment = Self {
@@ -168,41 +172,37 @@ impl Deployment {
     pub async fn open(operator: OperatorFolder) -> Result<Self> {
         let mut deployment = Self::take_turn(operator)?;
         deployment.survey().await?;
-        let reinstated = deployment.take_back_overrides().await?;
-        if !reinstated.is_empty() {
-            deployment.survey().await?;
-        }
         let asked = Instant::now();
-        // A host that had heard of the revocation takes a moment to start its replica again.
-        let may_be_starting =
-            |it: &Self| reinstated.iter().any(|id| it.silent.contains(id) || it.is_leaving(*id));
-        while (deployment.may_be_electing() || may_be_starting(&deployment))
-            && asked.elapsed() < ELECTION_PATIENCE
-        {
+        while deployment.may_be_electing() && asked.elapsed() < ELECTION_PATIENCE {
             tokio::time::sleep(POLL).await;
             deployment.survey().await?;
         }
+        deployment.conclude_overrides()?;
         deployment.warn_of_missing_configs();
         Ok(deployment)
     }
 
-    /// Whether most of some group answers, and is not ready. A command must not take an election for an outage.
+    /// Whether most of some group answers, has not stopped, and is not ready. A command must not take an election for an outage.
     fn may_be_electing(&self) -> bool {
         self.file.network.groups().any(|group| {
             let members = self.staying(group);
-            let answering = members.iter().filter(|id| !self.silent.contains(id)).count();
+            let has_stopped =
+                |it: &&NodeStatus| it.role.replica.as_ref().is_some_and(|it| it.stoppage.is_some());
+            let answering =
+                self.answers.iter().filter(|it| members.contains(&it.id) && !has_stopped(it)).count();
             2 * answering > members.len() && !self.has_majority(group, None)
         })
     }
 
     /// Asks the nodes how they are doing, and refuses to go on if any knows a file that this folder does not,
     /// or if they have been put back to a time that it cannot bring them forward from.
-    /// Those that are leaving may be a thief's, and are not asked. Nor is a file believed that the operator has not sealed.
+    /// Those that are leaving may be a thief's, and are not asked, unless an override has chosen them.
+    /// Nor is a file believed that the operator has not sealed.
     async fn survey(&mut self) -> Result<()> {
         let own = self.file.revision();
         (self.silent, self.answers) = Default::default();
         let mut asked = self.file.members();
-        asked.retain(|&id| !self.is_leaving(id));
+        asked.retain(|&id| !self.is_leaving(id) || self.is_chosen(id));
         for (id, status) in self.admin()?.statuses(asked).await {
             let Ok(status) = status else {
                 self.silent.insert(id);
@@ -268,8 +268,10 @@ impl Deployment {
             tracing::info!("waiting for another command to let go of {}", operator.path().display());
             lock.lock().in_file(operator.path())?;
         }
-        let estate = files::read_toml(&operator.path().join(ESTATE));
+        let estate_path = operator.path().join(ESTATE);
+        let estate = files::read_toml(&estate_path);
         let estate = estate.context("only a network laid out by `superbuilder init` can be changed")?;
+        let estate = migrate::estate(estate, &estate_path)?;
         Self::settle_next(&operator, &estate)?;
         let (path, saved_path) = (operator.network_file(), operator.path().join(SAVED_NETWORK));
         let file = NetworkFile::load(&path)?;
@@ -355,10 +357,6 @@ impl Deployment {
         self.file.save(&self.operator.path().join(NEXT_NETWORK))?;
         self.save_estate()?;
         Self::settle_next(&self.operator, &self.estate)?;
-        if !self.estate.overrides.is_empty() {
-            // The hosts' folders would lose the keys and edited ports of replicas that may yet be let in again.
-            return Ok(());
-        }
         self.discard_keys()?;
         if self.estate.is_held_back { Ok(()) } else { self.write_folders() }
     }

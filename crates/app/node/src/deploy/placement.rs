@@ -35,10 +35,15 @@ impl Deployment {
         let mut groups: Vec<Name> = self.file.groups().collect();
         groups.sort_by_key(|group| (self.file.archives.named(*group).is_some(), !pinned.contains_key(group)));
         for group in groups {
-            let count = std::mem::take(self.members_mut(group)).len();
-            self.grow(group, count, pinned.get(&group).map_or(&[], Vec::as_slice))?;
+            self.place(group, pinned.get(&group).map_or(&[], Vec::as_slice))?;
         }
         Ok(())
+    }
+
+    /// Places the members that a new group or set has been given.
+    pub(super) fn place(&mut self, group: Name, hosts: &[Name]) -> Result<()> {
+        let count = std::mem::take(self.members_mut(group)).len();
+        self.grow(group, count, hosts).map(drop)
     }
 
     /// Gives every group but the `pinned` ones to a set of archives, once all nodes are placed.
@@ -97,15 +102,6 @@ impl Deployment {
         self.file.starting.remove(&id);
     }
 
-    /// Puts a node that was retired back into the file.
-    pub(super) fn reinstate(&mut self, id: NodeId, endpoint: Endpoint) {
-        if self.file.nodes.insert(id, endpoint).is_none() {
-            let members = self.members_mut(id.group);
-            members.push(id.number);
-            members.sort_unstable();
-        }
-    }
-
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
     /// replica 0, so those are spread too.
     fn roomiest(&self, group: Name, role: Role) -> Result<&Host> {
@@ -155,13 +151,7 @@ impl Deployment {
     fn next_endpoint(&self, host: &Host, role: Role) -> Result<Endpoint> {
         // A replica that is leaving keeps its ports, unless its machine goes with it: its group may yet need it to restart.
         let is_there = |id: NodeId| !self.is_leaving(id) || self.new_machine != Some(host.name);
-        let revoked = self.estate.leaving.iter().filter(|&(&id, _)| self.may_be_let_in_again(id, host));
-        let nodes = self
-            .file
-            .nodes
-            .iter()
-            .filter(|&(&id, it)| it.address == host.address && is_there(id))
-            .chain(revoked);
+        let nodes = self.file.nodes.iter().filter(|&(&id, it)| it.address == host.address && is_there(id));
         let taken = nodes.map(|(_, endpoint)| endpoint.peer_port);
         let first = taken.max().map_or(self.estate.hosts.base_port, |last| last + PORTS_PER_NODE);
         ensure!(

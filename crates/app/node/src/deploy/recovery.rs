@@ -1,56 +1,119 @@
-//! An override: one replica recovers its group from the archives, and becomes the whole group.
+//! Seeing one replica through its recovery of a group from the archives.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use sb_protocol::{BundleId, NodeId};
+use anyhow::{Result, bail, ensure};
+use sb_group::{NotedSingle, RecoveryStatus};
+use sb_protocol::{Hasher, NodeId};
 
-use super::{Deployment, persist};
-use crate::admin::{Admin, Operation};
+use super::{Deployment, ask, persist};
+use crate::admin::{Admin, NodeStatus, Operation, Standing};
+use crate::files;
 
-/// What an operator allows an override, and asks of it.
-#[derive(Debug, Clone, Default)]
-pub struct OverrideOptions {
-    /// Go on even if singles that were told unprotected may be lost.
-    pub accept_data_loss: bool,
-    /// Afterwards give the group as many replicas as it had.
-    pub grow_back: bool,
-}
-
-/// How a recovery has ended.
-#[derive(Debug, Clone, Default)]
-pub struct Recovered {
-    /// The singles that are known to be lost.
-    pub lost: Vec<BundleId>,
-    /// Whether every gateway has answered, so that no other single is lost.
+/// The singles that a recovery would give up. They were told to clients while their ledger could not reach its archives.
+#[derive(Debug)]
+pub struct LostSingles {
+    /// Those that the gateways have noted.
+    pub singles: Vec<NotedSingle>,
+    /// Whether every gateway has answered, so that there are no others.
     pub is_complete: bool,
-}
-
-/// Has `chosen` recover its group, and waits until it serves alone. This changes no network file.
-pub async fn recover(
-    admin: &Admin,
-    chosen: NodeId,
-    _options: &OverrideOptions,
-    patience: Duration,
-) -> Result<Recovered> {
-    admin.operate(chosen, Operation::Override).await?;
-    persist(patience, async || {
-        Ok((!admin.status(chosen).await?.role.ready).then(|| format!("{chosen} to serve")))
-    })
-    .await?;
-    Ok(Recovered::default())
+    /// Where they are saved, one to a line, if there are any.
+    pub file: Option<PathBuf>,
 }
 
 impl Deployment {
-    /// Has `chosen` [`recover`] its group, and then revokes the other replicas.
-    pub async fn override_group(
-        mut self,
+    /// Waits until `chosen` has logged a new generation. If that may lose singles, it goes on only once `consent` has
+    /// passed. A replica forgets an unfinished recovery when it restarts, and is then asked again.
+    pub(super) async fn recover(
+        &self,
         chosen: NodeId,
-        _options: &OverrideOptions,
         patience: Duration,
-    ) -> Result<Recovered> {
-        self.override_standing(chosen).await?;
-        self.finish(Some(&[chosen]), patience).await?;
-        Ok(Recovered::default())
+        mut consent: impl FnMut(&LostSingles) -> Result<()>,
+    ) -> Result<()> {
+        let (admin, group) = (self.admin()?, chosen.group);
+        let mut asked_run = None;
+        persist(patience, async || {
+            let Ok(own) = admin.status(chosen).await else {
+                return Ok(Some(self.how_to_start(chosen).unwrap_or(format!("{chosen} to answer"))));
+            };
+            let awaited = match own.role.recovery.as_ref().filter(|_| asked_run == Some(own.run)) {
+                Some(RecoveryStatus::Done { .. }) => return Ok(None),
+                Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
+                Some(RecoveryStatus::Refused(reason)) => bail!(
+                    "{group} cannot be recovered from its archives: {reason}. If a newer disk of a replica or an \
+                     archive can be started, do that and try again. Otherwise only `superbuilder restore` of the \
+                     whole network is safe"
+                ),
+                Some(&RecoveryStatus::NeedsConsent { is_complete, .. }) => {
+                    if let Some(awaited) = check_loses_least(&own, &self.peers_of(&admin, chosen).await)? {
+                        return Ok(Some(awaited));
+                    }
+                    consent(&self.save_lost_singles(chosen, is_complete).await?)?;
+                    ask(&admin, chosen, Operation::AcceptLoss, format!("{chosen} to go on")).await
+                }
+                // It has finished and restarted, or its answer to the request was lost.
+                None if own.leads_alone_after_a_recovery() => return Ok(None),
+                None => {
+                    let peers = self.peers_of(&admin, chosen).await;
+                    ensure!(!is_led(peers.iter().chain([&own])), "{group} has a leader, and needs no override");
+                    match admin.operate(chosen, Operation::Override).await {
+                        Ok(()) => {
+                            asked_run = Some(own.run);
+                            format!("{chosen} to recover {group} from its archives")
+                        }
+                        Err(error) => format!("{chosen} to begin, but {error}"),
+                    }
+                }
+            };
+            Ok(Some(awaited))
+        })
+        .await
     }
+
+    async fn peers_of(&self, admin: &Admin, id: NodeId) -> Vec<NodeStatus> {
+        let peers = self.file.group(id.group).into_iter().filter(|&peer| peer != id);
+        admin.statuses(peers).await.into_values().flatten().collect()
+    }
+
+    /// The replica has the list only in memory, so it goes to the operator's disk before anything is given up.
+    async fn save_lost_singles(&self, chosen: NodeId, is_complete: bool) -> Result<LostSingles> {
+        let singles = self.operator.admin()?.lost_singles(chosen).await?;
+        if singles.is_empty() {
+            return Ok(LostSingles { singles, is_complete, file: None });
+        }
+        let mut lines = Vec::new();
+        for single in &singles {
+            serde_json::to_writer(&mut lines, single)?;
+            lines.push(b'\n');
+        }
+        // Named by its contents, so that a repeated command neither writes it twice nor writes over another.
+        let digest = const_hex::encode(&Hasher::new("lost singles").bytes(&lines).finish().0[..4]);
+        let path = self.operator.path().join("lost").join(format!("{}.{digest}.jsonl", chosen.group));
+        files::write_public(&path, &lines)?;
+        Ok(LostSingles { singles, is_complete, file: Some(path) })
+    }
+}
+
+/// A replica is ready only under a leader, which the operator's machine may be cut off from.
+pub(super) fn is_led<'a>(replicas: impl IntoIterator<Item = &'a NodeStatus>) -> bool {
+    replicas.into_iter().any(|status| status.role.leading || status.role.ready)
+}
+
+/// A recovery keeps the chosen replica's own log beyond the archives'. So a peer with more of it may have the singles
+/// that are about to be given up. Returns what to wait for, if that is not known yet.
+fn check_loses_least(chosen: &NodeStatus, peers: &[NodeStatus]) -> Result<Option<String>> {
+    let Some(own) = &chosen.role.replica else { bail!("{} is not a replica", chosen.id) };
+    for peer in peers.iter().filter_map(|status| status.role.replica.as_ref()) {
+        if peer.standing == Standing::Loading {
+            return Ok(Some(format!("{} to read its disk, or be stopped", peer.id)));
+        }
+        ensure!(
+            (peer.generation, peer.sound_end) <= (own.generation, own.sound_end),
+            "{} holds more of the log than {}: choose it, or stop it",
+            peer.id,
+            own.id
+        );
+    }
+    Ok(None)
 }

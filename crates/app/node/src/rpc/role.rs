@@ -69,6 +69,8 @@ impl Hosted for Bridge {
             term: 0,
             gauges: gauges(&status),
             replica: None,
+            recovery: None,
+            archive: None,
             committed: None,
         };
         let expiry_s = self.certificate.as_ref().map_or(0, |it| it.expiry_s());

@@ -74,6 +74,21 @@ impl Site {
         HostFolder::at(&self.directory.join("host"))
     }
 
+    /// Gives an archive to a stopped network that has none. Once that runs, see [`LocalNetwork::protected`].
+    pub fn add_archive(&self) -> Result<()> {
+        let (_lock, operator) = (self.lock()?, OperatorFolder::open(&self.operator())?);
+        let mut file = self.file()?;
+        file.archives = Shape { archives: Some(1), ..Shape::default() }.archives_for(&file.network)?;
+        file.network.revision += 1;
+        file.archives.nodes().try_for_each(|id| operator.provision(&self.host(), &file, id, |_| {}))?;
+        self.give_addresses(&operator, &mut file).map(drop)
+    }
+
+    /// The network file that its nodes start on.
+    pub fn file(&self) -> Result<NetworkFile> {
+        Ok(NetworkFile::load(&self.host().network_file())?)
+    }
+
     /// Puts every node on fresh ports, and seals and saves the file.
     fn give_addresses(&self, operator: &OperatorFolder, file: &mut NetworkFile) -> Result<Ports> {
         let mut ports = Ports::default();
@@ -150,7 +165,7 @@ impl LocalNetwork {
     /// Starts the network that an earlier [`Self::create`] left, on its data and on fresh ports.
     pub fn reopen(site: Site) -> Result<Self> {
         let lock = site.lock()?;
-        let mut file = NetworkFile::load(&site.host().network_file())?;
+        let mut file = site.file()?;
         let ports = site.give_addresses(&OperatorFolder::open(&site.operator())?, &mut file)?;
         Self::start(vec![site.host()], site, file, ports, lock)
     }
@@ -212,6 +227,14 @@ impl LocalNetwork {
             waiting = statuses.into_keys().collect();
             tokio::time::sleep(READY_POLL).await;
         }
+    }
+
+    /// Waits until the archives have every group's log, and seeds them where that is needed.
+    pub async fn protected(&self, patience: Duration) -> Result<()> {
+        for group in self.network().groups() {
+            sb_node::deploy::seed(&self.admin(), &self.file, group, patience).await?;
+        }
+        Ok(())
     }
 
     /// Its public description.

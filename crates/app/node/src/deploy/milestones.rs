@@ -1,13 +1,13 @@
-//! Noticing that the network has been put back from backups that are older than the operator's folder.
+//! Noticing that every machine has been put back, archives and all, to before the operator's folder.
 //!
 //! A saved file is safe to give to any node only because the groups' logs had agreed to it first. Logs that have gone
-//! back have not. The newest file may revoke voters that they count on, announce a group that has no disk any more,
+//! back have not. The newest file may revoke voters and archives that they count on, announce a group that has no disk any more,
 //! or give a new builder group the bundles that an old one has saved since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use sb_protocol::Name;
+use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Deployment;
@@ -28,8 +28,8 @@ impl Milestones {
         let is_confirmed = new.announcement.is_none()
             && old.new_builder().is_some_and(|announced| new.network.builder(announced).is_some());
         // A group that is withdrawn leaves its name free.
-        self.changed.retain(|&group, _| new.network.members(group).is_some());
-        for group in new.network.groups() {
+        self.changed.retain(|&group, _| new.role(group).is_some());
+        for group in new.groups().filter(|&group| group != NodeId::GATEWAYS) {
             let has_lost_one = old.group(group).iter().any(|id| !new.nodes.contains_key(id));
             let is_founded = old.founding.contains(&group) && !new.founding.contains(&group);
             if has_lost_one || is_founded || is_confirmed && new.network.builder(group).is_some() {
@@ -68,8 +68,7 @@ impl Deployment {
                     bail!(
                         "the network has been put back: {group} serves on revision {now}, and had committed {before}. \
                          {other} may lack the change of revision {lost}, so this folder's file is not safe for it. \
-                         Put `operator` and `hosts` back to the same time as the network. But if only one builder group was \
-                         put back, and all other groups have gone on, stop all its replicas but one, and override that"
+                         Put `operator` and `hosts` back to the same time as the network, or use `superbuilder restore`"
                     );
                 }
             }

@@ -1,0 +1,89 @@
+//! `superbuilder admin override`
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use sb_node::deploy::{Deployment, LostSingles, Override};
+use sb_protocol::{Name, Status};
+
+use crate::output::{note, say};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The replica, such as payments-0/2. Its disk may be old or empty. With --on, the group.
+    node: String,
+    /// Recover on this host, which is given a new replica if it has none. Use it when all the group's machines are gone.
+    #[arg(long, value_name = "HOST")]
+    on: Option<Name>,
+    // Gain: saves running `admin grow` afterwards. Off because the command then waits until the new replicas' folders
+    // have been copied to their hosts. Turn it on when those hosts are up. Journal: journal/archives-as-nodes.md.
+    /// Then give the group as many replicas as it had, on its old hosts if those are up.
+    #[arg(long)]
+    grow: bool,
+    // Gain: a ledger that lost its disks while it was cut off from its archives serves again. Not measured. Off because
+    // the singles that it answered meanwhile are then gone. Turn it on when the command has listed them, and no disk
+    // that has them can be brought back. Journal: journal/archives-as-nodes.md.
+    /// Go on even if singles may be lost, which the command lists first. No bundle is ever lost.
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub(crate) async fn run(arguments: Arguments, mut deployment: Deployment, patience: Duration) -> Result<()> {
+    let Arguments { node, on, grow, accept_data_loss } = arguments;
+    let chosen = match on {
+        Some(host) => {
+            deployment.replica_for_override(node.parse().context("with --on, name a group")?, host)?
+        }
+        None => {
+            node.parse().context("name a replica, such as payments-0/2, or a group and a host with --on")?
+        }
+    };
+    let consent = |lost: &LostSingles| {
+        print_losses(lost)?;
+        ensure!(
+            accept_data_loss,
+            "nothing is given up yet, and {} stays stopped. Start what is down, and repeat the command on the replica \
+             with the newest disk. If nothing more can be started, add --accept-data-loss",
+            chosen.group
+        );
+        Ok(())
+    };
+    let leader = deployment.override_group(Override { chosen, grows_back: grow, patience }, consent).await?;
+    let (group, missing) = (leader.group, deployment.missing_replicas(leader.group));
+    say!("{group} is recovered, and {leader} leads it.")?;
+    for id in deployment.finish(Some(&[leader]), patience).await? {
+        note!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
+    }
+    if missing > 0 {
+        let lack = format!("{group} lacks {missing} of its replicas");
+        ensure!(
+            !grow,
+            "{lack}, since too few hosts are up: run `superbuilder admin add-host`, and repeat this command"
+        );
+        say!("{lack}. Give it new ones with `superbuilder admin override {leader} --grow`.")?;
+    }
+    Ok(())
+}
+
+fn print_losses(LostSingles { singles, is_complete, file }: &LostSingles) -> Result<()> {
+    say!(
+        "Singles that were answered while the ledger could not reach its archives, and are lost if it goes on: {}",
+        singles.len()
+    )?;
+    for single in singles {
+        let told = match single.status {
+            Status::Applied { .. } => "applied",
+            Status::Failed(_) => "failed",
+            _ => "saved",
+        };
+        say!("  {} was told as {told}", single.id)?;
+    }
+    if let Some(file) = file {
+        say!("They are kept in {}, with what their owners had signed.", file.display())?;
+    }
+    if *is_complete {
+        say!("The list is complete.")
+    } else {
+        say!("The list is INCOMPLETE: a gateway has not answered or has lost its notes, so more may be lost.")
+    }
+}

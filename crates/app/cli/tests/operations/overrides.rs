@@ -1,0 +1,405 @@
+//! `superbuilder admin override`, also when it is cut short or its chosen replica fails.
+
+use std::fs;
+use std::time::Duration;
+
+use sb_client::api;
+use sb_node::admin::{Operation, RecoveryStatus};
+use sb_node::{NetworkFile, Switches};
+use sb_protocol::{BundleId, Failure, NodeId, Reason, Status};
+
+use crate::fleet::{ARCHIVE_HOSTS, Fleet};
+use crate::leaving::stop_payments;
+use crate::load::Load;
+use crate::operators::{
+    config_of, folder_of, found_in_place, found_with_archives_apart, init, lay_out, open, ready, replica_on,
+};
+use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
+
+/// The payments ledger is on hosts 0, 1 and 3, and the other groups keep their majority without those.
+const PLACEMENT: &str = "hosts.lab = true\nplacement = { payments-0 = ['h0', 'h1', 'h3'], \
+    ticketing-0 = ['h1', 'h2', 'h4'], builder-0 = ['h0', 'h2', 'h4'], gateway = ['h2', 'h4'] }";
+const PAYMENTS_HOSTS: [u8; 3] = [0, 1, 3];
+const BEHIND: NodeId = NodeId { group: PAYMENTS, number: 0 };
+const AHEAD: NodeId = NodeId { group: PAYMENTS, number: 1 };
+
+async fn stop(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
+    for host in hosts {
+        fleet.stop(host).await;
+    }
+}
+
+fn boot(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
+    hosts.into_iter().for_each(|host| fleet.boot(host, ""));
+}
+
+/// Stops the payments ledger's hosts, and starts them again with its disks empty.
+async fn wipe_payments(fleet: &mut Fleet) {
+    stop(fleet, PAYMENTS_HOSTS).await;
+    for id in fleet.file().group(PAYMENTS) {
+        fs::remove_dir_all(config_of(fleet, id).with_file_name("data")).unwrap();
+    }
+    boot(fleet, PAYMENTS_HOSTS);
+}
+
+#[tokio::test]
+async fn one_command_brings_back_a_group_that_has_lost_every_disk_under_load() {
+    let fleet = init(3, 3, "").await;
+    let _hosts = found_in_place(&fleet).await;
+    let load = Load::start(fleet.client()).await;
+    for group in [TICKETING, BUILDER] {
+        let folders = [0, 1, 2].map(|host| folder_of(&fleet, host, replica_on(&fleet, host, group)));
+        let rename = |from, to| folders.iter().for_each(|it| fs::rename(it.join(from), it.join(to)).unwrap());
+        rename("node.toml", "node.off");
+        let has_stopped = async || fleet.statuses().await.iter().all(|it| it.id.group != group).then_some(());
+        eventually("its replicas have stopped", has_stopped).await;
+        folders.iter().for_each(|folder| fs::remove_dir_all(folder.join("data")).unwrap());
+        rename("node.off", "node.toml");
+
+        fleet.run_admin(&format!("override {group}/1 --grow")).await.unwrap();
+
+        assert_eq!(fleet.voters(group).await, [1, 3, 4]);
+        load.flows().await;
+    }
+    load.check().await;
+    fleet.all_is_well().await;
+}
+
+#[tokio::test]
+async fn a_ledger_whose_machines_are_all_gone_is_recovered_on_another_host() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let ended = Load::start(fleet.client()).await.check().await;
+    for host in PAYMENTS_HOSTS {
+        fleet.destroy(host).await;
+    }
+
+    fleet.change("override payments-0 --on h2").await;
+
+    assert_eq!(fleet.file().group(PAYMENTS), [NodeId { group: PAYMENTS, number: 3 }]);
+    Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
+    fleet.pay(true).await;
+}
+
+#[tokio::test]
+async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_consent() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let kept = fleet.pay(true).await;
+    stop(&mut fleet, ARCHIVE_HOSTS).await;
+    let lost = fleet.pay(false).await;
+    wipe_payments(&mut fleet).await;
+    boot(&mut fleet, ARCHIVE_HOSTS);
+    let before = fleet.file();
+
+    let refusal = fleet.run_admin(&format!("override {BEHIND}")).await.unwrap_err();
+    assert_eq!(fleet.file(), before);
+    let output = fleet.run_admin(&format!("override {BEHIND} --accept-data-loss")).await.unwrap();
+
+    assert!(refusal.contains("--accept-data-loss"), "{refusal}");
+    for said in [refusal, output] {
+        assert!(
+            said.contains(&format!("{lost} was told as applied")) && said.contains("is complete"),
+            "{said}"
+        );
+    }
+    let list = fs::read_dir(fleet.path("operator/lost")).unwrap().next().unwrap().unwrap().path();
+    assert!(fs::read_to_string(list).unwrap().contains(&lost.to_string()));
+    let status = fleet.client().call(api::GetStatus { id: lost }).await.unwrap().status;
+    assert_eq!(status, Status::Failed(Failure::whole(Reason::Lost)));
+    fleet.assert_applied(kept).await;
+}
+
+#[tokio::test]
+async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let single = fleet.pay(false).await;
+    fleet.stop(4).await;
+    wipe_payments(&mut fleet).await;
+
+    let refusal = fleet.run_admin(&format!("override {BEHIND}")).await.unwrap_err();
+
+    assert!(refusal.contains("INCOMPLETE"), "{refusal}");
+    fleet.boot(4, "");
+    eventually("it needs no consent", async || fleet.run_admin(&format!("override {BEHIND}")).await.ok())
+        .await;
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn no_single_is_given_up_while_a_replica_that_has_it_answers() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    stop(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0])).await;
+    let single = fleet.pay(false).await;
+    stop(&mut fleet, [1, 3]).await;
+    boot(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0, 1]));
+    fleet.until_loaded(AHEAD).await;
+
+    let refusal = fleet.run_admin(&format!("override {BEHIND} --accept-data-loss")).await.unwrap_err();
+
+    assert!(refusal.contains(&format!("{AHEAD} holds more of the log")), "{refusal}");
+    fleet.run_admin(&format!("override {AHEAD}")).await.unwrap();
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn an_override_can_be_killed_at_any_time_and_repeated_on_any_replica() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let ended = Load::start(fleet.client()).await.check().await;
+    wipe_payments(&mut fleet).await;
+
+    for attempt in 1.. {
+        PAYMENTS_HOSTS.into_iter().for_each(|host| fleet.ship(host));
+        let command = fleet.run_admin(&format!("override payments-0/{} --grow", attempt % 3));
+        if let Ok(output) = tokio::time::timeout(Duration::from_millis(20 * attempt), command).await {
+            output.unwrap();
+            break;
+        }
+    }
+
+    assert_eq!(fleet.voters(PAYMENTS).await.len(), 3);
+    fleet.all_is_well().await;
+    Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
+}
+
+/// Kills an override once its replica has been told, and before that has reached the archives, which stay stopped.
+/// The replica's host cannot save a network file meanwhile.
+async fn kill_override(fleet: &mut Fleet) {
+    stop(fleet, ARCHIVE_HOSTS).await;
+    let (before, path) = (fleet.file(), fleet.path("machine-0/network.toml"));
+    let own = fs::read(&path).unwrap();
+    fs::write(&path, "unreadable").unwrap();
+    let has_begun = async || {
+        fleet
+            .admin()
+            .status(BEHIND)
+            .await
+            .is_ok_and(|it| matches!(it.role.recovery, Some(RecoveryStatus::Working(_))))
+    };
+    fleet.run_until(&format!("override {BEHIND}"), has_begun).await;
+    fs::write(path, own).unwrap();
+    assert_eq!(fleet.file(), before, "a replica is revoked before the group is recovered");
+}
+
+/// [`BEHIND`] misses a single, which is returned, and the two other replicas are stopped. Its override is killed.
+async fn begin_an_override() -> (Fleet, BundleId) {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    fleet.stop(0).await;
+    let single = fleet.pay(false).await;
+    stop(&mut fleet, [1, 3]).await;
+    fleet.boot(0, "");
+    fleet.until_loaded(BEHIND).await;
+    kill_override(&mut fleet).await;
+    (fleet, single)
+}
+
+/// The same, and the replica restarts, and so forgets the override.
+async fn cut_an_override_short() -> (Fleet, BundleId) {
+    let (mut fleet, single) = begin_an_override().await;
+    fleet.stop(0).await;
+    boot(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0]));
+    (fleet, single)
+}
+
+/// The same, but the replica fences the archives, and dies of a full disk. Its host is then stopped.
+async fn override_on_a_failing_disk() -> (Fleet, BundleId) {
+    let (mut fleet, single) = begin_an_override().await;
+    let (admin, full) = (fleet.admin(), Switches { full_disk: true, ..Switches::default() });
+    let run = admin.status(BEHIND).await.unwrap().run;
+    admin.switch(BEHIND, full).await.unwrap();
+    boot(&mut fleet, ARCHIVE_HOSTS);
+    eventually("it has died", async || {
+        (!admin.status(BEHIND).await.is_ok_and(|it| it.run == run)).then_some(())
+    })
+    .await;
+    fleet.stop(0).await;
+    (fleet, single)
+}
+
+/// The same, but the replica goes on alone, with no command left to revoke the others.
+async fn carry_an_override_out() -> (Fleet, BundleId) {
+    let (mut fleet, single) = begin_an_override().await;
+    boot(&mut fleet, ARCHIVE_HOSTS);
+    fleet.leader(PAYMENTS).await;
+    (fleet, single)
+}
+
+#[tokio::test]
+async fn an_override_that_is_repeated_loses_nothing_of_a_newer_log_that_has_come_back_meanwhile() {
+    let (mut fleet, single) = cut_an_override_short().await;
+    fleet.boot(1, "");
+    fleet.until_loaded(AHEAD).await;
+
+    fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
+
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn a_group_that_comes_back_after_its_override_was_cut_short_is_not_stopped_by_finish() {
+    let (mut fleet, single) = cut_an_override_short().await;
+    fleet.file().save(&fleet.path("machine-3/network.toml")).unwrap();
+    boot(&mut fleet, [1, 3]);
+
+    fleet.run_admin("finish").await.unwrap();
+
+    fleet.all_is_well().await;
+    assert_eq!(fleet.voters(PAYMENTS).await, [0, 1, 2]);
+    fleet.assert_applied(single).await;
+    assert!(fleet.file().group(PAYMENTS).iter().all(|&id| fleet.is_written(id)));
+}
+
+#[tokio::test]
+async fn another_replica_can_be_chosen_if_the_survivor_dies_after_its_override_was_cut_short() {
+    let (mut fleet, single) = cut_an_override_short().await;
+    fleet.destroy(0).await;
+    fleet.boot(1, "");
+
+    fleet.run_admin(&format!("override {AHEAD}")).await.unwrap();
+
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn an_override_that_its_survivor_could_not_write_can_be_repeated() {
+    let (mut fleet, single) = override_on_a_failing_disk().await;
+    boot(&mut fleet, [0, 1]);
+    fleet.until_loaded(AHEAD).await;
+
+    fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
+
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn another_replica_can_be_chosen_if_the_survivor_dies_as_it_writes_its_override() {
+    let (mut fleet, single) = override_on_a_failing_disk().await;
+    fleet.boot(1, "");
+
+    fleet.run_admin(&format!("override {AHEAD}")).await.unwrap();
+
+    fleet.assert_applied(single).await;
+}
+
+/// A host may run on its folder in `hosts/`, and then has no other copy.
+#[tokio::test]
+async fn the_others_keep_their_files_and_ports_while_an_override_is_unfinished() {
+    let (fleet, _) = override_on_a_failing_disk().await;
+
+    fleet.run("admin finish --patience-s 1").await.unwrap_err();
+    fleet.run("admin grow gateway --replicas 3 --on h1 --patience-s 1").await.unwrap_err();
+
+    let (new, nodes) = (replica_on(&fleet, 1, NodeId::GATEWAYS), fleet.file().nodes);
+    assert_ne!(nodes[&new].peer_port, nodes[&AHEAD].peer_port);
+    assert!(fleet.is_written(new) && fleet.is_written(AHEAD));
+}
+
+#[tokio::test]
+async fn replace_host_during_an_unfinished_override_loses_nothing_and_gives_no_number_to_a_second_machine() {
+    let (mut fleet, single) = override_on_a_failing_disk().await;
+    fs::remove_dir_all(fleet.path("machine-1")).unwrap();
+
+    assert!(fleet.run_admin("replace-host h1").await.unwrap_err().contains("no ready majority"));
+    fleet.change_but_leave_behind(&format!("replace-host h1 --address {}", fleet.address(101))).await;
+    fleet.boot(0, "");
+    fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
+
+    fleet.assert_applied(single).await;
+    assert!(!folder_of(&fleet, 1, AHEAD).exists() && !fleet.path("machine-1/nodes/payments-0.1").exists());
+}
+
+#[tokio::test]
+async fn an_override_that_was_carried_out_is_finished_whichever_replica_the_next_command_names() {
+    let (mut fleet, single) = carry_an_override_out().await;
+    boot(&mut fleet, [1, 3]);
+    fleet.until_loaded(AHEAD).await;
+    assert!(fleet.run("status").await.unwrap_err().contains("admin finish"));
+
+    let output = fleet.run_admin(&format!("override {AHEAD}")).await.unwrap();
+
+    assert!(output.contains(&format!("{BEHIND} leads it")), "{output}");
+    assert_eq!(fleet.file().group(PAYMENTS), [BEHIND]);
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn a_survivor_that_loses_its_disk_before_the_others_are_revoked_loses_nothing_that_it_has_told() {
+    let (mut fleet, earlier) = carry_an_override_out().await;
+    let later = fleet.pay(false).await;
+    fleet.stop(0).await;
+    fs::remove_dir_all(config_of(&fleet, BEHIND).with_file_name("data")).unwrap();
+    boot(&mut fleet, PAYMENTS_HOSTS);
+    let stoppage = async || fleet.admin().status(AHEAD).await.ok()?.role.replica?.stoppage;
+    eventually("the old majority stops", stoppage).await;
+
+    fleet.run_admin(&format!("override {AHEAD}")).await.unwrap();
+
+    fleet.assert_applied(earlier).await;
+    fleet.assert_applied(later).await;
+}
+
+/// A thief's replica could say the same.
+#[tokio::test]
+async fn no_replica_is_revoked_on_the_word_of_a_peer_that_the_operator_did_not_choose() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    stop(&mut fleet, [1, 3]).await;
+    eventually("it begins", async || fleet.admin().operate(BEHIND, Operation::Override).await.ok()).await;
+    eventually("it serves alone", async || (ready(&fleet, PAYMENTS).await == 1).then_some(())).await;
+
+    let refusal = fleet.run_admin(&format!("override {AHEAD}")).await.unwrap_err();
+
+    assert_eq!(fleet.file().group(PAYMENTS).len(), 3, "{refusal}");
+    fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
+    assert_eq!(fleet.file().group(PAYMENTS), [BEHIND]);
+}
+
+/// Each payments replica shares its host with another node. The hosts' folders are `edited` before the first start.
+/// The replicas on hosts 1 and 3 are stopped by hand while an override is cut short, and host 0 is then stopped.
+async fn cut_short_where_every_host_runs(edited: impl Fn(&mut NetworkFile)) -> (Fleet, BundleId) {
+    let placement = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h1', 'h2', 'h3'], \
+        builder-0 = ['h1', 'h2', 'h3'], gateway = ['h2', 'h3'] }";
+    let mut fleet = lay_out(Fleet::describe(4, placement).with_archives_apart(), 3).await;
+    let mut file = fleet.file();
+    edited(&mut file);
+    for host in (0..4).chain(ARCHIVE_HOSTS) {
+        file.save(&fleet.path(&format!("hosts/h{host}/network.toml"))).unwrap();
+        fleet.start(host, "--found");
+    }
+    fleet.all_is_well().await;
+    let single = fleet.pay(false).await;
+    let configs = [1, 3].map(|host| config_of(&fleet, replica_on(&fleet, host, PAYMENTS)));
+    let kept = configs.each_ref().map(|path| fs::read(path).unwrap());
+    stop_payments(&fleet).await;
+    kill_override(&mut fleet).await;
+    fleet.stop(0).await;
+    boot(&mut fleet, ARCHIVE_HOSTS);
+    configs.iter().zip(kept).for_each(|(path, config)| fs::write(path, config).unwrap());
+    (fleet, single)
+}
+
+#[tokio::test]
+async fn finish_revokes_nobody_after_an_override_was_cut_short_and_its_survivor_has_died() {
+    let (fleet, single) = cut_short_where_every_host_runs(|_| {}).await;
+
+    // Both others have restarted, so they wait for the dead one.
+    fleet.run("admin finish --patience-s 0").await.unwrap_err();
+
+    assert_eq!(fleet.file().group(PAYMENTS).len(), 3);
+    fleet.run_admin(&format!("override {AHEAD}")).await.unwrap();
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn an_override_that_was_cut_short_keeps_the_ports_that_were_edited() {
+    let edit = |file: &mut NetworkFile| file.nodes.values_mut().for_each(|it| it.peer_port += 500);
+    let (mut fleet, _) = cut_short_where_every_host_runs(edit).await;
+    fleet.boot(0, "");
+
+    open(&fleet).await;
+
+    let mut edited = fleet.file();
+    edit(&mut edited);
+    for folder in ["hosts/h1", "machine-1"] {
+        let file = NetworkFile::load(&fleet.path(folder).join("network.toml")).unwrap();
+        assert_eq!(file.nodes, edited.nodes, "{folder}");
+    }
+    fleet.all_is_well().await;
+}

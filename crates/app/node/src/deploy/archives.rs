@@ -1,0 +1,118 @@
+//! Adding and replacing archives, and giving them their groups' logs.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use sb_protocol::{ArchiveSet, Name, NodeId};
+
+use super::{Deployment, ROUND_PATIENCE, Shape, ask, persist, placement};
+use crate::NetworkFile;
+use crate::admin::{Admin, NodeStatus, Operation, Protection};
+
+/// Gives the archives of `group` a checkpoint if they need one, and waits until they keep up with its log.
+pub async fn seed(admin: &Admin, file: &NetworkFile, group: Name, patience: Duration) -> Result<()> {
+    ensure!(file.network.members(group).is_some(), "there is no ledger or builder group {group}");
+    ensure!(!file.archives.is_empty(), "the network has no archives: run `superbuilder admin add-archives`");
+    persist(patience, async || {
+        let statuses = admin.statuses(file.group(group)).await;
+        Ok(match NodeStatus::leader(statuses.values().flatten()) {
+            Some(leader) => advance_seeding(admin, leader).await,
+            None => Some(format!("{group} to have a leader")),
+        })
+    })
+    .await
+}
+
+/// Returns what there is still to wait for.
+async fn advance_seeding(admin: &Admin, leader: &NodeStatus) -> Option<String> {
+    let awaited = format!("the archives to have the log of {}", leader.id.group);
+    match leader.role.replica.as_ref()?.protection {
+        Protection::Protected => None,
+        Protection::NeedsSeeding => Some(ask(admin, leader.id, Operation::Seed, awaited).await),
+        Protection::NoArchives | Protection::Unprotected => Some(awaited),
+    }
+}
+
+impl Deployment {
+    /// Gives a network that has no archives so many `sets` of them: on `hosts`, set by set, or wherever there is most
+    /// room. Returns the network's archives. If it has some already, they stay as they are.
+    pub fn add_archives(&mut self, sets: Option<u16>, hosts: &[Name]) -> Result<Vec<NodeId>> {
+        let present: Vec<NodeId> = self.file.archives.nodes().collect();
+        if !present.is_empty() {
+            let their_hosts = present.iter().filter_map(|&id| Some(self.host_of(id)?.name));
+            ensure!(
+                sets.is_none_or(|sets| usize::from(sets) == self.file.archives.0.len())
+                    && (hosts.is_empty() || their_hosts.eq(hosts.iter().copied())),
+                "the network has other archives already: `superbuilder admin replace-replica` moves one"
+            );
+            return Ok(present);
+        }
+        let archive_sets = sets.unwrap_or(1);
+        let size = match u16::try_from(hosts.len())? {
+            0 => placement::usual_set_size(self.hosts()),
+            count => {
+                ensure!(count.is_multiple_of(archive_sets), "each set needs as many hosts: three, or one");
+                count / archive_sets
+            }
+        };
+        self.file.archives = Shape { archive_sets, archives: Some(size), ..Shape::default() }
+            .archives_for(&self.file.network)?;
+        let mut hosts = hosts.chunks(size.into());
+        for set in self.file.archives.0.clone() {
+            self.place(set.name, hosts.next().unwrap_or_default())?;
+        }
+        self.deal_groups(&[].into());
+        self.file.starting.extend(self.file.archives.nodes());
+        self.save_revision().map(|()| self.file.archives.nodes().collect())
+    }
+
+    /// Whether all that was archived is still kept without the archive `old`: by the others, which serve, or else by
+    /// the groups themselves, which then fill the new one.
+    pub(super) fn can_spare_archive(&self, set: &ArchiveSet, old: NodeId) -> bool {
+        let serves =
+            |&group: &Name| self.has_majority(group, None) && !self.estate.overriding.contains_key(&group);
+        self.has_majority(set.name, Some(old)) || set.groups.iter().all(serves)
+    }
+
+    /// Whether a new archive of `set` may start. Nobody who answers may still count on the one that it replaces, or
+    /// there would be two majorities with no archive in common.
+    pub(super) fn has_revoked_old_archives(&self, set: &ArchiveSet) -> bool {
+        let mut peers = self.answers.iter().filter(|status| status.id.group == set.name).peekable();
+        let mut led = set.groups.iter().filter(|&&group| self.leader(group).is_some()).peekable();
+        (peers.peek().is_some() || led.peek().is_some())
+            && peers.all(|peer| peer.file == self.file.revision())
+            && led.all(|&group| self.has_committed(group))
+    }
+
+    /// Waits for the new archives of `set` to serve, and for the set to have the log of each group that has a leader.
+    pub(super) async fn fill_archives(&self, admin: &Admin, set: &ArchiveSet) -> Option<String> {
+        let new: Vec<NodeId> = set.nodes().filter(|id| self.file.starting.contains(id)).collect();
+        if let Some(awaited) = new.iter().find_map(|&id| self.to_start(id)) {
+            return Some(awaited);
+        }
+        // A new archive must hear all the others. If one is dead too, the next command will replace that.
+        let lacks_one = set.nodes().any(|id| self.silent.contains(&id));
+        if let Some(id) = new.first().filter(|_| !lacks_one) {
+            return Some(format!("{id} to serve"));
+        }
+        let mut awaited = None;
+        if self.has_majority(set.name, None) && new.is_empty() {
+            for leader in set.groups.iter().filter_map(|&group| self.leader(group)) {
+                awaited = awaited.or(advance_seeding(admin, leader).await);
+            }
+        }
+        awaited
+    }
+
+    /// Whether `group` has committed the file, and would still have it after losing every disk.
+    pub(super) async fn has_archived(&self, admin: &Admin, group: Name) -> bool {
+        let leader = self.leader(group).and_then(|status| status.role.replica.as_ref());
+        let Some(seen) = leader.filter(|_| self.has_committed(group)) else { return false };
+        let catching_up = persist(ROUND_PATIENCE, async || {
+            let now = admin.status(seen.id).await?.role.replica;
+            let is_behind = now.is_none_or(|now| now.archived_index < seen.applied_index);
+            Ok(is_behind.then(|| format!("the archives to have the log of {group}")))
+        });
+        self.file.archives.is_empty() || catching_up.await.is_ok()
+    }
+}

@@ -1,0 +1,214 @@
+//! An override: one replica recovers its group from the archives and becomes the whole group.
+//!
+//! As in any other change of members, the group's log decides first and the network file follows. Until the chosen
+//! replica is seen to lead alone, only a note of the intent is saved. So a command that is killed has nothing to take
+//! back, and can be repeated on any replica. What keeps the old replicas from going on meanwhile is the archives' fence.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use sb_protocol::{Name, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::{LostSingles, is_led};
+use super::{Deployment, persist};
+
+/// What an operator asks of an override.
+#[derive(Debug, Clone, Copy)]
+pub struct Override {
+    /// The replica that is to recover its group. Its disk may be old or empty.
+    pub chosen: NodeId,
+    /// Whether the group is then given as many replicas as it had.
+    pub grows_back: bool,
+    /// How long to wait for any one step.
+    pub patience: Duration,
+}
+
+/// An override whose group has not been seen to go on yet.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Intent {
+    /// The replicas that may have been told to recover. No other is believed if it says that it has.
+    chosen: BTreeSet<NodeId>,
+    grows_back: bool,
+}
+
+impl Deployment {
+    /// Has the chosen replica recover its group, and then revokes the others. If singles may be lost, it goes on only
+    /// once `consent` has passed. Returns the replica that now leads, for [`Deployment::finish`]. That is another
+    /// if an earlier command had already got so far.
+    pub async fn override_group(
+        &mut self,
+        request: Override,
+        consent: impl FnMut(&LostSingles) -> Result<()>,
+    ) -> Result<NodeId> {
+        let Override { chosen, patience, .. } = request;
+        let group = chosen.group;
+        let is_given_out = self.estate.numbers.get(&group).is_some_and(|&count| chosen.number < count);
+        ensure!(self.file.is_replica(chosen) && is_given_out, "there is no replica {chosen}");
+        if is_led(self.answers.iter().filter(|status| status.id.group == group)) {
+            return self.carry_on(request);
+        }
+        ensure!(
+            self.file.nodes.contains_key(&chosen),
+            "{chosen} has been revoked. Choose a replica that {group} still has, or give it a new one with \
+             `superbuilder admin override {group} --on HOST`"
+        );
+        self.check_recoverable(group)?;
+        self.note_intent(request);
+        self.save()?;
+        // The recovery must know every archive and gateway, and they must let the chosen replica in.
+        self.publish(&self.admin()?, self.file.members()).await;
+
+        // Other groups can be recovered at the same time.
+        self.lock = None;
+        self.recover(chosen, patience, consent).await?;
+        persist(patience, async || {
+            *self = Self::take_turn(self.operator.clone())?;
+            ensure!(self.file.nodes.contains_key(&chosen), "another command has revoked {chosen}");
+            if !self.estate.overriding.contains_key(&group) {
+                return Ok(None);
+            }
+            self.survey().await?;
+            self.conclude_overrides()?;
+            let is_open = self.estate.overriding.contains_key(&group);
+            self.lock.take_if(|_| is_open);
+            Ok(is_open.then(|| format!("{chosen} to lead")))
+        })
+        .await?;
+        Ok(chosen)
+    }
+
+    /// Returns the replica of `group` on `host`, which is first given a new and empty one if it has none.
+    /// A group whose machines are all gone is overridden on that.
+    pub fn replica_for_override(&mut self, group: Name, host: Name) -> Result<NodeId> {
+        ensure!(self.role(group)?.is_replica(), "{group} is neither a ledger nor a builder group");
+        if let Some(present) = self.nodes_on(self.host(host)?).into_iter().find(|id| id.group == group) {
+            return Ok(present);
+        }
+        let replicas = self.answers.iter().filter(|status| status.id.group == group);
+        ensure!(!is_led(replicas), "{group} has a leader, and needs no override");
+        self.check_recoverable(group)?;
+        // They get every file first, so the survey has then shown that this folder knows every number in use.
+        let set = self.file.archives.serving(group).expect("that has just been checked").name;
+        ensure!(self.has_majority(set, None), "{set} has no ready majority: start its archives first");
+        let added = self.grow(group, 1, &[host])?;
+        self.save_revision().map(|()| added[0])
+    }
+
+    fn check_recoverable(&self, group: Name) -> Result<()> {
+        ensure!(
+            self.file.archives.serving(group).is_some(),
+            "{group} has no archives to be recovered from. Start its replicas on their own disks, and then run \
+             `superbuilder admin add-archives`"
+        );
+        let first = self.first_builder();
+        ensure!(
+            !self.estate.is_held_back || group == first,
+            "{first} has yet to commit a new group's place: first run `superbuilder admin finish`"
+        );
+        Ok(())
+    }
+
+    fn note_intent(&mut self, Override { chosen, grows_back, .. }: Override) {
+        let intent = self.estate.overriding.entry(chosen.group).or_default();
+        intent.chosen.insert(chosen);
+        intent.grows_back = grows_back;
+    }
+
+    /// Whether an override that is under way has chosen `id`.
+    pub(super) fn is_chosen(&self, id: NodeId) -> bool {
+        self.estate.overriding.get(&id.group).is_some_and(|intent| intent.chosen.contains(&id))
+    }
+
+    /// Does what is left of an earlier override of a group that has a leader again.
+    fn carry_on(&mut self, request: Override) -> Result<NodeId> {
+        let group = request.chosen.group;
+        let is_growing = self.file.starting.iter().any(|id| id.group == group);
+        let recovered = self.leader(group).filter(|leader| {
+            let was_overridden = self.estate.sizes.contains_key(&group);
+            leader.leads_alone_after_a_recovery()
+                || was_overridden && (is_growing || leader.role.recovery.is_some())
+        });
+        let Some(leader) = recovered else { bail!("{group} has a leader, and needs no override") };
+        let id = leader.id;
+        let is_old = |other: &NodeId| *other != id && !self.file.starting.contains(other);
+        if leader.leads_alone_after_a_recovery() && self.file.group(group).iter().any(is_old) {
+            // The intent was noted in another copy of this folder.
+            ensure!(
+                id == request.chosen,
+                "{id} says that it has recovered {group}: if so, repeat this command on it"
+            );
+            self.note_intent(request);
+            self.conclude_overrides()?;
+        } else if request.grows_back && self.grow_back(group, Vec::new()) {
+            self.save_revision()?;
+        }
+        Ok(id)
+    }
+
+    /// Revokes the old replicas of each group that has been recovered, and forgets the intent for one that has gone
+    /// on without that. Says whether the file has changed.
+    pub(super) fn conclude_overrides(&mut self) -> Result<bool> {
+        let mut has_changed = false;
+        for group in Vec::from_iter(self.estate.overriding.keys().copied()) {
+            let answers =
+                || self.answers.iter().filter(|status| self.is_chosen(status.id) && status.id.group == group);
+            let survivor =
+                answers().filter(|it| it.leads_alone_after_a_recovery()).max_by_key(|it| it.rank());
+            // A chosen replica that is silent may yet recover the group.
+            let following = answers().filter(|status| status.role.ready).count();
+            if let Some(survivor) = survivor.map(|status| status.id) {
+                self.revoke_all_but(survivor);
+                has_changed = true;
+            } else if following == self.file.group(group).into_iter().filter(|&id| self.is_chosen(id)).count()
+            {
+                self.estate.overriding.remove(&group);
+            }
+        }
+        if has_changed {
+            self.save_revision()?;
+        }
+        Ok(has_changed)
+    }
+
+    fn revoke_all_but(&mut self, survivor: NodeId) {
+        let group = survivor.group;
+        let size = self.staying(group).len().max(self.estate.sizes.get(&group).copied().unwrap_or(0));
+        self.estate.sizes.insert(group, size);
+        let mut others = self.file.group(group);
+        others.retain(|&id| id != survivor);
+        let (down, up): (Vec<_>, Vec<_>) =
+            others.iter().filter_map(|&id| self.host_of(id)).partition(|host| self.may_be_down(host));
+        let [down, up] = [down, up].map(|hosts| Vec::from_iter(hosts.iter().map(|host| host.name)));
+        self.estate.lost.extend(down);
+        for id in others {
+            self.estate.leaving.insert(id, self.file.nodes[&id].clone());
+            self.retire(id);
+        }
+        self.estate.leaving.remove(&survivor);
+        self.file.starting.remove(&survivor);
+        if self.estate.overriding.remove(&group).is_some_and(|intent| intent.grows_back) {
+            self.grow_back(group, up);
+        }
+    }
+
+    /// Adds as many of the missing replicas as there is room for, on the group's `old_hosts` first. Says whether any.
+    fn grow_back(&mut self, group: Name, old_hosts: Vec<Name>) -> bool {
+        let missing = self.missing_replicas(group);
+        let places = old_hosts.into_iter().map(Some).chain(std::iter::repeat_n(None, missing));
+        let added: Vec<NodeId> = places
+            .filter_map(|host| self.grow(group, 1, host.as_slice()).ok())
+            .take(missing)
+            .flatten()
+            .collect();
+        self.file.starting.extend(&added);
+        !added.is_empty()
+    }
+
+    /// How many fewer replicas `group` has than before it was overridden.
+    pub fn missing_replicas(&self, group: Name) -> usize {
+        self.estate.sizes.get(&group).map_or(0, |size| size.saturating_sub(self.staying(group).len()))
+    }
+}
