@@ -32,12 +32,14 @@ fn replicas_are_in_different_sites_and_nodes_and_first_leaders_are_spread() {
         let deployment = lay_out(&hosts(count)).unwrap();
         let mut sites = BTreeMap::<Name, BTreeSet<Name>>::new();
         for host in deployment.hosts() {
-            let nodes = deployment.nodes_on(host);
+            let mut nodes = deployment.nodes_on(host);
+            nodes.iter().for_each(|id| sites.entry(id.group).or_default().extend([host.site]));
+            nodes.retain(|&id| !deployment.file().archives.has_node(id));
             assert!(nodes.len() <= 40usize.div_ceil(count), "{count} hosts: {nodes:?}");
             let leaders = nodes.iter().filter(|id| id.number == 0 && !id.is_gateway());
             assert!(leaders.count() <= 13usize.div_ceil(count), "{count} hosts: {nodes:?}");
-            nodes.iter().for_each(|id| sites.entry(id.group).or_default().extend([host.site]));
         }
+        assert_eq!(sites[&Name::new("archive-0")].len(), 3);
         assert!(deployment.file().network.groups().all(|group| sites[&group].len() == 3));
     }
 }
@@ -48,6 +50,47 @@ fn a_host_can_be_kept_for_one_group() {
         "[[host]]\nname = 'hub'\naddress = 'hub'\nruns = []\n[placement]\npayments-0 = ['hub', 'h0', 'h1']";
     let deployment = lay_out(&(hosts(3) + hub)).unwrap();
     assert_eq!(deployment.nodes_on(&deployment.hosts()[3]), ["payments-0/0".parse().unwrap()]);
+}
+
+fn addresses(file: &NetworkFile, group: &str) -> BTreeSet<String> {
+    file.group(Name::new(group)).iter().map(|id| file.nodes[id].address.clone()).collect()
+}
+
+#[test]
+fn archives_move_no_other_node_whatever_the_hosts_run() {
+    let older = hosts(5).replace("site", "runs = ['ledger', 'builder', 'gateway']\nsite");
+    for (description, archives) in
+        [(hosts(4), 3), (older, 3), (format!("network.replicas = 1\n{}", hosts(2)), 1)]
+    {
+        let without = lay_out(&format!("network.archives = 0\n{description}")).unwrap();
+
+        let mut file = lay_out(&description).unwrap().file().clone();
+
+        assert_eq!(addresses(&file, "archive-0").len(), archives);
+        file.nodes.retain(|&id, _| !file.archives.has_node(id));
+        assert_eq!(file.nodes, without.file().nodes);
+    }
+}
+
+#[test]
+fn a_host_can_be_kept_for_an_archive() {
+    let deployment =
+        lay_out(&(hosts(60) + "[[host]]\nname = 'vault'\naddress = 'vault'\nruns = ['archive']")).unwrap();
+    assert_eq!(deployment.nodes_on(&deployment.hosts()[60]), ["archive-0/0".parse().unwrap()]);
+}
+
+#[test]
+fn groups_are_dealt_round_the_sets_of_archives_or_go_to_that_of_their_region() {
+    let dealt = lay_out(&format!("network.archive_sets = 3\n{}", hosts(6))).unwrap();
+    assert_eq!(Vec::from_iter(dealt.file().archives.0.iter().map(|set| set.groups.len())), [5, 4, 4]);
+
+    let (first, second) = ("['h0', 'h3', 'h6']", "['h1', 'h4', 'h7']");
+    let by_region = lay_out(&format!(
+        "network = {{ archive_sets = 2, ledgers = {{ payments = 2 }} }}\nplacement = {{ archive-0 = {first}, \
+         archive-1 = {second}, payments-0 = {second}, payments-1 = {second}, builder-0 = {first} }}\n{}",
+        hosts(9)
+    ));
+    assert_eq!(by_region.unwrap().file().archives.0[1].groups, ["payments-0", "payments-1"].map(Name::new));
 }
 
 #[test]
@@ -76,6 +119,13 @@ fn a_bad_description_is_refused_with_its_key() {
         (format!("network.slots_ms = 5\n{}", hosts(3)), "slots_ms"),
         (format!("network.max_lifetime_s = 601\n{}", hosts(3)), "maxLifetimeS"),
         (format!("network.retention_s = 0\n{}", hosts(3)), "retentionS"),
+        (format!("network.archives = 2\n{}", hosts(3)), "`archives`"),
+        (format!("network.archive_sets = 0\n{}", hosts(3)), "`archive_sets`"),
+        (format!("network.archived_by.archive-1 = []\n{}", hosts(3)), "`archived_by`"),
+        (
+            format!("network.archived_by.archive-0 = ['cash-0']\n{}", hosts(3)),
+            "no ledger or builder group cash-0",
+        ),
         (format!("hosts.base_port = 65530\n{}", hosts(3)), "`hosts.base_port`"),
         (format!("placement.payments-9 = ['h0']\n{}", hosts(3)), "`placement`"),
         (format!("placement.payments-0 = ['h0', 'h1', 'h0']\n{}", hosts(3)), "cannot share the host h0"),
@@ -97,6 +147,8 @@ fn no_revision_may_change_the_meaning_of_an_id_or_a_vote() {
     assert!(revised(|new| new.network.retention_s = Some(3600)));
     assert!(!revised(|new| new.network.retention_s = Some(0)));
     assert!(!revised(|new| new.network.revision = 0));
+    assert!(!revised(|new| new.archives.0.clear()));
+    assert!(!revised(|new| new.archives.0[0].groups.truncate(1)));
     assert!(!revised(|new| new.network.slot_ms = 500));
     assert!(!revised(|new| new.genesis = Default::default()));
     assert!(!revised(|new| new.network.ledgers.swap(0, 1)));

@@ -120,7 +120,9 @@ impl Deployment {
             let leaders = nodes.iter().filter(|id| id.number == 0 && self.file.is_replica(**id)).count();
             // The other replicas leave the hosts that lead least with room for a later group's first.
             let (first_by, then_by) = if is_first { (leaders, 0) } else { (0, usize::MAX - leaders) };
-            (in_site, on_host, !host.runs.contains(&role), first_by, nodes.len(), then_by)
+            // An archive is safest on a machine that runs nothing else.
+            let unfit = (role == Role::Archive).then(|| (!host.runs.contains(&role), host.runs.len() > 1));
+            (in_site, on_host, unfit, first_by, nodes.len(), then_by)
         };
         let willing = match role {
             Role::Archive => archive_hosts(self.hosts()),

@@ -62,7 +62,7 @@ impl Default for Shape {
             builder_groups: 1,
             gateways: 1,
             archive_sets: 1,
-            archives: Some(0),
+            archives: None,
             archived_by: BTreeMap::new(),
             slot_ms: 1000,
             delay_ms: 0,
