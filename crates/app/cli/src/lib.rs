@@ -2,6 +2,7 @@
 
 mod admin;
 mod backup;
+mod advice;
 mod balance;
 mod block;
 mod capacity;

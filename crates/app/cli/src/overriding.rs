@@ -26,10 +26,16 @@ pub(crate) struct Arguments {
     /// Go on even if singles may be lost, which the command lists first. No bundle is ever lost.
     #[arg(long)]
     accept_data_loss: bool,
+    // Gain: a thief of the group's key cannot force a restore by signing a mark of a log that never was. Not measured.
+    // Off because a genuine mark that is ignored can leave a bundle half applied. Turn it on only if you know that the
+    // key was stolen and the archives are intact. Journal: journal/archives-as-nodes.md.
+    /// Declare that a thief made the marks of this lead, which a refusal has named. If not, bundles can be split.
+    #[arg(long, value_name = "LEAD")]
+    forged: Vec<u64>,
 }
 
 pub(crate) async fn run(arguments: Arguments, mut deployment: Deployment, patience: Duration) -> Result<()> {
-    let Arguments { node, on, grow, accept_data_loss } = arguments;
+    let Arguments { node, on, grow, accept_data_loss, forged } = arguments;
     let chosen = match on {
         Some(host) => {
             deployment.replica_for_override(node.parse().context("with --on, name a group")?, host)?
@@ -48,7 +54,9 @@ pub(crate) async fn run(arguments: Arguments, mut deployment: Deployment, patien
         );
         Ok(())
     };
-    let leader = deployment.override_group(Override { chosen, grows_back: grow, patience }, consent).await?;
+    let leader = deployment
+        .override_group(Override { chosen, grows_back: grow, forged: &forged, patience }, consent)
+        .await?;
     let (group, missing) = (leader.group, deployment.missing_replicas(leader.group));
     say!("{group} is recovered, and {leader} leads it.")?;
     for id in deployment.finish(Some(&[leader]), patience).await? {

@@ -10,6 +10,7 @@ use sb_node::admin::{AdminError, Health, NodeStatus};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
+use crate::advice::advice;
 use crate::gateways::{Format, Gateways, NOT_KNOWN};
 use crate::output::{note, say};
 use crate::up::DEFAULT_DIRECTORY;
@@ -69,6 +70,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
         .chain(unfinished(&file))
+        .chain(advice(&file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
     if arguments.format.json {
         let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
@@ -80,7 +82,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         file.network
             .groups()
             .chain([NodeId::GATEWAYS])
+            .chain(file.archives.0.iter().map(|set| set.name))
             .try_for_each(|group| print_group(group, &statuses, &file))?;
+        let rooms: Vec<String> = statuses.values().flatten().filter_map(archive_room).collect();
+        if !rooms.is_empty() {
+            say!("\n{}", rooms.join("\n"))?;
+        }
         say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     }
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -101,6 +108,16 @@ fn signatures(statuses: &Statuses) -> String {
         0 => "every node that answers checks signatures with libsecp256k1 alone".into(),
         count => format!("{count} of {} nodes check signatures with the vector code", statuses.len()),
     }
+}
+
+fn archive_room(status: &NodeStatus) -> Option<String> {
+    let (kept_gb, gauges) = (status.role.archive.as_ref()?.kept_bytes as f64 / 1e9, &status.role.gauges);
+    let free_gb = gauges.get("disk_free_bytes")? / 1e9;
+    let days = match gauges.get("disk_days_left") {
+        Some(days) => format!("{days:.1} days left at the present rate"),
+        None => "no growth yet by which to count the days left".into(),
+    };
+    Some(format!("{} keeps {kept_gb:.1} GB. Its disk has {free_gb:.1} GB free, and {days}", status.id))
 }
 
 /// Left so, a replica that lost its disk would found its group again, a builder group's share be refused,

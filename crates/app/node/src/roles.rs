@@ -170,6 +170,7 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
             None => format!("replica {} does not answer", member.number),
         })
         .collect();
+    troubles.extend(lack_of_protection(replica).filter(|_| replica.leading));
     if replica.lacks_history {
         troubles.push("it is still fetching history, so it is not yet a full copy".into());
     } else if replica.bytes_to_fetch > 0 {
@@ -183,6 +184,20 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
             .push(format!("its group's time is {} ms ahead of its clock", replica.group_ahead_of_wall_ms));
     }
     troubles
+}
+
+fn lack_of_protection(replica: &ReplicaStatus) -> Option<String> {
+    Some(match replica.protection {
+        Protection::Protected => return None,
+        Protection::NoArchives => "its group has no archives: run `superbuilder admin add-archives`".into(),
+        Protection::NeedsSeeding => format!(
+            "its group is unprotected, and needs seeding: `superbuilder admin archive seed {}`",
+            replica.id.group
+        ),
+        Protection::Unprotected => {
+            "its group is unprotected, and bundles wait, since most archives do not keep up".into()
+        }
+    })
 }
 
 fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {

@@ -16,11 +16,13 @@ use super::{Deployment, persist};
 
 /// What an operator asks of an override.
 #[derive(Debug, Clone, Copy)]
-pub struct Override {
+pub struct Override<'a> {
     /// The replica that is to recover its group. Its disk may be old or empty.
     pub chosen: NodeId,
     /// Whether the group is then given as many replicas as it had.
     pub grows_back: bool,
+    /// The leads whose marks a thief of the group's key has made. They do not count against the recovery.
+    pub forged: &'a [u64],
     /// How long to wait for any one step.
     pub patience: Duration,
 }
@@ -40,7 +42,7 @@ impl Deployment {
     /// if an earlier command had already got so far.
     pub async fn override_group(
         &mut self,
-        request: Override,
+        request: Override<'_>,
         consent: impl FnMut(&LostSingles) -> Result<()>,
     ) -> Result<NodeId> {
         let Override { chosen, patience, .. } = request;
@@ -63,7 +65,7 @@ impl Deployment {
 
         // Other groups can be recovered at the same time.
         self.lock = None;
-        self.recover(chosen, patience, consent).await?;
+        self.recover(request, consent).await?;
         persist(patience, async || {
             *self = Self::take_turn(self.operator.clone())?;
             ensure!(self.file.nodes.contains_key(&chosen), "another command has revoked {chosen}");

@@ -1,13 +1,12 @@
 //! Seeing one replica through its recovery of a group from the archives.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use sb_group::{NotedSingle, RecoveryStatus};
 use sb_protocol::{Hasher, NodeId};
 
-use super::{Deployment, ask, persist};
+use super::{Deployment, Override, ask, persist};
 use crate::admin::{Admin, NodeStatus, Operation, Standing};
 use crate::files;
 
@@ -27,8 +26,7 @@ impl Deployment {
     /// passed. A replica forgets an unfinished recovery when it restarts, and is then asked again.
     pub(super) async fn recover(
         &self,
-        chosen: NodeId,
-        patience: Duration,
+        Override { chosen, forged, patience, .. }: Override<'_>,
         mut consent: impl FnMut(&LostSingles) -> Result<()>,
     ) -> Result<()> {
         let (admin, group) = (self.admin()?, chosen.group);
@@ -41,9 +39,8 @@ impl Deployment {
                 Some(RecoveryStatus::Done { .. }) => return Ok(None),
                 Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
                 Some(RecoveryStatus::Refused(reason)) => bail!(
-                    "{group} cannot be recovered from its archives: {reason}. If a newer disk of a replica or an \
-                     archive can be started, do that and try again. Otherwise only `superbuilder restore` of the \
-                     whole network is safe"
+                    "{chosen} refuses to recover {group}: {reason}. If the archives lack part of the log, and no newer \
+                     disk can be started, stop every host and use `superbuilder restore`"
                 ),
                 Some(&RecoveryStatus::NeedsConsent { is_complete, .. }) => {
                     if let Some(awaited) = check_loses_least(&own, &self.peers_of(&admin, chosen).await)? {
@@ -57,7 +54,13 @@ impl Deployment {
                 None => {
                     let peers = self.peers_of(&admin, chosen).await;
                     ensure!(!is_led(peers.iter().chain([&own])), "{group} has a leader, and needs no override");
-                    match admin.operate(chosen, Operation::Override).await {
+                    let begin = async {
+                        for &lead in forged {
+                            admin.operate(chosen, Operation::CallForged(lead)).await?;
+                        }
+                        admin.operate(chosen, Operation::Override).await
+                    };
+                    match begin.await {
                         Ok(()) => {
                             asked_run = Some(own.run);
                             format!("{chosen} to recover {group} from its archives")
