@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use sb_node::admin::{NodeStatus, Standing};
+use sb_node::admin::Standing;
 use sb_protocol::{NodeId, Status};
 
 use crate::fleet::Fleet;
@@ -72,8 +72,11 @@ async fn two_disks_are_lost() -> (Fleet, Load, PathBuf) {
     stop(&mut fleet, 0..2).await;
     let [lost, _] = [0, 1].map(|number| swap_disk(&fleet, number, None));
     start(&mut fleet, 0..3);
-    let said = status_says(&fleet, "`superbuilder admin override payments-0/2 --accept-data-loss`").await;
+    let said = status_says(&fleet, STOPPED).await;
     assert!(said.contains(&format!("{STOPPED}: replicas [0, 1] came back on empty or old disks")));
+    let advice =
+        async || fleet.run("status").await.err().filter(|it| it.contains("admin override payments-0/2 "));
+    eventually("status advises an override", advice).await;
     (fleet, load, lost)
 }
 
@@ -81,7 +84,7 @@ async fn two_disks_are_lost() -> (Fleet, Load, PathBuf) {
 async fn two_empty_disks_stop_a_ledger_until_one_of_the_lost_ones_is_back() {
     let (mut fleet, load, lost) = two_disks_are_lost().await;
     let log = fs::read_to_string(data(&fleet, 2).with_file_name("node.log")).unwrap();
-    assert!(log.contains("--accept-data-loss"));
+    assert!(log.contains("`superbuilder status` says how to recover"));
     stop(&mut fleet, [0]).await;
     swap_disk(&fleet, 0, Some(lost));
     start(&mut fleet, [0]);
@@ -93,16 +96,15 @@ async fn two_empty_disks_stop_a_ledger_until_one_of_the_lost_ones_is_back() {
 #[tokio::test]
 async fn the_override_that_status_names_lets_the_ledger_go_on() {
     let (fleet, load, _) = two_disks_are_lost().await;
-    load.abandon();
-    fleet.run_admin("override payments-0/2 --accept-data-loss").await.unwrap();
+    fleet.run_admin("override payments-0/2").await.unwrap();
+    load.check().await;
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
     assert!(matches!(report.unwrap().status, Status::Applied { .. }));
     fleet.all_is_well().await;
 }
 
-/// The overridden ledger waits for that group, so without this it would never serve again.
 #[tokio::test]
-async fn a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot() {
+async fn a_builder_group_and_a_ledger_are_both_overridden_on_empty_disks() {
     let mut fleet = Fleet::found(3).await;
     let ended = Load::start(fleet.client()).await.check().await;
     stop(&mut fleet, 0..3).await;
@@ -111,21 +113,10 @@ async fn a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger
         fs::remove_dir_all(fleet.path(&path)).unwrap();
     }
     [0, 1].into_iter().for_each(|number| drop(swap_disk(&fleet, number, None)));
-    start(&mut fleet, 0..2);
-    eventually("an empty ledger is refused", async || {
-        let refusal = fleet.run_admin("override payments-0/0 --accept-data-loss").await.unwrap_err();
-        let is_empty =
-            |it: &NodeStatus| it.role.replica.as_ref().is_some_and(|it| it.standing == Standing::Fetching);
-        let are_empty = fleet.statuses().await.iter().filter(|it| is_empty(it)).count() == 4;
-        (are_empty && refusal.contains("has no state to go on from")).then_some(())
-    })
-    .await;
-    start(&mut fleet, [2]);
+    start(&mut fleet, 0..3);
     status_says(&fleet, STOPPED).await;
-    fleet.run_admin("override builder-0/0 --accept-data-loss").await.unwrap();
-    fleet.run_admin("override payments-0/2 --accept-data-loss").await.unwrap();
-    // It has restarted, and no witness is left that has seen it.
-    fleet.run_admin("vouch ticketing-0 --no-disk-is-old").await.unwrap();
+    fleet.run_admin("override builder-0/0").await.unwrap();
+    fleet.run_admin("override payments-0/0").await.unwrap();
     fleet.all_is_well().await;
     Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
