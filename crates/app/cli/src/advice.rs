@@ -101,8 +101,12 @@ impl Survey<'_> {
     }
 
     fn heard_beyond(&self, group: Name, reach: u64) -> Option<String> {
-        let replicas = self.answers.iter().filter_map(|status| status.role.replica.as_ref());
-        let (index, hearer) = replicas.filter_map(|it| Some((*it.heard.get(&group)?, it.id))).max()?;
+        let heard_by = |NodeStatus { id, role, .. }: &NodeStatus| {
+            let heard =
+                role.replica.as_ref().map(|it| &it.heard).or(role.archive.as_ref().map(|it| &it.heard));
+            Some((*heard?.get(&group)?, *id))
+        };
+        let (index, hearer) = self.answers.iter().copied().filter_map(heard_by).max()?;
         (index > reach).then(|| format!("{hearer} has heard of entry {index}, and the log ends at {reach}"))
     }
 

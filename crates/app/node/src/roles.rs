@@ -12,7 +12,9 @@ use sb_host::Host;
 use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
 use sb_protocol::{GroupKey, PublicKey};
 
-use crate::admin::{Health, MemberStatus, NotedSingle, Operation, Protection, ReplicaStatus, RoleStatus, Standing};
+use crate::admin::{
+    Health, MemberStatus, NotedSingle, Operation, Protection, ReplicaStatus, RoleStatus, Standing,
+};
 use crate::operator::read_group_key;
 use crate::rpc::live_page;
 use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};

@@ -66,11 +66,6 @@ impl Load {
         .await;
     }
 
-    /// Stops sending, and asks no more about what was sent.
-    pub(crate) fn abandon(self) {
-        self.sending.abort();
-    }
-
     /// Stops sending, sends everything once more, and checks that every outcome still stands and
     /// that the ledgers show each success exactly once.
     pub(crate) async fn check(self) -> Vec<Ended> {
