@@ -1,8 +1,8 @@
 //! The `superbuilder` command: one file for each subcommand, with its `Arguments` and its `run`.
 
 mod admin;
-mod backup;
 mod advice;
+mod backup;
 mod balance;
 mod block;
 mod capacity;

@@ -260,6 +260,17 @@ impl NetworkFile {
         self.role(id.group).is_some_and(Role::is_replica)
     }
 
+    /// Whether two nodes may send each other a group's log. Archives of different sets do, to compare their cuts.
+    pub(crate) fn share_a_log(&self, one: NodeId, other: NodeId) -> bool {
+        let keeps = |archive, replica: NodeId| {
+            self.archives.serving(replica.group).is_some_and(|set| set.has_node(archive))
+        };
+        one.group == other.group
+            || keeps(one, other)
+            || keeps(other, one)
+            || self.archives.has_node(one) && self.archives.has_node(other)
+    }
+
     /// The nodes of one group or set of archives, or the gateways.
     pub fn group(&self, name: Name) -> Vec<NodeId> {
         self.nodes.keys().copied().filter(|id| id.group == name).collect()

@@ -159,6 +159,7 @@ fn no_revision_may_change_the_meaning_of_an_id_or_a_vote() {
     let mut announced = old.clone();
     let first = old.network.builders[0].clone();
     announced.network.builders.push(BuilderInfo { name: Name::new("builder-1"), from_expiry_s: 9, ..first });
+    announced.archives.0[0].groups.push(Name::new("builder-1"));
     let newcomers = old.group(first.name).into_iter();
     announced
         .nodes
@@ -183,6 +184,7 @@ fn no_node_takes_a_ledger_whose_name_would_make_sellers_accept_other_money() {
             new.nodes.extend(
                 old.group(first.name).iter().map(|id| (NodeId { group: name, ..*id }, old.nodes[id].clone())),
             );
+            new.archives.0[0].groups.push(name);
             new.network.ledgers.push(sb_protocol::LedgerInfo { name, kind, ..first });
         }
         old.allows(&new).is_ok()

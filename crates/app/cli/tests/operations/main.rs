@@ -2,8 +2,8 @@
 
 #![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test may panic")]
 
-mod backups;
 mod archives;
+mod backups;
 mod changes;
 mod drivers;
 mod fleet;

@@ -122,8 +122,7 @@ impl Handshakes {
         let (Identity::Node(peer), Purpose::Peer(channel)) = (caller, purpose) else {
             return Err(format!("this port is for messages between nodes, not for {caller}"));
         };
-        let is_colleague =
-            matches!(self.credentials.identity(), Identity::Node(own) if own.group == peer.group);
+        let is_colleague = matches!(self.credentials.identity(), Identity::Node(own) if self.file.borrow().share_a_log(own, peer));
         if !self.knows(peer) {
             Err(format!("{peer} is not in the network file"))
         } else if channel == Channel::Replication && !is_colleague {
