@@ -22,9 +22,6 @@ pub trait Machine: Sized + Send + 'static {
     /// Applies one committed command.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied;
 
-    /// Learns that a recovery or a restore has begun this generation. Its commands follow.
-    fn begin_generation(&mut self, _generation: u64) {}
-
     /// Says why a directory of format 8 cannot be opened, if it cannot. It gets the checkpoint's head, the newest
     /// epoch and the commands after the checkpoint. The old program can still use a directory that is refused.
     fn check_format_8(_head: &[u8], _epoch: u64, _commands: &[Bytes]) -> Result<(), String> {

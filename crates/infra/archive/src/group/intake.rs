@@ -73,7 +73,8 @@ impl Group {
         }
         let asker = self.intake.askers.remove(&from.number).filter(|it| it.incarnation == incarnation);
         let mut asker = asker.unwrap_or(Asker { incarnation, ..Asker::default() });
-        asker.round = asker.round.max(round);
+        // Appends may overtake each other. But the rounds of a replica that goes on from a snapshot really do fall.
+        asker.round = if matches!(request, Request::Append { .. }) { asker.round.max(round) } else { round };
         let waits = !matches!(request, Request::Report);
         match request {
             Request::Report => asker.is_owed_report = true,

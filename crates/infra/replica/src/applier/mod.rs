@@ -153,9 +153,12 @@ impl<M: Machine> Applier<M> {
         (self.state, self.download) = (State::Loading, Download::default());
         let (disk, config, setup) = (self.disk.clone(), self.config.clone(), self.setup.clone());
         let start = self.checkpoint.clone().ok_or_else(|| self.founding.clone());
+        // A fetch mends only live state, so a manifest that sends the load anywhere else would be tried for ever.
+        let live = self.checkpoint.as_ref().map(|checkpoint| checkpoint.manifest.live_state());
+        let can_mend = move |range| live.as_ref().is_none_or(|live| live.needs(range).is_some());
         spawn(host, Lane::Store, move || match Running::<M>::load(disk, &config, &setup, start) {
             Ok((running, checkpoint)) => Ok(StoreNews::Loaded(Box::new(running), checkpoint)),
-            Err(error @ StoreError::Damaged { .. }) => {
+            Err(error @ StoreError::Damaged { range }) if can_mend(range) => {
                 tracing::warn!(node = %config.id, %error, "the store is damaged");
                 Ok(StoreNews::LoadFoundDamage)
             }
@@ -337,8 +340,6 @@ impl<M: Machine> Applier<M> {
         match &entry.payload {
             Payload::Command(command) => return Some(running.apply(command)),
             Payload::Generation(generation) => {
-                running.machine.begin_generation(generation.number);
-                running.renew_digest();
                 generation.commands.iter().for_each(|command| drop(running.apply(command)));
             }
             _ => {}

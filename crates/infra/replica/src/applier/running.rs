@@ -64,12 +64,8 @@ impl<M: Machine> Running<M> {
 
     pub(super) fn apply(&mut self, command: &[u8]) -> M::Applied {
         let applied = self.machine.apply(&mut self.store, command);
-        self.renew_digest();
-        applied
-    }
-
-    pub(super) fn renew_digest(&mut self) {
         self.digest = self.machine.digest() ^ self.store.digest();
+        applied
     }
 
     /// A state that is in dispute is not kept, so that a corrected program can apply the log again.

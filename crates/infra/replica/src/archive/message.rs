@@ -61,7 +61,7 @@ pub struct Wanted {
 pub struct Ask {
     /// The replica's.
     pub incarnation: u64,
-    /// A number that never falls. A report that repeats it was made after this was sent, as a read's barrier needs.
+    /// It falls only if the replica goes on from a snapshot. A report that repeats it was made after this was sent, as a read's barrier needs.
     pub round: u64,
     /// What the archive is to do.
     pub request: Request,
@@ -138,7 +138,7 @@ impl Incarnations {
 pub struct Report {
     /// Repeats [`Ask::incarnation`].
     pub incarnation: u64,
-    /// Repeats the highest [`Ask::round`].
+    /// Repeats the latest [`Ask::round`].
     pub round: u64,
     /// With which other archives' reports this one counts.
     pub archives: Incarnations,

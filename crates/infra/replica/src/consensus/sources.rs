@@ -3,16 +3,19 @@
 use sb_protocol::NodeId;
 
 use super::Consensus;
-use crate::Mark;
+use crate::{Mark, Standing};
 
 impl Consensus {
     /// The peers that may be fetched from, each with the index of its checkpoint. One whose history is the
-    /// shorter of two may not know that there is another.
+    /// shorter of two may not know that there is another. Nor may a retired one know that a recovery gave up its own.
     fn checkpoints_of_peers(&self, now_ms: u64) -> impl Iterator<Item = (u64, NodeId)> {
         let is_ruled_out = |mark: Mark| self.lineage.rules_out(&mark, self.members.epoch);
         self.peers.iter().filter_map(move |(&number, peer)| {
             let (index, id) = (peer.checkpoint(now_ms)?, NodeId { number, ..self.config.id });
-            (!peer.report.as_ref()?.mark.is_some_and(is_ruled_out)).then_some((index, id))
+            let report = peer.report.as_ref()?;
+            let is_retired =
+                report.standing == Standing::Retired || self.newest_members().retired.contains(&number);
+            (!is_retired && !report.mark.is_some_and(is_ruled_out)).then_some((index, id))
         })
     }
 

@@ -155,7 +155,10 @@ fn a_recovery_can_be_killed_at_any_point_and_repeated_on_any_replica() {
 
 #[test]
 fn an_old_majority_that_runs_on_is_shut_out() {
-    for_seeds(0..10, |seed| {
+    for_seeds(0..13, |seed| {
+        // With the last three, a new replica once took its state from a retired one.
+        let seed =
+            seed.checked_sub(10).and_then(|it| [138, 402, 464].get(it as usize)).map_or(seed, |&it| it);
         let mut world = World::protected(seed, 3);
         world.isolate(2);
         world.run(1_000);
@@ -223,19 +226,16 @@ fn show_mark<const IS_SIGNED: bool>(message: Bytes) -> Bytes {
 }
 
 #[test]
-fn a_recovery_is_refused_if_more_was_heard_than_it_would_hold_and_the_disks_can_still_come_back() {
+fn a_recovery_is_refused_if_more_was_heard_than_it_would_hold() {
     let mut world = World::protected(1, 3);
     world.archive(ARCHIVES[2]).lie = Some(show_mark::<true>);
-    let lost = swap_disks(&mut world, &[MemoryDisk::new(), MemoryDisk::new()]);
+    swap_disks(&mut world, &[MemoryDisk::new(), MemoryDisk::new()]);
     world.begin_recovery(2);
     let step = world.await_recovery(2);
     assert!(matches!(&step, RecoveryStep::Refused(why) if why.contains("superbuilder restore")), "{step:?}");
     assert_eq!(world.operate(2, Operation::AcceptLoss), Err(OperationError::NoRecovery));
 
-    swap_disks(&mut world, &lost);
-    world.assert_recovers();
-    world.await_protection(1_000);
-    assert_eq!(world.status(0).generation, 0);
+    assert_eq!(world.replica(2).unwrap().recovery().unwrap().generation, 0, "nothing is fenced");
 }
 
 #[test]

@@ -249,17 +249,9 @@ impl Consensus {
 
     /// Refuses if an archive shows that another group has heard of something which the log `lacks`.
     fn refuse_if_heard(&mut self, lacks: impl Fn(&Mark) -> bool) -> bool {
-        let (archives, config) = (self.archives().expect("it has begun"), &self.config);
-        let mut heard = archives.reports().filter_map(|(_, report)| report.heard);
-        let lost = heard.find(|heard| {
-            lacks(&heard.mark)
-                && !self.is_forged(&heard.mark)
-                && archives
-                    .public_key
-                    .signed(&heard.mark.digest(config.network, config.id.group), &heard.signature)
-        });
-        drop(heard);
-        let Some(Mark { progress, lead }) = lost.map(|heard| heard.mark) else { return false };
+        let lost =
+            self.archives().and_then(|it| it.reports().find_map(|(_, report)| self.heard_in(report, &lacks)));
+        let Some(Mark { progress, lead }) = lost else { return false };
         self.refuse_recovery(format!(
             "another group has heard of entry {} (in lead {lead}), which the archives' log lacks, so only \
              `superbuilder restore` is safe",

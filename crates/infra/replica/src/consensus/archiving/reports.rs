@@ -5,7 +5,7 @@ use sb_protocol::NodeId;
 
 use super::seats::Seat;
 use crate::{
-    Generation, Mark, Position, Standing,
+    Generation, Heard, Mark, Position, Standing,
     archive::{End, FromArchive, Holding, Report, Request},
     consensus::Consensus,
     probe::Progress,
@@ -88,7 +88,7 @@ impl Consensus {
         seat.asked_at_ms.map_or(0, |at_ms| at_ms + pause_ms)
     }
 
-    /// Takes a message other than a `Transfer`. Returns the mark of an archive's log that is longer than this one.
+    /// Takes a message other than a `Transfer`. Returns a mark that the archive shows, and the committed log lacks.
     pub(crate) fn hear_archive(
         &mut self,
         host: &mut dyn Host,
@@ -108,24 +108,40 @@ impl Consensus {
         let (now_ms, &Report { holding, round, taken, .. }) = (host.uptime_ms(), &report);
         let archives = self.archives()?;
         let last = archives.seats.get(&from)?.report.as_ref();
-        let is_news = report.incarnation == self.incarnation
-            && (last.map_or(0, |it| it.round)..=archives.round()).contains(&round);
+        let is_news = report.incarnation == self.incarnation && last.is_none_or(|it| it.round <= round);
         if !is_news || last.is_none_or(|it| it.holding != holding) && !self.is_believable(&holding) {
             return None;
         }
+        // This process never asked that. Another past of it may have, if it has gone on from a snapshot.
+        let is_unasked = round > archives.round();
+        let lacks = |mark: &Mark| !self.lineage.accounts_for(mark, self.members.epoch);
+        let heard = self.heard_in(&report, lacks).filter(|_| self.leader().is_none_or(|it| it == self.me()));
         if let Some(end) = holding.end() {
             self.archiving.trail.reach_back(end, self.raft.store());
         }
         let relation = self.relation(holding.end());
         let seat = self.archiving.archives.as_mut()?.seats.get_mut(&from)?;
-        seat.hear(report, now_ms);
-        seat.stream.hear(round, taken, relation, now_ms);
+        if is_unasked {
+            // It is sent no more entries, and so is asked a plain question, which sets its round back.
+            (seat.report, seat.stream) = Default::default();
+        } else {
+            seat.hear(report, now_ms);
+            seat.stream.hear(round, taken, relation, now_ms);
+        }
         if self.is_recovering() || self.is_retired {
             return None;
         }
         self.count_archived();
         self.consider_vouching(now_ms);
-        self.judge(&holding, relation)
+        self.judge(&holding, relation).or(heard)
+    }
+
+    /// The mark that `report` shows another group to have heard, if this group made it and a log `lacks` it.
+    pub(super) fn heard_in(&self, report: &Report, lacks: impl Fn(&Mark) -> bool) -> Option<Mark> {
+        let Heard { mark, signature, .. } =
+            report.heard.filter(|it| lacks(&it.mark) && !self.is_forged(&it.mark))?;
+        let digest = mark.digest(self.config.network, self.config.id.group);
+        self.archives()?.public_key.signed(&digest, &signature).then_some(mark)
     }
 
     /// An archive may lie. A signature is checked unless the claim is one that this replica knows to be true.
