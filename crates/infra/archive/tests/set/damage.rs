@@ -37,7 +37,7 @@ mod slow {
 
     #[test]
     fn a_disk_that_fails_at_any_write_loses_nothing_that_was_reported() {
-        for changes in 0.. {
+        for (changes, cuts_power_at_once) in (0..).flat_map(|changes| [(changes, false), (changes, true)]) {
             let mut world = World::of(changes, one_set(&[0]));
             world.machine(A).disk.fail_after(changes);
             let mut told = live_a_life(&mut world);
@@ -46,7 +46,7 @@ mod slow {
                 break;
             }
             // What a failed fsync has left can be read, and so be reported, until the power goes.
-            for cuts_power in [changes % 2 == 0, true] {
+            for cuts_power in [cuts_power_at_once, true] {
                 world.machine(A).disk.stop_failing();
                 if cuts_power {
                     world.cut_power(A);
