@@ -23,7 +23,6 @@ pub struct Options {
     /// A group that has lied to the others, and whose own word is not in the record. What it has the
     /// power to break is excused: a builder group may leave its own bundles half applied, and a ledger
     /// may leave out its own part of a bundle, or have one of its own steps blamed for a failure that never was.
-    /// After an override of its home, it may also have a bundle that touches it fail as overridden.
     pub liar: Option<Name>,
 }
 
@@ -62,11 +61,8 @@ pub fn check(
     };
     let watches = index::build(&audit)?;
     let traces = replay::all(&audit, chains, &watches)?;
-    let made = progress::of_ledgers(&audit, &watches, &traces)?;
-    let owed = |place| progress::owed(&audit, place, &traces[place], &made[place]);
-    let progress: Vec<_> = (0..traces.len()).map(owed).collect();
-    Judge { audit: &audit, traces: &traces, made: &made, progress: &progress, crowds: Crowds::of(&audit)? }
-        .judge_all()?;
+    let progress = progress::of_ledgers(&audit, &watches, &traces)?;
+    Judge { audit: &audit, traces: &traces, progress: &progress, crowds: Crowds::of(&audit)? }.judge_all()?;
     Ok(audit.findings.verdict())
 }
 
@@ -82,6 +78,10 @@ impl Audit<'_> {
             Ok(count)
         })?;
         Ok(counts.iter().sum())
+    }
+
+    pub(crate) fn is_taken_back(&self, call: &Call) -> bool {
+        self.setting.allowances.takes_back(self.network, call)
     }
 
     pub(crate) fn has_lying_home(&self, id: &BundleId) -> bool {

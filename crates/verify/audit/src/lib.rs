@@ -5,6 +5,7 @@
 //!
 //! | module | what it does |
 //! | --- | --- |
+//! | `losses` | sets aside the answers that a recovery or a restore may have taken back |
 //! | `index` | sums the record up for each transaction, and notes the keys that were read or blamed |
 //! | `replay` | checks each chain's seals, and runs its transactions on the small `model` of the rules |
 //! | `progress` | works out, from all that anyone saw, by when each ledger had reached each point |
@@ -22,6 +23,7 @@ mod files;
 mod findings;
 mod index;
 mod judge;
+mod losses;
 mod model;
 mod parallel;
 mod progress;
@@ -32,6 +34,7 @@ mod verdict;
 
 pub use chains::{Blocks, Chains, SavedChains};
 pub use check::{Options, check};
+pub use losses::LedgerRecovery;
 pub use record::{Answer, Call, Fact, Flaw, Record, Seen, Sent, Sighting};
 pub use setting::{Allowances, Setting, WrongTime};
 pub use verdict::{EventFigures, LedgerFigures, Promise, Verdict, Violation};

@@ -40,14 +40,11 @@ impl Progress {
 pub(crate) fn of_ledgers(audit: &Audit, watches: &[Watch], traces: &[Trace]) -> io::Result<Vec<Progress>> {
     let shards = audit.index.each_shard(|shard| {
         let mut ledgers = vec![Progress::default(); traces.len()];
-        for (id, known) in
+        for (_, known) in
             shard.iter().filter(|(id, known)| known.seen_landed_ms != NEVER && !audit.has_lying_home(id))
         {
             for place in known.landed_on.iter().map(|&(place, _)| usize::from(place)) {
-                // A restored part had its place in a block that is lost, long before this one was made.
-                if !traces[place].restored.contains_key(id)
-                    && let Some(point) = traces[place].landing(id, known, place)
-                {
+                if let Some(point) = traces[place].landing(known, place) {
                     ledgers[place].note(point, known.seen_landed_ms);
                 }
             }
@@ -61,18 +58,4 @@ pub(crate) fn of_ledgers(audit: &Audit, watches: &[Watch], traces: &[Trace]) -> 
         }
     }
     Ok(ledgers)
-}
-
-/// How far a ledger must have come before it answers: its `progress`, and from an override on also past each
-/// part that it had to restore, once that was seen to have landed.
-pub(crate) fn owed(audit: &Audit, place: usize, trace: &Trace, progress: &Progress) -> Progress {
-    let mut owed = progress.clone();
-    for (id, &override_ms) in trace.restored.iter().filter(|(id, _)| !audit.has_lying_home(id)) {
-        let (point, seen_ms) =
-            audit.index.with(*id, |known| (trace.landing(id, known, place), known.seen_landed_ms));
-        if let Some(point) = point.filter(|_| seen_ms != NEVER) {
-            owed.note(point, seen_ms.max(override_ms));
-        }
-    }
-    owed
 }

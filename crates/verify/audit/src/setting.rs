@@ -5,7 +5,7 @@ use std::{fs, io, ops::Range, path::Path, sync::Arc};
 use sb_protocol::{Genesis, Name, Network, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{at, damaged};
+use crate::{LedgerRecovery, files::{at, damaged}};
 
 /// The version of all the files in a saved directory.
 const VERSION: u64 = 2;
@@ -45,9 +45,12 @@ pub struct Allowances {
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,
-    /// Each override of a group, with its time by the clients' clock.
-    #[serde(default)]
-    pub overrides: Vec<(Name, u64)>,
+    /// Each recovery of a ledger that may have told more than its archives had. No other override excuses anything.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recoveries: Vec<LedgerRecovery>,
+    /// The time that each restore of the network gave up, from its cut until the restore, by the clients' clock.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restores_ms: Vec<Range<u64>>,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
     /// Clients that kept no record used the network too.
@@ -99,7 +102,7 @@ impl Setting {
 
 impl SettingFile {
     fn parse(bytes: &[u8]) -> io::Result<Self> {
-        let json: serde_json::Value =
+        let mut json: serde_json::Value =
             serde_json::from_str(&sb_protocol::text::decode(bytes).map_err(damaged)?)?;
         if json["version"] != VERSION {
             let found = &json["version"];
@@ -107,6 +110,8 @@ impl SettingFile {
                 "the record is of version {found}, and this program reads {VERSION}"
             )));
         }
+        // Version 0.1 saved the times of overrides, which now excuse nothing.
+        json["allowances"].as_object_mut().and_then(|allowances| allowances.remove("overrides"));
         Ok(serde_json::from_value(json)?)
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     Answer, Call, Flaw, Map, Promise, Seen, Sent,
     check::Audit,
     files::damaged,
+    losses,
     model::{self, Key, Use},
     parallel::{self, lock},
     progress::Progress,
@@ -110,6 +111,14 @@ impl Indexer<'_> {
     fn note_call(&self, call: &Call) -> io::Result<()> {
         let (index, time_ms) = (&self.audit.index, call.answered_ms);
         match &call.seen {
+            seen if self.audit.is_taken_back(call) => {
+                if let Some(id) = losses::shown_as_saved(seen) {
+                    index.with(id, |known| {
+                        known.may_be_saved = true;
+                        known.taken_back_ms = known.taken_back_ms.min(time_ms);
+                    });
+                }
+            }
             Seen::Attempt(id, answer) => index.with(*id, |known| match answer {
                 Answer::Refused(_) => known.was_refused = true,
                 Answer::Unknown => known.may_be_saved = true,
@@ -165,7 +174,7 @@ impl Indexer<'_> {
         else {
             return Ok(());
         };
-        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Vetoed | Reason::Overridden) {
+        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Vetoed | Reason::Lost) {
             return Ok(());
         }
         let bundle = self.audit.record.sent.get(body)?.signed.bundle;

@@ -37,6 +37,8 @@ pub(crate) struct Transaction {
     pub(crate) was_pruned: bool,
     /// When it was seen to be saved.
     pub(crate) saved_ms: u64,
+    /// When it was seen to be saved in a past that may have been given up.
+    pub(crate) taken_back_ms: u64,
     /// The first final status that was seen, and when.
     pub(crate) outcome: Option<Status>,
     pub(crate) outcome_ms: u64,
@@ -54,6 +56,11 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
+    /// From then on nobody may deny it, even if it was lost.
+    pub(crate) fn told_saved_ms(&self) -> u64 {
+        self.saved_ms.min(self.taken_back_ms)
+    }
+
     /// Which of the fetched blocks of the ledger at `place` holds it, if any does.
     pub(crate) fn block_on(&self, place: usize) -> Option<usize> {
         self.landed_on.iter().find(|it| usize::from(it.0) == place).map(|it| it.1 as usize)
@@ -74,6 +81,7 @@ impl Default for Transaction {
             may_be_saved: false,
             was_pruned: false,
             saved_ms: NEVER,
+            taken_back_ms: NEVER,
             outcome: None,
             outcome_ms: NEVER,
             seen_landed_ms: NEVER,

@@ -15,6 +15,7 @@ impl Judge<'_> {
     pub(super) fn call(&self, call: &Call) -> io::Result<()> {
         let index = &self.audit.index;
         match &call.seen {
+            _ if self.audit.is_taken_back(call) => {}
             Seen::Attempt(id, Answer::Refused(refusal)) => {
                 index.with(*id, |known| self.refusal(call, *id, known, refusal))?;
             }
@@ -72,7 +73,7 @@ impl Judge<'_> {
         if !is_true {
             self.wrong(Promise::HonestFailure, id, call, format_args!("wrongly refused it: {refusal}"));
         }
-        let was_saved = known.saved_ms < audit.surely_before(call.asked_ms);
+        let was_saved = known.told_saved_ms() < audit.surely_before(call.asked_ms);
         if was_saved && *refusal == Refusal::Expired && audit.network.retention_s.is_none() {
             self.wrong(Promise::ForwardOnly, id, call, "refused it as expired, after it was saved");
         }
@@ -83,10 +84,10 @@ impl Judge<'_> {
         let before_ms = self.audit.surely_before(call.asked_ms);
         let was_final = known.outcome_ms.min(known.seen_landed_ms) < before_ms;
         match (status, known.outcome) {
-            (Status::Unknown, _) if was_final || known.saved_ms < before_ms => {
+            (Status::Unknown, _) if was_final || known.told_saved_ms() < before_ms => {
                 self.wrong(Promise::Saved, id, call, "did not know it, after it was saved");
             }
-            (Status::Never, _) if known.saved_ms != NEVER || !known.landed_on.is_empty() => {
+            (Status::Never, _) if known.told_saved_ms() != NEVER || !known.landed_on.is_empty() => {
                 self.wrong(Promise::Saved, id, call, "said that it never can be saved, and it was");
             }
             (Status::Pending(_), _) if was_final => {
@@ -102,7 +103,7 @@ impl Judge<'_> {
     fn part(&self, call: &Call, id: BundleId, known: &Transaction, ledger: Name, part: PartStatus) {
         let Some(place) = self.place(ledger) else { return };
         let trace = &self.traces[place];
-        let landing = trace.landing(&id, known, place);
+        let landing = trace.landing(known, place);
         match part {
             PartStatus::Included { height } if trace.is_pruned_at(height) => {
                 self.audit.findings.skipped(Gap::Pruned, "parts seen in blocks that are pruned");

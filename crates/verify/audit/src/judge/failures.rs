@@ -35,7 +35,8 @@ impl Judge<'_> {
             _ if self.is_liars_word(known, failure)? => return Ok(()),
             (Reason::Expired, _) => Some(self.had_expired(id, known)),
             (Reason::Vetoed, _) => Some(allowances.never_policy),
-            (Reason::Overridden, _) => Some(self.was_overridden(id, known)?),
+            (Reason::Overridden, _) => Some(false),
+(Reason::Lost, _) => Some(allowances.lists_as_lost(audit.network, &id)),
             (_, None) => None,
             (Reason::Cancelled, _) => {
                 Some(audit.index.cancelled_ms(&id) <= audit.surely_after(known.outcome_ms))
@@ -77,7 +78,7 @@ impl Judge<'_> {
         let is_its_step = bundle.part(liar).any(|(number, _)| Some(number) == failure.step);
         Ok(is_its_step
             && match failure.reason {
-                Reason::Expired | Reason::Cancelled | Reason::Overridden => false,
+                Reason::Expired | Reason::Cancelled | Reason::Overridden | Reason::Lost => false,
                 Reason::Held => self.may_fail_as_held(known, &bundle),
                 Reason::TooBusy => bundle.only_ledger().is_some(),
                 _ => true,
@@ -89,21 +90,6 @@ impl Judge<'_> {
         bundle.only_ledger().is_some()
             || self.audit.setting.allowances.other_clients
             || self.crowds.was_crowded_out(known)
-    }
-
-    /// Whether its home is a builder group that was overridden while it was pending. Only its ledgers can say that it
-    /// was sent before an override, so if one of them lies, any earlier override will do.
-    fn was_overridden(&self, id: BundleId, known: &Transaction) -> io::Result<bool> {
-        let audit = self.audit;
-        let home = audit.setting.network.home(&id).filter(|_| id.single_on().is_none());
-        let touches_liar = match audit.options.liar.zip(known.body) {
-            Some((liar, body)) => audit.record.sent.get(body)?.signed.bundle.part(liar).next().is_some(),
-            None => false,
-        };
-        let from_ms = if touches_liar { 0 } else { audit.surely_before(known.sent_ms) };
-        let pending_ms = from_ms..=audit.surely_after(known.outcome_ms);
-        let mut overrides = audit.setting.allowances.overrides.iter();
-        Ok(overrides.any(|(group, at_ms)| Some(*group) == home && pending_ms.contains(at_ms)))
     }
 
     /// Its life is counted by its home's time when it was saved. A later step cuts little off it (rule 8).

@@ -31,9 +31,6 @@ const SPARE_BLOCKS: u64 = 3;
 pub(crate) struct Judge<'a> {
     pub(crate) audit: &'a Audit<'a>,
     pub(crate) traces: &'a [Trace],
-    /// By when its blocks are known to have been made.
-    pub(crate) made: &'a [Progress],
-    /// From when its answers must show them. That is earlier only for the parts that it has restored.
     pub(crate) progress: &'a [Progress],
     pub(crate) crowds: Crowds,
 }
@@ -47,7 +44,7 @@ impl Judge<'_> {
                 as u64)
         })?;
         self.audit.findings.update(|verdict| verdict.transactions = counts.iter().sum());
-        for (trace, progress) in self.traces.iter().zip(self.made) {
+        for (trace, progress) in self.traces.iter().zip(self.progress) {
             self.pace(trace, progress);
             self.steps_back(trace, progress);
             self.dates(trace, progress);

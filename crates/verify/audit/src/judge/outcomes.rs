@@ -18,7 +18,6 @@ impl Judge<'_> {
         }
         if !known.landed_on.is_empty() {
             self.wholeness(id, known)?;
-            self.restorations(id, known);
         }
         self.outcome(id, known)
     }
@@ -80,26 +79,6 @@ impl Judge<'_> {
         }
         self.audit.findings.update(|verdict| verdict.half_applied += 1);
         Ok(())
-    }
-
-    /// Only a part that an override has lost may be in an own section. A liar can have had it left out of its link.
-    fn restorations(&self, id: BundleId, known: &Transaction) {
-        for trace in known.landed_on.iter().map(|&(place, _)| &self.traces[usize::from(place)]) {
-            let Some(&override_ms) = trace.restored.get(&id) else { continue };
-            if self.audit.has_lying_home(&id) || self.audit.options.liar == Some(trace.ledger) {
-                continue;
-            }
-            let has_link = |home| trace.sealed_links.contains(&(home, known.at));
-            let fault = if self.audit.surely_before(known.sent_ms) > override_ms {
-                "it was sent after the override"
-            } else if self.audit.network.home(&id).is_some_and(has_link) {
-                "the block of its link was not lost"
-            } else {
-                continue;
-            };
-            let detail = format_args!("it is in an own section of {}, though {fault}", trace.ledger);
-            self.broken(Promise::Validity, id, detail);
-        }
     }
 
     fn lacks_only_liars_part(&self, known: &Transaction) -> io::Result<bool> {

@@ -115,14 +115,8 @@ impl<'a> Replay<'a> {
         let header = &block.seal.header;
         let whole_block_ms = self.watch.whole_blocks_ms.get(&header.height).copied().unwrap_or(NEVER);
         let at = group.and_then(|group| header.link_of(group)).map_or(header.height, |(link, _)| link.number);
-        // Its link, and so its expiry, are judged by its other parts.
-        let override_ms = group.is_none().then(|| self.override_before(part, header)).flatten();
-        self.trace.restored.extend(override_ms.map(|at_ms| (part.id, at_ms)));
-        let is_restored = override_ms.is_some();
-        let is_as_sent = self.note_landing(part, (!is_restored).then_some((header.slot, at)), whole_block_ms);
-        if !is_restored {
-            self.check_place(part, header, group);
-        }
+        let is_as_sent = self.note_landing(part, (header.slot, at), whole_block_ms);
+        self.check_place(part, header, group);
         let is_sound = is_as_sent || self.check_stranger(part);
         self.position += 1;
         let point = AsOf { height: header.height, sealed: group.is_some() };
@@ -131,21 +125,6 @@ impl<'a> Replay<'a> {
             self.audit.index.with(part.id, |known| known.reverted = known.reverted.saturating_add(1));
         }
         self.sales.count(self.audit, part, self.ledger.name, succeeded);
-    }
-
-    /// A ledger that has been overridden runs its lost parts of bundles again, in its own sections. If this may be one,
-    /// the time of the last override before it.
-    fn override_before(&self, part: &CheckedBundle, header: &Header) -> Option<u64> {
-        let sealed_ms = self.audit.surely_after(header.sealed_at_ms);
-        let latest_ms = sealed_ms.saturating_add(self.audit.setting.allowances.group_clocks_ms);
-        let is_a_part =
-            || part.id.single_on().is_none() && part.bundle.part(self.ledger.name).next().is_some();
-        self.overrides_ms().filter(|&at_ms| at_ms <= latest_ms && is_a_part()).max()
-    }
-
-    fn overrides_ms(&self) -> impl Iterator<Item = u64> {
-        let overrides = self.audit.setting.allowances.overrides.iter();
-        overrides.filter(|&&(group, _)| group == self.ledger.name).map(|&(_, at_ms)| at_ms)
     }
 
     /// An honest group's links come in the order of their numbers. What pruning excuses rests on that.
@@ -162,25 +141,20 @@ impl<'a> Replay<'a> {
         }
         for &SealedLink { group, number, .. } in &header.links {
             self.trace.links.entry(group).or_insert((number, 0)).1 = number;
-            if self.overrides_ms().next().is_some() {
-                self.trace.sealed_links.insert((group, number));
-            }
         }
     }
 
-    /// Notes that the part landed, in that slot and link or block unless it was restored. Says whether it is exactly a
-    /// valid one that was sent.
-    fn note_landing(&mut self, part: &CheckedBundle, place: Option<(u64, u64)>, seen_ms: u64) -> bool {
+    /// Notes that the part landed, in that slot and link or block. Says whether it is exactly a valid one that was sent.
+    fn note_landing(&mut self, part: &CheckedBundle, (slot, at): (u64, u64), seen_ms: u64) -> bool {
         let (audit, name) = (self.audit, self.ledger.name);
         let landing = (self.place, self.trace.blocks.len() as u32);
         let fingerprint = fingerprint(&part.bundle, &part.signatures);
         let (is_as_sent, sent_ms) = audit.index.with(part.id, |known| {
             let first = (known.slot, known.at);
-            let (slot, at) = place.unwrap_or(first);
             if known.block_on(self.place.into()).is_some() {
                 let detail = format_args!("it is in the chain of {name} again, in slot {slot}");
                 audit.findings.broken(Promise::Once, part.id, detail);
-            } else if known.landed_on.is_empty() || first == (0, 0) {
+            } else if known.landed_on.is_empty() {
                 (known.slot, known.at, known.parts) = (slot, at, part.bundle.ledgers().len() as u8);
                 known.landed_on.push(landing);
             } else {

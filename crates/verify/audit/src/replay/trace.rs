@@ -2,9 +2,9 @@
 //!
 //! A *position* counts transactions: the state at position `n` is that after the chain's first `n`.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
-use sb_protocol::{AsOf, BundleId, Hash, Name};
+use sb_protocol::{AsOf, Hash, Name};
 
 use crate::{
     LedgerFigures, Map,
@@ -67,10 +67,6 @@ pub(crate) struct Trace {
     pub(crate) blocks: Vec<Mark>,
     /// The numbers of each builder group's first and last links in those.
     pub(crate) links: Map<Name, (u64, u64)>,
-    /// All its links, by builder group and number. Kept only if it was overridden.
-    pub(crate) sealed_links: BTreeSet<(Name, u64)>,
-    /// The parts of bundles in its own sections, each with the time of the last override before it.
-    pub(crate) restored: Map<BundleId, u64>,
     /// Whether it is whole, and its rules are known, so that there are states to speak of.
     pub(crate) is_replayed: bool,
     /// Each watched key's values, with the positions from which they hold.
@@ -103,9 +99,8 @@ impl Trace {
     }
 
     /// The point at which a transaction took its place in this chain, which is that of the ledger at `place`.
-    pub(crate) fn landing(&self, id: &BundleId, known: &Transaction, place: usize) -> Option<AsOf> {
-        let sealed = known.parts > 1 && !self.restored.contains_key(id);
-        Some(AsOf { height: self.blocks[known.block_on(place)?].height, sealed })
+    pub(crate) fn landing(&self, known: &Transaction, place: usize) -> Option<AsOf> {
+        Some(AsOf { height: self.blocks[known.block_on(place)?].height, sealed: known.parts > 1 })
     }
 
     pub(crate) fn position(&self, point: AsOf) -> Option<u64> {

@@ -36,25 +36,6 @@ fn a_liar_is_taken_at_its_word_only_about_its_own_steps() {
     }
 }
 
-/// The bundle is sent at 500 ms, and has failed by 1100 ms.
-#[test]
-fn a_liar_can_have_only_its_own_bundles_fail_as_overridden_and_only_after_an_override_of_their_home() {
-    let passes = |liar, overridden: Option<(Name, u64)>| {
-        let mut story = Story::new();
-        story.fails(1, checkout(Ann, 0), Failure::whole(Reason::Overridden));
-        story.setting.allowances.overrides.extend(overridden.map(|(group, at_ms)| (group, time_ms(at_ms))));
-        keeps(Promise::HonestFailure, &story.verdict_with_liar(liar))
-    };
-    let before = Some((BUILDER, 400));
-    assert!(passes(Some(TICKETS), before));
-    assert!(!passes(None, before), "nobody lies");
-    assert!(!passes(Some(MARKET), before), "it has no part there");
-    assert!(!passes(Some(BUILDER), before), "that is no ledger");
-    assert!(!passes(Some(TICKETS), None), "no group was overridden");
-    assert!(!passes(Some(TICKETS), Some((PAY, 400))), "another group was overridden");
-    assert!(!passes(Some(TICKETS), Some((BUILDER, 1200))), "the override came later");
-}
-
 /// Has the payments ledger a day ahead until its time goes back at the block at `HEIGHT`.
 fn a_day_ahead_before<const HEIGHT: u64>(header: &mut Header) {
     if header.ledger == PAY && header.height < HEIGHT {

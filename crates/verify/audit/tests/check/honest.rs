@@ -109,66 +109,6 @@ fn a_later_step_may_fail_for_what_an_earlier_one_spent() {
 }
 
 #[test]
-fn a_bundle_may_fail_as_overridden_only_if_its_home_was_overridden_while_it_was_pending() {
-    let mut story = Story::new();
-    story.fails(1, checkout(Ann, 0), Failure::whole(Reason::Overridden));
-    assert!(!story.verdict().is_ok());
-    for (group, at_ms, passes) in
-        [(BUILDER, 800, true), (PAY, 800, false), (BUILDER, 400, false), (BUILDER, 1200, false)]
-    {
-        story.setting.allowances.overrides = vec![(group, START_S * 1000 + at_ms)];
-        assert_eq!(story.verdict().is_ok(), passes, "{group} at {at_ms} ms");
-    }
-}
-
-/// A checkout lands in slot 1. The payments ledger lacks that link, and has the part in its own section in `slots`.
-fn with_a_restored_part(slots: &[u64], (group, at_ms): (Name, u64)) -> Story {
-    let mut story = Story::new();
-    story.expiry_s = 2;
-    story.applies(1, checkout(Ann, 0));
-    let lost = story.places.remove(story.places.iter().position(|place| place.ledger == PAY).unwrap());
-    for &slot in slots {
-        story.places.push(Place { slot, is_restored: true, part: lost.part.clone(), ..lost });
-    }
-    story.alter_header = |header| header.links.retain(|_| (header.ledger, header.height) != (PAY, 1));
-    story.alter_chains = |chains| chains.get_mut(&PAY).unwrap()[0].linked.clear();
-    story.setting.allowances.overrides = vec![(group, time_ms(at_ms))];
-    story
-}
-
-#[test]
-fn a_part_may_be_in_a_later_own_section_only_once_and_only_if_its_ledger_was_overridden_before() {
-    let passes = |slots, overridden| with_a_restored_part(slots, overridden).verdict().is_ok();
-    assert!(passes(&[3], (PAY, 2500)));
-    assert!(!passes(&[3, 4], (PAY, 2500)), "it lands twice");
-    assert!(!passes(&[3], (PAY, 5500)), "the override came later");
-    assert!(!passes(&[3], (BUILDER, 2500)), "another group was overridden");
-    assert!(!passes(&[3], (PAY, 400)), "it was sent after the override");
-}
-
-#[test]
-fn a_part_whose_link_was_not_lost_is_restored_only_if_its_ledger_or_its_home_has_lied() {
-    let mut story = with_a_restored_part(&[3], (PAY, 2500));
-    story.alter_header = |_| {};
-    story.alter_chains = |_| {};
-    for (liar, passes) in [(None, false), (Some(TICKETS), false), (Some(PAY), true), (Some(BUILDER), true)] {
-        assert_eq!(story.verdict_with_liar(liar).is_ok(), passes, "{liar:?}");
-    }
-}
-
-#[test]
-fn a_restored_part_does_not_date_its_block_and_must_be_in_every_read_after_the_override() {
-    let mut story = with_a_restored_part(&[11], (PAY, 8500));
-    story.expiry_s = 60;
-    story.applies(2, vec![pay(Bob, Cat, 1)]);
-    story.applies(12, vec![pay(Bob, Cat, 1)]);
-    story.see(11_010, balance(Ann, 70, 11, false));
-    assert!(story.verdict().is_ok(), "{}", story.verdict());
-    story.see(9100, balance(Ann, 100, 9, true));
-    assert!(story.verdict().to_string().contains("had been seen before"));
-}
-
-#[test]
 fn expiry_cancellation_and_veto_pass_when_there_was_cause() {
     let mut story = Story::new();
     story.setting.allowances.never_policy = true;

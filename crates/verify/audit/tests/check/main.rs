@@ -3,6 +3,7 @@
 mod excuses;
 mod false_alarms;
 mod honest;
+mod losses;
 mod mutations;
 mod rules;
 mod saved;

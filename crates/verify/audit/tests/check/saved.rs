@@ -50,3 +50,17 @@ fn a_damaged_record_or_another_version_is_an_error_and_no_verdict() {
     fs::write(directory.path().join("setting.json"), r#"{"version": 1}"#).unwrap();
     assert!(check_saved(directory.path()).unwrap_err().to_string().contains("version 1"));
 }
+
+#[test]
+fn a_setting_that_version_0_1_saved_is_read() {
+    let (directory, story) = (tempfile::tempdir().unwrap(), history().0);
+    save(&story, directory.path());
+    let path = directory.path().join("setting.json");
+    let mut json: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    json["allowances"] = serde_json::json!({
+        "client_clocks_ms": 0, "group_clocks_ms": 0, "wrong_times": [], "unrecorded_clocks": false,
+        "overrides": [["builder-0", 1]], "never_policy": false, "other_clients": false,
+    });
+    fs::write(path, json.to_string()).unwrap();
+    assert_eq!(check_saved(directory.path()).unwrap(), story.verdict());
+}

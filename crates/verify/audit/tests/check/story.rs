@@ -52,7 +52,7 @@ pub(crate) struct Place {
     /// For a void part, when it was settled.
     pub(crate) void_until_ms: Option<u64>,
     /// Whether it is in the own section, though its bundle has other parts.
-    pub(crate) is_restored: bool,
+    pub(crate) is_in_own_section: bool,
 }
 
 pub(crate) type ChainsByName = BTreeMap<Name, Vec<Block>>;
@@ -184,7 +184,7 @@ impl Story {
         let SignedBundle { bundle, signatures } =
             self.sent.iter().find(|sent| sent.id == id).unwrap().signed.clone();
         let part = CheckedBundle { id, bundle, signatures };
-        let place = |ledger| Place { ledger, slot, part: part.clone(), void_until_ms, is_restored: false };
+        let place = |ledger| Place { ledger, slot, part: part.clone(), void_until_ms, is_in_own_section: false };
         self.places.extend(part.bundle.ledgers().into_iter().map(place));
     }
 
@@ -229,7 +229,7 @@ impl Story {
     fn block(&self, ledger: Name, slot: u64, parent: Hash) -> Block {
         let here = self.places.iter().filter(|place| (place.ledger, place.slot) == (ledger, slot));
         let (own, linked): (Vec<_>, Vec<_>) =
-            here.partition(|place| place.is_restored || place.part.id.single_on().is_some());
+            here.partition(|place| place.is_in_own_section || place.part.id.single_on().is_some());
         let settled_at_ms = time_ms(slot * 1000 + 60);
         let mut section =
             LinkedSection { group: BUILDER, committed: Vec::new(), void: Vec::new(), settled_at_ms };
