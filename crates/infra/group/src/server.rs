@@ -149,11 +149,6 @@ impl<L: Leader> Server<L> {
         self.replica.machine().map(|(machine, _)| &machine.core)
     }
 
-    /// Whether its log has a mark of `group` by which it can vouch.
-    pub fn has_mark_of(&self, group: Name) -> bool {
-        self.replica.machine().is_some_and(|(machine, _)| machine.witness.held(group).is_some())
-    }
-
     /// Whether this replica leads its group.
     pub fn is_leading(&self) -> bool {
         self.lead.is_some()

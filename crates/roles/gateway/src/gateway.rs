@@ -163,11 +163,6 @@ impl Gateway {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Whether it holds a mark by which it can vouch for `group`.
-    pub fn has_mark_of(&self, group: Name) -> bool {
-        self.witness.held(group).is_some()
-    }
-
     fn start(
         &mut self,
         host: &mut dyn Host,

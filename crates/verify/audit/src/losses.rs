@@ -27,7 +27,8 @@ impl Allowances {
         let overlaps = |period: &Range<u64>| period.start <= call.answered_ms && call.asked_ms < period.end;
         let mut recoveries = self.recoveries.iter().filter(|it| overlaps(&it.unprotected_ms));
         rests_on_a_log(&call.seen)
-            && (self.restores_ms.iter().any(overlaps) || recoveries.any(|it| it.takes_back(network, &call.seen)))
+            && (self.restores_ms.iter().any(overlaps)
+                || recoveries.any(|it| it.takes_back(network, &call.seen)))
     }
 
     /// Whether `id` is a single that a recovery of its own ledger has listed as lost.

@@ -5,7 +5,10 @@ use std::{fs, io, ops::Range, path::Path, sync::Arc};
 use sb_protocol::{Genesis, Name, Network, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerRecovery, files::{at, damaged}};
+use crate::{
+    LedgerRecovery,
+    files::{at, damaged},
+};
 
 /// The version of all the files in a saved directory.
 const VERSION: u64 = 2;

@@ -104,8 +104,11 @@ impl BundleWaits {
 
     fn is_timed(&self, world: &World, monitor: &Monitor, id: BundleId, probe: &Transaction) -> bool {
         let was_excused = |group| self.excused_ms.get(&group).is_some_and(|&at_ms| at_ms >= probe.sent_ms);
-        groups(world, id, probe)
-            .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
+        groups(world, id, probe).all(|group| {
+            !was_excused(group)
+                && monitor.is_healthy_for(world, group, probe)
+                && monitor.has_had_archives(world, group, probe.sent_ms)
+        })
     }
 }
 

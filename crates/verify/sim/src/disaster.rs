@@ -1,27 +1,22 @@
-//! Beyond the fault model: most or all of one group's disks are emptied, rolled back or damaged at once.
+//! Most or all of one group's disks are emptied, rolled back or damaged at once, and no operator is told.
 //!
-//! It comes after a seed's ordinary run has been checked, since the promises need not survive it. The
-//! group must then go on with all that it had committed, or stop and say so, wherever the loss can be
-//! known. The operator does what the status says, and the whole network must come to rest again.
+//! It comes after a seed's ordinary run has been checked. The group must go on with all that it had told anyone, or
+//! stop and say so. The operator does what the status says, and then the whole record is checked again.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::Ipv4Addr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use sb_client::api::{Reply, WaitForOutcome};
-use sb_gateway::{CallId, Origin, Output};
 use sb_host::{MemoryDisk, Point};
-use sb_protocol::{Name, NodeId, Status};
+use sb_protocol::{Name, NodeId};
 use sb_replica::{Operation, ReplicaStatus, Standing, Stoppage, probe::Loss};
 
 use crate::{
-    Change, Check,
+    Change, Check, archived,
     clients::Clients,
     dice::Dice,
-    monitor,
+    faults::Faults,
     operator::Operator,
-    world::{Conditions, News, World},
+    run::Run,
+    world::{Conditions, World},
 };
 
 /// The share of seeds that have a disaster.
@@ -41,11 +36,11 @@ const OPENING_ENTRIES: u64 = 2;
 pub enum Ending {
     /// The group went on by itself, with all that it had committed.
     NothingLost,
-    /// It went on without its last moments, which nothing could show.
+    /// It went on without its last moments, of which it had told nobody.
     Unknowable,
     /// It stopped, and went on by itself when its disks came back.
     DisksCameBack,
-    /// It stopped, and the operator overrode the replica that it named.
+    /// It stopped, and the operator recovered it from its archives.
     Overridden,
     /// It went on by the operator's word while no witness could be heard, stopped later, and was overridden.
     OverriddenAfterFork,
@@ -63,14 +58,17 @@ struct Truth {
     committed: u64,
     /// The group can itself know that it came this far.
     known_inside: u64,
-    /// Its witnesses can.
+    /// Its witnesses and its archives can.
     known_outside: u64,
+    /// The archives have all that it had committed by this time.
+    archived_until_ms: u64,
 }
 
 pub(crate) struct Disaster<'a> {
     world: &'a mut World,
     clients: &'a mut Clients,
     operator: &'a mut Operator,
+    faults: &'a mut Faults,
     group: Name,
     /// How far the group had committed at each moment.
     commits: BTreeMap<u64, u64>,
@@ -85,13 +83,14 @@ impl<'a> Disaster<'a> {
         Dice::new(seed, "has a disaster").percent(PERCENT_OF_SEEDS)
     }
 
-    pub(crate) fn new(world: &'a mut World, clients: &'a mut Clients, operator: &'a mut Operator) -> Self {
+    pub(crate) fn new(Run { world, clients, operator, faults, .. }: &'a mut Run) -> Self {
         let mut dice = Dice::new(world.plan.seed, "disaster");
         let group = dice.pick(&world.network.groups().collect::<Vec<_>>());
         Self {
             world,
             clients,
             operator,
+            faults,
             group,
             commits: BTreeMap::new(),
             lost: BTreeMap::new(),
@@ -109,20 +108,14 @@ impl<'a> Disaster<'a> {
             Err(stoppage) => self.obey(stoppage, &truth)?,
         };
         if ending == Ending::Unknowable {
-            self.answer_open_links();
             self.answer_lost_members();
         }
-        self.recover().then_some(ending)
-    }
-
-    /// A builder group may have lost a link unnoticed. It stays open on its ledgers until an override.
-    fn answer_open_links(&mut self) {
-        let from_slot = self.open_links().max();
-        self.pass(VERDICT_MS);
-        let is_stuck = self.open_links().any(|slot| Some(slot) <= from_slot);
-        if let Some(leader) = self.world.leader(self.group).filter(|_| is_stuck) {
-            self.operator.accept_loss(self.world, leader);
+        if !self.until(|it| it.operator.unfinished().is_none()) {
+            let awaited = self.operator.unfinished().unwrap_or_default();
+            self.world.breach(Check::Recovery, format!("after a disaster, still waiting for {awaited}"));
+            return None;
         }
+        Some(ending)
     }
 
     /// A group may have lost, unnoticed, the entries that added a replica. That one must say so.
@@ -132,12 +125,6 @@ impl<'a> Disaster<'a> {
         }
     }
 
-    /// The slots of the group's links that any node has open.
-    fn open_links(&self) -> impl Iterator<Item = u64> {
-        let statuses = self.world.ids().into_iter().filter_map(|id| self.world.node(id).role()?.status());
-        statuses.flat_map(|it| it.pulse.open).filter(|link| link.group == self.group).map(|link| link.slot)
-    }
-
     /// Runs under load, perhaps while the group grows. Returns backups, and replicas that were cut off.
     fn lead_up(&mut self) -> (BTreeMap<NodeId, MemoryDisk>, Vec<NodeId>) {
         self.pass(LOGGED_AFTER_MS);
@@ -145,7 +132,7 @@ impl<'a> Disaster<'a> {
         let backups = members.iter().map(|&id| (id, self.world.node(id).disk.copy())).collect();
         if self.dice.percent(35) {
             let change = self.dice.pick(&[Change::AddReplicas, Change::ReplaceMachine]);
-            self.operator.begin_on(self.world, change, self.group);
+            self.operator.begin_on(self.world, self.faults, change, self.group);
             // A machine that is dead and not yet removed would be awaited for ever.
             self.until(|it| !it.operator.is_dismissing());
         }
@@ -156,7 +143,7 @@ impl<'a> Disaster<'a> {
         stale.retain(|&id| Some(id) != leader);
         let voters = self.leaders().flat_map(|it| it.members).filter(|member| member.voter).count();
         stale.truncate(voters.saturating_sub(1) / 2);
-        self.cut(&stale, &self.world.ids());
+        self.cut(&stale, &self.world.all_ids());
         let cut_ms = self.dice.mostly_small(3_000);
         self.pass(cut_ms);
         // The few milliseconds in which ledgers hold a link open would seldom be hit by chance.
@@ -175,6 +162,7 @@ impl<'a> Disaster<'a> {
         let (victims, spared) = members.split_at(count as usize);
         let commit_of = |id: &NodeId| Some(self.world.node(*id).replica()?.commit_index);
         let committed = members.iter().filter_map(commit_of).max().unwrap_or(0);
+        let archived = archived::reach(self.world, self.group).map_or(0, |(_, index)| index);
         let all_restart = self.dice.percent(30);
         // Others may have committed what it has only in memory. Then a restart leaves it what is on its disk.
         let kept_by = |id: &NodeId| {
@@ -183,7 +171,7 @@ impl<'a> Disaster<'a> {
         };
         let held_by_spared = spared.iter().filter_map(kept_by).max().unwrap_or(0);
 
-        let stopped = if all_restart { self.world.ids() } else { victims.to_vec() };
+        let stopped = if all_restart { self.world.all_ids() } else { victims.to_vec() };
         stopped.into_iter().for_each(|id| self.world.stop(id));
         let harms =
             self.dice.pick(&[&[Harm::Empty][..], &[Harm::Old], &[Harm::Empty, Harm::Old, Harm::Damaged]]);
@@ -206,14 +194,19 @@ impl<'a> Disaster<'a> {
         Truth {
             committed,
             known_inside: if is_any_old { held_by_spared } else { committed },
-            known_outside: marked.map_or(0, |(_, &index)| index),
+            known_outside: marked.map_or(0, |(_, &index)| index).max(archived),
+            archived_until_ms: self
+                .commits
+                .iter()
+                .rfind(|it| *it.1 <= archived)
+                .map_or(0, |(&at_ms, _)| at_ms),
         }
     }
 
     /// Starts all that has stopped, and sees whether the group goes on or stops. `None` after a breach.
     fn watch(&mut self, truth: &Truth) -> Option<Result<Ending, Option<Stoppage>>> {
         let members = self.world.members(self.group);
-        let mut outsiders = self.world.ids();
+        let mut outsiders = self.world.all_ids();
         outsiders.retain(|id| id.group != self.group);
         let (mut resumed_from, mut is_misled) = (None, false);
         if self.dice.percent(30) {
@@ -252,12 +245,12 @@ impl<'a> Disaster<'a> {
         None
     }
 
-    /// Whether it names the override as it waits for what is gone: state of which every copy is damaged,
+    /// Whether it names a recovery as it waits for what is gone: state of which every copy is damaged,
     /// or a machine that was replaced after its backups were made.
     fn awaits_the_dead(&self) -> bool {
         let listed = self.world.network.members(self.group).unwrap_or_default();
         let knows_the_dead = |it: &ReplicaStatus| it.members.iter().any(|it| !listed.contains(&it.number));
-        self.replicas().iter().filter(|it| says(it, "override")).any(|it| match it.standing {
+        self.replicas().iter().filter(|it| says(it, "recover")).any(|it| match it.standing {
             Standing::Probing => knows_the_dead(it),
             Standing::Fetching => self.is_any_damaged,
             _ => false,
@@ -267,10 +260,11 @@ impl<'a> Disaster<'a> {
     /// Does one of the things that the status says.
     fn obey(&mut self, stoppage: Option<Stoppage>, truth: &Truth) -> Option<Ending> {
         tracing::info!("{} ms: the operator reads {stoppage:?}", self.world.now_ms);
-        if let Some(Stoppage { loss, survivor: Some(survivor) }) = stoppage
+        if let Some(Stoppage { loss, .. }) = stoppage
             && (loss == Loss::Forked || self.dice.percent(50))
         {
-            self.operator.accept_loss(self.world, survivor);
+            let chosen = self.dice.pick(&self.world.members(self.group));
+            self.operator.recover(self.world, chosen, truth.archived_until_ms);
             return Some(if loss == Loss::Forked { Ending::OverriddenAfterFork } else { Ending::Overridden });
         }
         self.lost.keys().for_each(|&id| self.world.stop(id));
@@ -284,44 +278,6 @@ impl<'a> Disaster<'a> {
         self.world
             .breach(Check::GoingBack, format!("{problem}, not {}: {:?}", truth.committed, self.replicas()));
         None
-    }
-
-    /// Nothing stays pending or held anywhere, and a fresh bundle lands on every ledger.
-    fn recover(&mut self) -> bool {
-        let unrest = |it: &Self| it.operator.unfinished().or_else(|| monitor::unrest(it.world));
-        if !self.until(|it| unrest(it).is_none()) {
-            let awaited = unrest(self).unwrap_or_default();
-            self.world.breach(Check::Recovery, format!("after a disaster, still waiting for {awaited}"));
-            return false;
-        }
-        let has_landed = (0..10).any(|attempt| self.lands_fresh_bundle(CallId(u64::MAX - attempt)));
-        if !has_landed {
-            self.world.breach(Check::Recovery, "after a disaster, no fresh bundle lands".into());
-        }
-        has_landed
-    }
-
-    fn lands_fresh_bundle(&mut self, call: CallId) -> bool {
-        let id = self.clients.send_fresh_bundle(self.world);
-        (0..1_000).for_each(|_| self.tick());
-        let request = WaitForOutcome { id, timeout_ms: Some(5_000) }.into();
-        self.world.call(
-            self.world.network.gateways[0],
-            call,
-            Origin::new(0, Ipv4Addr::LOCALHOST.into()),
-            request,
-        );
-        loop {
-            self.world.tick();
-            for (_, news) in self.world.news.drain(..) {
-                if let News::Output(Output::Answer(answered, answer)) = news
-                    && answered == call
-                {
-                    let Ok(Reply::WaitForOutcome(report)) = answer else { return false };
-                    return matches!(report.status, Status::Applied { .. });
-                }
-            }
-        }
     }
 
     /// Lets time pass under load, and returns how much of its log the first new leader had inherited.
@@ -346,7 +302,7 @@ impl<'a> Disaster<'a> {
 
     /// Cuts `nodes` off from `others`, ends every other cut, and starts whatever has stopped.
     fn cut(&mut self, nodes: &[NodeId], others: &[NodeId]) {
-        for id in self.world.ids() {
+        for id in self.world.all_ids() {
             let across =
                 |near: &[NodeId], far: &[NodeId]| if near.contains(&id) { far.to_vec() } else { Vec::new() };
             let cut_from = across(nodes, others).into_iter().chain(across(others, nodes)).collect();
@@ -372,11 +328,10 @@ impl<'a> Disaster<'a> {
         })
     }
 
-    /// What clients hear is dropped: their record has been checked, and need not hold from here on.
     fn tick(&mut self) {
         self.world.tick();
-        self.world.news.clear();
-        self.operator.tick(self.world);
+        self.clients.tick(self.world);
+        self.operator.tick(self.world, self.faults);
     }
 }
 

@@ -6,7 +6,9 @@ use sb_host::{MemoryDisk, Point};
 use sb_protocol::{Name, NodeId};
 
 use crate::{
+    Change,
     dice::Dice,
+    liar::Lying,
     world::{Conditions, LongStall, World},
 };
 
@@ -70,6 +72,8 @@ pub enum FaultKind {
     Stall,
     /// Some or nearly all of what a node is sent is lost, while all that it sends arrives.
     HardOfHearing,
+    /// One archive of three alters what it says.
+    LyingArchive,
 }
 
 /// What a fault does to its nodes for as long as it lasts.
@@ -109,6 +113,7 @@ enum Ailment {
     Veto {
         percent: u8,
     },
+    Lying(Lying),
 }
 
 struct Fault {
@@ -122,7 +127,7 @@ pub(crate) struct Faults {
     next_ms: u64,
     /// A fault that waits for a step of the slot, with how often that had been reached before.
     ambush: Option<(FaultKind, Point, u64)>,
-    /// The replicas whose disks have been harmed, and that are not yet back in good standing.
+    /// The replicas and archives whose disks have been harmed, or that have lied, and that are not yet whole again.
     harmed: BTreeSet<NodeId>,
     backups: BTreeMap<NodeId, MemoryDisk>,
     dice: Dice,
@@ -143,16 +148,22 @@ impl Faults {
         }
     }
 
+    /// Ends the faults whose time is up.
+    pub(crate) fn expire(&mut self, world: &mut World) {
+        if self.active.extract_if(.., |fault| fault.until_ms <= world.now_ms).count() > 0 {
+            self.impose(world);
+        }
+    }
+
+    /// Begins those that are due.
     pub(crate) fn tick(&mut self, world: &mut World) {
         if let Some(id) = world.trapped.take() {
             self.stop(world, vec![id], world.plan.faults.contains(&FaultKind::PowerLoss));
         }
-        if self.active.extract_if(.., |fault| fault.until_ms <= world.now_ms).count() > 0 {
-            self.impose(world);
-        }
         if world.now_ms.is_multiple_of(BACKUP_GAP_MS) && world.plan.faults.contains(&FaultKind::RollBack) {
-            let id = self.dice.pick(&world.ids());
-            self.backups.insert(id, world.node(id).disk.copy());
+            for id in [world.ids(), world.archive_ids()].map(|ids| self.dice.pick(&ids)) {
+                self.backups.insert(id, world.node(id).disk.copy());
+            }
         }
         if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {
             self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
@@ -172,15 +183,44 @@ impl Faults {
     }
 
     /// Ends every fault.
-    pub(crate) fn heal(mut self, world: &mut World) {
+    pub(crate) fn heal(&mut self, world: &mut World) {
         tracing::info!("{} ms: healing", world.now_ms);
         self.active.clear();
         world.trap = None;
         self.impose(world);
     }
 
+    /// Cuts `nodes` off from `others`, both ways. Only the first count as struck.
+    pub(crate) fn cut(&mut self, world: &mut World, nodes: Vec<NodeId>, others: Vec<NodeId>, until_ms: u64) {
+        self.add(
+            world,
+            Fault { nodes, ailment: Ailment::Cut { others, outward: true, inward: true }, until_ms },
+        );
+    }
+
+    /// Whether the group or the set of `id` can do without what that has on its disk.
+    pub(crate) fn can_spare(&mut self, world: &World, id: NodeId) -> bool {
+        self.harmed.retain(|&id| world.members(id.group).contains(&id) && !is_whole(world, id));
+        let others = self.harmed.iter().filter(|other| other.group == id.group && **other != id).count();
+        2 * (others + 1) < world.changing.get(&id.group).copied().unwrap_or(world.members(id.group).len())
+    }
+
+    /// Faults on archives come on top of the others, so that no other node gets fewer.
     fn strike(&mut self, world: &mut World, kind: FaultKind) {
-        let mut nodes = self.draw_target(world);
+        let nodes = self.draw_target(world);
+        self.strike_at(world, kind, nodes);
+        if self.dice.percent(world.plan.archive_faults_percent) {
+            let (kind, nodes) = (self.dice.pick(&world.plan.faults), self.draw_archives(world));
+            if !matches!(
+                kind,
+                FaultKind::CrashAtPoint | FaultKind::BadWeather | FaultKind::Veto | FaultKind::CutLeader
+            ) {
+                self.strike_at(world, kind, nodes);
+            }
+        }
+    }
+
+    fn strike_at(&mut self, world: &mut World, kind: FaultKind, mut nodes: Vec<NodeId>) {
         let dice = &mut self.dice;
         let ailment = match kind {
             FaultKind::Kill | FaultKind::PowerLoss => {
@@ -196,27 +236,35 @@ impl Faults {
             }
             FaultKind::Pause => Ailment::Paused,
             FaultKind::Stall => Ailment::Stalled { one_in: dice.pick(&[5, 30, 200]) },
-            FaultKind::FullDisk => {
-                nodes.retain(|&id| !id.is_gateway() && world.only_copy != Some(id));
-                Ailment::FailingDisk
+            FaultKind::FullDisk => Ailment::FailingDisk,
+            FaultKind::LyingArchive => {
+                let lying = Lying {
+                    percent: dice.pick(&[10, 50, 100]),
+                    habit: dice.percent(60).then(|| dice.roll()),
+                };
+                nodes = vec![dice.pick(&world.archive_ids())];
+                nodes.retain(|&id| self.can_spare(world, id));
+                self.harmed.extend(&nodes);
+                Ailment::Lying(lying)
             }
             FaultKind::Cut => {
                 let (outward, inward) = dice.pick(&CUT_WAYS);
-                let mut others = if dice.percent(60) { world.ids() } else { self.draw_target(world) };
+                let mut others = if dice.percent(60) { world.all_ids() } else { self.draw_target(world) };
                 others.retain(|other| !nodes.contains(other));
                 Ailment::Cut { others, outward, inward }
             }
             FaultKind::CutLeader => {
                 let group = dice.pick(&world.network.groups().collect::<Vec<_>>());
                 nodes = world.leader(group).into_iter().collect();
-                let lost = dice.some_of(world.network.groups().chain([NodeId::GATEWAYS]), 60);
+                let sets = world.archives().0.iter().map(|set| set.name);
+                let lost = dice.some_of(world.network.groups().chain([NodeId::GATEWAYS]).chain(sets), 60);
                 let others = lost.into_iter().filter(|&it| it != group).flat_map(|it| world.members(it));
                 let (outward, inward) = dice.pick(&CUT_WAYS);
                 Ailment::Cut { others: others.collect(), outward, inward }
             }
             FaultKind::BadLink | FaultKind::BadWeather => {
                 if kind == FaultKind::BadWeather {
-                    nodes = world.ids();
+                    nodes = world.all_ids();
                 }
                 let mut maybe = |most| if dice.percent(60) { dice.within(0..=most) } else { 0 };
                 let (loss_percent, repeat_percent) = (maybe(MAX_LOSS_PERCENT), maybe(30));
@@ -256,12 +304,20 @@ impl Faults {
             }
             32..=36 => members,
             37..=38 => groups.into_iter().filter_map(|group| world.leader(group)).collect(),
-            _ => world.ids(),
+            _ if self.dice.percent(50) => world.ids(),
+            _ => world.all_ids(),
         }
     }
 
-    fn stop(&mut self, world: &mut World, mut nodes: Vec<NodeId>, loses_power: bool) {
-        nodes.retain(|&id| world.only_copy != Some(id));
+    /// One, two or all of a set, or every archive.
+    fn draw_archives(&mut self, world: &World) -> Vec<NodeId> {
+        let mut members = world.members(self.dice.pick(&world.archives().0).name);
+        members.sort_by_cached_key(|_| self.dice.roll());
+        members.truncate(self.dice.pick(&[1, 1, 1, 1, 2, 3]));
+        if self.dice.percent(8) { world.archive_ids() } else { members }
+    }
+
+    fn stop(&mut self, world: &mut World, nodes: Vec<NodeId>, loses_power: bool) {
         for &id in &nodes {
             world.stop(id);
             if loses_power {
@@ -274,18 +330,16 @@ impl Faults {
 
     /// Kills `nodes`, and harms the disks of as many as their groups can do without.
     fn harm_disk(&mut self, world: &mut World, mut nodes: Vec<NodeId>, kind: FaultKind) {
-        self.harmed.retain(|&id| !world.is_in_good_standing(id));
-        nodes.retain(|id| !id.is_gateway() && world.changing.get(&id.group).is_none_or(|&voters| voters > 2));
-        nodes.iter().for_each(|&id| world.stop(id));
+        nodes.retain(|id| world.changing.get(&id.group).is_none_or(|&voters| voters > 2));
         for &id in &nodes {
-            let others = self.harmed.iter().filter(|other| other.group == id.group && **other != id).count();
-            let disk = &world.node(id).disk;
-            let voters = world.changing.get(&id.group).copied().unwrap_or(world.members(id.group).len());
-            if 2 * (others + 1) >= voters || world.node(id).conditions.is_disk_failing {
+            let may_be_harmed = self.can_spare(world, id) || id.is_gateway() || is_never_needed(world, id);
+            world.stop(id);
+            if !may_be_harmed || world.node(id).conditions.is_disk_failing {
                 continue;
             }
             tracing::info!("{} ms: {kind:?} the disk of {id}", world.now_ms);
             self.harmed.insert(id);
+            let disk = &world.node(id).disk;
             match (kind, self.backups.get(&id)) {
                 (FaultKind::Corrupt, _) => {
                     let count = self.dice.within(1..=6) as usize;
@@ -297,7 +351,8 @@ impl Faults {
                     let lost = disk.lose_sectors(count, &mut || self.dice.roll());
                     tracing::info!("{} ms: lost the sectors at {lost:?}", world.now_ms);
                 }
-                (FaultKind::RollBack, Some(backup)) => {
+                // A gateway cannot know that it was put back, and would call its notes complete.
+                (FaultKind::RollBack, Some(backup)) if !id.is_gateway() || !has_overrides(world) => {
                     disk.roll_back_to(backup);
                     disk.stop_failing();
                 }
@@ -309,18 +364,43 @@ impl Faults {
 
     fn begin(&mut self, world: &mut World, nodes: Vec<NodeId>, ailment: Ailment) {
         let until_ms = world.now_ms + 1 + self.dice.mostly_small(LONGEST_FAULT_MS);
-        tracing::info!("{} ms: until {until_ms} ms, {nodes:?} {ailment:?}", world.now_ms);
-        self.active.push(Fault { nodes, ailment, until_ms });
+        self.add(world, Fault { nodes, ailment, until_ms });
+    }
+
+    fn add(&mut self, world: &mut World, fault: Fault) {
+        tracing::info!(
+            "{} ms: until {} ms, {:?} {:?}",
+            world.now_ms,
+            fault.until_ms,
+            fault.nodes,
+            fault.ailment
+        );
+        self.active.push(fault);
         self.impose(world);
     }
 
     fn impose(&self, world: &mut World) {
-        for id in world.ids() {
+        for id in world.all_ids() {
             let mut conditions = Conditions::default();
             self.active.iter().for_each(|fault| fault.add_to(&mut conditions, id));
             world.impose(id, conditions);
         }
     }
+}
+
+/// Whether it is a replica in good standing, or an archive that tells the truth and has all that it should.
+pub(crate) fn is_whole(world: &World, id: NodeId) -> bool {
+    let archive = world.node(id).archive().filter(|_| world.node(id).conditions.lying.is_none());
+    world.is_in_good_standing(id) || archive.is_some_and(|it| it.is_serving && it.troubles.is_empty())
+}
+
+/// Whether it is an archive in a run whose groups keep their own disks. All of those may lose theirs at once.
+fn is_never_needed(world: &World, id: NodeId) -> bool {
+    world.archives().has_node(id) && !has_overrides(world)
+}
+
+fn has_overrides(world: &World) -> bool {
+    world.plan.changes.contains(&Change::Override)
 }
 
 impl Fault {
@@ -353,6 +433,7 @@ impl Fault {
             Ailment::SlowChecks { ms } => conditions.slow_checks_ms = ms,
             Ailment::Skew { ms } => conditions.skew_ms = ms,
             Ailment::Veto { percent } => conditions.not_now_percent = percent,
+            Ailment::Lying(lying) => conditions.lying = Some(lying),
         }
     }
 }

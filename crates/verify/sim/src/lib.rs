@@ -25,6 +25,7 @@
 //! number of nodes may be down, frozen or cut off. A process stalls at random within its turns, but
 //! takes no longer over more work, so the simulator says nothing about capacity.
 
+mod archived;
 mod auditor;
 mod bundle_waits;
 mod certificates;
@@ -33,6 +34,7 @@ mod clock_errors;
 mod dice;
 mod disaster;
 mod faults;
+mod given_up;
 mod liar;
 mod monitor;
 mod operator;

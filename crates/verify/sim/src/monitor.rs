@@ -1,9 +1,12 @@
 //! What is checked while the run goes on, by looking inside the nodes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use sb_protocol::{BundleId, Name, NodeId};
-use sb_replica::{ReplicaStatus, Standing};
+use sb_replica::{Protection, ReplicaStatus, Standing};
 
 use crate::{
     Check, Waits,
@@ -28,10 +31,13 @@ pub(crate) struct Monitor {
     /// By group and term.
     leaders: BTreeMap<(Name, u64), u16>,
     /// Who was first seen to have applied a group's log up to an index, and the checksum of its state.
-    states: BTreeMap<(Name, u64), (NodeId, u32)>,
-    /// The furthest that any replica of each group had applied at the last look.
-    applied: BTreeMap<Name, u64>,
-    /// When each replica was first seen to have caught up, after the last fault on it.
+    /// An entry is of one generation, or once it is archived of all.
+    states: BTreeMap<(Name, Option<u64>, u64), (NodeId, u32)>,
+    /// How many restores those are from after.
+    restores: usize,
+    /// The furthest that any replica of each group had applied at the last look, as a generation and an index.
+    applied: BTreeMap<Name, (u64, u64)>,
+    /// When each replica or archive was first seen to have caught up, after the last fault on it.
     caught_up_ms: BTreeMap<NodeId, u64>,
     /// Each group's voters as its last leader had them, and when those were first seen.
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
@@ -56,16 +62,31 @@ impl Monitor {
         }
     }
 
+    /// Lets terms and indexes be used again.
+    pub(crate) fn forget_logs(&mut self) {
+        (self.leaders, self.states, self.applied) = Default::default();
+    }
+
     fn look(&mut self, world: &mut World) {
+        if mem::replace(&mut self.restores, world.given_up.restores_ms.len()) < self.restores {
+            self.forget_logs();
+        }
+        for id in world.archive_ids() {
+            if self.well_since_ms(world, id).is_none()
+                && world.node(id).archive().is_some_and(|it| it.is_serving)
+            {
+                self.caught_up_ms.insert(id, world.now_ms);
+            }
+        }
         let replicas: Vec<_> = world.ids().into_iter().filter_map(|id| world.node(id).replica()).collect();
         for replica in &replicas {
             self.compare(world, replica);
             self.note_health(world, replica);
         }
         world.network.groups().for_each(|group| self.note_voters(world, group));
-        for ReplicaStatus { id, applied_index, .. } in replicas {
+        for ReplicaStatus { id, generation, applied_index, .. } in replicas {
             let applied = self.applied.entry(id.group).or_default();
-            *applied = applied_index.max(*applied);
+            *applied = (generation, applied_index).max(*applied);
         }
     }
 
@@ -73,7 +94,7 @@ impl Monitor {
     fn compare(
         &mut self,
         world: &mut World,
-        &ReplicaStatus { id, leading, term, applied_index, .. }: &ReplicaStatus,
+        &ReplicaStatus { id, leading, term, generation, applied_index, archived_index, .. }: &ReplicaStatus,
     ) {
         if leading
             && let Some(other) =
@@ -82,9 +103,15 @@ impl Monitor {
             world.breach(Check::Agreement, format!("{id} and replica {other} both lead term {term}"));
         }
         let Some(checksum) = world.node(id).role().and_then(|role| role.checksum()) else { return };
-        let (first, expected) = *self.states.entry((id.group, applied_index)).or_insert((id, checksum));
-        if checksum != expected && !world.breaches.iter().any(|breach| breach.check == Check::Agreement) {
-            world.breach(Check::Agreement, format!("{id} and {first} differ after entry {applied_index}"));
+        for generation in
+            [Some(generation)].into_iter().chain((applied_index <= archived_index).then_some(None))
+        {
+            let (first, expected) =
+                *self.states.entry((id.group, generation, applied_index)).or_insert((id, checksum));
+            if checksum != expected && !world.breaches.iter().any(|breach| breach.check == Check::Agreement) {
+                world
+                    .breach(Check::Agreement, format!("{id} and {first} differ after entry {applied_index}"));
+            }
         }
     }
 
@@ -92,7 +119,10 @@ impl Monitor {
         let is_voter = replica.members.iter().any(|it| it.number == replica.id.number && it.voter);
         let has_caught_up = replica.standing == Standing::Good
             && replica.leader.is_some()
-            && self.applied.get(&replica.id.group).is_some_and(|&applied| replica.applied_index >= applied);
+            && self
+                .applied
+                .get(&replica.id.group)
+                .is_some_and(|&applied| (replica.generation, replica.applied_index) >= applied);
         if replica.standing == Standing::Retired {
             // The network file lists it until the operator has seen its removal, but it is part of no majority.
             self.caught_up_ms.remove(&replica.id);
@@ -113,7 +143,10 @@ impl Monitor {
 
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
         // One that has left the file is no longer looked at, and its leader may have died before the look that shows it gone.
-        let undisturbed_ms = world.node(id).undisturbed_since_ms.filter(|_| world.network.has_node(id))?;
+        let undisturbed_ms = world
+            .node(id)
+            .undisturbed_since_ms
+            .filter(|_| world.network.has_node(id) || world.archives().has_node(id))?;
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
     }
 
@@ -127,13 +160,22 @@ impl Monitor {
     /// Whether most of the replicas that the network file lists have been well since before `sent_ms`, or most of the
     /// voters if those have not changed since. The file also lists replicas that are removed, or are yet to vote.
     fn has_had_majority(&self, world: &World, group: Name, sent_ms: u64) -> bool {
-        let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= sent_ms;
-        let are_most_well = |ids: &[NodeId]| {
-            2 * ids.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count()
-                > ids.len()
-        };
         let voters = self.voters.get(&group).filter(|(_, since_ms)| *since_ms <= sent_ms);
-        are_most_well(&world.members(group)) || voters.is_some_and(|(voters, _)| are_most_well(voters))
+        self.are_most_well(world, &world.members(group), sent_ms)
+            || voters.is_some_and(|(voters, _)| self.are_most_well(world, voters, sent_ms))
+    }
+
+    /// The same for the archives of `group`. Bundles need those, and singles do not.
+    pub(crate) fn has_had_archives(&self, world: &World, group: Name, sent_ms: u64) -> bool {
+        world
+            .archives()
+            .serving(group)
+            .is_some_and(|set| self.are_most_well(world, &world.members(set.name), sent_ms))
+    }
+
+    fn are_most_well(&self, world: &World, ids: &[NodeId], sent_ms: u64) -> bool {
+        let well_since_ms = ids.iter().filter_map(|&id| self.well_since_ms(world, id));
+        2 * well_since_ms.filter(|since_ms| since_ms + HEALTHY_BEFORE_MS <= sent_ms).count() > ids.len()
     }
 
     fn judge_wait(&mut self, world: &mut World, clients: &Clients, id: BundleId) {
@@ -158,12 +200,18 @@ impl Monitor {
 pub(crate) fn unrest(world: &World) -> Option<String> {
     let unrest_of = |id: NodeId| {
         let Some(role) = world.node(id).role() else { return Some(format!("{id} to run")) };
+        if let Some(archive) = world.node(id).archive() {
+            return archive.troubles.first().map(|trouble| format!("{id}, which says that {trouble}"));
+        }
         let status = role.status()?;
         let leader_has = world.leader(id.group).and_then(|leader| world.node(leader).replica());
         let is_level = leader_has.is_some_and(|leader| leader.applied_index == status.replica.applied_index);
         let awaited = match status.replica.waiting_for {
             Some(awaited) => awaited,
             None if status.replica.lacks_history => "its history".into(),
+            None if status.replica.leading && status.replica.protection != Protection::Protected => {
+                "its log archived".into()
+            }
             None if !is_level => "the entries that its leader has applied".into(),
             None if status.pulse.pending > 0 => {
                 format!("the outcomes of {} transactions", status.pulse.pending)
@@ -176,7 +224,7 @@ pub(crate) fn unrest(world: &World) -> Option<String> {
         };
         Some(format!("{id} to have {awaited}"))
     };
-    world.ids().into_iter().find_map(unrest_of)
+    world.all_ids().into_iter().find_map(unrest_of)
 }
 
 #[cfg(test)]

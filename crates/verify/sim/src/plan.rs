@@ -6,7 +6,8 @@ use clap::ValueEnum;
 use sb_execution::size::{COUNTER_BYTES, cell_bytes};
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
-    Address, BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, NodeId, ScarceEvent, Wallet,
+    Address, ArchiveSet, ArchiveSets, BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network,
+    NodeId, ScarceEvent, Wallet,
     action::{
         ANYONE,
         kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
@@ -42,6 +43,9 @@ pub struct Focus {
     /// Have the operator make these changes in every seed, instead of those that it draws.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub changes: Option<Vec<Change>>,
+    /// Have so many faults in a hundred come with another on archives, instead of as many as a seed draws.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(..=100))]
+    pub archive_faults_percent: Option<u64>,
     /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
     #[arg(long)]
     pub delay_ms: Option<u64>,
@@ -92,6 +96,7 @@ pub(crate) struct Plan {
     pub(crate) seed: u64,
     /// As it is founded.
     pub(crate) network: Arc<Network>,
+    pub(crate) archives: ArchiveSets,
     pub(crate) genesis: Arc<Genesis>,
     /// The keys of the issuer, the users and the merchants, in that order.
     pub(crate) wallets: Vec<Wallet>,
@@ -112,6 +117,8 @@ pub(crate) struct Plan {
     pub(crate) faults: Vec<FaultKind>,
     /// The mean time between two faults.
     pub(crate) fault_gap_ms: u64,
+    /// How many of those come with another on archives.
+    pub(crate) archive_faults_percent: u64,
     pub(crate) changes: Vec<Change>,
     pub(crate) has_hang_ups: bool,
     pub(crate) episode: Option<Episode>,
@@ -158,6 +165,8 @@ impl Plan {
         Self {
             seed,
             policies: fussy.into_iter().map(|ledger| (ledger.name, draw_policy(dice, &genesis))).collect(),
+            archives: archive_sets(&network, 1, |_| 0),
+            archive_faults_percent: 0,
             network: Arc::new(network),
             genesis: Arc::new(genesis),
             wallets,
@@ -181,6 +190,7 @@ impl Plan {
         }
         .with_stalls(focus)
         .with_inward_loss(focus)
+        .with_archives(focus)
         .narrowed(focus)
         .with_episode(focus)
         .with_later_changes(focus)
@@ -190,6 +200,8 @@ impl Plan {
     pub(crate) fn calm(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self {
             seed,
+            archives: archive_sets(&network, 1, |_| 0),
+            archive_faults_percent: 0,
             network: Arc::new(network),
             genesis: Arc::new(genesis),
             wallets: Vec::new(),
@@ -233,6 +245,27 @@ impl Plan {
         self
     }
 
+    /// So have the sets of archives, and their faults. Any set but the first may have one archive alone.
+    fn with_archives(mut self, focus: &Focus) -> Self {
+        let (kind, dice) = (FaultKind::LyingArchive, &mut Dice::new(self.seed, "archives"));
+        if focus.fault_kinds.is_none_or(|kinds| kinds > kind as usize) {
+            let count = dice.pick(&[1, 1, 1, 2, 3]);
+            self.archives =
+                archive_sets(
+                    &self.network,
+                    count,
+                    |place| if place < count { place } else { dice.below(count) },
+                );
+            self.archives.0[1..].iter_mut().for_each(|set| set.members.truncate(dice.pick(&[1, 3, 3, 3])));
+            self.archive_faults_percent = dice.pick(&[0, 15, 30, 60]);
+            self.faults.extend((!self.faults.is_empty() && dice.percent(40)).then_some(kind));
+        }
+        Self {
+            archive_faults_percent: focus.archive_faults_percent.unwrap_or(self.archive_faults_percent),
+            ..self
+        }
+    }
+
     /// It has dice of its own, and leaves alone a seed that was narrowed to other faults.
     fn with_episode(mut self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "wrong clocks");
@@ -252,6 +285,7 @@ impl Plan {
         let dice = &mut Dice::new(self.seed, "later changes");
         if focus.changes.is_none() && focus.fault_kinds.is_none() && self.episode.is_none() {
             self.changes.extend(dice.some_of([Change::RaiseRetention, Change::ReplaceInOutage], 4));
+            self.changes.extend(dice.some_of([Change::ReplaceArchive, Change::Override, Change::Restore], 8));
         }
         let retention_s = focus.retention_s.or(self.network.retention_s);
         let retention_s = retention_s.or(self.changes.contains(&Change::RaiseRetention).then_some(4));
@@ -270,7 +304,10 @@ impl Plan {
     /// Whether no machine fails.
     pub(crate) fn is_calm(&self) -> bool {
         let loses_machines = |change: &Change| {
-            matches!(change, Change::ReplaceMachine | Change::Override | Change::ReplaceInOutage)
+            matches!(
+                change,
+                Change::ReplaceMachine | Change::Override | Change::ReplaceInOutage | Change::Restore
+            )
         };
         self.faults.is_empty() && self.episode.is_none() && !self.changes.iter().any(loses_machines)
     }
@@ -311,10 +348,14 @@ impl fmt::Display for Plan {
             gateways.len()
         )?;
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
+        for ArchiveSet { name, members, groups } in &self.archives.0 {
+            write!(f, "{name} x{} for {groups:?}; ", members.len())?;
+        }
         let openness = if self.is_closed() { "closed" } else { "open" };
         write!(f, "{openness}, state cap {} bytes; ", self.genesis.state_cap_bytes)?;
         write!(f, "{} tx/s for {} ms; ", self.transactions_per_s, self.storm_ms)?;
-        write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)?;
+        write!(f, "{:?} every {} ms, ", self.faults, self.fault_gap_ms)?;
+        write!(f, "{}% on archives too; changes {:?}", self.archive_faults_percent, self.changes)?;
         self.short_stalls_one_in
             .iter()
             .try_for_each(|calls| write!(f, "; a short stall in {calls} calls"))?;
@@ -344,6 +385,18 @@ fn draw_network(dice: &mut Dice) -> Network {
         builders: (0..builders).map(|number| builder_info(number, members(), 0)).collect(),
         gateways: (0..gateways).collect(),
     }
+}
+
+/// So many sets of three. `set_of` gives the number of a group's set, by the group's place.
+fn archive_sets(network: &Network, count: u64, mut set_of: impl FnMut(u64) -> u64) -> ArchiveSets {
+    let set = |number| ArchiveSet {
+        name: Name::new(&format!("archive-{number}")),
+        members: vec![0, 1, 2],
+        groups: Vec::new(),
+    };
+    let mut sets = Vec::from_iter((0..count).map(set));
+    (0..).zip(network.groups()).for_each(|(place, group)| sets[set_of(place) as usize].groups.push(group));
+    ArchiveSets(sets)
 }
 
 fn draw_limits(dice: &mut Dice, genesis: &mut Genesis) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_audit::{Allowances, Options, Setting};
 use sb_ledger::BlockSize;
-use sb_protocol::{Block, BundleId, Failure, Header, LedgerInfo, Reason, Status};
+use sb_protocol::{Block, BundleId, Failure, Header, LedgerInfo, Name, Reason, Status};
 
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
@@ -36,10 +36,15 @@ const OUTLIVES_MS: u64 = 15_000;
 /// Between two transactions of wallets whose clocks are wrong.
 const WRONG_WALLET_GAP_MS: u64 = 311;
 
-struct Run {
-    world: World,
-    clients: Clients,
-    operator: Operator,
+/// A run that has had more inputs than this, and than [`MAX_EVENTS_PER_MS`] since it began, would not end in any useful time.
+const MAX_EVENTS: u64 = 5_000_000;
+const MAX_EVENTS_PER_MS: u64 = 50;
+
+pub(crate) struct Run {
+    pub(crate) world: World,
+    pub(crate) clients: Clients,
+    pub(crate) operator: Operator,
+    pub(crate) faults: Faults,
     monitor: Monitor,
     bundle_waits: BundleWaits,
     clocks: WrongClocks,
@@ -54,6 +59,7 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
     let mut run = Run {
         clients: Clients::new(plan.clone()),
         operator: Operator::new(&plan),
+        faults: Faults::new(seed),
         monitor: Monitor::default(),
         bundle_waits: BundleWaits::default(),
         clocks: WrongClocks::default(),
@@ -64,14 +70,27 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
     if run.world.plan.episode.is_some() {
         run.outlast_episode();
     }
-    run.recover();
-    run.fetch_chains();
-    run.check()
+    let mut breaches = run.settle_and_check();
+    if run.world.plan.is_calm() {
+        breaches.extend(run.clients.chains.values().find_map(|fetch| missed_slot(&fetch.blocks)));
+    }
+    let mut tally = run.tally();
+    if run.world.plan.has_disaster && breaches.is_empty() {
+        let ending = Disaster::new(&mut run).run();
+        tally.disasters.extend(ending.map(|ending| (ending, 1)));
+        run.monitor.forget_logs();
+        breaches = if ending.is_some() { run.settle_and_check() } else { Vec::new() };
+    }
+    let chains = run.chains();
+    let Run { mut world, .. } = run;
+    certificates::check(&mut world, &chains);
+    breaches.append(&mut world.breaches);
+    Outcome { seed, breaches, tally: Tally { points: world.reached, ..tally }, trace: world.trace.finalize() }
 }
 
 impl Run {
     fn tick(&mut self) {
-        let Self { world, clients, operator, monitor, bundle_waits, clocks, .. } = self;
+        let Self { world, clients, operator, faults, monitor, bundle_waits, clocks, .. } = self;
         let skipped_ms = clocks.skipped_ms;
         clocks.tick(world);
         if clocks.skipped_ms > skipped_ms {
@@ -80,7 +99,15 @@ impl Run {
         world.tick();
         Liar::tick(world);
         clients.tick(world);
-        operator.tick(world);
+        operator.tick(world, faults);
+        faults.expire(world);
+        let most_events = MAX_EVENTS.max(MAX_EVENTS_PER_MS * (world.now_ms - clocks.skipped_ms));
+        assert!(
+            world.events < most_events,
+            "the run does not end: at {} ms it waits for {:?}",
+            world.now_ms,
+            operator.unfinished().or_else(|| monitor::unrest(world))
+        );
         monitor.tick(world, clients, clocks);
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
             bundle_waits.look(world, clients, monitor, clocks);
@@ -168,12 +195,11 @@ impl Run {
     }
 
     fn storm(&mut self) {
-        let mut faults = Faults::new(self.world.plan.seed);
         while self.world.now_ms < self.world.plan.storm_ms {
             self.tick_with_traffic();
-            faults.tick(&mut self.world);
+            self.faults.tick(&mut self.world);
         }
-        faults.heal(&mut self.world);
+        self.faults.heal(&mut self.world);
         Liar::stop(&mut self.world);
         // A change is under load to its end, and a new builder group gets its share.
         let is_changing = |run: &Self| {
@@ -243,56 +269,54 @@ impl Run {
         true
     }
 
-    fn check(self) -> Outcome {
-        let Self { mut world, mut clients, mut operator, monitor, bundle_waits, clocks, .. } = self;
+    fn chains(&self) -> BTreeMap<Name, Vec<Block>> {
+        self.clients.chains.iter().map(|(&ledger, fetch)| (ledger, fetch.blocks.clone())).collect()
+    }
+
+    /// Lets the network come to rest, and checks all that the clients have seen since the run began.
+    fn settle_and_check(&mut self) -> Vec<Breach> {
+        self.recover();
+        self.fetch_chains();
+        let Self { world, clients, clocks, .. } = &*self;
         let plan = &world.plan;
         let allowances = Allowances {
             group_clocks_ms: CLOCK_SLACK_MS,
-            wrong_times: wrong_times(&world),
-            overrides: world.overrides.iter().map(|&(group, at_ms)| (group, EPOCH_MS + at_ms)).collect(),
-            founded_ahead: clocks.founded_ahead(&world),
-            witnesses_ahead: [clocks.witnesses_ahead(&world), misled_by_the_liar(&world)].concat(),
+            wrong_times: wrong_times(world),
+            recoveries: world.given_up.recoveries.clone(),
+            restores_ms: world.given_up.restores_ms.clone(),
+            founded_ahead: clocks.founded_ahead(world),
+            witnesses_ahead: [clocks.witnesses_ahead(world), misled_by_the_liar(world)].concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };
         let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };
-        let chains = mem::take(&mut clients.chains).into_iter().map(|(ledger, fetch)| (ledger, fetch.blocks));
-        let (chains, options): (BTreeMap<_, _>, _) =
-            (chains.collect(), Options { threads: 1, window_ms: None, liar: plan.lying_group() });
+        let options = Options { threads: 1, window_ms: None, liar: plan.lying_group() };
         let verdict =
-            sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
-        // A disaster goes on with the clients' calls, whose answers this would take.
-        if !world.plan.has_disaster {
-            certificates::check(&mut world, &chains);
-        }
+            sb_audit::check(&setting, &clients.record, &self.chains(), &options).expect("all is in memory");
         let broken = verdict.violations.into_iter().map(Breach::from);
-        let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
-        if world.plan.is_calm() {
-            breaches.extend(chains.values().find_map(|blocks| missed_slot(blocks)));
-        }
+        let mut breaches: Vec<_> = broken.chain(mem::take(&mut self.world.breaches)).collect();
         if breaches.is_empty() {
             let unchecked = verdict.unchecked.keys().cloned();
             breaches.extend(unchecked.map(|detail| Breach { check: Check::Unchecked, detail }));
         }
+        breaches
+    }
 
+    /// Takes what has been counted so far.
+    fn tally(&mut self) -> Tally {
+        let Self { world, clients, operator, monitor, bundle_waits, clocks, .. } = self;
         let mut tally = Tally {
             seeds: 1,
             simulated_ms: world.now_ms - clocks.skipped_ms,
-            healthy_singles: monitor.healthy_singles,
-            healthy_bundles: bundle_waits.waits,
+            healthy_singles: mem::take(&mut monitor.healthy_singles),
+            healthy_bundles: mem::take(&mut bundle_waits.waits),
             pruned_statuses: clients.pruned_statuses,
-            lies: world.liar.take().map(|liar| liar.told).unwrap_or_default(),
+            lies: world.liar.as_ref().map(|liar| liar.told.clone()).unwrap_or_default(),
             ..Tally::default()
         };
         operator.changes_made.drain(..).for_each(|change| *tally.changes.entry(change).or_default() += 1);
         clients.transactions.values().for_each(|it| tally.count(&it.signed.bundle, it.outcome));
-        if world.plan.has_disaster && breaches.is_empty() {
-            let ending = Disaster::new(&mut world, &mut clients, &mut operator).run();
-            tally.disasters.extend(ending.map(|ending| (ending, 1)));
-            breaches = mem::take(&mut world.breaches);
-        }
-        tally.points = world.reached;
-        Outcome { seed: world.plan.seed, breaches, tally, trace: world.trace.finalize() }
+        tally
     }
 }
 

@@ -206,7 +206,7 @@ impl Story {
 
     /// Every node of that revision: the archives, the replicas and then the gateways.
     pub fn nodes(&self) -> Vec<NodeId> {
-        [self.archives(), self.world.ids()].concat()
+        self.world.all_ids()
     }
 
     /// What a replica says of itself, if it runs.
@@ -226,11 +226,7 @@ impl Story {
 
     /// What an archive says of itself, if it runs.
     pub fn archive(&self, id: NodeId) -> Option<sb_archive::ArchiveStatus> {
-        if let crate::world::Role::Archive(archive) = self.world.node(id).role()? {
-            Some(archive.status())
-        } else {
-            None
-        }
+        self.world.node(id).archive()
     }
 
     /// How often any node has reached `point`.

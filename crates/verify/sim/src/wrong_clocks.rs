@@ -206,7 +206,7 @@ impl WrongClocks {
         self.look(world);
         match world.plan.episode {
             Some(Episode::WeekOff) if world.now_ms > world.plan.storm_ms && !self.has_ended() => {
-                self.strike(world, world.ids());
+                self.strike(world, world.all_ids());
                 self.nodes.iter().for_each(|&id| world.stop(id));
                 world.now_ms += WEEK_MS;
                 reboot(world, &self.nodes);
@@ -266,6 +266,7 @@ impl WrongClocks {
 /// One, a majority or all of the machines of one group or of several. A real host runs a replica of each.
 fn draw_nodes(world: &World) -> Vec<NodeId> {
     let dice = &mut Dice::new(world.plan.seed, "machines with wrong clocks");
+    let sets = world.archives().0.iter().map(|set| set.name);
     let all: Vec<Name> = world.network.groups().chain([NodeId::GATEWAYS]).collect();
     let groups = match dice.below(5) {
         0 | 1 => vec![dice.pick(&all)],
@@ -282,7 +283,7 @@ fn draw_nodes(world: &World) -> Vec<NodeId> {
         };
         members.into_iter().take(count)
     };
-    groups.into_iter().flat_map(of_group).collect()
+    groups.into_iter().chain(dice.some_of(sets, 50)).flat_map(of_group).collect()
 }
 
 fn has_kept_time(world: &World, group: Name) -> bool {

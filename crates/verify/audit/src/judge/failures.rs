@@ -36,7 +36,7 @@ impl Judge<'_> {
             (Reason::Expired, _) => Some(self.had_expired(id, known)),
             (Reason::Vetoed, _) => Some(allowances.never_policy),
             (Reason::Overridden, _) => Some(false),
-(Reason::Lost, _) => Some(allowances.lists_as_lost(audit.network, &id)),
+            (Reason::Lost, _) => Some(allowances.lists_as_lost(audit.network, &id)),
             (_, None) => None,
             (Reason::Cancelled, _) => {
                 Some(audit.index.cancelled_ms(&id) <= audit.surely_after(known.outcome_ms))

@@ -184,7 +184,8 @@ impl Story {
         let SignedBundle { bundle, signatures } =
             self.sent.iter().find(|sent| sent.id == id).unwrap().signed.clone();
         let part = CheckedBundle { id, bundle, signatures };
-        let place = |ledger| Place { ledger, slot, part: part.clone(), void_until_ms, is_in_own_section: false };
+        let place =
+            |ledger| Place { ledger, slot, part: part.clone(), void_until_ms, is_in_own_section: false };
         self.places.extend(part.bundle.ledgers().into_iter().map(place));
     }
 

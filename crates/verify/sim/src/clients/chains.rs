@@ -8,7 +8,7 @@ use sb_client::{
 };
 use sb_protocol::{Block, Name};
 
-use super::{Clients, Errand, RETRY_MS};
+use super::{Clients, Errand, OpenCall, RETRY_MS};
 use crate::world::World;
 
 /// One ledger's chain, as far as it has been fetched.
@@ -17,6 +17,10 @@ pub(crate) struct Fetch {
     /// Without a gap: those before a block that was pruned unseen are dropped.
     pub(crate) blocks: Vec<Block>,
     height: u64,
+    /// When each height was fetched, from the first.
+    fetched_ms: Vec<u64>,
+    /// An answer to an earlier call may be of a past that was given up.
+    rewound_ms: u64,
 }
 
 impl Fetch {
@@ -41,9 +45,28 @@ impl Clients {
         }
     }
 
-    pub(super) fn fetched(&mut self, world: &World, ledger: Name, answer: Result<Reply, ApiError>) {
+    /// Drops the blocks that a recovery or a restore may have taken back.
+    pub(super) fn rewind_chains(&mut self, world: &mut World) {
+        for (ledger, from_ms) in world.given_up.stale_chains.drain(..) {
+            let Some(fetch) = self.chains.get_mut(&ledger) else { continue };
+            fetch.fetched_ms.retain(|&at_ms| at_ms < from_ms);
+            (fetch.height, fetch.rewound_ms) = (fetch.fetched_ms.len() as u64, world.now_ms);
+            fetch.blocks.retain(|block| block.seal.header.height <= fetch.height);
+        }
+    }
+
+    pub(super) fn fetched(
+        &mut self,
+        world: &World,
+        call: &OpenCall,
+        ledger: Name,
+        answer: Result<Reply, ApiError>,
+    ) {
         let fetch = self.chains.get_mut(&ledger).expect("it is followed");
         match answer {
+            _ if call.asked_ms < fetch.rewound_ms => {
+                return self.put_off(world.now_ms, Errand::Fetch(ledger));
+            }
             Ok(Reply::GetBlock(block)) => fetch.blocks.push(block),
             Err(ApiError::Pruned) => fetch.blocks.clear(),
             _ => {
@@ -52,6 +75,7 @@ impl Clients {
             }
         }
         fetch.height += 1;
+        fetch.fetched_ms.push(world.now_ms);
         self.put_off(world.now_ms, Errand::Fetch(ledger));
     }
 }

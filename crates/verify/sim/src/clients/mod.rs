@@ -18,7 +18,7 @@ use std::{
 pub(crate) use chains::Fetch;
 use sb_audit::{Call, Record, Seen};
 use sb_client::{
-    ApiError,
+    ApiError, Notice,
     api::{Reply, Request},
 };
 use sb_gateway::{CallId, Origin, Output};
@@ -104,6 +104,7 @@ impl Clients {
 
     /// Takes in what the gateways have said, and makes the calls that are due.
     pub(crate) fn tick(&mut self, world: &mut World) {
+        self.rewind_chains(world);
         for (gateway, news) in std::mem::take(&mut world.news) {
             match news {
                 News::Output(Output::Answer(call, answer)) => {
@@ -111,8 +112,12 @@ impl Clients {
                     self.answered(world, call, answer);
                 }
                 News::Output(Output::Outcomes(_, notices)) => {
-                    let reports = notices.into_iter().filter_map(sb_client::Notice::report);
-                    reports.for_each(|report| self.notified(world, gateway, report));
+                    for notice in notices {
+                        match notice {
+                            Notice::Report(report) => self.notified(world, gateway, report),
+                            Notice::Untold { id, error } => self.untold(world, gateway, id, &error),
+                        }
+                    }
                 }
                 News::HungUp => self.hung_up(world, gateway),
             }
@@ -184,7 +189,7 @@ impl Clients {
         match &call.errand {
             &Errand::Send { id, notify } => self.attempted(world, &call, (id, notify), answer),
             &Errand::Wait(id) => self.waited(world, &call, id, answer),
-            &Errand::Fetch(ledger) => self.fetched(world, ledger, answer),
+            &Errand::Fetch(ledger) => self.fetched(world, &call, ledger, answer),
             Errand::Read(request) => self.read(world, &call, request, answer),
         }
     }

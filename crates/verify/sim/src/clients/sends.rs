@@ -5,7 +5,7 @@ use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
 };
-use sb_protocol::{BundleId, LedgerInfo, Name, Network, NodeId, Refusal, SignedBundle, Status};
+use sb_protocol::{BundleId, LedgerInfo, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status};
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
@@ -179,6 +179,10 @@ impl Clients {
                 self.transaction(id).answered_ms.get_or_insert(world.now_ms);
                 Answer::Refused(refusal)
             }
+            Err(error) if is_in_doubt(world, &id, &error) => {
+                self.transaction(id).answered_ms.get_or_insert(world.now_ms);
+                Answer::Unknown
+            }
             Err(error) => {
                 self.go_on(world, call, (id, Errand::Send { id, notify }), RETRY_MS);
                 match error {
@@ -221,7 +225,19 @@ impl Clients {
                     self.go_on(world, call, (id, Errand::Wait(id)), 0);
                 }
             }
+            Err(error) if is_in_doubt(world, &id, &error) => {
+                self.go_on(world, call, (id, Errand::Send { id, notify: false }), RETRY_MS);
+            }
             _ => self.go_on(world, call, (id, Errand::Wait(id)), RETRY_MS),
+        }
+    }
+
+    /// Sends again what a subscription calls in doubt.
+    pub(super) fn untold(&mut self, world: &World, gateway: u16, id: BundleId, error: &ApiError) {
+        if is_in_doubt(world, &id, error)
+            && self.subscribed.extract_if(.., |it| *it == (gateway, id)).count() > 0
+        {
+            self.put_off(world.now_ms + RETRY_MS, Errand::Send { id, notify: true });
         }
     }
 
@@ -254,8 +270,15 @@ impl Clients {
             self.transaction(id).outcome = Some(status);
             self.transaction(id).answered_ms.get_or_insert(world.now_ms);
             self.look_for_halves(world, id);
+        } else if matches!(status, Status::Failed(failure) if failure.reason == Reason::Lost) {
+            self.transaction(id).outcome = Some(status);
         }
     }
+}
+
+/// Whether `error` says that `id` may have been in a past that was given up, and that can be true.
+fn is_in_doubt(world: &World, id: &BundleId, error: &ApiError) -> bool {
+    *error == ApiError::InDoubt && world.given_up.may_leave_in_doubt(&world.network, id)
 }
 
 /// Whether the gateway or some group had yet to hear of a new `ledger`. Rule 11 says to send again.

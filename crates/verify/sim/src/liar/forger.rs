@@ -22,17 +22,30 @@ const LONGEST_LIST_MEMORY_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct Forger {
-    /// By type and variant, newest first.
-    overheard: BTreeMap<&'static str, BTreeMap<&'static str, VecDeque<Rc<Field>>>>,
+    /// By type. Its variants are in the order in which they were first heard, and their values newest first.
+    overheard: BTreeMap<&'static str, Vec<VecDeque<Rc<Field>>>>,
+    /// Numbers the labels in the order in which they were first heard. No draw depends on what a type or a field is
+    /// called, so renaming one leaves every seed as it was.
+    labels: BTreeMap<Label, u64>,
 }
+
+/// The names of a field and of its type.
+type Label = (&'static str, &'static str);
 
 impl Forger {
     /// Remembers the fields below `field`.
     pub(super) fn overhear(&mut self, field: &Field) {
         for child in field.children().iter().take(REMEMBERED) {
-            let alike = self.overheard.entry(child.of_type).or_default().entry(child.variant).or_default();
-            alike.push_front(child.clone());
-            alike.truncate(REMEMBERED);
+            let count = self.labels.len() as u64;
+            self.labels.entry((child.name, child.of_type)).or_insert(count);
+            let variants = self.overheard.entry(child.of_type).or_default();
+            match variants.iter_mut().find(|alike| alike[0].variant == child.variant) {
+                Some(alike) => {
+                    alike.push_front(child.clone());
+                    alike.truncate(REMEMBERED);
+                }
+                None => variants.push([child.clone()].into()),
+            }
             self.overhear(child);
         }
     }
@@ -41,7 +54,7 @@ impl Forger {
     /// same way, so that a lie can be kept up.
     pub(super) fn alter(&self, message: &mut Field, habit: u64) {
         let dice = &mut Dice::new(habit, "alter");
-        let Some(field) = choose(message, dice, |_| true) else { return };
+        let Some(field) = self.choose(message, dice, |_| true) else { return };
         let other = self.other_like(field, dice);
         match &mut field.shape {
             Shape::Number { value, most } if dice.percent(85) => *value = extreme(*value, *most, dice),
@@ -69,10 +82,10 @@ impl Forger {
     }
 
     /// Makes one list of `message` as long as the transport will carry. Says whether it has one.
-    pub(super) fn inflate(message: &mut Field, dice: &mut Dice) -> bool {
+    pub(super) fn inflate(&self, message: &mut Field, dice: &mut Dice) -> bool {
         let room_bytes = MAX_MESSAGE_BYTES.saturating_sub(message.encode().len() + size_of::<u64>());
         let is_list = |it: &Field| matches!(&it.shape, Shape::List { items, most: 2.. } if !items.is_empty());
-        let Some(list) = choose(message, dice, is_list) else { return false };
+        let Some(list) = self.choose(message, dice, is_list) else { return false };
         let item = dice.pick(list.children());
         let count = (room_bytes / item.encode().len().max(1))
             .min(LONGEST_LIST_MEMORY_BYTES / item.memory_bytes.max(1));
@@ -83,31 +96,32 @@ impl Forger {
 
     /// Each variant is as likely as any other, however seldom it is sent.
     fn other_like(&self, field: &Field, dice: &mut Dice) -> Option<Rc<Field>> {
-        let variants: Vec<_> = self.overheard.get(field.of_type)?.values().collect();
-        let alike = dice.pick(&variants);
+        let variants = self.overheard.get(field.of_type)?;
+        let alike = &variants[dice.below(variants.len() as u64) as usize];
         Some(alike[dice.mostly_small(alike.len() as u64 - 1) as usize].clone())
     }
-}
 
-/// A field below `message` that `fits`. Each name and type is as likely as any other, however many
-/// fields have it, and the same dice prefer the same ones in every message.
-fn choose<'a>(
-    message: &'a mut Field,
-    dice: &mut Dice,
-    fits: impl Fn(&Field) -> bool,
-) -> Option<&'a mut Field> {
-    let mut paths = BTreeMap::<_, Vec<_>>::new();
-    message.walk(&mut Vec::new(), &mut |path, field| {
-        if !path.is_empty() && fits(field) {
-            paths.entry((field.name, field.of_type)).or_default().push(path.to_vec());
-        }
-    });
-    let taste = dice.roll();
-    let rank = |(name, of_type): (&str, &str)| {
-        Hasher::new("field").number(taste).bytes(name.as_bytes()).bytes(of_type.as_bytes()).finish()
-    };
-    let (_, alike) = paths.into_iter().min_by_key(|&(label, _)| rank(label))?;
-    Some(message.at_mut(&dice.pick(&alike)))
+    /// A field below `message` that `fits`. Each label is as likely as any other, however many fields have it, and
+    /// the same dice prefer the same ones in every message.
+    fn choose<'a>(
+        &self,
+        message: &'a mut Field,
+        dice: &mut Dice,
+        fits: impl Fn(&Field) -> bool,
+    ) -> Option<&'a mut Field> {
+        let (mut paths, mut unheard) = (BTreeMap::<u64, Vec<_>>::new(), BTreeMap::new());
+        message.walk(&mut Vec::new(), &mut |path, field| {
+            if !path.is_empty() && fits(field) {
+                let (label, next) = ((field.name, field.of_type), u64::MAX - unheard.len() as u64);
+                let number = self.labels.get(&label).unwrap_or_else(|| unheard.entry(label).or_insert(next));
+                paths.entry(*number).or_default().push(path.to_vec());
+            }
+        });
+        let taste = dice.roll();
+        let rank = |number| Hasher::new("field").number(taste).number(number).finish();
+        let (_, alike) = paths.into_iter().min_by_key(|&(number, _)| rank(number))?;
+        Some(message.at_mut(&dice.pick(&alike)))
+    }
 }
 
 /// A number close to `value`, or at the edge of some range.
@@ -117,4 +131,39 @@ fn extreme(value: u64, most: u64, dice: &mut Dice) -> u64 {
     let edges = [0, 0, 1, most, most, most - 1, power, power - 1];
     let near = [step, stride].map(|by| [value.wrapping_add(by), value.wrapping_sub(by)]);
     dice.pick(&[&edges[..], near.as_flattened()].concat()) & most
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Serialize;
+
+    use super::*;
+
+    fn lies_about(message: &impl Serialize) -> Vec<Vec<u8>> {
+        let (mut forger, honest) = (Forger::default(), Field::of("", message));
+        forger.overhear(&honest);
+        let lie = |habit| {
+            let mut fields = honest.clone();
+            forger.alter(&mut fields, habit);
+            fields.encode()
+        };
+        (0..100).map(lie).collect()
+    }
+
+    #[test]
+    fn the_names_of_types_fields_and_variants_change_no_lie() {
+        #[derive(Serialize)]
+        enum Before {
+            Ask { height: u64, count: u32 },
+            Tell(u16),
+        }
+        #[derive(Serialize)]
+        enum After {
+            Request { block: u64, length: u32 },
+            Answer(u16),
+        }
+        let lies = lies_about(&[Before::Ask { height: 7, count: 8 }, Before::Tell(9)]);
+        assert_eq!(lies, lies_about(&[After::Request { block: 7, length: 8 }, After::Answer(9)]));
+        assert!(lies.iter().any(|lie| *lie != lies[0]));
+    }
 }

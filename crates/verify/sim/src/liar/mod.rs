@@ -12,6 +12,7 @@
 //! It stops at the healing, and a builder group then voids what it has left open, so that the chains can
 //! be fetched.
 
+mod archives;
 mod field;
 mod forger;
 mod plan;
@@ -23,8 +24,11 @@ use sb_group::{Message, Request, SignedMark};
 use sb_host::{Bytes, Channel};
 use sb_protocol::{Name, Network, NodeId, SignedBundle, wire};
 
-pub(crate) use self::plan::LiarPlan;
 pub use self::plan::{LiarRole, Lie};
+pub(crate) use self::{
+    archives::{Lying, LyingArchives},
+    plan::LiarPlan,
+};
 use self::{field::Field, forger::Forger, scripts::Scripts};
 use crate::{
     dice::Dice,
@@ -297,7 +301,7 @@ impl Liar {
                 let mut fields = Field::of("", &message);
                 let subject = subject_of(&fields);
                 let has_turn = self.inflated.len() < MAX_INFLATED && !self.inflated.contains(&subject);
-                return (has_turn && Forger::inflate(&mut fields, dice)).then(|| {
+                return (has_turn && self.forger.inflate(&mut fields, dice)).then(|| {
                     self.inflated.push(subject);
                     fields.encode()
                 });

@@ -1,23 +1,18 @@
 //! Which archives a simulated network has.
 
-use sb_protocol::{ArchiveSet, ArchiveSets, Network, NodeId};
+use sb_protocol::{ArchiveSets, NodeId};
 
 use super::World;
-use crate::Story;
-
-/// Three archives, which serve every group of `network`.
-pub(super) fn one_set(network: &Network) -> ArchiveSets {
-    ArchiveSets(vec![ArchiveSet {
-        name: Story::ARCHIVES,
-        members: vec![0, 1, 2],
-        groups: network.groups().collect(),
-    }])
-}
 
 impl World {
     /// The sets of archives in the newest revision.
     pub(crate) fn archives(&self) -> &ArchiveSets {
         &self.archives[&self.network.revision]
+    }
+
+    /// Every node of the newest revision: the archives, the replicas and then the gateways.
+    pub(crate) fn all_ids(&self) -> Vec<NodeId> {
+        [self.archive_ids(), self.ids()].concat()
     }
 
     /// Every archive of the newest revision.

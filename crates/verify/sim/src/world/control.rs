@@ -49,6 +49,11 @@ impl World {
             .is_some_and(|replica| replica.standing == Standing::Good && !replica.lacks_history)
     }
 
+    /// No machine has ever had this number, or a later one.
+    pub(crate) fn unused_number(&self) -> u16 {
+        self.nodes.iter().map(|node| node.id.number + 1).max().unwrap_or(0)
+    }
+
     /// Starts a new machine, whose disk is empty unless it is one of its group's founders.
     pub(crate) fn add_node(&mut self, id: NodeId, is_founder: bool) {
         let disk = Arc::new(MemoryDisk::new());
@@ -238,6 +243,12 @@ impl World {
         status.is_some_and(|status| status.pulse.revision == self.network.revision)
     }
 
+    /// Keeps a machine down, whatever the faults do.
+    pub(crate) fn switch_off(&mut self, id: NodeId) {
+        self.switched_off.insert(id);
+        self.stop(id);
+    }
+
     /// Lets a machine that was switched off, or taken for dead, run again on the disk and the file that it has.
     pub(crate) fn bring_back(&mut self, id: NodeId) {
         self.switched_off.remove(&id);
@@ -259,14 +270,7 @@ impl World {
         let answer = self.turn(place, |role, host| Ok(role.operate(host, operation)));
         tracing::info!("{} ms: {id} answers {operation:?} with {answer:?}", self.now_ms);
         self.wake(place, self.now_ms);
-        let is_done = answer == Some(Ok(()));
-        if is_done && operation == Operation::Override {
-            self.overrides.push((id.group, self.now_ms));
-            let is_ledger = |group| self.network.ledger(group).is_some();
-            self.with_lost_witness
-                .extend(self.network.groups().filter(|&it| is_ledger(it) != is_ledger(id.group)));
-        }
-        is_done
+        answer == Some(Ok(()))
     }
 
     /// What a gateway says of itself, if it runs.

@@ -33,13 +33,14 @@ use self::{
 use crate::{
     Breach, Check, Plan,
     dice::Dice,
-    liar::{Letter, Liar},
+    given_up::GivenUp,
+    liar::{Letter, Liar, LyingArchives},
 };
 
 /// The true time since 1970 at which every run begins.
 pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
 /// With more events than this in one millisecond, nodes are keeping each other busy for ever.
-const MAX_EVENTS_PER_MS: usize = 200_000;
+const MAX_EVENTS_PER_MS: u64 = 200_000;
 
 /// What can reach a process.
 enum Input {
@@ -97,15 +98,10 @@ pub(crate) struct World {
     /// The nodes whose program has other rules than the standard ones.
     pub(crate) other_rules: BTreeMap<NodeId, sb_execution::Rulebook>,
     pub(crate) trapped: Option<NodeId>,
-    /// The replica that is being overridden, until it leads alone. What its group has acknowledged may
-    /// be in its memory and nowhere else, so it is not stopped.
-    pub(crate) only_copy: Option<NodeId>,
     /// The groups whose members are changing, each with the fewest voters that it may have meanwhile.
     pub(crate) changing: BTreeMap<Name, usize>,
-    /// Each group that was overridden, and when.
-    pub(crate) overrides: Vec<(Name, u64)>,
-    /// The groups that the network had when one of their witness groups was overridden.
-    pub(crate) with_lost_witness: BTreeSet<Name>,
+    pub(crate) given_up: GivenUp,
+    lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
     pub(crate) lies: Option<Lies>,
@@ -119,6 +115,8 @@ pub(crate) struct World {
     pub(crate) clock_moves: BTreeMap<NodeId, Vec<(u64, i64)>>,
     /// Covers every message delivered: when, to whom, and its bytes.
     pub(crate) trace: crc32fast::Hasher,
+    /// How many inputs have been delivered.
+    pub(crate) events: u64,
     nodes: Vec<Node>,
     places: BTreeMap<NodeId, usize>,
     queue: BTreeMap<u64, VecDeque<Event>>,
@@ -139,7 +137,7 @@ impl World {
         let mut world = Self {
             now_ms: 0,
             network: plan.network.clone(),
-            archives: [(plan.network.revision, archives::one_set(&plan.network))].into(),
+            archives: [(plan.network.revision, plan.archives.clone())].into(),
             announced: None,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
@@ -149,10 +147,9 @@ impl World {
             rulebook,
             other_rules: BTreeMap::new(),
             trapped: None,
-            only_copy: None,
             changing: BTreeMap::new(),
-            overrides: Vec::new(),
-            with_lost_witness: BTreeSet::new(),
+            given_up: GivenUp::default(),
+            lying_archives: LyingArchives::new(plan.seed),
             liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
             loses: None,
             lies: None,
@@ -162,6 +159,7 @@ impl World {
             breaches: Vec::new(),
             clock_moves: BTreeMap::new(),
             trace: crc32fast::Hasher::new(),
+            events: 0,
             nodes: Vec::new(),
             places: BTreeMap::new(),
             queue: BTreeMap::new(),
@@ -179,15 +177,15 @@ impl World {
     /// Lets one millisecond pass.
     pub(crate) fn tick(&mut self) {
         self.now_ms += 1;
-        let mut events = 0;
+        let limit = self.events + MAX_EVENTS_PER_MS;
         while let Some(mut due) = self.queue.first_entry().filter(|due| *due.key() <= self.now_ms) {
             let Some(event) = due.get_mut().pop_front() else {
                 due.remove();
                 continue;
             };
             self.deliver(event);
-            events += 1;
-            assert!(events < MAX_EVENTS_PER_MS, "the nodes never come to rest at {} ms", self.now_ms);
+            self.events += 1;
+            assert!(self.events < limit, "the nodes never come to rest at {} ms", self.now_ms);
         }
     }
 
@@ -312,7 +310,7 @@ impl World {
             ),
             dice: &mut self.dice,
             disk: &node.disk,
-            trap: self.trap.filter(|_| self.only_copy != Some(node.id) && !node.conditions.is_disk_failing),
+            trap: self.trap.filter(|_| !node.conditions.is_disk_failing),
             effects: &mut self.effects,
         }
     }
@@ -370,6 +368,10 @@ impl World {
         }
         if let Some(lies) = self.lies.as_mut().filter(|_| channel == Channel::Replication) {
             letter.bytes = lies(from, to, letter.bytes);
+        }
+        if let Some(lying) = self.nodes[place].conditions.lying {
+            let is_to_archive = self.archives().named(to.group).is_some();
+            letter.bytes = self.lying_archives.tell(lying, is_to_archive, letter.bytes);
         }
         let letter = match &mut self.liar {
             Some(liar) => liar.intercept(self.now_ms, &self.network, letter),

@@ -5,13 +5,14 @@ use std::{
     sync::Arc,
 };
 
+use sb_archive::ArchiveStatus;
 use sb_group::Configuration;
 use sb_host::{Job, Lane, MemoryDisk};
 use sb_protocol::{Network, NodeId};
 use sb_replica::ReplicaStatus;
 
 use super::{Input, LongStall, Role, turn::Outbox};
-use crate::dice::Dice;
+use crate::{dice::Dice, liar::Lying};
 
 /// What the present faults do to one node. The default is a healthy one.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,6 +36,8 @@ pub(crate) struct Conditions {
     pub(crate) slow_checks_ms: u64,
     pub(crate) skew_ms: i64,
     pub(crate) not_now_percent: u8,
+    /// Only of an archive.
+    pub(crate) lying: Option<Lying>,
 }
 
 pub(crate) struct Node {
@@ -81,6 +84,10 @@ impl Node {
 
     pub(crate) fn replica(&self) -> Option<ReplicaStatus> {
         Some(self.role()?.status()?.replica)
+    }
+
+    pub(crate) fn archive(&self) -> Option<ArchiveStatus> {
+        if let Role::Archive(archive) = self.role()? { Some(archive.status()) } else { None }
     }
 
     /// The revision by which it finds its peers and lets them in.

@@ -8,9 +8,10 @@ use sb_archive::{
 };
 use sb_group::SealCheck;
 use sb_host::{Disk, MemoryDisk};
+use sb_protocol::NodeId;
 use sb_store::fetch;
 
-use super::EPOCH_MS;
+use super::{EPOCH_MS, World};
 use crate::{Story, plan::group_key};
 
 impl Story {
@@ -19,29 +20,33 @@ impl Story {
     ///
     /// Replicas and archives get new numbers. Gateways keep theirs, and have empty disks.
     pub fn restore(&mut self, archives: &[MemoryDisk]) -> Result<u64, Unrestorable> {
-        let open =
-            |disk: &MemoryDisk| StoppedArchive::open(Arc::new(disk.copy())).expect("it is an archive's");
-        let sources = Vec::from_iter(archives.iter().map(open));
+        let cut_ms = self.world.restore(archives)?;
+        self.forget_outcomes();
+        self.members(NodeId::GATEWAYS).into_iter().for_each(|id| self.boot(id));
+        Ok(cut_ms.saturating_sub(EPOCH_MS))
+    }
+}
+
+impl World {
+    /// As [`Story::restore`], but the time is the groups' own, since 1970. A disk that cannot be opened is left out.
+    pub(crate) fn restore(&mut self, archives: &[MemoryDisk]) -> Result<u64, Unrestorable> {
+        let sources =
+            Vec::from_iter(archives.iter().flat_map(|disk| StoppedArchive::open(Arc::new(disk.copy()))));
         let known =
-            Known { network: &self.world.network, founding: &[].into(), seal_check: SealCheck::accept_all() };
+            Known { network: &self.network, founding: &[].into(), seal_check: SealCheck::accept_all() };
         let Survivors { cut, sources, .. } = Survivors::read(&sources, &known)?;
 
-        for id in self.nodes() {
-            self.kill(id);
-            self.world.switched_off.extend((!id.is_gateway()).then_some(id));
-        }
-        self.wait_ms(1);
-        self.forget_outcomes();
-        let first = self.world.nodes.iter().map(|node| node.id.number + 1).max().unwrap_or(0);
-        self.world.draft(|network, archives| {
+        self.all_ids().into_iter().for_each(|id| self.switch_off(id));
+        let first = self.unused_number();
+        self.draft(|network, archives| {
             let renumber = |members: &mut Vec<u16>| *members = (first..).take(members.len()).collect();
             network.ledgers.iter_mut().for_each(|it| renumber(&mut it.members));
             network.builders.iter_mut().for_each(|it| renumber(&mut it.members));
             archives.0.iter_mut().for_each(|it| renumber(&mut it.members));
         });
 
-        let (network, archives) = (&*self.world.network, self.world.archives());
-        let new = BTreeMap::from_iter(self.nodes().into_iter().map(|id| (id, Arc::new(MemoryDisk::new()))));
+        let (network, archives) = (&*self.network, self.archives());
+        let new = BTreeMap::from_iter(self.all_ids().into_iter().map(|id| (id, Arc::new(MemoryDisk::new()))));
         let disks = &new.iter().map(|(&id, disk)| (id, disk.clone() as Arc<dyn Disk>)).collect();
         let keys = &network.groups().map(|group| (group, group_key(group))).collect();
         let disks = Disks { network, archives, keys, disks, cut: &cut };
@@ -54,13 +59,13 @@ impl Story {
         new.keys().for_each(|&id| disks.finish(id).expect("a new disk does not fail"));
         for (id, disk) in new {
             if id.is_gateway() {
-                self.wipe(id);
+                self.node(id).disk.wipe();
                 self.publish(id);
-                self.boot(id);
+                self.bring_back(id);
             } else {
-                self.world.add_node_on(id, disk);
+                self.add_node_on(id, disk);
             }
         }
-        Ok(cut.time_ms().saturating_sub(EPOCH_MS))
+        Ok(cut.time_ms())
     }
 }

@@ -132,16 +132,6 @@ impl Role {
         Some(crc32fast::hash(&head))
     }
 
-    /// Whether it is a replica that has logged a mark of `group`, or a gateway that holds one.
-    pub(crate) fn has_mark_of(&self, group: sb_protocol::Name) -> bool {
-        match self {
-            Self::Ledger(ledger) => ledger.has_mark_of(group),
-            Self::Builder(builder) => builder.has_mark_of(group),
-            Self::Gateway(gateway) => gateway.has_mark_of(group),
-            Self::Archive(_) => false,
-        }
-    }
-
     pub(crate) fn keys_held(&self) -> usize {
         match self {
             Self::Ledger(ledger) => ledger.core().map_or(0, sb_ledger::LedgerState::keys_held),

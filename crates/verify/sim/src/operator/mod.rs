@@ -2,6 +2,9 @@
 //!
 //! Some nodes miss a change. They keep their old files until the storm is over, and are made to lead meanwhile.
 
+mod overrides;
+mod restores;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sb_protocol::{
@@ -11,10 +14,15 @@ use sb_protocol::{
 };
 use sb_replica::Operation;
 
+use self::{
+    overrides::{Override, peers},
+    restores::Backup,
+};
 use crate::{
     Plan,
+    archived::{self, Archived},
     dice::Dice,
-    faults::MAX_SKEW_MS,
+    faults::{Faults, MAX_SKEW_MS, is_whole},
     plan::{builder_info, ledger_info},
     world::{Conditions, EPOCH_MS, World},
 };
@@ -38,12 +46,16 @@ pub enum Change {
     AddBuilder,
     /// Each replica of a group hands over the lead, if it has it, and restarts.
     RestartInTurn,
-    /// All but one of a group's machines die for good, and the group is grown again from that one.
+    /// A group loses most or all of its machines, is recovered from its archives on any one, and is grown again.
     Override,
     /// History is kept for longer.
     RaiseRetention,
     /// A majority of a group's machines are down, and the operator wants one replaced. That waits until they are back.
     ReplaceInOutage,
+    /// An archive's machine dies or freezes, and a new one takes its place. The old one may come back.
+    ReplaceArchive,
+    /// Every machine is lost, and the network is restored from copies of archives' disks.
+    Restore,
 }
 
 /// One step of a change. It is tried again and again until it is done.
@@ -60,9 +72,11 @@ enum Task {
     Replace(NodeId),
     /// Has its group remove this replica, and only then revokes it and starts a new one.
     Dismiss(NodeId),
-    Override(NodeId),
-    /// Waits until the override has taken effect.
-    LeadAlone(NodeId),
+    /// Carries the override that is under way through, and only then revokes the other replicas.
+    Override,
+    /// Waits until a new archive has all that the others have.
+    Fill(NodeId),
+    Restore,
     /// Gives the group the members that the newest revision names.
     Reconcile(Name),
     Restart(NodeId),
@@ -71,14 +85,17 @@ enum Task {
 
 pub(crate) struct Operator {
     pub(crate) changes_made: Vec<Change>,
+    archived: Archived,
     tasks: VecDeque<Task>,
+    overriding: Option<Override>,
+    backup: Backup,
+    /// Whether the backup is made at once, and so may be older than the other changes.
+    backs_up_early: bool,
     /// The nodes that are given no revision until the storm is over.
     uninformed: BTreeSet<NodeId>,
     /// When each machine that is away comes back.
     returns_ms: BTreeMap<NodeId, u64>,
     from_ms: u64,
-    /// The number for the next new machine.
-    next_number: u16,
     dice: Dice,
 }
 
@@ -88,11 +105,14 @@ impl Operator {
         let tasks = plan.changes.iter().copied().map(Task::Begin).collect();
         Self {
             changes_made: Vec::new(),
+            archived: Archived::default(),
             tasks,
+            overriding: None,
+            backup: Backup::default(),
             uninformed: BTreeSet::new(),
             returns_ms: BTreeMap::new(),
             from_ms: dice.within(2000..=7000),
-            next_number: 5,
+            backs_up_early: plan.changes.contains(&Change::Restore) && dice.percent(50),
             dice,
         }
     }
@@ -108,23 +128,29 @@ impl Operator {
         matches!(self.tasks.front(), Some(Task::Dismiss(_)))
     }
 
-    pub(crate) fn tick(&mut self, world: &mut World) {
+    pub(crate) fn tick(&mut self, world: &mut World, faults: &mut Faults) {
+        self.overriding.iter_mut().for_each(|it| it.tick(world, faults));
         if world.now_ms < self.from_ms || !world.now_ms.is_multiple_of(STEP_EVERY_MS) {
             return;
         }
         let now_ms = world.now_ms;
         self.returns_ms.extract_if(.., |_, at_ms| *at_ms <= now_ms).for_each(|(id, _)| world.bring_back(id));
         self.tend_uninformed(world);
+        if self.tasks.iter().any(|task| matches!(task, Task::Begin(Change::Override) | Task::Override)) {
+            self.archived.look(world);
+        }
+        self.backs_up_early = self.backs_up_early && !self.backup.advance(world, &mut self.dice);
         let Some(task) = self.tasks.pop_front() else { return };
         let is_done = match task {
-            Task::Begin(change) => self.begin(world, change),
+            Task::Begin(change) => self.begin(world, faults, change),
             Task::Publish => self.publish(world, |id| !id.is_gateway()),
             Task::Commit => self.commit(world),
             Task::Confirm => self.confirm(world),
             Task::Replace(old) => self.replace_once_back(world, old),
             Task::Dismiss(old) => self.dismiss(world, old),
-            Task::Override(survivor) => world.operate(survivor, Operation::Override),
-            Task::LeadAlone(survivor) => leads_alone(world, survivor),
+            Task::Override => self.carry_override(world),
+            Task::Fill(id) => is_whole(world, id),
+            Task::Restore => self.restore(world),
             Task::Reconcile(group) => reconcile(world, group),
             Task::Restart(id) => restart(world, id),
             Task::End(change) => {
@@ -144,29 +170,34 @@ impl Operator {
         }
     }
 
-    /// A group that has yet to begin waits for the operator's word once a witness group is overridden.
     fn commit(&mut self, world: &mut World) -> bool {
-        let is_done = self.spread(world) && world.network.groups().all(|it| world.has_committed(it));
-        for id in world.ids() {
-            if needs_vouching(world, id) {
-                world.operate(id, Operation::Vouch);
-            }
-        }
-        is_done
+        self.spread(world) && world.network.groups().all(|it| world.has_committed(it))
     }
 
-    fn begin(&mut self, world: &mut World, change: Change) -> bool {
+    fn begin(&mut self, world: &mut World, faults: &mut Faults, change: Change) -> bool {
         let group = self.dice.pick(&world.network.groups().collect::<Vec<_>>());
-        self.begin_on(world, change, group)
+        self.begin_on(world, faults, change, group)
     }
 
-    /// Drops whatever it was at, and has `survivor` go on alone, whatever that loses.
-    pub(crate) fn accept_loss(&mut self, world: &mut World, survivor: NodeId) {
-        let mut others = world.members(survivor.group);
-        others.retain(|&id| id != survivor);
-        self.exchange(world, survivor.group, &others, 2);
-        self.tasks =
-            [Task::Publish, Task::Override(survivor), Task::Commit, Task::Reconcile(survivor.group)].into();
+    /// Drops whatever it was at, and recovers a group that has stopped on the replica `chosen`.
+    pub(crate) fn recover(&mut self, world: &World, chosen: NodeId, archived_until_ms: u64) {
+        self.overriding = Some(Override::of_stopped(world, chosen, archived_until_ms));
+        self.tasks = [Task::Publish, Task::Override, Task::Commit, Task::Reconcile(chosen.group)].into();
+    }
+
+    fn carry_override(&mut self, world: &mut World) -> bool {
+        let Some(survivor) = self.overriding.as_mut().and_then(|it| it.step(world, &self.archived)) else {
+            return false;
+        };
+        self.overriding = None;
+        self.uninformed.remove(&survivor);
+        self.revise_members(world, survivor.group, &peers(world, survivor), 2);
+        true
+    }
+
+    /// After a refusal it makes another backup.
+    fn restore(&mut self, world: &mut World) -> bool {
+        self.backup.advance(world, &mut self.dice) && std::mem::take(&mut self.backup).restore(world)
     }
 
     /// Does to `group` what `superbuilder admin finish` would.
@@ -175,7 +206,13 @@ impl Operator {
     }
 
     /// Says whether it could begin.
-    pub(crate) fn begin_on(&mut self, world: &mut World, change: Change, group: Name) -> bool {
+    pub(crate) fn begin_on(
+        &mut self,
+        world: &mut World,
+        faults: &mut Faults,
+        change: Change,
+        group: Name,
+    ) -> bool {
         let members = world.members(group);
         let Some(leader) = leader_of_sound(world, group) else { return false };
         let mut tasks = vec![Task::Commit];
@@ -188,7 +225,8 @@ impl Operator {
             Change::RaiseRetention => world.revise(|network| network.retention_s = Some(86_400)),
             Change::RestartInTurn => tasks = members.into_iter().map(Task::Restart).collect(),
             Change::AddReplicas => {
-                self.exchange(world, group, &[], 2);
+                give_up(world, group, &[]);
+                self.revise_members(world, group, &[], 2);
                 tasks.push(Task::Reconcile(group));
             }
             Change::ReplaceMachine => {
@@ -198,16 +236,20 @@ impl Operator {
                 tasks.push(Task::Reconcile(group));
             }
             Change::ReplaceInOutage => tasks = self.begin_outage(world, members),
-            // Only the leader surely holds all that was acknowledged, so only then do the promises hold.
-            Change::Override if !is_undisputed(world, leader) || is_mending(world, leader) => return false,
+            // Until the archives have a group's first checkpoint, it has nothing to be recovered from.
+            Change::Override if archived::reach(world, group).is_none() => return false,
             Change::Override => {
-                let dead: Vec<_> = members.into_iter().filter(|&id| id != leader).collect();
-                self.exchange(world, group, &dead, 2);
-                self.uninformed.remove(&leader);
-                world.only_copy = Some(leader);
-                tasks = vec![Task::Publish, Task::Override(leader), Task::LeadAlone(leader)];
-                tasks.extend([Task::Commit, Task::Reconcile(group)]);
+                self.overriding = Some(Override::draw(world, faults, group, self.dice.roll()));
+                tasks = vec![Task::Override, Task::Commit, Task::Reconcile(group)];
             }
+            Change::ReplaceArchive => {
+                let old = self.dice.pick(&world.archive_ids());
+                if !faults.can_spare(world, old) {
+                    return false;
+                }
+                tasks.push(Task::Fill(self.replace_archive(world, old)));
+            }
+            Change::Restore => tasks.insert(0, Task::Restore),
         }
         if change != Change::RestartInTurn && world.now_ms < world.plan.storm_ms && self.dice.percent(60) {
             // The first gateway always hears, or no client could.
@@ -267,8 +309,7 @@ impl Operator {
         members.sort_by_cached_key(|_| self.dice.roll());
         members.truncate(members.len() / 2 + 1);
         for &id in &members {
-            world.switched_off.insert(id);
-            world.stop(id);
+            world.switch_off(id);
             self.returns_ms.insert(id, world.now_ms + self.dice.within(500..=MAX_ABSENCE_MS / 2));
         }
         let old = members[0];
@@ -286,15 +327,22 @@ impl Operator {
         leader_of_sound(world, old.group).inspect(|_| self.replace(world, old)).is_some()
     }
 
-    /// Gives up the machines `dead`, and starts `count` new ones on empty disks.
-    fn exchange(&mut self, world: &mut World, group: Name, dead: &[NodeId], count: u16) {
-        give_up(world, group, dead);
-        self.revise_members(world, group, dead, count);
+    /// The other archives hear that the old one is revoked before the new one starts.
+    fn replace_archive(&mut self, world: &mut World, old: NodeId) -> NodeId {
+        let new = NodeId { number: world.unused_number(), ..old };
+        self.replace(world, old);
+        world.draft(|_, archives| {
+            let set = archives.0.iter_mut().find(|set| set.name == old.group).expect("it was drawn");
+            set.members.retain(|&number| number != old.number);
+            set.members.push(new.number);
+        });
+        world.archive_ids().into_iter().filter(|&id| id != new).for_each(|id| world.publish(id));
+        world.add_node(new, false);
+        new
     }
 
     fn revise_members(&mut self, world: &mut World, group: Name, dead: &[NodeId], count: u16) {
-        let numbers = self.next_number..self.next_number + count;
-        self.next_number = numbers.end;
+        let numbers = world.unused_number()..world.unused_number() + count;
         world.revise(|network| {
             let members = network.members_mut(group).expect("it was drawn");
             members.retain(|&number| !dead.contains(&NodeId { group, number }));
@@ -383,41 +431,6 @@ fn announce_builder(world: &mut World) {
     let from_expiry_s = latest_expiry_s(world) + NOTICE_S;
     world.announced = Some(builder_info(world.network.builders.len(), vec![0, 1, 2], from_expiry_s));
     world.revise(|_| {});
-}
-
-fn is_mending(world: &World, id: NodeId) -> bool {
-    world.node(id).replica().is_none_or(|replica| replica.bytes_to_fetch > 0)
-}
-
-fn is_undisputed(world: &World, leader: NodeId) -> bool {
-    let replicas = world.members(leader.group).into_iter().filter_map(|id| world.node(id).replica());
-    let views: Vec<_> = replicas.map(|replica| (replica.term, replica.leader)).collect();
-    views.iter().all(|&view| view == (views[0].0, Some(leader.number)))
-}
-
-/// Whether the replica `id` waits for a witness that has been overridden, and so cannot vouch for it: its group has yet
-/// to begin, or every witness group is led and has no mark of it, and no gateway that runs has one.
-fn needs_vouching(world: &World, id: NodeId) -> bool {
-    let says =
-        |words| world.node(id).replica().and_then(|it| it.waiting_for).is_some_and(|it| it.contains(words));
-    let is_ledger = |group| world.network.ledger(group).is_some();
-    let has_no_mark = |witness| {
-        let leader = world.leader(witness).and_then(|it| world.node(it).role());
-        leader.is_some_and(|it| !it.has_mark_of(id.group))
-    };
-    let holds_mark = |gateway| world.node(gateway).role().is_some_and(|it| it.has_mark_of(id.group));
-    let mut witnesses = world.network.groups().filter(|&it| is_ledger(it) != is_ledger(id.group));
-    world.with_lost_witness.contains(&id.group)
-        && (says("to show that its group is new")
-            || (says("to show that its group has not gone back")
-                && witnesses.all(has_no_mark)
-                && !world.members(NodeId::GATEWAYS).into_iter().any(holds_mark)))
-}
-
-fn leads_alone(world: &mut World, survivor: NodeId) -> bool {
-    let is_done = world.node(survivor).replica().is_some_and(|it| it.leading && it.members.len() == 1);
-    world.only_copy.take_if(|_| is_done);
-    is_done
 }
 
 /// Removes before it adds: a member that is gone for good would only raise the majority.

@@ -1,0 +1,45 @@
+//! Archives that lie to replicas and to each other. They have no group's key.
+
+use sb_archive::message::PeerMessage;
+use sb_host::Bytes;
+use sb_protocol::wire;
+use sb_replica::archive::FromArchive;
+
+use super::{MAX_STUDIED_BYTES, field::Field, forger::Forger};
+use crate::dice::Dice;
+
+/// How one archive lies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Lying {
+    /// In how many of its messages.
+    pub(crate) percent: u64,
+    /// What makes it the same lie each time, if it is.
+    pub(crate) habit: Option<u64>,
+}
+
+pub(crate) struct LyingArchives {
+    forger: Forger,
+    dice: Dice,
+}
+
+impl LyingArchives {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { forger: Forger::default(), dice: Dice::new(seed, "lying archives") }
+    }
+
+    /// What is sent in the place of `honest`.
+    pub(crate) fn tell(&mut self, lying: Lying, is_to_archive: bool, honest: Bytes) -> Bytes {
+        if honest.len() > MAX_STUDIED_BYTES || !self.dice.percent(lying.percent) {
+            return honest;
+        }
+        let fields = if is_to_archive {
+            wire::decode(&honest).map(|message: PeerMessage| Field::of("", &message))
+        } else {
+            wire::decode(&honest).map(|message: FromArchive| Field::of("", &message))
+        };
+        let mut fields = fields.expect("an honest archive sent it");
+        self.forger.overhear(&fields);
+        self.forger.alter(&mut fields, lying.habit.unwrap_or_else(|| self.dice.roll()));
+        Some(fields.encode()).filter(|lie| lie.len() <= MAX_STUDIED_BYTES).map_or(honest, Bytes::from)
+    }
+}
