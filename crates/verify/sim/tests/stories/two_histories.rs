@@ -38,21 +38,22 @@ fn start() -> (Story, Backups) {
     (story, backups)
 }
 
-/// Has the group go on from `backups`, unseen by its witnesses. Returns the disks that it had.
+/// Has the group go on from `backups`, unseen by its witnesses and archives. The gateways restart, and so forget its
+/// marks. Returns the disks that it had.
 fn go_back(story: &mut Story, backups: &Backups) -> Backups {
     go_back_unheard_by(story, backups, None)
 }
 
 /// The same, while no certificate reaches the `deaf` ledger.
 fn go_back_unheard_by(story: &mut Story, backups: &Backups, deaf: Option<Name>) -> Backups {
-    switch_off(story, &[BUILDER]);
+    switch_off(story, &[BUILDER, GATEWAYS]);
     story.lose(move |_, from, to, message| {
         is_witness_message(message)
             || is_with_archives(from, to)
             || Some(to.group) == deaf && is_certificate(message)
     });
     let had = put_back(story, backups);
-    boot(story, &[BUILDER]);
+    boot(story, &[BUILDER, GATEWAYS]);
     story.wait_ms(1000);
     vouch_for(story, BUILDER);
     story.wait_ms(3000);
