@@ -7,7 +7,7 @@ use sb_client::{
     ApiError,
     api::{GetSeatOwner, GetStatus},
 };
-use sb_group::RecoveryStatus;
+use sb_group::{Message, RecoveryStatus};
 use sb_protocol::{BundleId, Name, NodeId, Step};
 use sb_replica::Operation;
 use sb_sim::{Auditor, ResumedClocks, Story};
@@ -15,9 +15,10 @@ use sb_sim::{Auditor, ResumedClocks, Story};
 use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
-    genesis, is_certificate,
+    genesis, is_certificate, is_offer,
     machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, override_on, switch_off},
-    messages::request,
+    messages::{is_vote, request},
+    restarted_builder::{has_part, open_a_link},
 };
 
 const ALL_GROUPS: [Name; 4] = [CASH, FEES, TICKETS, BUILDER];
@@ -344,4 +345,78 @@ fn a_network_that_has_gone_back_with_all_its_archives_stops_at_the_first_later_m
             assert_eq!(ALL_GROUPS.map(|group| has_stopped(story, group)), [true; 4]);
         },
     );
+}
+
+/// The builder group and all archives go back to when a link was open. Only `CASH` has heard that it was committed, and the
+/// group would now void it. The groups that are `down` stay so.
+fn go_back_into_a_link(setback: Setback, down: &[Name]) -> (Scene, BundleId) {
+    let mut scene = Scene::start();
+    let [[id, _], _] = [&mut scene.story, &mut scene.past].map(open_a_link);
+    scene.story.lose(|_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+    });
+    scene.story.wait_until_slot_age(750);
+    assert_eq!(has_part(&mut scene.story, CASH, id), Ok(true), "the story needs a commit");
+    kill(&mut scene.story, &[&[BUILDER], down].concat());
+    scene.story.wait_ms(3000);
+    scene.go_back(&[BUILDER], setback, Strike::PutBack(3));
+    scene.restart_the_gateways();
+    scene.story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+    scene.story.wait_ms(5000);
+    scene.story.heal();
+    (scene, id)
+}
+
+const WITH_THEIR_LINKS: [Setback; 4] = [
+    Setback::OldDisks,
+    Setback::Snapshots(ResumedClocks::WallIsSet),
+    Setback::Snapshots(ResumedClocks::Stale),
+    Setback::Snapshots(ResumedClocks::RanOn),
+];
+
+#[test]
+fn a_builder_group_that_is_put_back_with_all_archives_does_not_decide_a_link_again() {
+    tell_each(WITH_THEIR_LINKS, |setback| {
+        let (Scene { mut story, .. }, id) = go_back_into_a_link(setback, &[]);
+        assert!(has_stopped(&story, BUILDER));
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
+    });
+}
+
+// Known issue: a builder group that is put back with all archives splits its open link, if each ledger that knows better is down.
+#[test]
+#[should_panic(expected = "she has paid and has no seat")]
+fn a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision() {
+    let (Scene { mut story, .. }, id) = go_back_into_a_link(Setback::OldDisks, &[CASH]);
+    assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "she has paid and has no seat");
+}
+
+#[test]
+fn a_link_that_was_decided_again_ends_in_a_stop_and_a_restore_that_leaves_nothing_split() {
+    tell_each(WITH_THEIR_LINKS, |setback| {
+        let (mut scene, _) = go_back_into_a_link(setback, &[CASH]);
+        boot(&mut scene.story, &[CASH]);
+        scene.story.wait_ms(3000);
+        assert!(has_stopped(&scene.story, BUILDER));
+        let status = scene.try_to_override(BUILDER);
+        assert!(matches!(status, RecoveryStatus::Refused(_)), "{status:?}");
+
+        let story = &mut scene.story;
+        story.restore(&[story.back_up(story.archives()[0])]).unwrap();
+        story.wait_ms(60_000);
+        let owner = story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 1 }).unwrap().value;
+        assert_eq!(story.balance(CASH, SHOP), Ok(owner.is_some().into()));
+    });
+}
+
+// Known issue: a ledger on snapshots, whose archives are all put back too, answers from its old state until it next hears a witness.
+#[test]
+#[should_panic(expected = "status: Unknown")]
+fn a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_back_too() {
+    let mut scene = Scene::start();
+    let (singles, _) = scene.trade();
+    scene.go_back(&[CASH], Setback::Snapshots(ResumedClocks::Stale), Strike::PutBack(3));
+    scene.restart_the_gateways();
+    scene.assert_no_status(&singles);
 }

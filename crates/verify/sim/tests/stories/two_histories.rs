@@ -8,7 +8,7 @@ use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Sta
 use sb_sim::Story;
 
 use crate::{
-    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, THREE_LEDGERS, TICKETS, buy_seats,
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, PAYMENTS, THREE_LEDGERS, TICKETS, buy_seats,
     chance::{Dice, marker},
     genesis, is_certificate,
     machines::{
