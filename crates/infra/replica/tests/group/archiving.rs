@@ -3,7 +3,7 @@
 use sb_host::{Bytes, Point};
 use sb_protocol::{GroupSignature, Name, wire};
 use sb_replica::{
-    Heard, Mark, Position, Protection,
+    Heard, Mark, Operation, Position, Protection,
     archive::FromArchive,
     probe::{Loss, Progress},
 };
@@ -120,6 +120,22 @@ fn archives_that_were_away_for_longer_than_the_log_is_kept_are_seeded_again() {
     world.run_until(2_000, |world| world.status(0).protection == Protection::NeedsSeeding).unwrap();
     world.await_protection(3_000);
     crate::recovery::assert_survives_total_loss(world);
+}
+
+#[test]
+fn one_archive_that_the_others_cannot_fill_is_seeded_only_at_the_operators_word() {
+    let mut world = World::protected(1, 3);
+    let [first, second, third] = ARCHIVES;
+    world.part([0, 1, 2, first, second], &[third]);
+    world.run(10_000);
+    world.cuts.clear();
+    world.part([first, second], &[third]);
+    world.part(0..3, &[first]);
+    world.run(3_000);
+    assert_eq!(world.status(0).protection, Protection::Unprotected);
+
+    world.operate(0, Operation::Seed).unwrap();
+    world.await_protection(2_000);
 }
 
 #[test]

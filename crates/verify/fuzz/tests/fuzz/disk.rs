@@ -18,7 +18,7 @@ const RECORD_HEADER_BYTES: usize = 16;
 const FRAME_BYTES: usize = 128;
 const SEGMENT_FRAMES: u64 = 8;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Files(BTreeMap<String, Vec<u8>>);
 
 impl Files {

@@ -1,9 +1,11 @@
 //! Data directories that were written when the format's version was last raised must still be read.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, sync::Arc};
 
+use sb_host::{Bytes, Disk, Fatal};
 use sb_protocol::{Hash, Hasher, NodeId, wire};
-use sb_replica::{FORMAT_VERSION, ReplicaConfig};
+use sb_replica::{EncodeHead, FORMAT_VERSION, Machine, Replica, ReplicaConfig};
+use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -91,10 +93,60 @@ fn what_this_version_of_the_format_once_wrote_is_still_read() {
     assert_eq!(history(&mut specimen.start()), specimen.history);
 }
 
+/// It is the first field of the first record, whose header has 16 bytes.
+fn version_in_marker(disk: &dyn Disk) -> u16 {
+    let mut version = [0];
+    disk.read("marker", 16, &mut version).unwrap();
+    version[0].into()
+}
+
 #[test]
 fn format_8_opens_whole_and_again_once_it_has_been_written_to() {
     let specimen: Specimen = wire::decode(&fs::read(path(8)).unwrap()).unwrap();
     let mut deployment = specimen.start();
     assert_eq!(history(&mut deployment), specimen.history);
+    assert!(deployment.disks.values().all(|disk| version_in_marker(&**disk) == FORMAT_VERSION));
     assert_eq!(history(&mut Specimen::of(&deployment).start()), specimen.history);
+}
+
+/// A machine that finds unfinished work in every directory of format 8.
+enum Refuser {}
+
+impl Machine for Refuser {
+    type Setup = ();
+    type Applied = ();
+
+    fn check_format_8(head: &[u8], _: u64, commands: &[Bytes]) -> Result<(), String> {
+        assert!(!head.is_empty() && !commands.is_empty());
+        Err("unfinished".into())
+    }
+
+    fn genesis((): &(), _: &mut Store) -> Result<Self, StoreError> {
+        unreachable!("it is refused first")
+    }
+
+    fn restore((): &(), _: &mut Store, _: &[u8]) -> Result<Self, StoreError> {
+        unreachable!("it is refused first")
+    }
+
+    fn apply(&mut self, _: &mut Store, _: &[u8]) {}
+
+    fn head(&self) -> EncodeHead {
+        Box::new(Vec::new)
+    }
+}
+
+#[test]
+fn a_directory_of_format_8_that_is_refused_is_left_as_it_was_for_the_old_program() {
+    let specimen: Specimen = wire::decode(&fs::read(path(8)).unwrap()).unwrap();
+    for (&id, files) in &specimen.disks {
+        let (disk, host) = (files.disk(), &mut World::new(0).stage);
+        let config = roles::replica_config(&roles::network(1), id);
+        let mut replica = Replica::<Refuser>::new(config, disk.clone(), Arc::new(()), host).unwrap();
+        let read_disk = host.jobs.remove(0);
+        assert!(
+            matches!(replica.complete(host, read_disk()), Err(Fatal::Mismatch(why)) if why == "unfinished")
+        );
+        assert!(Files::of(&*disk) == *files);
+    }
 }

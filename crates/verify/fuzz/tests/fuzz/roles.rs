@@ -188,7 +188,7 @@ pub(crate) struct Deployment {
     methods: Vec<&'static str>,
 }
 
-fn replica_config(network: &Network, id: NodeId) -> ReplicaConfig {
+pub(crate) fn replica_config(network: &Network, id: NodeId) -> ReplicaConfig {
     ReplicaConfig::tiny(id, network.members(id.group).unwrap().into(), NAME)
 }
 

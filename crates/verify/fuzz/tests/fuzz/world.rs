@@ -24,7 +24,7 @@ pub(crate) struct Stage {
     pub(crate) now_ms: u64,
     random: ChaCha8Rng,
     letters: Vec<Letter>,
-    jobs: Vec<Job>,
+    pub(crate) jobs: Vec<Job>,
 }
 
 impl Host for Stage {
