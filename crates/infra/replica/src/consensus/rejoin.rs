@@ -62,9 +62,13 @@ impl Consensus {
     /// After a leap of either clock a leader draws a new number for its lead. If there is another past, no mark of it then
     /// looks like one of this log, however long that grows.
     pub(crate) fn renew_lead_after_sleep(&mut self, host: &mut dyn Host) -> bool {
-        let has_slept = self.has_slept(host);
-        let lead =
-            self.lead.as_ref().filter(|_| has_slept).map(|it| lineage::renewed(it.number, host.random()));
+        // A snapshot whose clocks are not set shows no leap. The archives stop it, unless they were put back too.
+        let may_have_gone_back = self.has_slept(host) | self.have_archives_restarted();
+        let lead = self
+            .lead
+            .as_ref()
+            .filter(|_| may_have_gone_back)
+            .map(|it| lineage::renewed(it.number, host.random()));
         lead.map(|lead| self.append(&Payload::Lead(lead))).is_some()
     }
 

@@ -43,6 +43,13 @@ const SETBACKS: [Setback; 6] = [
     Setback::Snapshots(ResumedClocks::Stale),
 ];
 
+const TO_AN_EARLIER_STATE: [Setback; 4] = [
+    Setback::OldDisks,
+    Setback::Snapshots(ResumedClocks::WallIsSet),
+    Setback::Snapshots(ResumedClocks::Stale),
+    Setback::Snapshots(ResumedClocks::RanOn),
+];
+
 /// What happens to how many archives at the same moment.
 #[derive(Debug, Clone, Copy)]
 enum Strike {
@@ -348,8 +355,8 @@ fn a_network_that_has_gone_back_with_all_its_archives_stops_at_the_first_later_m
 }
 
 /// The builder group and all archives go back to when a link was open. Only `CASH` has heard that it was committed, and the
-/// group would now void it. The groups that are `down` stay so.
-fn go_back_into_a_link(setback: Setback, down: &[Name]) -> (Scene, BundleId) {
+/// group would now void it. It ran on for `later_ms` after the commit. The groups that are `down` stay so.
+fn go_back_into_a_link(setback: Setback, later_ms: u64, down: &[Name]) -> (Scene, BundleId) {
     let mut scene = Scene::start();
     let [[id, _], _] = [&mut scene.story, &mut scene.past].map(open_a_link);
     scene.story.lose(|_, from, to, message| {
@@ -358,6 +365,7 @@ fn go_back_into_a_link(setback: Setback, down: &[Name]) -> (Scene, BundleId) {
     });
     scene.story.wait_until_slot_age(750);
     assert_eq!(has_part(&mut scene.story, CASH, id), Ok(true), "the story needs a commit");
+    scene.story.wait_ms(later_ms);
     kill(&mut scene.story, &[&[BUILDER], down].concat());
     scene.story.wait_ms(3000);
     scene.go_back(&[BUILDER], setback, Strike::PutBack(3));
@@ -370,10 +378,8 @@ fn go_back_into_a_link(setback: Setback, down: &[Name]) -> (Scene, BundleId) {
 
 #[test]
 fn a_builder_group_that_is_put_back_with_all_archives_does_not_decide_a_link_again() {
-    let snapshots =
-        [ResumedClocks::WallIsSet, ResumedClocks::Stale, ResumedClocks::RanOn].map(Setback::Snapshots);
-    tell_each(snapshots.into_iter().chain([Setback::OldDisks]), |setback| {
-        let (Scene { mut story, .. }, id) = go_back_into_a_link(setback, &[]);
+    tell_each(TO_AN_EARLIER_STATE, |setback| {
+        let (Scene { mut story, .. }, id) = go_back_into_a_link(setback, 0, &[]);
         assert!(has_stopped(&story, BUILDER));
         assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
     });
@@ -383,12 +389,12 @@ fn a_builder_group_that_is_put_back_with_all_archives_does_not_decide_a_link_aga
 #[test]
 #[should_panic(expected = "she has paid and has no seat")]
 fn a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision() {
-    let (Scene { mut story, .. }, id) = go_back_into_a_link(Setback::OldDisks, &[CASH]);
+    let (Scene { mut story, .. }, id) = go_back_into_a_link(Setback::OldDisks, 0, &[CASH]);
     assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "she has paid and has no seat");
 }
 
-fn stop_and_restore_after_a_second_decision(setback: Setback) {
-    let (mut scene, _) = go_back_into_a_link(setback, &[CASH]);
+fn stop_and_restore_after_a_second_decision(setback: Setback, later_ms: u64) {
+    let (mut scene, _) = go_back_into_a_link(setback, later_ms, &[CASH]);
     boot(&mut scene.story, &[CASH]);
     scene.story.wait_ms(3000);
     assert!(has_stopped(&scene.story, BUILDER), "it goes on");
@@ -404,15 +410,19 @@ fn stop_and_restore_after_a_second_decision(setback: Setback) {
 
 #[test]
 fn a_link_that_was_decided_again_ends_in_a_stop_and_a_restore_that_leaves_nothing_split() {
-    let [set, ran_on] = [ResumedClocks::WallIsSet, ResumedClocks::RanOn].map(Setback::Snapshots);
-    tell_each([Setback::OldDisks, set, ran_on], stop_and_restore_after_a_second_decision);
+    for setback in TO_AN_EARLIER_STATE {
+        stop_and_restore_after_a_second_decision(setback, 1000);
+        if !matches!(setback, Setback::Snapshots(ResumedClocks::Stale)) {
+            stop_and_restore_after_a_second_decision(setback, 0);
+        }
+    }
 }
 
-// Known issue: if its clocks are not set and all archives are put back too, a group on snapshots goes unnoticed once its log is as long as the forgotten one.
+// Known issue: if all archives are put back too, snapshots whose clocks are not set can differ unnoticed in their first entry.
 #[test]
 #[should_panic(expected = "it goes on")]
-fn a_link_that_was_decided_again_ends_in_a_stop_though_the_clocks_of_the_snapshots_are_not_set() {
-    stop_and_restore_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale));
+fn snapshots_with_unset_clocks_are_stopped_though_the_decision_is_all_that_they_have_forgotten() {
+    stop_and_restore_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 0);
 }
 
 // Known issue: a ledger on snapshots, whose archives are all put back too, answers from its old state until it next hears a witness.

@@ -59,6 +59,11 @@ impl Consensus {
         reports.filter(move |(_, report)| has_frames(report)).map(|(id, _)| id)
     }
 
+    /// See [`Archives::have_restarted`](super::seats::Archives::have_restarted).
+    pub(in crate::consensus) fn have_archives_restarted(&mut self) -> bool {
+        self.archiving.archives.as_mut().is_some_and(|archives| archives.have_restarted())
+    }
+
     /// Sends the questions that are due, and returns when the next will be.
     pub(super) fn ask_archives(&mut self, host: &mut dyn Host) -> u64 {
         let now_ms = host.uptime_ms();
@@ -125,7 +130,7 @@ impl Consensus {
             // It is sent no more entries, and so is asked a plain question, which sets its round back.
             (seat.report, seat.stream) = Default::default();
         } else {
-            seat.hear(report, now_ms);
+            seat.hear(from, report, now_ms);
             seat.stream.hear(round, taken, relation, now_ms);
         }
         if self.is_recovering() || self.is_retired {

@@ -34,6 +34,8 @@ pub(super) struct Seat {
     /// The newest. The group has signed its holding.
     pub(super) report: Option<Report>,
     heard_at_ms: u64,
+    /// Whether it has restarted since [`Archives::have_restarted`] last said so.
+    has_restarted: bool,
     /// `None` if it is to be asked at once.
     pub(super) asked_at_ms: Option<u64>,
     least_round_trip_ms: Option<u64>,
@@ -51,7 +53,9 @@ impl Seat {
     }
 
     /// Takes a report that answers a question of this replica's.
-    pub(super) fn hear(&mut self, report: Report, now_ms: u64) {
+    pub(super) fn hear(&mut self, id: NodeId, report: Report, now_ms: u64) {
+        self.has_restarted |=
+            self.report.as_ref().is_some_and(|last| !count_together((id, last), (id, &report)));
         let took_ms = now_ms.saturating_sub(report.round / ROUNDS_PER_MS);
         self.least_round_trip_ms = Some(self.least_round_trip_ms.unwrap_or(MAX_ROUND_TRIP_MS).min(took_ms));
         (self.report, self.heard_at_ms) = (Some(report), now_ms);
@@ -128,6 +132,13 @@ impl Archives {
     /// Whether a majority's reports count together, and all pass `test`.
     pub(super) fn most(&self, test: impl Fn(&Report) -> bool) -> bool {
         self.by_majority(|report| test(report).then_some(0)).is_some()
+    }
+
+    /// Whether a majority have restarted since it last said so. They may then be on old disks.
+    pub(super) fn have_restarted(&mut self) -> bool {
+        let have_most = self.seats.values().filter(|seat| seat.has_restarted).count() >= self.set.majority();
+        self.seats.values_mut().for_each(|seat| seat.has_restarted &= !have_most);
+        have_most
     }
 
     /// The round trip to the furthest that has answered, which may be needed for a majority at any time.
