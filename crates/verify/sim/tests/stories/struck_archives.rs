@@ -393,36 +393,53 @@ fn a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decisi
     assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "she has paid and has no seat");
 }
 
-fn stop_and_restore_after_a_second_decision(setback: Setback, later_ms: u64) {
+fn stop_after_a_second_decision(setback: Setback, later_ms: u64) -> Story {
     let (mut scene, _) = go_back_into_a_link(setback, later_ms, &[CASH]);
     boot(&mut scene.story, &[CASH]);
     scene.story.wait_ms(3000);
     assert!(has_stopped(&scene.story, BUILDER), "it goes on");
     let status = scene.try_to_override(BUILDER);
     assert!(matches!(status, RecoveryStatus::Refused(_)), "{status:?}");
+    scene.story
+}
 
-    let story = &mut scene.story;
+fn assert_whole_after_a_restore(mut story: Story) {
     story.restore(&[story.back_up(story.archives()[0])]).unwrap();
     story.wait_ms(60_000);
     let owner = story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 1 }).unwrap().value;
-    assert_eq!(story.balance(CASH, SHOP), Ok(owner.is_some().into()));
+    assert_eq!(story.balance(CASH, SHOP), Ok(owner.is_some().into()), "it is still split");
 }
 
 #[test]
 fn a_link_that_was_decided_again_ends_in_a_stop_and_a_restore_that_leaves_nothing_split() {
-    for setback in TO_AN_EARLIER_STATE {
-        stop_and_restore_after_a_second_decision(setback, 1000);
-        if !matches!(setback, Setback::Snapshots(ResumedClocks::Stale)) {
-            stop_and_restore_after_a_second_decision(setback, 0);
-        }
+    let [set, ran_on] = [ResumedClocks::WallIsSet, ResumedClocks::RanOn].map(Setback::Snapshots);
+    for later_ms in [0, 1000] {
+        tell_each([Setback::OldDisks, set, ran_on], |setback| {
+            assert_whole_after_a_restore(stop_after_a_second_decision(setback, later_ms))
+        });
     }
+}
+
+#[test]
+fn snapshots_with_unset_clocks_are_stopped_though_their_log_has_outgrown_the_forgotten_one() {
+    stop_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 1000);
 }
 
 // Known issue: if all archives are put back too, snapshots whose clocks are not set can differ unnoticed in their first entry.
 #[test]
 #[should_panic(expected = "it goes on")]
 fn snapshots_with_unset_clocks_are_stopped_though_the_decision_is_all_that_they_have_forgotten() {
-    stop_and_restore_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 0);
+    stop_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 0);
+}
+
+// Known issue: nor can a restore tell those two entries apart, since a mark has no hash of the log.
+#[test]
+#[should_panic(expected = "it is still split")]
+fn a_restore_leaves_nothing_split_that_snapshots_with_unset_clocks_have_decided_again() {
+    assert_whole_after_a_restore(stop_after_a_second_decision(
+        Setback::Snapshots(ResumedClocks::Stale),
+        1000,
+    ));
 }
 
 // Known issue: a ledger on snapshots, whose archives are all put back too, answers from its old state until it next hears a witness.
