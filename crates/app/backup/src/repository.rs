@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -101,7 +101,9 @@ impl Repository {
     pub(crate) fn remove(&self, path: String) -> Result<()> {
         match self.runtime.block_on(self.store.delete(&path.as_str().into())) {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
-            removed => removed.with_context(|| format!("cannot remove {path} from {}", self.location)),
+            removed => removed
+                .map_err(briefly)
+                .with_context(|| format!("cannot remove {path} from {}", self.location)),
         }
     }
 
@@ -109,7 +111,8 @@ impl Repository {
     fn list<T: Ord>(&self, folder: &str, parse: fn(&str) -> Option<T>) -> Result<BTreeMap<T, u64>> {
         let listed =
             self.runtime.block_on(async { self.store.list(Some(&folder.into())).try_collect().await });
-        let listed: Vec<ObjectMeta> = listed.with_context(|| format!("cannot list {}", self.location))?;
+        let listed: Vec<ObjectMeta> =
+            listed.map_err(briefly).with_context(|| format!("cannot list {}", self.location))?;
         let id = |object: &ObjectMeta| parse(object.location.as_ref().split_once('/')?.1);
         Ok(listed.iter().filter_map(|object| Some((id(object)?, object.size))).collect())
     }
@@ -119,7 +122,9 @@ impl Repository {
             match self.runtime.block_on(async { self.store.get(&path.as_str().into()).await?.bytes().await })
             {
                 Err(object_store::Error::NotFound { .. }) => return Err(Damage::Missing(path).into()),
-                stored => stored.with_context(|| format!("cannot read {path} from {}", self.location))?,
+                stored => stored
+                    .map_err(briefly)
+                    .with_context(|| format!("cannot read {path} from {}", self.location))?,
             };
         let contents = zstd::decode_all(&stored[..]).ok().filter(|contents| checksum(contents) == expected);
         Ok(contents.ok_or(Damage::Altered(path))?.into())
@@ -130,6 +135,17 @@ impl Repository {
         let stored = zstd::bulk::compress(contents, ZSTD_LEVEL)?;
         let bytes = stored.len() as u64;
         let written = self.runtime.block_on(self.store.put(&path.as_str().into(), stored.into()));
-        written.map(|_| bytes).with_context(|| format!("cannot write {path} to {}", self.location))
+        written
+            .map(|_| bytes)
+            .map_err(briefly)
+            .with_context(|| format!("cannot write {path} to {}", self.location))
     }
+}
+
+/// Each of a store's errors repeats its causes, so the whole chain would say the same many times.
+fn briefly(error: object_store::Error) -> anyhow::Error {
+    let error = anyhow::Error::from(error);
+    let (text, cause) =
+        (error.to_string().replace('\n', " "), error.root_cause().to_string().replace('\n', " "));
+    if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
 }

@@ -1,8 +1,10 @@
 //! Backups to a real S3-compatible server: SeaweedFS, on a loopback address. `scripts/test` installs it.
 
-use std::fs;
 use std::process::Stdio;
+use std::{fs, io};
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
 use super::buyers::Buyers;
@@ -13,7 +15,6 @@ use crate::fleet::Fleet;
 const KEY_ID: &str = "test-key";
 const SECRET: &str = "test-secret";
 
-/// Starts the server. It makes a bucket when its administrator first writes to one.
 fn start_server(fleet: &Fleet) -> Child {
     let (folder, address) = (fleet.path("store"), fleet.address(50));
     fs::create_dir_all(&folder).unwrap();
@@ -32,6 +33,14 @@ fn start_server(fleet: &Fleet) -> Child {
         .stdout(Stdio::null())
         .stderr(Stdio::null());
     command.kill_on_drop(true).spawn().expect("this test needs SeaweedFS: set WEED to the path of `weed`")
+}
+
+/// To the server, a bucket is a folder.
+async fn make_bucket(fleet: &Fleet) -> io::Result<bool> {
+    let (mut filer, mut answer) = (TcpStream::connect((fleet.address(50), 8888)).await?, String::new());
+    filer.write_all(b"POST /buckets/safe/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n").await?;
+    filer.read_to_string(&mut answer).await?;
+    Ok(answer.contains("201 Created"))
 }
 
 fn give_credentials(fleet: &mut Fleet, secret: &'static str) {
@@ -53,6 +62,8 @@ async fn a_network_comes_back_from_an_s3_store() {
     give_credentials(&mut fleet, SECRET);
     assert_refused(fleet.run("backup s3://safe/net").await, "cannot list s3://safe/net");
     let _server = start_server(&fleet);
+    eventually("the bucket is made", async || make_bucket(&fleet).await.ok().filter(|&is_made| is_made))
+        .await;
     eventually("the server takes a backup", async || {
         fleet.run("backup s3://safe/net").await.inspect_err(|it| eprintln!("{it}")).ok()
     })
