@@ -53,11 +53,19 @@ pub enum Bug {
     ReleaseByOwnFile,
     /// A gateway says that an id whose home it does not know was never saved.
     UnknownWithoutHome,
+    /// A group tells others what its archives do not have yet.
+    TellBeforeArchived,
+    /// A recovery takes the archives' log while the old replicas can still add to it.
+    RecoverWithoutFence,
+    /// A gateway passes an unprotected answer on, and keeps no note of it.
+    PassWithoutNote,
+    /// A restore keeps the whole of each log, whatever that has heard of the others.
+    RestoreIgnoresHeard,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 26] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -80,6 +88,10 @@ impl Bug {
         Self::MoveReplica,
         Self::ReleaseByOwnFile,
         Self::UnknownWithoutHome,
+        Self::TellBeforeArchived,
+        Self::RecoverWithoutFence,
+        Self::PassWithoutNote,
+        Self::RestoreIgnoresHeard,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sb_protocol::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Heard, Membership, Payload, Position, archive::End};
+use crate::{Entry, Heard, Mark, Membership, Payload, Position, archive::End};
 
 /// The most leads that are remembered as forged. The oldest are forgotten first.
 pub(crate) const MAX_FORGED: usize = 1024;
@@ -27,6 +27,8 @@ pub struct Generation {
     pub forged: Vec<u64>,
     /// For the machine.
     pub commands: Vec<Bytes>,
+    /// Whether the whole network goes back to here. All that the group has told of any other past is then given up.
+    pub is_restore: bool,
 }
 
 impl Generation {
@@ -57,6 +59,8 @@ pub(crate) struct Archival {
     pub(crate) heard: BTreeMap<Name, Heard>,
     /// Oldest first.
     pub(crate) forged: Vec<u64>,
+    /// The entry of the last restore.
+    restored_at: Position,
 }
 
 impl Archival {
@@ -72,12 +76,20 @@ impl Archival {
             Payload::Archives { is_binding: true, .. } | Payload::Seeded => self.is_bound = true,
             Payload::Generation(generation) => {
                 self.recovered_at = entry.position;
+                if generation.is_restore {
+                    self.restored_at = entry.position;
+                }
                 self.forged.extend(&generation.forged);
                 self.forged.drain(..self.forged.len().saturating_sub(MAX_FORGED));
             }
             Payload::Heard(marks) => marks.iter().for_each(|heard| self.hear(heard)),
             _ => {}
         }
+    }
+
+    /// Whether `mark` shows no loss even if the log lacks it: the operator has called it forged, or has given it up.
+    pub(crate) fn disowns(&self, mark: &Mark) -> bool {
+        self.forged.contains(&mark.lead) || mark.progress.position < self.restored_at
     }
 
     fn hear(&mut self, heard: &Heard) {

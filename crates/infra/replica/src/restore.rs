@@ -45,8 +45,7 @@ impl History {
     /// How far this log must be kept for a group that has heard `mark`. `None` if it lacks what is marked.
     pub fn needed_for(&self, mark: &Mark) -> Option<u64> {
         let SnapshotMeta { members, lineage, archival, .. } = &self.0;
-        if mark.progress.epoch < members.epoch || archival.forged.contains(&mark.lead) && !self.contains(mark)
-        {
+        if mark.progress.epoch < members.epoch || archival.disowns(mark) && !self.contains(mark) {
             return Some(0);
         }
         lineage.accounts_for(mark, members.epoch).then_some(mark.progress.position.index)
@@ -58,7 +57,8 @@ impl History {
         let retired =
             old.all().chain(old.retired.iter().copied()).filter(|it| !voters.contains(it)).collect();
         let members = Membership { voters, learners: BTreeSet::new(), retired, ..old.clone() };
-        Generation { number, members, forged: Vec::new(), commands }.into_entry(self.0.position, 0)
+        Generation { number, members, forged: Vec::new(), commands, is_restore: true }
+            .into_entry(self.0.position, 0)
     }
 }
 

@@ -330,8 +330,8 @@ impl<'a> Disaster<'a> {
 
     fn tick(&mut self) {
         self.world.tick();
-        self.clients.tick(self.world);
         self.operator.tick(self.world, self.faults);
+        self.clients.tick(self.world);
     }
 }
 

@@ -129,6 +129,8 @@ pub(crate) struct Faults {
     ambush: Option<(FaultKind, Point, u64)>,
     /// The replicas and archives whose disks have been harmed, or that have lied, and that are not yet whole again.
     harmed: BTreeSet<NodeId>,
+    /// The sets of archives of which more were harmed at once than a set can do without.
+    pub(crate) ruined_sets: BTreeSet<Name>,
     backups: BTreeMap<NodeId, MemoryDisk>,
     dice: Dice,
 }
@@ -143,6 +145,7 @@ impl Faults {
             next_ms,
             ambush: None,
             harmed: BTreeSet::new(),
+            ruined_sets: BTreeSet::new(),
             backups: BTreeMap::new(),
             dice,
         }
@@ -332,13 +335,15 @@ impl Faults {
     fn harm_disk(&mut self, world: &mut World, mut nodes: Vec<NodeId>, kind: FaultKind) {
         nodes.retain(|id| world.changing.get(&id.group).is_none_or(|&voters| voters > 2));
         for &id in &nodes {
-            let may_be_harmed = self.can_spare(world, id) || id.is_gateway() || is_never_needed(world, id);
+            let is_spare = self.can_spare(world, id);
+            let may_be_harmed = is_spare || id.is_gateway() || is_never_needed(world, id);
             world.stop(id);
             if !may_be_harmed || world.node(id).conditions.is_disk_failing {
                 continue;
             }
             tracing::info!("{} ms: {kind:?} the disk of {id}", world.now_ms);
             self.harmed.insert(id);
+            self.ruined_sets.extend((!is_spare && world.archives().has_node(id)).then_some(id.group));
             let disk = &world.node(id).disk;
             match (kind, self.backups.get(&id)) {
                 (FaultKind::Corrupt, _) => {

@@ -23,6 +23,8 @@ use crate::{
 
 /// For how long each step of the recovery may take, as in a scenario.
 const PATIENCE_MS: u64 = 120_000;
+/// Once one has failed, the others get only long enough to fetch the chains.
+const PATIENCE_AFTER_FAILURE_MS: u64 = 10_000;
 /// Between two looks at whether a step is over. It shares no factor with any slot's length.
 const LOOK_EVERY_MS: u64 = 37;
 /// How far a group's time may be from the true one when most of its clocks are right.
@@ -48,6 +50,8 @@ pub(crate) struct Run {
     monitor: Monitor,
     bundle_waits: BundleWaits,
     clocks: WrongClocks,
+    /// For how long the next wait may last.
+    patience_ms: u64,
     /// What wallets with wrong clocks have sent, and how far ahead they were.
     by_wrong_clocks: Vec<(BundleId, i64)>,
 }
@@ -63,6 +67,7 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
         monitor: Monitor::default(),
         bundle_waits: BundleWaits::default(),
         clocks: WrongClocks::default(),
+        patience_ms: PATIENCE_MS,
         by_wrong_clocks: Vec::new(),
         world: World::new(plan),
     };
@@ -98,9 +103,9 @@ impl Run {
         }
         world.tick();
         Liar::tick(world);
-        clients.tick(world);
         operator.tick(world, faults);
         faults.expire(world);
+        clients.tick(world);
         let most_events = MAX_EVENTS.max(MAX_EVENTS_PER_MS * (world.now_ms - clocks.skipped_ms));
         assert!(
             world.events < most_events,
@@ -258,10 +263,13 @@ impl Run {
     /// Ticks until nothing is `awaited`, and says whether that came in time.
     fn wait(&mut self, tick: fn(&mut Self), awaited: impl Fn(&Self) -> Option<String>) -> bool {
         let running_ms = |run: &Self| run.world.now_ms - run.clocks.skipped_ms;
-        let deadline_ms = running_ms(self) + PATIENCE_MS;
+        let deadline_ms = running_ms(self) + self.patience_ms;
         while let Some(awaited) = awaited(self) {
             if running_ms(self) >= deadline_ms {
-                self.world.breach(Check::Recovery, format!("still waiting for {awaited}"));
+                let unrest = monitor::unrest(&self.world).filter(|it| *it != awaited);
+                let unrest = unrest.map(|it| format!(", and for {it}")).unwrap_or_default();
+                self.world.breach(Check::Recovery, format!("still waiting for {awaited}{unrest}"));
+                self.patience_ms = PATIENCE_AFTER_FAILURE_MS;
                 return false;
             }
             (0..LOOK_EVERY_MS).for_each(|_| tick(self));

@@ -33,6 +33,8 @@ pub(super) struct CatchUp {
     pub(super) serve_at_ms: Option<u64>,
     /// Whether the last round found branches of which no two archives share one.
     pub(super) is_forked: bool,
+    /// How many rounds with all the other archives this incarnation has tried.
+    pub(super) attempts: u64,
     round: Option<Round>,
     rest_until_ms: u64,
     /// The furthest end among the others at the last look.
@@ -122,6 +124,7 @@ impl Group {
             };
             step = next;
         };
+        self.catch_up.attempts += u64::from(is_deciding);
         if is_deciding && (has_succeeded || context.shared.is_vouched) && !context.shared.must_renew {
             (self.catch_up.is_done, self.catch_up.serve_at_ms) = (true, None);
         }

@@ -10,6 +10,8 @@ use crate::{GroupStatus, context::Shared, disk::Stored};
 const OVERDUE_CHECKPOINTS: u64 = 16;
 /// So is a checkpoint that the consistent cut has kept for this long.
 const UNPRUNED_MS: u64 = 600_000;
+/// So is a start at which this many attempts to copy the other archives' log have failed.
+const MANY_ATTEMPTS: u64 = 20;
 
 impl Group {
     pub(crate) fn status(&self, shared: &Shared, name: Name, now_ms: u64) -> GroupStatus {
@@ -42,6 +44,7 @@ impl Group {
         let is_damaged = self.kept.holes().any(|hole| hole.up_to.index() > newest)
             || self.repair.frames.ranges_left() > 0
             || newest < self.kept.floor();
+        let is_stuck = !self.catch_up.is_done && self.catch_up.attempts >= MANY_ATTEMPTS;
         let is_overdue = self.kept.grown_bytes > OVERDUE_CHECKPOINTS * shared.sizes.checkpoint_after_bytes;
         let is_unpruned = |oldest: &Stored| now_ms > oldest.used_at_ms + shared.sizes.linger_ms + UNPRUNED_MS;
         [
@@ -49,6 +52,12 @@ self.kept.checkpoints.first().is_some_and(is_unpruned).then(|| format!("the log 
             self.catch_up
                 .is_forked
                 .then(|| format!("the archives' logs of {name} differ, and no two of them agree")),
+            is_stuck.then(|| {
+                format!(
+                    "no other archive can give it an intact log of {name}. If {name} still has its own disks, \
+                     vouch for this archive, and the group will seed it"
+                )
+            }),
             is_damaged.then(|| format!("its copy of {name} is damaged, and is not yet repaired")),
             is_overdue.then(|| {
                 format!("no replica of {name} has supplied a checkpoint, so its journal keeps growing")

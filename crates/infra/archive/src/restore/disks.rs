@@ -16,6 +16,8 @@ use crate::NewArchive;
 
 /// A run must fit in one message.
 const RUN_BYTES: u64 = 1 << 20;
+/// Far more than the attempts of one recovery use up.
+const GENERATIONS_PER_REVISION: u64 = 1000;
 
 /// The empty disks of a restored network. First write all the frames of each group's checkpoint, and then finish
 /// each node. Within either step, calls may be made at once.
@@ -88,7 +90,7 @@ impl Disks<'_> {
     /// The group has signed no end at the cut, so its log is divided and signed anew.
     fn give_log(&self, archive: &mut NewArchive, group: Name) -> io::Result<()> {
         let (kept, key) = (&self.cut.groups[&group], &self.keys[&group]);
-        let (checkpoint, fence) = (kept.log.checkpoint(), SignedFence::new(next_generation(kept), key));
+        let (checkpoint, fence) = (kept.log.checkpoint(), SignedFence::new(self.next_generation(kept), key));
         archive.checkpoint(group, checkpoint)?;
         let (mut after, mut rest) = (checkpoint.end(), self.entries(group).into_iter().peekable());
         while rest.peek().is_some() {
@@ -109,15 +111,16 @@ impl Disks<'_> {
         let kept @ Kept { log, index, .. } = &self.cut.groups[&group];
         let (voters, commands) =
             (self.members(group).iter().copied().collect(), vec![sb_group::restored_command().into()]);
-        let last = log.history_to(*index).next_generation(next_generation(kept), voters, commands);
+        let last = log.history_to(*index).next_generation(self.next_generation(kept), voters, commands);
         log.entries_to(*index).cloned().chain([last]).collect()
     }
 
     fn members(&self, group: Name) -> &[u16] {
         self.network.members(group).expect("the cut is of this network's groups")
     }
-}
 
-fn next_generation(kept: &Kept) -> u64 {
-    kept.log.fence.saturating_add(1)
+    /// Recoveries and restores since the backup have used generations too. Each of them has made a revision.
+    fn next_generation(&self, kept: &Kept) -> u64 {
+        kept.log.fence.saturating_add(1).max(self.network.revision.saturating_mul(GENERATIONS_PER_REVISION))
+    }
 }

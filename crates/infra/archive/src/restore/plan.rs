@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_group::{Reached, SealCheck};
-use sb_protocol::{Name, Network, PublicKey};
+use sb_protocol::{Name, Network, PublicKey, sabotage::Bug};
 use sb_replica::restore::History;
 use sb_store::fetch;
 
@@ -84,7 +84,10 @@ fn span(log: &GroupLog, histories: &BTreeMap<Name, History>, network: &Network) 
         let index = needed.or_else(|| network.key(group).filter(is_signed).map(|_| u64::MAX))?;
         Some(Heard { at, group, index })
     });
-    LogSpan { last: log.end().index(), heard: heard.collect() }
+    LogSpan {
+        last: log.end().index(),
+        heard: heard.filter(|_| !Bug::RestoreIgnoresHeard.is_planted()).collect(),
+    }
 }
 
 fn reached(log: &GroupLog, index: u64) -> Reached {

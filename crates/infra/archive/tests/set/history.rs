@@ -73,8 +73,13 @@ impl History {
     }
 
     pub(crate) fn with_generation(&self, number: u64) -> Self {
-        let generation =
-            Generation { number, members: members(), forged: vec![THIEF_LEAD], commands: Vec::new() };
+        let generation = Generation {
+            number,
+            members: members(),
+            forged: vec![THIEF_LEAD],
+            commands: Vec::new(),
+            is_restore: false,
+        };
         let mut longer = self.clone();
         longer.push_entry(generation.into_entry(self.end().position, 0));
         longer.with_lead(1000 + number)

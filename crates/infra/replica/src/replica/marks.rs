@@ -20,7 +20,7 @@ impl<M: Machine> Replica<M> {
     /// Whether `mark` is of the past that this replica has applied, or no longer counts.
     pub fn accounts_for(&self, mark: &Mark) -> bool {
         self.applier.applied().is_some_and(|applied| {
-            applied.lineage.accounts_for(mark, applied.members.epoch) || self.consensus.is_forged(mark)
+            applied.lineage.accounts_for(mark, applied.members.epoch) || self.consensus.disowns(mark)
         })
     }
 
@@ -81,7 +81,7 @@ impl<M: Machine> Replica<M> {
     /// Takes a mark that the group really made. If the group has lost what it marks, it stops.
     pub fn hear_mark(&mut self, host: &mut dyn Host, mark: Mark) {
         self.is_stirred = true;
-        if self.consensus.is_forged(&mark) {
+        if self.consensus.disowns(&mark) {
             return;
         }
         if self.wants_marks() {

@@ -20,7 +20,7 @@ use collection::Question;
 use journal::{Journal, WriteNumber};
 use sb_group::{CallEvent, Message, Note, SignedMark, Witness, WitnessMessage};
 use sb_host::{Disk, Fatal, Host};
-use sb_protocol::{Name, Network};
+use sb_protocol::{Name, Network, sabotage::Bug};
 
 use crate::{GatewayConfig, gateway::Purpose};
 
@@ -122,6 +122,7 @@ impl Notes {
             return Some(event);
         };
         let write = unprotected_mark(&event)
+            .filter(|_| !Bug::PassWithoutNote.is_planted())
             .map_or(0, |mark| self.note(group, &Note { mark, singles: singles::told_by(&event) }));
         if self.journal.is_durable(write) && !self.held.contains_key(&group) {
             return Some(event);

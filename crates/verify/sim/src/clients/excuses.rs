@@ -62,7 +62,7 @@ impl Clients {
             Errand::Fetch(_) | Errand::Read(_) => None,
         });
         let mut awaited_at = BTreeMap::<_, Vec<_>>::new();
-        for (gateway, id) in called.chain(self.subscribed.iter().copied()) {
+        for (gateway, id) in called.chain(self.subscribed.keys().copied()) {
             awaited_at.entry(id).or_default().push(gateway);
         }
         awaited_at

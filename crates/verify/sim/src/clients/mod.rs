@@ -73,8 +73,8 @@ pub(crate) struct Clients {
     open: BTreeMap<CallId, OpenCall>,
     /// By when they are due and the order in which they were put off, each with the gateway to keep to.
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
-    /// The transactions whose outcomes are to come on a gateway's subscription.
-    subscribed: Vec<(u16, BundleId)>,
+    /// The transactions whose outcomes are to come on a gateway's subscription, with when that was asked for.
+    subscribed: BTreeMap<(u16, BundleId), u64>,
     ages: Ages,
     counter: u64,
     workload: Workload,
@@ -93,7 +93,7 @@ impl Clients {
             sent: Vec::new(),
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
-            subscribed: Vec::new(),
+            subscribed: BTreeMap::new(),
             ages: Ages::default(),
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),
@@ -134,8 +134,9 @@ impl Clients {
         let errands =
             self.open.values().map(|call| &call.errand).chain(self.agenda.values().map(|(errand, _)| errand));
         let errand = errands.into_iter().find(|errand| !matches!(errand, Errand::Fetch(_)));
-        let untold =
-            || self.subscribed.first().map(|(gateway, id)| format!("gateway {gateway} to tell of {id}"));
+        let untold = || {
+            self.subscribed.keys().next().map(|(gateway, id)| format!("gateway {gateway} to tell of {id}"))
+        };
         errand.map(|errand| format!("an answer to {errand:?}")).or_else(untold)
     }
 
@@ -198,7 +199,7 @@ impl Clients {
         for (_, call) in self.open.extract_if(.., |_, call| call.gateway == gateway).collect::<Vec<_>>() {
             self.answered(world, call, Err(ApiError::OutcomeUnknown));
         }
-        for (_, id) in self.subscribed.extract_if(.., |(at, _)| *at == gateway).collect::<Vec<_>>() {
+        for ((_, id), _) in self.subscribed.extract_if(.., |(at, _), _| *at == gateway).collect::<Vec<_>>() {
             self.put_off(world.now_ms, Errand::Wait(id));
         }
     }

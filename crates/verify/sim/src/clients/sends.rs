@@ -158,7 +158,7 @@ impl Clients {
                     self.transaction(id).attempted_ms = world.now_ms;
                 }
                 if notify {
-                    self.subscribed.push((call.gateway, id));
+                    self.subscribed.entry((call.gateway, id)).or_insert(call.asked_ms);
                 } else {
                     self.go_on(world, call, (id, Errand::Wait(id)), 0);
                 }
@@ -234,9 +234,7 @@ impl Clients {
 
     /// Sends again what a subscription calls in doubt.
     pub(super) fn untold(&mut self, world: &World, gateway: u16, id: BundleId, error: &ApiError) {
-        if is_in_doubt(world, &id, error)
-            && self.subscribed.extract_if(.., |it| *it == (gateway, id)).count() > 0
-        {
+        if is_in_doubt(world, &id, error) && self.subscribed.remove(&(gateway, id)).is_some() {
             self.put_off(world.now_ms + RETRY_MS, Errand::Send { id, notify: true });
         }
     }
@@ -250,11 +248,11 @@ impl Clients {
             let detail = format!("gateway {gateway} tells of {report:?}, which nobody sent");
             return world.breach(Check::Record(Promise::Validity), detail);
         }
-        self.subscribed.retain(|&watched| watched != (gateway, report.id));
+        let subscribed_ms = self.subscribed.remove(&(gateway, report.id));
         let call = OpenCall {
             errand: Errand::Wait(report.id),
             gateway,
-            asked_ms: self.transactions[&report.id].sent_ms,
+            asked_ms: subscribed_ms.unwrap_or(self.transactions[&report.id].sent_ms),
             known,
         };
         self.told(world, &call, report);

@@ -136,6 +136,7 @@ impl Operator {
         let now_ms = world.now_ms;
         self.returns_ms.extract_if(.., |_, at_ms| *at_ms <= now_ms).for_each(|(id, _)| world.bring_back(id));
         self.tend_uninformed(world);
+        faults.ruined_sets.iter().for_each(|&set| vouch_where_asked(world, set));
         if self.tasks.iter().any(|task| matches!(task, Task::Begin(Change::Override) | Task::Override)) {
             self.archived.look(world);
         }
@@ -400,6 +401,16 @@ impl Operator {
         }
         self.spread(world);
         world.announced.is_none()
+    }
+}
+
+/// An archive asks for that when the others' copies are damaged too.
+fn vouch_where_asked(world: &mut World, set: Name) {
+    for id in world.members(set) {
+        let troubles = world.node(id).archive().map(|it| it.troubles).unwrap_or_default();
+        if troubles.iter().any(|trouble| trouble.contains("vouch for this archive")) {
+            world.operate(id, Operation::Vouch);
+        }
     }
 }
 

@@ -1,7 +1,10 @@
 //! The whole network is restored from copies of archives' disks, however old, uneven or damaged those are.
 
+use std::{cell::Cell, rc::Rc};
+
 use sb_archive::restore::Unrestorable;
 use sb_client::{ApiError, api};
+use sb_group::{Message, Request};
 use sb_host::{Disk, MemoryDisk};
 use sb_protocol::{ArchiveSet, BundleId, Name, NodeId, Status, Step};
 use sb_sim::Story;
@@ -10,7 +13,7 @@ use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, GIG, SHOP, TICKETS, buy_seats,
     chance::{Dice, tell_all},
     genesis,
-    machines::override_on,
+    machines::{has_stopped, override_on},
 };
 
 const USERS: u64 = 20;
@@ -232,6 +235,40 @@ fn a_restored_network_can_be_recovered_and_restored_again() {
     }
     shop.trade(2000);
     shop.restore(&[shop.copy(Story::ARCHIVES, 1)]).unwrap();
+}
+
+/// Groups keep their keys, so whoever has kept a message of the time that was given up has a true signature.
+#[test]
+fn marks_from_the_time_that_was_given_up_stop_no_restored_group() {
+    for is_recovered_meanwhile in [false, true] {
+        let mut shop = Shop::open(6, &[]);
+        shop.trade(2000);
+        let copy = shop.copy(Story::ARCHIVES, 0);
+        if is_recovered_meanwhile {
+            override_on(&mut shop.story, NodeId { group: BUILDER, number: 0 });
+        }
+        let overheard = Rc::new(Cell::new(None));
+        let last_mark = overheard.clone();
+        shop.story.lose(move |_, from, _, message| {
+            let mark = message.and_then(Message::mark).filter(|_| from.group == BUILDER);
+            last_mark.set(mark.or(last_mark.get()));
+            false
+        });
+        shop.trade(3000);
+        let shown = vec![overheard.get().unwrap()];
+        shop.restore(&[copy]).unwrap();
+
+        let (story, request) = (&mut shop.story, Request::Status { ids: Vec::new(), watch: false }.into());
+        let leader = story.leader(BUILDER);
+        story.forge(
+            NodeId::gateway(1),
+            leader,
+            &Message::Call { serial: u64::MAX, request, mark: None, shown },
+        );
+        story.wait_ms(1000);
+
+        assert!(!has_stopped(story, BUILDER));
+    }
 }
 
 /// Each file is copied at another moment, as `cp` would on a slow disk, and one may be damaged or missing too.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use sb_protocol::sabotage::Bug;
 use serde::{Deserialize, Serialize};
 
 use super::reports::Relation;
@@ -48,7 +49,11 @@ impl Consensus {
 
     /// Other groups may hear of nothing beyond this index.
     pub(crate) fn tellable_index(&self) -> u64 {
-        if self.archival.is_bound { self.archiving.archived } else { u64::MAX }
+        if self.archival.is_bound && !Bug::TellBeforeArchived.is_planted() {
+            self.archiving.archived
+        } else {
+            u64::MAX
+        }
     }
 
     /// The mark of the last entry up to `index` that a lead has written.

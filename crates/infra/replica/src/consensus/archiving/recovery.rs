@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sb_host::{Channel, Host};
-use sb_protocol::{NodeId, wire};
+use sb_protocol::{NodeId, sabotage::Bug, wire};
 
 use super::{reports::Relation, seats::count_together};
 use crate::{
@@ -87,8 +87,8 @@ impl Consensus {
             && self.archiving.attempt.as_ref().is_some_and(|attempt| !attempt.has_met_forgery)
     }
 
-    pub(crate) fn is_forged(&self, mark: &Mark) -> bool {
-        self.archiving.forged.contains(&mark.lead) || self.archival.forged.contains(&mark.lead)
+    pub(crate) fn disowns(&self, mark: &Mark) -> bool {
+        self.archiving.forged.contains(&mark.lead) || self.archival.disowns(mark)
     }
 
     pub(in crate::consensus) fn call_forged(&mut self, lead: u64) {
@@ -146,7 +146,12 @@ impl Consensus {
     }
 
     pub(super) fn fence_request(&self) -> Option<Request> {
-        self.archiving.attempt.as_ref()?.fence.map(Request::Fence)
+        self.archiving
+            .attempt
+            .as_ref()?
+            .fence
+            .filter(|_| !Bug::RecoverWithoutFence.is_planted())
+            .map(Request::Fence)
     }
 
     /// Takes the recovery as far as it can go. `bytes_to_fetch` is the applier's, or `None` while its state is
@@ -280,7 +285,9 @@ impl Consensus {
         let is_granted = |report: &Report| report.is_granted && report.holding.fence.generation == generation;
         let is_denied =
             |report: &Report| report.holding.fence.generation >= generation && !is_granted(report);
-        if !self.is_outbid() && self.archives().is_some_and(|archives| archives.most(is_granted)) {
+        if !self.is_outbid() && self.archives().is_some_and(|archives| archives.most(is_granted))
+            || Bug::RecoverWithoutFence.is_planted()
+        {
             self.attempt().moved.1 = now_ms;
             self.set_step(RecoveryStep::Comparing);
         } else if now_ms >= self.attempt().moved.1 + self.repeat_after_ms()
@@ -317,6 +324,7 @@ impl Consensus {
         let mut fenced = self.answers(now_ms);
         fenced.retain(|(_, it)| {
             Some(it.holding.fence.generation) == attempt.fence.map(|fence| fence.generation)
+                || Bug::RecoverWithoutFence.is_planted()
         });
         // Of equal logs the first is taken, so a fetch keeps its source.
         fenced.sort_by_key(|&(id, _)| attempt.source.is_none_or(|(source, _)| source != id));
@@ -452,7 +460,7 @@ impl Consensus {
         tracing::warn!(node = %self.config.id, generation = number, ?retired, "recovered from the archives");
         let members = Membership { voters, learners: BTreeSet::new(), retired, ..self.members.clone() };
         let forged = std::mem::take(&mut self.archiving.forged);
-        let entry = Generation { number, members, forged, commands }
+        let entry = Generation { number, members, forged, commands, is_restore: false }
             .into_entry(self.commit_position(), self.raft.term + 1);
         self.step_aside(entry.position.term);
         self.take_as_committed([&entry]);

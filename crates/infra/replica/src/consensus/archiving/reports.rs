@@ -144,7 +144,7 @@ impl Consensus {
     /// The mark that `report` shows another group to have heard, if this group made it and a log `lacks` it.
     pub(super) fn heard_in(&self, report: &Report, lacks: impl Fn(&Mark) -> bool) -> Option<Mark> {
         let Heard { mark, signature, .. } =
-            report.heard.filter(|it| lacks(&it.mark) && !self.is_forged(&it.mark))?;
+            report.heard.filter(|it| lacks(&it.mark) && !self.disowns(&it.mark))?;
         let digest = mark.digest(self.config.network, self.config.id.group);
         self.archives()?.public_key.signed(&digest, &signature).then_some(mark)
     }
