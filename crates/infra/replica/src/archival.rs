@@ -60,7 +60,7 @@ pub(crate) struct Archival {
     /// Oldest first.
     pub(crate) forged: Vec<u64>,
     /// The entry of the last restore.
-    restored_at: Position,
+    pub(crate) restored_at: Position,
 }
 
 impl Archival {

@@ -160,6 +160,7 @@ impl History {
             true,
             heard,
             Vec::from_iter((self.end().generation > 0).then_some(THIEF_LEAD)),
+            Position::default(),
         );
         let metadata = wire::encode(&(self.end().position, members(), leads, archival));
         let head = self.end().hash.0.repeat(1500);

@@ -237,6 +237,24 @@ fn a_restored_network_can_be_recovered_and_restored_again() {
     shop.restore(&[shop.copy(Story::ARCHIVES, 1)]).unwrap();
 }
 
+/// Its logs then end with the restore's own entries, which no leader has written.
+#[test]
+fn an_archive_that_is_first_reached_long_after_a_restore_stops_no_group() {
+    let mut shop = Shop::open(7, &[]);
+    shop.trade(2000);
+    shop.story.restore(&[shop.copy(Story::ARCHIVES, 0)]).unwrap();
+    let late = shop.story.archives()[0];
+    shop.story.slow_disk(late, 60_000);
+    shop.story.lose(move |_, from, to, _| to == late && from.group != late.group);
+    shop.sent.clear();
+    shop.trade(20_000);
+
+    shop.story.heal();
+    shop.story.wait_ms(3000);
+
+    assert!([BUILDER, CASH, TICKETS].iter().all(|&group| !has_stopped(&shop.story, group)));
+}
+
 /// Groups keep their keys, so whoever has kept a message of the time that was given up has a true signature.
 #[test]
 fn marks_from_the_time_that_was_given_up_stop_no_restored_group() {

@@ -46,6 +46,8 @@ impl Consensus {
         match self.archiving.trail.passes_through(&end) {
             _ if end.index() > self.commit() => Relation::Ahead,
             Some(true) => Relation::Within(end.index()),
+            // No lead has written the entry of a restore, so the lineage does not show it.
+            None if end.position == self.archival.restored_at => Relation::Behind,
             None if self.lineage.accounts_for(&self.mark_of(&end), self.members.epoch) => Relation::Behind,
             Some(false) | None => Relation::Parted,
         }
