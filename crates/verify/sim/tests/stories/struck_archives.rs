@@ -306,19 +306,13 @@ fn a_payment_that_only_gateways_have_seen_is_listed_as_lost_though_those_restart
 
 /// The payment was archived, so no gateway has noted it. But the gateways still hold the ledger's later mark.
 #[test]
-fn an_override_does_not_call_its_list_complete_if_the_archives_have_lost_a_payment_too() {
+fn an_override_is_refused_if_only_gateways_show_that_the_archives_have_lost_a_payment() {
     tell_each(SETBACKS, |setback| {
         let (mut scene, id) = pay_unknown_to(&[BUILDER]);
         scene.go_back(&[CASH], setback, Strike::PutBack(3));
         scene.assert_no_status(&[id]);
         let status = scene.try_to_override(CASH);
-        assert!(
-            matches!(
-                status,
-                RecoveryStatus::Refused(_) | RecoveryStatus::NeedsConsent { is_complete: false, .. }
-            ),
-            "{status:?}"
-        );
+        assert!(matches!(status, RecoveryStatus::Refused(_)), "{status:?}");
     });
 }
 
