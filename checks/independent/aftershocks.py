@@ -1,4 +1,4 @@
-"""The trial of faults that strike while an overridden ledger gets its lost parts back. It is judged like `losses`."""
+"""The trial of faults that strike during and just after the override of a ledger. Nothing may be lost."""
 import asyncio
 import random
 import shutil
@@ -48,7 +48,7 @@ async def the_other_ledgers_restart(network, survivor, dice):
 
 
 async def it_is_overridden_again(network, survivor, dice):
-    """It grows while no builder group hears it, and is then overridden on a new replica, which has yet to get a part."""
+    """It grows while no builder group hears it, and is then overridden on a new replica."""
     callers = [node for group in builders(network) for node in network.groups[group]]
     await network.cables.cut(ways := [(node.id, f"{survivor.group}/{number}") for node in callers for number in range(50)])
     await override_when_allowed(network, survivor)
@@ -60,7 +60,7 @@ async def it_is_overridden_again(network, survivor, dice):
 
 
 async def a_builder_group_is_overridden_next(network, survivor, dice):
-    """On its leader, in the middle of its deliveries."""
+    """On its leader."""
     await override_when_allowed(network, survivor)
     await soon(dice)
     leader, *others = await leader_first(network.groups[dice.choice(builders(network))], dice)
@@ -77,7 +77,7 @@ async def it_boots_on_a_wrong_clock(network, survivor, dice):
     await asyncio.sleep(5)
     survivor.set_clock(0)
     await asyncio.sleep(clocks.NORMAL_AFTER_S)
-    return {"what": f"clock {offset_s:+} s", "offset_s": offset_s, "start": start, "end": time.time(), "overrides": []}
+    return {"what": f"clock {offset_s:+} s", "offset_s": offset_s, "start": start, "end": time.time()}
 
 
 async def cut_off(network, _clients, survivor, others, dice):
@@ -113,6 +113,10 @@ LOSSES = [cut_off, with_a_link_open, on_a_backup]
 SHOCKS = [it_loses_its_power, the_builders_restart, the_other_ledgers_restart, it_is_overridden_again, a_builder_group_is_overridden_next, it_boots_on_a_wrong_clock]
 
 
+def also_harmed(network, shock):
+    return {the_builders_restart: builders(network), a_builder_group_is_overridden_next: builders(network), the_other_ledgers_restart: [*MONEY, TICKETS]}.get(shock, [])
+
+
 async def harm(nemesis, clients, options):
     network, dice = nemesis.network, random.Random(f"{options.seed}/aftershocks")
     for lose, shock in zip(dice.sample(LOSSES * 2, len(SHOCKS)), dice.sample(SHOCKS, len(SHOCKS))):
@@ -128,8 +132,9 @@ async def harm(nemesis, clients, options):
         await network.start_new_nodes()
         await network.recovered(network.nodes)
         await grow_back(network, network.groups[group][0])
-        nemesis.faults.append({"what": f"override {lose.__name__}; {shock.__name__}".replace("_", " "), "group": group, "overrides": [group], "nodes": ids(others),
-                               "start": start, "gone": gone, "end": time.time(), "stops_bundles": True, "loses_parts": True})
+        fault = {"what": f"override {lose.__name__}; {shock.__name__}".replace("_", " "), "start": start, "end": time.time(), "stops_bundles": True}
+        nemesis.faults.append(fault | {"group": group, "nodes": ids([survivor, *others]), "gone": gone})
+        nemesis.faults += [fault | {"group": other, "nodes": ids(network.groups[other])} for other in also_harmed(network, shock)]
         if network.troubles:
             return
     await asyncio.sleep(5)
@@ -138,4 +143,4 @@ async def harm(nemesis, clients, options):
 def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults), wallets.relays(clients, faults)]
 
 
-afterwards, notes, PROMISES, TIMES, SAFETY, TIMING, LIES = losses.afterwards, losses.notes, losses.PROMISES, [], losses.SAFETY, [], losses.LIES
+notes, SAFETY, TIMING, LIES = losses.notes, [], [], losses.LIES

@@ -33,7 +33,7 @@ async def miss(network, victims, change):
     for node in victims:
         node.start()
     await network.recovered(victims)
-    await asyncio.gather(*(network.make_leader(node) for node in victims if node.group != "gateway"))
+    await asyncio.gather(*(network.make_leader(node) for node in victims if node.group in network.replicated()))
     return ids(node for node in victims if node.own_revision() < network.file()["network"]["revision"])
 
 

@@ -98,7 +98,7 @@ class Clients:
             connection = connection if connection.socket and not elsewhere else self.dice.choice(self.connections)
         while True:
             answer = await connection.call("sb_waitForOutcome", id=id, timeoutMs=5000)
-            if answer.get("result", {"status": 100})["status"] != 100:
+            if answer.get("result", {"status": 100})["status"] != 100 or answer.get("error", {}).get("code") == 2003:
                 break
             await asyncio.sleep(0.1)
             connection = connection if connection.socket and answer.get("error", {}).get("code") != 2007 else self.dice.choice(self.connections)
@@ -304,6 +304,7 @@ class Clients:
             for start in range(0, len(open_ids), 1000):
                 answers = await self.insist("sb_getStatuses", ids=open_ids[start:start + 1000]) or []
                 last |= {answer["result"]["id"]: answer["result"] for answer in answers if "result" in answer}
+                last |= {id: {"id": id, "status": 0, "in_doubt": True} for id, answer in zip(open_ids[start:], answers) if answer.get("error", {}).get("code") == 2003}
             await asyncio.sleep(1)
         queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in self.ledgers if ledger.startswith(("payments", "loyalty")) for user in WALLETS]
         applied = [id for id in last if last[id]["status"] == 200]

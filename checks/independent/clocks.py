@@ -120,7 +120,7 @@ def lands_again_in_the_past(history):
 
 def a_probe_expires_early(history):
     """It was pending when its builder group's clocks went ahead, and had minutes to live."""
-    fault = next(fault for fault in history.far_off if fault["offset_s"] > 0 and fault["group"] not in [*history.chains, "gateway"])
+    fault = next(fault for fault in history.far_off if fault["offset_s"] > 0 and fault["group"].startswith("builder"))
     id = next(id for id, signed in history.bundles.items() if signed.get("sure") and history.home(id) == fault["group"]
               and history.first_sent(id) > fault["start"] and not history.finals(id))
     mutations.hear(history, fault["end"] - 1, "sb_getStatus", {}, {"id": id, "status": 400, "reason": "expired"})

@@ -23,10 +23,10 @@ WRONG = ["replace-host nowhere", "replace-replica payments-0/77", "replace-repli
          "add-ledger payments-7 --kind loyalty", "add-ledger builder-0 --kind payments", "add-ledger gateway --kind payments",
          "add-ledger payments-7 --kind payments --on h0,h1,nowhere", "add-builder-group builder-0", "add-builder-group payments-0", "add-builder-group gateway",
          "add-builder-group builder-7 --on h0,h1,nowhere", "withdraw-ledger payments-0", "withdraw-ledger builder-0", "withdraw-builder-group builder-0",
-         "override payments-0/77 --accept-data-loss", "override gateway/0 --accept-data-loss", "restart payments-0 payments-9", "reload payments-9",
+         "override payments-0/77", "override gateway/0", "restart payments-0 payments-9", "reload payments-9",
          "lead payments-0/77", "lead gateway/0", "rebuild payments-0/0", "vouch payments-9 --no-disk-is-old"]
 FROM_AN_OLD_FOLDER = ["finish", "restart", "reload", "replace-host h0", "replace-replica payments-0/0", "grow gateway --replicas 4",
-                      "add-ledger payments-7 --kind payments", "add-builder-group builder-7", "override payments-0/0 --accept-data-loss"]
+                      "add-ledger payments-7 --kind payments", "add-builder-group builder-7", "override payments-0/0"]
 
 
 async def refuse(network, operator, words, why):

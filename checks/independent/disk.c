@@ -1,4 +1,4 @@
-/* Preloaded into a node, this fails its writes or its fsyncs as the file DISK_MODE_FILE says, and notes in the folder DISK_NOTES
+/* Preloaded into a node, this fails its writes, or fails or slows its fsyncs, as the file DISK_MODE_FILE says, and notes in the folder DISK_NOTES
  * what each write overwrote and how each fsync ended. From that, fsyncs.py works out what a power cut would leave. */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -12,7 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { UNWATCHED, WATCHED, FSYNC_FAILS, FULL };
+enum { UNWATCHED, WATCHED, FSYNC_FAILS, FULL, SLOW };
 enum { WRITTEN, SYNCED, NOT_SYNCED };
 /* For an fsync, `offset` is how long the notes were when it began. */
 struct note { uint64_t kind, inode, file_size, offset, length; char overwritten[]; };
@@ -43,13 +43,14 @@ static void note(int kind, int file, uint64_t offset, uint64_t length) {
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     int now = *mode;
     if (now == FULL && (length /= 2) < 64) return errno = ENOSPC, -1;  /* So a write is torn before it fails. */
-    if (now != UNWATCHED) note(WRITTEN, file, offset, length);
+    if (now != UNWATCHED && now != SLOW) note(WRITTEN, file, offset, length);
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 
 int fdatasync(int file) {
     int now = *mode;
-    if (now == UNWATCHED) return syscall(SYS_fdatasync, file);
+    if (now == SLOW) usleep(1500000);
+    if (now == UNWATCHED || now == SLOW) return syscall(SYS_fdatasync, file);
     off_t began = lseek(notes, 0, SEEK_END);
     int status = now == FSYNC_FAILS ? -1 : syscall(SYS_fdatasync, file);
     note(status ? NOT_SYNCED : SYNCED, file, began, 0);

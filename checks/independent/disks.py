@@ -13,7 +13,7 @@ from crashes import bad_moment
 from splits import ids, without
 
 SHARE_OF_RATE = 0.5
-LOST_S = 4  # Twice what docs/operations.md says may pass unnoticed.
+LOST_S = 4
 STOP_S, EXPLANATION_LIMIT_S = 4, 20
 EXPLANATION = "acknowledged data may be gone"
 LOSSES_AT_ONCE = 2
@@ -105,9 +105,9 @@ async def restart_the_witnesses(nemesis, group):
 
 async def harm(nemesis, _clients, options):
     network, dice = nemesis.network, random.Random(f"{options.seed}/disks")
-    groups = [group for group in sorted(network.groups) if group != "gateway"]
+    groups = network.replicated()
     losses = nemesis.dealer([most_empty, most_empty, most_old, most_old, all_empty, all_old]), groups
-    await nemesis.phase(f"{options.seed}/disks", options.seconds * 1.5, [losses] * LOSSES_AT_ONCE + [(nemesis.crash, groups + ["gateway"])])
+    await nemesis.phase(f"{options.seed}/disks", options.seconds * 1.5, [losses] * LOSSES_AT_ONCE + [(nemesis.crash, sorted(network.groups))])
     for group in (dice.choice(MONEY), dice.choice(nemesis.builders())):
         await asyncio.sleep(3)
         start = time.time()

@@ -9,11 +9,12 @@ import mutations
 import promises
 import wallets
 from crashes import bad_moment
+from network import ARCHIVES
 from overrides import kill
 from splits import ids
 
 SHARE_OF_RATE = 0.5
-UNWATCHED, WATCHED, FSYNC_FAILS, FULL = range(4)
+UNWATCHED, WATCHED, FSYNC_FAILS, FULL, SLOW = range(5)
 WRITTEN, SYNCED, NOT_SYNCED = range(3)
 NOTE, PAGE = struct.Struct("5Q"), 4096
 STOPS_WITHIN_S = 8
@@ -121,11 +122,11 @@ async def the_leaders_disk_is_full(network, nodes, dice): return await fail(netw
 
 async def harm(nemesis, _clients, options):
     network, dice = nemesis.network, random.Random(f"{options.seed}/fsyncs")
-    groups = [group for group in sorted(network.groups) if group != "gateway"]
+    groups = network.replicated()
     failures = nemesis.dealer([every_fsync_fails] * 3 + [most_fsyncs_fail, the_leaders_fsync_fails, every_disk_is_full, the_leaders_disk_is_full]), groups
     await nemesis.phase(f"{options.seed}/fsyncs", options.seconds * 1.25, [failures] * 3)
     for _ in range(3 * (not network.troubles)):
-        start, replicas = time.time(), [node for group in groups for node in network.groups[group]]
+        start, replicas = time.time(), [node for group in [*groups, ARCHIVES] for node in network.groups[group]]
         await watch(replicas)
         fault = await cut_the_power(network, replicas, dice)
         await network.recovered(replicas)

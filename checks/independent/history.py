@@ -74,6 +74,7 @@ class History:
         for call in self.calls:
             self.note(call)
         self.far_off = [fault for fault in self.faults if "offset_s" in fault]
+        self.doubts = [fault for fault in self.faults if "doubted" in fault]
         self.keys = {group["name"]: group["key"] for group in self.network["ledgers"] + self.network["builders"]}
         self.replays = {ledger: Replay(self, ledger) for ledger in self.chains}
 
@@ -184,6 +185,12 @@ class History:
         if self.bundles[id]["bundle"]["expiresAt"] + 30 >= self.statuses[id][-1].start: return False
         return any(self.bundles[id]["bundle"]["expiresAt"] - self.offset_s(self.home(id), send.start) > self.statuses[id][-1].start
                    for send in self.sends[id] if send.code in (0, 2001) and self.offset_s(self.home(id), send.start) < 0)
+
+    def may_be_given_up(self, id):
+        """Whether its home cannot know that it was not alive in a time of which it may have lost something."""
+        expiry = self.bundles[id]["bundle"]["expiresAt"]
+        return any(fault["doubted"][0] - EARLY_EXPIRY_S < expiry < fault["doubted"][1] + self.network["maxLifetimeS"] + EARLY_EXPIRY_S
+                   for fault in self.doubts if fault["group"] == self.home(id))
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)

@@ -309,7 +309,7 @@ def override(fleet, dice, endings):
         fleet.config(id).unlink()
     time.sleep(3)
     def attempt():
-        status, said = fleet.run(f"override {survivor} --accept-data-loss", kill := kill_point(dice))
+        status, said = fleet.run(f"override {survivor}", kill := kill_point(dice))
         endings["override", "done" if status == 0 else "failed" if 0 < status < 100 else "killed"] += 1
         print(f"  override {survivor} {kill}: {status} {said[-150:] if 0 < status < 100 else ''}")
         demand(status or fleet.voters(group) == {survivor}, "the override has exited with 0, and its work is not done")

@@ -39,7 +39,8 @@ async def lie(nemesis, liars, dice):
         return int(await mouthpiece.stdout.readline())
 
     try:
-        await tell({"seed": dice.random(), "protocol": f"superbuilder/{await doors.wire_version(network)}/service", "routes": [
+        version = await doors.wire_version(network)
+        await tell({"seed": dice.random(), "protocols": [f"superbuilder/{version}/{purpose}" for purpose in ("service", "replication")], "routes": [
             {"at": [f"127.1.{number}.{place(node)[0].split('.')[-1]}", place(node)[1]], "to": place(node), "is_a_stranger": node.group != liar.group,
              "speaker": str(doors.identity(liar)), "hearer": str(doors.identity(node))} for liar, number in zip(liars, numbers) for node in without(network.nodes, [liar])]})
         await restart(network, liars, numbers)

@@ -16,6 +16,7 @@ import aiohttp
 
 import aftershocks
 import answers
+import archives
 import backups
 import changes
 import clocks
@@ -35,10 +36,15 @@ import overrides
 import panics
 import pileups
 import replacements
+import restores
+import retention
 import rush
 import storm
 import strangers
+import unprotected
+import upgrade
 import wallets
+import wipeouts
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
 from gateways import Connection
 from nemesis import Nemesis
@@ -49,8 +55,8 @@ from splits import successor
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
-                                              pileups, aftershocks)}
-PORTS = {name: range(10_000 + 900 * place, 10_850 + 900 * place) for place, name in enumerate(TRIALS)}
+                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention)}
+PORTS = {name: range(10_000 + 700 * place, 10_650 + 700 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -77,6 +83,8 @@ async def experiment(options, record):
     if hasattr(trial, "prepare"):
         trial.prepare()
     binary = options.binary.with_name(getattr(trial, "PROGRAM", options.binary.name))
+    if getattr(trial, "STARTS_ON_THE_PREVIOUS_RELEASE", False) and not (binary := options.previous):
+        raise SystemExit(f"the trial {options.only} needs --previous")
     if not binary.exists():
         raise SystemExit(f"{binary} has not been built")
     network = Network(binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
@@ -150,6 +158,8 @@ def main():
     source.add_argument("--record", type=Path, help="only check this saved record")
     parser.add_argument("--only", choices=TRIALS, help="run one trial instead of all")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these instead of all")
+    parser.add_argument("--stories", nargs="+", help="of wipeouts, archives, unprotected, restores or retention: tell only these")
+    parser.add_argument("--previous", type=Path, help="the superbuilder command of a release without archives, for the trial upgrade")
     parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")

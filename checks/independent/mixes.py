@@ -14,7 +14,7 @@ import replacements
 import wallets
 from clients import MONEY, TICKETS
 from crashes import bad_moment, crash
-from network import RECOVERY_LIMIT_S
+from network import ARCHIVES, RECOVERY_LIMIT_S
 from overrides import host_of, kill, leader_first, override_when_allowed
 from splits import ids, without
 
@@ -127,7 +127,6 @@ async def most_disks_are_lost(network, _clients, nodes, dice):
 
 
 async def overridden(network, clients, nodes, dice):
-    """A ledger's survivor is its leader, so that nothing may be lost."""
     if nodes[0].group.startswith("builder"):
         who = dice.choice(["leader", "follower", "follower that is behind", "deposed leader"])
         meanwhile = dice.choice([overrides.ledgers_answer_late, overrides.it_restarts_before_they_answer])
@@ -202,11 +201,11 @@ async def the_revoked_come_back(nemesis, known, _dice):
 
 
 async def a_power_cut(nemesis, _known, dice):
-    """One replica of each group also loses its disk."""
+    """One replica of each group, and one archive, also lose their disks."""
     network, start = nemesis.network, time.time()
     await bad_moment(dice)
     await kill(network.nodes)
-    for group in without(sorted(network.groups), ["gateway"]):
+    for group in [*network.replicated(), ARCHIVES]:
         shutil.rmtree(dice.choice(network.groups[group]).data)
     for node in network.nodes:
         node.start()
@@ -279,7 +278,7 @@ async def harm(nemesis, clients, options):
 async def note_the_rest(network, clients):
     pulses = [entry.get("pulse") or {"open": []} for entry in (await clients.health()).values()]
     clients.record["rest"] = {"time": time.time(), "open": [link for pulse in pulses for link in pulse["open"]], "status": await network.status(),
-                              "groups": {group: await replacements.members(network, group, network.replicas) for group in network.groups if group != "gateway"}}
+                              "groups": {group: await replacements.members(network, group, network.replicas) for group in network.replicated()}}
 
 
 def extra_traffic(clients, _network, _connect, faults):
@@ -296,8 +295,7 @@ def all_comes_to_rest(history):
 
 
 def notes(history):
-    return [f"{history.forgotten} answers had no copy left, and are not judged; "
-            f"{sum('was_stopped' in fault for fault in history.faults)} groups stopped for one disk that was lost in a change"]
+    return [f"{sum('was_stopped' in fault for fault in history.faults)} groups stopped for one disk that was lost in a change"]
 
 
 def a_link_stays_open(history): history.rest["open"].append({"slot": 0})
@@ -310,7 +308,6 @@ def an_answer_while_stopped(history):
     mutations.hear(history, sum(fault["stop"]) / 2, "sb_getStatus", {}, {"id": id, "status": 100})
 
 
-forget_what_has_no_copy = overrides.forget_what_has_no_copy
 SAFETY, TIMING = [*disks.SAFETY, all_comes_to_rest], []
 LIES = [(all_comes_to_rest, a_link_stays_open), (all_comes_to_rest, a_voter_is_missing), (disks.stops_after_a_loss, an_answer_while_stopped),
         (promises.sovereignty, disks.a_second_history), (promises.never_half, mutations.never_half), (promises.saved, mutations.saved),

@@ -52,15 +52,17 @@ async def repeat(reader, writer):
         writer.write(data)
 
 
-def context(side, certificate, protocol):
+def context(side, certificate, protocols):
     made = ssl.SSLContext(side)
     made.check_hostname, made.verify_mode = False, ssl.CERT_NONE
-    made.set_alpn_protocols([protocol])
+    made.set_alpn_protocols(protocols)
     load(made, Path(certificate))
     return made
 
 
-async def carry(route, tls, reader, writer):
+async def carry(route, reader, writer):
+    heard = writer.get_extra_info("ssl_object")
+    tls = heard and context(ssl.PROTOCOL_TLS_CLIENT, route["speaker"], [heard.selected_alpn_protocol()])
     with closing(writer), suppress(OSError):
         back, onward = await asyncio.open_connection(*route["to"], ssl=tls)
         with closing(onward):
@@ -77,9 +79,8 @@ async def main():
     setup = json.loads(await commands.readline())
     dice.seed(setup["seed"])
     for route in setup["routes"]:
-        server, client = (route["is_a_stranger"] and context(side, route[end], setup["protocol"]) or None
-                          for side, end in ((ssl.PROTOCOL_TLS_SERVER, "hearer"), (ssl.PROTOCOL_TLS_CLIENT, "speaker")))
-        await asyncio.start_server(partial(carry, route, client), *route["at"], ssl=server)
+        server = context(ssl.PROTOCOL_TLS_SERVER, route["hearer"], setup["protocols"]) if route["is_a_stranger"] else None
+        await asyncio.start_server(partial(carry, route), *route["at"], ssl=server)
     print(0, flush=True)
     async for line in commands:
         state["share"] = json.loads(line)

@@ -70,7 +70,7 @@ class Nemesis:
 
     async def storm(self, seed, length_s):
         everyone = sorted(self.network.groups)
-        splits = self.dealer(all_splits(self.network.replicas)), [group for group in everyone if group != "gateway"]
+        splits = self.dealer(all_splits(self.network.replicas)), self.network.replicated()
         await self.phase(seed, length_s, [(self.crash, everyone)] * CRASHES_AT_ONCE + [splits] * SPLITS_AT_ONCE)
 
     async def failovers(self, seed, length_s):

@@ -10,20 +10,18 @@ import promises
 from cables import both_ways, one_way
 from clients import MONEY, TICKETS
 from crashes import bad_moment, crash
-from history import History
 from network import ADDRESSES
 from splits import ids, successor, without
-from wire import links_in
 
 SHARE_OF_RATE = 0.5
 LAYOUT = {"gateways": 2}
-BEHIND_S, ON_ITS_WAY_S, ATTEMPTS = 3, 0.5, 25
+BEHIND_S, ATTEMPTS = 3, 25
 NUMBERS = 50  # More than any group gives out in a run.
 
 
 def host_of(node): return f"h{ADDRESSES.index(node.ports['address'])}"
 async def kill(nodes): await asyncio.gather(*(node.kill() for node in nodes))
-async def override(network, node): return await network.attempt("override", node.id, "--accept-data-loss", patience_s=30)
+async def override(network, node): return await network.attempt("override", node.id, patience_s=30)
 
 
 async def override_when_allowed(network, node):
@@ -76,7 +74,7 @@ async def builder_story(who, meanwhile, network, clients, nodes, dice):
     ways, stranded = await strand_a_link(network, clients, nodes, ledger)
     last_heard = last_heard if apart else time.time()
     await kill(others)
-    lost = [last_heard - ON_ITS_WAY_S, time.time() + ON_ITS_WAY_S]
+    missed = [last_heard, time.time()]
     await network.cables.mend(apart + ways, reset=True)
     late = [node for name in dice.choice([[ledger], without([*MONEY, TICKETS], [ledger]), [*MONEY, TICKETS]]) for node in network.groups[name]]
     ways = [way for number in range(NUMBERS) for node in late for way in permutations([f"{survivor.group}/{number}", node.id])]
@@ -86,7 +84,7 @@ async def builder_story(who, meanwhile, network, clients, nodes, dice):
     survivor = await meanwhile(network, survivor, dice)
     await network.cables.mend(ways, reset=True)
     what = f"override of a builder group's {who}; {meanwhile.__name__.replace('_', ' ')}"
-    return survivor, {"what": what, "stranded": stranded} | ({"lost": lost} if who != "leader" else {})
+    return survivor, {"what": what, "stranded": stranded, "missed": missed}
 
 
 async def ledgers_answer_late(_network, survivor, _dice): return survivor
@@ -129,7 +127,7 @@ async def listens(node):
 
 
 async def after_a_power_cut(network, _clients, nodes, dice):
-    """A bare majority comes back, so some disk has all that was acknowledged. The operator hurries, and first names one that is behind."""
+    """A bare majority comes back. The operator hurries, and names one that is behind, which must lose nothing."""
     behind, back = nodes[-1], nodes[len(nodes) // 2:]
     await network.cables.cut(ways := both_ways([behind], nodes))
     await asyncio.sleep(BEHIND_S)
@@ -138,14 +136,10 @@ async def after_a_power_cut(network, _clients, nodes, dice):
     for node in back:
         node.start()
     await asyncio.gather(*map(listens, back))
-    refusals = {"it is behind a replica that answers": await override(network, behind)}
+    await override_when_allowed(network, behind)
     await network.cables.mend(ways, reset=True)
-    for node in [behind] * (not refusals["it is behind a replica that answers"][0]) + without(back, [behind]) * 10:
-        if not (await override(network, node))[0]:
-            break
-        await asyncio.sleep(0.5)
-    await kill(without(back, [node]))
-    return node, {"what": "override after a power cut", "refusals": refusals}
+    await kill(without(back, [behind]))
+    return behind, {"what": "override after a power cut"}
 
 
 async def harm(nemesis, clients, options):
@@ -182,43 +176,6 @@ async def look_back(clients, faults):
 def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults), look_back(clients, faults)]
 
 
-def forget_what_has_no_copy(record):
-    """Strikes from the record the answers that only the lost disks could keep: what a builder group said after its survivor had last
-    heard it, and no ledger has settled; and its own copies of those links' certificates, which the ledgers still serve. All that it said
-    before, and all that any ledger knows, is judged like any other answer."""
-    record["forgotten"] = 0
-    for fault in (fault for fault in record["faults"] if "lost" in fault):
-        history = History(record)
-        settled = {place.link[:2] for replay in history.replays.values() for places in replay.places.values() for place in places if place.link}
-        links = [link for chain in history.chains.values() for block in chain for link in links_in(block["seal"]["header"]).values()
-                 if link["group"] == fault["group"] and fault["lost"][0] - 1 < link["slot"] < fault["lost"][1]]
-        record["troubles"] = [trouble for trouble in record["troubles"] if not trouble.startswith(f"sb_getCertificate {{'group': '{fault['group']}'")
-                              or not any(f"'link': {link['number']}}}" in trouble for link in links)]
-
-        def is_lost(report):
-            return "status" in report and history.home(report["id"]) == fault["group"] and (fault["group"], report.get("link")) not in settled and (
-                said_first(history, report) > fault["lost"][0])
-
-        for call in (call for call in history.calls if fault["lost"][0] < call["end"] < fault["lost"][1] and call.get("result")):
-            answers = call["result"] if isinstance(call["result"], list) else [call["result"]]
-            if "bundle" in call and history.home(call["bundle"]) == fault["group"] and history.acknowledged(call["bundle"]) > fault["lost"][0]:
-                del call["result"]
-            elif call["method"] in ("sb_getStatus", "sb_waitForOutcome", "sb_cancel") and is_lost(answers[0]):
-                del call["result"]
-            elif call["method"] == "sb_outcomes" and any(map(is_lost, answers)):
-                call["result"] = [report for report in answers if not is_lost(report)]
-                call.setdefault("forgotten", []).extend(filter(is_lost, answers))
-            else:
-                continue
-            record["forgotten"] += 1
-
-
-def said_first(history, report):
-    """When a client first heard this of a bundle. An acknowledgement says that it is pending."""
-    heard = [seen.end for seen in history.statuses[report["id"]] if seen.value["status"] == report["status"]]
-    return min(heard + [history.acknowledged(report["id"])] * (report["status"] == 100))
-
-
 def stories(history): return [fault for fault in history.faults if "refusals" in fault]
 
 
@@ -238,8 +195,7 @@ def a_link_was_stranded(history):
 
 
 def notes(history):
-    return [f"{sum(bool(fault.get('stranded')) for fault in stories(history))} overrides had a link open; "
-            f"{history.forgotten} answers had no copy left, and are not judged"]
+    return [f"{sum(bool(fault.get('stranded')) for fault in stories(history))} overrides had a link open"]
 
 
 def an_override_beside_a_leader(history): stories(history)[0]["refusals"]["its group has a leader"] = [0, "Done."]
@@ -251,14 +207,14 @@ def no_link_was_open(history):
         fault["stranded"] = False
 
 
-def in_a_lost_link(history):
+def in_a_missed_link(history):
     """A block and its section, with a bundle that a builder group applied after its survivor had last heard it."""
-    return next((block, section) for fault in stories(history) if "lost" in fault for block in history.chains[MONEY[0]] for section in block["linked"]
-                if section["group"] == fault["group"] and section["committed"] and fault["lost"][0] < block["seal"]["header"]["slot"] < fault["lost"][1])
+    return next((block, section) for fault in stories(history) if "missed" in fault for block in history.chains[MONEY[0]] for section in block["linked"]
+                if section["group"] == fault["group"] and section["committed"] and fault["missed"][0] < block["seal"]["header"]["slot"] < fault["missed"][1])
 
 
-def paid_without_a_ticket(history): in_a_lost_link(history)[1]["committed"].pop()
-def landed_and_unknown(history): history.last[in_a_lost_link(history)[1]["committed"][0]["id"]]["status"] = 0
+def paid_without_a_ticket(history): in_a_missed_link(history)[1]["committed"].pop()
+def landed_and_unknown(history): history.last[in_a_missed_link(history)[1]["committed"][0]["id"]]["status"] = 0
 
 
 SAFETY, TIMING = [a_needless_override_is_refused, no_hold_stays, a_link_was_stranded], []

@@ -29,8 +29,8 @@ async def override_all(network, survivors, dice):
     async def override(survivor, dice):
         await fsyncs.watch([survivor])
         if dice.random() < 0.4:
-            await network.attempt("override", survivor.id, "--accept-data-loss", killed_after_s=dice.uniform(0, dice.choice([0.05, 0.5])))
-            await overrides.override(network, survivor)  # It is refused if the first had done its work.
+            await network.attempt("override", survivor.id, killed_after_s=dice.uniform(0, dice.choice([0.05, 0.5])))
+            await overrides.override(network, survivor)
             await network.start_new_nodes()
         if len(network.groups[survivor.group]) > 1:
             await override_when_allowed(network, survivor)
@@ -69,7 +69,7 @@ async def a_builder_and_a_ledger_are_overridden(nemesis, clients, dice):
 
 async def every_group_is_overridden(nemesis, clients, dice):
     builder, ledger = dice.choice(nemesis.builders()), dice.choice([*MONEY, TICKETS])
-    return await overrides_with_a_link_open(nemesis.network, clients, builder, [ledger, *without(sorted(nemesis.network.groups), [builder, ledger, "gateway"])], dice)
+    return await overrides_with_a_link_open(nemesis.network, clients, builder, [ledger, *without(nemesis.network.replicated(), [builder, ledger])], dice)
 
 
 async def overrides_in_killed_changes(nemesis, _clients, dice):
@@ -111,10 +111,10 @@ async def settle_an_instalment(network, clients, nodes, dice):
 
 
 async def a_restart_and_then_a_backup(nemesis, clients, dice):
-    """The builder group restarts after an instalment, while the ticketing ledger is down. It is then overridden on a backup, so what it alone knew is lost."""
+    """The builder group restarts after an instalment, while the ticketing ledger is down. It is then overridden on a backup."""
     network = nemesis.network
     nodes, down = list(network.groups[dice.choice(nemesis.builders())]), network.groups[TICKETS]
-    survivor, backed_up = dice.choice(nodes), time.time()
+    survivor = dice.choice(nodes)
     await disks.copy_disks([survivor])
     ways, settled = await settle_an_instalment(network, clients, nodes, dice)
     await kill(nodes + down)
@@ -124,13 +124,12 @@ async def a_restart_and_then_a_backup(nemesis, clients, dice):
     await network.recovered(nodes)
     await asyncio.sleep(3)
     await kill(nodes)
-    lost = [backed_up - overrides.ON_ITS_WAY_S, time.time() + overrides.ON_ITS_WAY_S]
     shutil.rmtree(survivor.data)
     disks.old_disk(survivor).rename(survivor.data)
     for node in [survivor, *down]:
         node.start()
     faults = await override_all(network, [survivor], dice)
-    return {survivor.group: faults[survivor.group] | {"lost": lost, "instalment": settled}, TICKETS: {}, MONEY[1]: {}}
+    return {survivor.group: faults[survivor.group] | {"instalment": settled}, TICKETS: {}, MONEY[1]: {}}
 
 
 def note_wrong_clocks(nemesis, groups, offset_s, start):
@@ -253,9 +252,8 @@ def a_cancellation_is_ignored(history):
 
 def notes(history):
     return [f"{sum(bool(fault.get('stranded')) for fault in history.faults)} overrides had a link open, and "
-            f"{sum(bool(fault.get('instalment')) for fault in history.faults)} restarts came after an instalment; {history.forgotten} answers had no copy left, and are not judged"]
+            f"{sum(bool(fault.get('instalment')) for fault in history.faults)} restarts came after an instalment"]
 
 
-forget_what_has_no_copy = overrides.forget_what_has_no_copy
 SAFETY, TIMING = [disks.stops_after_a_loss, disks.goes_on_with_a_true_disk, mixes.all_comes_to_rest, overrides.a_link_was_stranded, what_waits_can_be_cancelled], []
 LIES = mixes.LIES + [(overrides.a_link_was_stranded, overrides.no_link_was_open), (what_waits_can_be_cancelled, a_cancellation_is_ignored)]

@@ -17,6 +17,8 @@ def saved(history):
         acknowledged, last = history.acknowledged(id), history.last.get(id, {}).get("status")
         if last == 100 and history.has_life_left(id):
             pass  # Rule 8 lets it wait. The clocks' trial judges that wait.
+        elif history.last.get(id, {}).get("in_doubt") and not history.may_be_given_up(id):
+            yield f"{id} ends in doubt, and was not alive in any time that was given up"
         elif last in (100, None) or acknowledged < math.inf and last not in (200, 400):
             yield f"{id} ends with status {last}"
         if any(seen.value["status"] < 100 and seen.start > acknowledged for seen in history.statuses[id]):
@@ -230,8 +232,8 @@ def honest_failure(history):
         match report["reason"]:
             case "expired": honest = history.may_have_expired(id, end) or history.has_had_its_life(id, end)
             case "cancelled": honest = any(time < end for time in cancelled[id])
-            case "overridden": honest = any("override" in fault["what"] and fault.get("group") == history.home(id)
-                                            and start < fault.get("overridden", fault["end"]) and fault["start"] < end for fault in history.faults)
+            case "overridden": honest = False  # Only a network without archives gave this reason.
+            case "lost": honest = any(id in fault.get("listed", []) for fault in history.faults)
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
             case "too_busy": honest = was_held(history, bundle, start, end) and had_no_time(history, bundle, start, end)
@@ -287,6 +289,7 @@ def linearizable_reads(history):
 def only_what_was_signed(history):
     for id, signed in history.bundles.items():
         codes = {send.code for send in history.sends[id] if signed["refusal"] or send.code not in (1004, 2007)}  # The next check has those.
+        codes -= {2003} if history.may_be_given_up(id) else set()
         if codes - {1013, 2001, 2002, 2006} - ({signed["refusal"]} if signed["refusal"] else {0, 1010, 1011, 1012}):
             yield f"{id} should get {signed['refusal'] or 'saved'}, and got {codes}"
         if not codes & {0, 2001} and history.last.get(id, {}).get("status"):
@@ -416,8 +419,8 @@ def nothing_pruned(history):
 
 def blocks_without_gaps(history):
     last = {}
-    for call in history.answered["sb_block"]:
-        subscription, height = (call["gateway"], call["start"]), call["result"]["seal"]["header"]["height"]
+    for call in (call for call in history.calls if call["method"] == "sb_block" and ("result" in call or "lost_block" in call)):
+        subscription, height = (call["gateway"], call["start"]), (call.get("lost_block") or call["result"]["seal"]["header"])["height"]
         if last.get(subscription, height - 1) != height - 1:
             yield f"{subscription} got block {height} after {last[subscription]}"
         last[subscription] = height

@@ -19,7 +19,7 @@ def without(nodes, some): return [node for node in nodes if node not in some]
 
 def partners(network, nodes):
     """The builders of a ledger, or the ledgers of a builder group."""
-    return [node for node in network.nodes if node.group != "gateway" and ("builder" in node.group) != ("builder" in nodes[0].group)]
+    return [node for node in network.nodes if node.group in network.replicated() and ("builder" in node.group) != ("builder" in nodes[0].group)]
 
 
 async def partition(network, dice, ways, victims):

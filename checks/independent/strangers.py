@@ -110,7 +110,7 @@ async def start_and_see(node):
 async def try_foreign_disks(node, sources):
     """`node` is down. `sources` has a data directory for each owner, and what must be said of it."""
     own, refusals = node.data.rename(node.data.with_name("own")), []
-    for whose, source, words, change in [*sources, *((f"format {by:+}", own, "format", lambda data, by=by: change_version(data, by)) for by in (-1, 1))]:
+    for whose, source, words, change in [*sources, *((f"format {by:+}", own, "format", lambda data, by=by: change_version(data, by)) for by in (-2, 1))]:
         await asyncio.to_thread(shutil.copytree, source, node.data)
         change(node.data)
         refusals.append(await start_and_see(node) | {"what": f"the data of {whose}", "words": words})

@@ -4,6 +4,7 @@ from collections import defaultdict
 from itertools import groupby
 
 from clients import POOR, USERS
+from network import ARCHIVES
 from wire import ledgers_of
 
 LIMIT_S = 2
@@ -16,7 +17,7 @@ def faults_within(history, start, end): return [fault for fault in history.fault
 
 def condition(history, group, start, end, gateway=None):
     """What the nemesis was doing to a group, or None if it had no majority, or the gateway was harmed or cut off from that."""
-    faults, minority = faults_within(history, start, end), len(history.network["ledgers"][0]["members"]) // 2
+    faults, minority = faults_within(history, start, end), 1 if group == ARCHIVES else len(history.network["ledgers"][0]["members"]) // 2
     own = [fault for fault in faults if fault["group"] == group]
     if (any(len(fault["nodes"]) > minority or gateway in fault.get("marooned", []) for fault in own)
             or any(gateway in fault["nodes"] for fault in faults)):
@@ -65,7 +66,7 @@ def swap_waits(history):
                 window = send.start - LIMIT_S, send.start + limit_s
                 faults = faults_within(history, *window)
                 failovers = sum(fault.get("failovers", 1) for fault in faults if fault["group"] in groups)
-            if (all(condition(history, group, *window, send.gateway) for group in groups)
+            if (all(condition(history, group, *window, send.gateway) for group in [*groups, ARCHIVES])
                     and not any(fault.get("stops_bundles") and fault["group"] in groups for fault in faults)):
                 waits[failovers].append((history.finals(id)[0].end - send.start, id, send.start))
     return waits

@@ -1,0 +1,234 @@
+"""The trial of singles that are told while their ledger cannot reach the archives, and that are then lost with its disks."""
+
+import asyncio
+import json
+import time
+from argparse import Namespace
+from collections.abc import Iterator
+
+import disks
+import fsyncs
+import given_up
+import mutations
+import operating
+import promises
+import wipeouts
+from cables import both_ways
+from clients import Clients
+from crashes import bad_moment
+from nemesis import Nemesis
+from network import ARCHIVES
+from operating import Fault, Faults, History, Scene, start
+from overrides import kill, leader_first
+from splits import ids, without
+
+UNPROTECTED_S, ON_ITS_WAY_S = 4, 1
+
+
+async def go_unprotected_and_die(scene: Scene, ledger: str) -> Fault:
+    """It may still reach one archive, which the others then cannot."""
+    archives, began = scene.nodes(ARCHIVES), time.time()
+    apart = archives[scene.dice.choice([0, 0, 0, 1]) :]
+    await scene.network.cables.cut(ways := both_ways(apart, scene.nodes(ledger) + without(archives, apart)))
+    await asyncio.sleep(UNPROTECTED_S)
+    await bad_moment(scene.dice)
+    await kill(scene.nodes(ledger))
+    gone = time.time()
+    await scene.network.cables.mend(ways, reset=True)
+    return {"given_up": [began, gone + ON_ITS_WAY_S], "down": [began + UNPROTECTED_S - 1, gone]}
+
+
+async def empty(scene: Scene, ledger: str) -> None:
+    await scene.lose_disks(scene.nodes(ledger))
+    await asyncio.sleep(ON_ITS_WAY_S)
+
+
+async def consent(scene: Scene, chosen: str, fault: Fault, *more: str) -> Faults:
+    """Overrides, with the option only if it is asked for. The list is what the command's file has."""
+    status, said = await scene.admin("override", chosen, *more)
+    if asked := bool(status) and "--accept-data-loss" in said:
+        said = await scene.must("override", chosen, *more, "--accept-data-loss")
+    elif status:
+        scene.network.troubles.append(f"the override of {chosen} ends with {said}")
+    files = [path for path in scene.network.operator.glob("lost/*") if path.name in said]
+    listed = [json.loads(line)["id"] for path in files for line in path.read_text().splitlines()]
+    doubted = {"doubted": [fault["given_up"][0], time.time()]} if "INCOMPLETE" in said else {}
+    return {chosen.split("/")[0]: fault | {"asked": asked, "listed": listed} | doubted}
+
+
+async def recover(scene: Scene, ledger: str, fault: Fault) -> Faults:
+    await empty(scene, ledger)
+    return await consent(scene, scene.nodes(ledger)[0].id, fault, "--grow")
+
+
+async def every_gateway_has_its_notes(scene: Scene) -> Faults:
+    return await recover(scene, ledger := scene.ledger(), await go_unprotected_and_die(scene, ledger))
+
+
+async def the_recovered_ledger_is_emptied_again(scene: Scene) -> Faults:
+    faults = await every_gateway_has_its_notes(scene)
+    await wipeouts.lose_and_recover(scene, *faults)
+    return faults
+
+
+async def the_gateways_lose_their_power(scene: Scene) -> Faults:
+    await fsyncs.watch(gateways := scene.nodes("gateway"))
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await scene.cut_the_power(gateways)
+    start(gateways)
+    return await recover(scene, ledger, fault) | {"gateway": {}}
+
+
+async def a_gateway_is_down(scene: Scene) -> Faults:
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await kill(down := scene.nodes("gateway")[:1])
+    faults = await recover(scene, ledger, fault)
+    start(down)
+    await scene.follow_advice()
+    return faults | {"gateway": {"nodes": ids(down)}}
+
+
+async def a_gateway_is_emptied(scene: Scene) -> Faults:
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await scene.lose_disks(emptied := scene.nodes("gateway")[:1])
+    await asyncio.sleep(2)
+    await disks.restart(emptied)
+    return await recover(scene, ledger, fault) | {"gateway": {"nodes": ids(emptied)}}
+
+
+async def a_gateway_is_put_back(scene: Scene) -> Faults:
+    await disks.copy_disks(old := scene.nodes("gateway")[:1])
+    await asyncio.sleep(disks.LOST_S)
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await scene.lose_disks(old)
+    return await recover(scene, ledger, fault) | {"gateway": {"nodes": ids(old)}}
+
+
+async def a_gateways_notes_are_damaged(scene: Scene) -> Faults:
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await kill(damaged := scene.nodes("gateway")[:1])
+    scene.damage(max(damaged[0].data.iterdir(), key=lambda path: len(path.read_bytes().rstrip(b"\0"))))
+    start(damaged)
+    return await recover(scene, ledger, fault) | {"gateway": {"nodes": ids(damaged)}}
+
+
+async def consent_is_given_on_another_replica(scene: Scene) -> Faults:
+    """The first has fenced the gateways and collected their notes, and then loses its disk again."""
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await empty(scene, ledger)
+    if not (await scene.admin("override", scene.nodes(ledger)[0].id, "--grow"))[0]:
+        return {ledger: {}}
+    await disks.restart(scene.nodes("gateway"))
+    return await recover(scene, ledger, fault) | {"gateway": {}}
+
+
+async def the_leaders_disk_survives(scene: Scene) -> Faults:
+    """So nothing may be lost."""
+    await kill(archives := scene.nodes(ARCHIVES))
+    await asyncio.sleep(UNPROTECTED_S)
+    leader, *others = await leader_first(scene.nodes(scene.ledger()), scene.dice)
+    await kill([leader, *others])
+    start([leader, *archives])
+    await scene.must("override", leader.id, "--grow")
+    return {leader.group: {}, ARCHIVES: {}}
+
+
+async def the_archives_catch_up_first(scene: Scene) -> Faults:
+    """So nothing may be lost."""
+    await kill(archives := scene.nodes(ARCHIVES))
+    await asyncio.sleep(UNPROTECTED_S)
+    start(archives)
+    await scene.follow_advice()
+    return await wipeouts.a_ledger_is_emptied(scene) | {ARCHIVES: {}}
+
+
+async def the_old_majority_serves_on_with_a_gateway(scene: Scene) -> Faults:
+    """They are frozen during the override, and wake behind a partition."""
+    *others, chosen = await leader_first(scene.nodes(scene.ledger()), scene.dice)
+    side, began = [scene.nodes("gateway")[0], *others], time.time()
+    await scene.network.cables.cut(ways := both_ways(side, without(scene.network.nodes, side)))
+    await asyncio.sleep(UNPROTECTED_S)
+    for node in side:
+        node.pause()
+    faults = await consent(scene, chosen.id, {"given_up": [began], "through": ids(side[:1])})
+    for node in side:
+        node.resume()
+    await asyncio.sleep(UNPROTECTED_S)
+    await scene.network.cables.mend(ways, reset=True)
+    await asyncio.sleep(ON_ITS_WAY_S)
+    faults[chosen.group]["given_up"].append(time.time())
+    await asyncio.sleep(UNPROTECTED_S)
+    await scene.must("override", chosen.id, "--grow")
+    await scene.follow_advice()
+    return faults | {"gateway": {"nodes": ids(side[:1])}}
+
+
+STORIES = [
+    every_gateway_has_its_notes,
+    the_recovered_ledger_is_emptied_again,
+    the_gateways_lose_their_power,
+    a_gateway_is_down,
+    a_gateway_is_emptied,
+    a_gateway_is_put_back,
+    a_gateways_notes_are_damaged,
+    consent_is_given_on_another_replica,
+    the_leaders_disk_survives,
+    the_archives_catch_up_first,
+    the_old_majority_serves_on_with_a_gateway,
+]
+
+
+async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
+    await Scene(nemesis, clients, f"{options.seed}/unprotected").play(STORIES, options.stories)
+
+
+def each_loss_is_listed(history: History) -> Iterator[str]:
+    """A single ends as it was told, or is listed and fails as `lost`, or the list says that it is incomplete. Either takes consent."""
+    for fault in given_up.losses(history):
+        for report in given_up.saved_in(fault):
+            last = history.last.get(report["id"], {"status": 0})
+            is_kept = last == report or report["status"] == 100 and last["status"] >= 200 and last.get("reason") != "lost"
+            if not is_kept and report["id"] not in fault["listed"] and "doubted" not in fault:
+                yield f"{fault['what']}: {report} ends as {last}, and is not in a list that was called complete"
+        for id in fault["listed"]:
+            if history.last.get(id, {}).get("reason") != "lost":
+                yield f"{fault['what']}: {id} was listed as lost, and ends as {history.last.get(id)}"
+        if (fault["listed"] or "doubted" in fault) and not fault["asked"]:
+            yield f"{fault['what']}: singles were given up with no consent"
+
+
+def notes(history: History) -> list[str]:
+    return [
+        f"{fault['what']}: {len({report['id'] for report in given_up.saved_in(fault)})} singles were told unprotected, "
+        f"{len(fault['listed'])} listed{', incomplete' * ('doubted' in fault)}"
+        for fault in given_up.losses(history)
+    ]
+
+
+def a_complete_list(history: History) -> Fault:
+    return next(fault for fault in given_up.losses(history) if fault["listed"] and "doubted" not in fault)
+
+
+def a_loss_is_not_listed(history: History) -> None:
+    fault = a_complete_list(history)
+    fault["listed"].remove(next(report["id"] for report in given_up.saved_in(fault) if report["id"] in fault["listed"]))
+
+
+def a_listed_single_lands(history: History) -> None:
+    history.last[a_complete_list(history)["listed"][0]].update(status=200, reason=None)
+
+
+def nobody_was_asked(history: History) -> None:
+    a_complete_list(history)["asked"] = False
+
+
+SHARE_OF_RATE = 0.25
+extra_traffic, forget_what_has_no_copy = operating.extra_traffic, given_up.forget_what_has_no_copy
+SAFETY, TIMING = [each_loss_is_listed, operating.status_is_honest, *given_up.SAFETY], list[object]()
+LIES = [
+    *operating.LIES,
+    *given_up.LIES,
+    (promises.never_half, mutations.never_half),
+    (promises.forward_only, mutations.forward_only),
+    *((each_loss_is_listed, lie) for lie in (a_loss_is_not_listed, a_listed_single_lands, nobody_was_asked)),
+]
