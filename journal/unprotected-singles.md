@@ -27,8 +27,9 @@ if the recovered log reaches that mark on every gateway. An empty disk has no su
 raises it. So three faults share one rule. The mark must cover all that the ledger has applied: with a pong's archived mark, a gateway
 that was emptied during an outage of the archives would have called its empty notes complete.
 
-Trusting only a gateway that has not restarted would also catch one whose disk was put back. It was not taken, since then every recovery
-after a power cut would need consent. So a gateway that is put back *together with* the ledger, while the archives are down, makes a short list look complete.
+That rule misses a gateway whose disk was put back. An independent check did that, and a list that lacked about eight singles was called complete.
+Doubting every gateway that has restarted would have each recovery after a power cut need consent. So a restart is doubted only if some gateway
+has heard the ledger go on unprotected beyond the log. A short list still looks complete if no gateway remembers that.
 
 **Full notes drop the oldest.** Refusing singles instead would break the 2 s. A single takes about 250 bytes, with its outcome. At Tidewell's 6,400
 singles a second each of two gateways writes 0.8 MB/s, so 1 GiB lasts about 22 minutes.

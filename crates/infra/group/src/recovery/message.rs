@@ -73,6 +73,8 @@ pub struct NotesPage {
     pub notes: Bytes,
     /// The notes have all that the gateway has passed on unprotected beyond this mark. `None` if it cannot say.
     pub complete_after: Option<SignedMark>,
+    /// The gateway has not restarted since the ledger made this mark, so its disk is no older than that.
+    pub running_since: Option<SignedMark>,
     /// The marks that it holds.
     pub marks: Vec<SignedMark>,
     /// The fence that it keeps to, which may be higher than the one that it was asked to.

@@ -30,6 +30,10 @@ struct Reading {
     next_page: u64,
     pages: usize,
     has_gap: bool,
+    /// Whether it has started since the log's end, and so may be on an old disk.
+    has_restarted: bool,
+    /// Whether it has heard the ledger go on unprotected beyond the log's end.
+    has_heard_more: bool,
 }
 
 pub(crate) struct Survey {
@@ -81,7 +85,10 @@ impl Survey {
         // A gateway that has been removed since the log's end has taken its notes with it.
         let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
         let gateways = logged.into_iter().flat_map(|it| &it.network.gateways).chain(&network.gateways);
-        let is_whole = |it| self.heard.contains(&it) && !self.readings[&it].has_gap;
+        // Doubting every restart would have a recovery after any power cut need consent.
+        let was_unprotected = self.readings.values().any(|it| it.has_heard_more);
+        let is_doubted = |it: &Reading| it.has_gap || it.has_restarted && was_unprotected;
+        let is_whole = |it| self.heard.contains(&it) && !is_doubted(&self.readings[&it]);
         self.losses.is_complete =
             network.ledger(group).is_none() || gateways.copied().map(NodeId::gateway).all(is_whole);
     }
@@ -168,6 +175,9 @@ impl Survey {
             || knows_others
             || next != page.next
             || !page.complete_after.is_some_and(|it| it.is_in_the_past_of(replica));
+        reading.has_restarted |= !page.running_since.is_some_and(|it| it.is_in_the_past_of(replica));
+        reading.has_heard_more |=
+            page.marks.iter().any(|it| it.unprotected_in().is_some() && !it.is_in_the_past_of(replica));
         match next {
             Some(next) => reading.next_page = next,
             None => _ = self.heard.insert(gateway),

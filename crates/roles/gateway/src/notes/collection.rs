@@ -73,6 +73,7 @@ impl Notes {
         if damaged.is_some_and(|number| self.journal.extents_of(group, number).any(|it| it.number == number))
         {
             self.journal.change_summary().complete_after.remove(&group);
+            self.running_since.remove(&group);
         }
         let Question { from, nonce, page, .. } =
             self.questions.remove(&group).expect("a page is read for a question");
@@ -81,6 +82,7 @@ impl Notes {
             next,
             notes,
             complete_after: self.journal.summary().complete_after.get(&group).copied(),
+            running_since: self.running_since.get(&group).copied(),
             marks: witness.all(group).chain(self.archived.get(&group).map(|it| it.mark)).collect(),
             fence: self.fence(group).expect("a question comes with a fence"),
             revision: network.revision,

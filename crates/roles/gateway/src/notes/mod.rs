@@ -56,6 +56,8 @@ pub(crate) struct Notes {
     held: BTreeMap<Name, VecDeque<Held>>,
     last_noted: BTreeMap<Name, (SignedMark, WriteNumber)>,
     archived: BTreeMap<Name, Archived>,
+    /// How far each ledger had come when this process first heard it.
+    running_since: BTreeMap<Name, SignedMark>,
     sweep_at_ms: u64,
     /// A write that has kept an answer waiting for too long.
     overdue: WriteNumber,
@@ -71,8 +73,8 @@ impl Notes {
     ) -> Result<Self, Fatal> {
         let journal = Journal::open(disk, config)?;
         journal.marks().for_each(|(ledger, mark)| witness.note(&config.network, ledger, Some(mark), false));
-        let (held, last_noted, archived, questions) = Default::default();
-        Ok(Self { journal, held, last_noted, archived, sweep_at_ms: 0, overdue: 0, questions })
+        let (held, last_noted, archived, running_since, questions) = Default::default();
+        Ok(Self { journal, held, last_noted, archived, running_since, sweep_at_ms: 0, overdue: 0, questions })
     }
 
     /// The size of the notes on its disk.
@@ -99,10 +101,11 @@ impl Notes {
         // These two kinds of mark cover all that the ledger has told so far, and so all that an earlier disk held.
         if let Some(mark) = kept.or(unprotected)
             && network.ledger(group).is_some()
-            && !self.journal.summary().complete_after.contains_key(&group)
+            && !self.running_since.contains_key(&group)
             && mark.is_signed_by(network, group)
         {
-            self.journal.change_summary().complete_after.insert(group, mark);
+            self.running_since.insert(group, mark);
+            self.journal.change_summary().complete_after.entry(group).or_insert(mark);
         }
         if let &Message::Pong { term, stamp, .. } = message
             && network.ledger(group).is_some()

@@ -7,6 +7,7 @@ use sb_client::{
     api::{Cancel, GetPart, GetStatus, SendBundle, WaitForOutcome},
 };
 use sb_group::{NotedSingle, RecoveryStatus};
+use sb_host::MemoryDisk;
 use sb_protocol::{
     BundleId, Failure, Name, Network, NodeId, PartStatus, Reason, Refusal, SignedBundle, Status, Step,
 };
@@ -114,7 +115,7 @@ fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
     lose_every_disk(&mut story, CASH);
     restart(&mut story, &[GATEWAYS]);
 
-    let asks = RecoveryStatus::NeedsConsent { lost: 3, is_complete: true };
+    let asks = RecoveryStatus::NeedsConsent { lost: 3, is_complete: false };
     assert_eq!(try_recovery(&mut story, CASH_0), asks);
     story.wait_ms(10_000);
     assert_eq!((story.recovery(CASH_0), story.lost_singles(CASH_0)), (Some(asks.clone()), lost.to_vec()));
@@ -188,13 +189,14 @@ fn no_consent_is_needed_if_the_archives_have_caught_up_or_the_survivor_has_the_l
 
 #[test]
 fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_doubt() {
-    for is_emptied in [false, true] {
+    for (is_back, is_emptied) in [(false, false), (true, true), (true, false)] {
         let mut story = start(3);
+        let old_disk = if is_emptied { MemoryDisk::new() } else { story.back_up(NodeId::gateway(1)) };
         cut_off_from_archives(&mut story, CASH);
         let [resent, left] = [1, 10].map(|amount| pay(&mut story, 1, amount));
         story.kill(NodeId::gateway(1));
-        if is_emptied {
-            story.wipe(NodeId::gateway(1));
+        if is_back {
+            story.swap_disk(NodeId::gateway(1), &old_disk);
             story.wait_ms(1);
             story.boot(NodeId::gateway(1));
             story.wait_ms(2000);
@@ -266,7 +268,10 @@ fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gatewa
     assert!(has_stopped(&story, CASH));
 
     boot(&mut story, &[ARCHIVES]);
-    assert_eq!(try_recovery(&mut story, CASH_0), RecoveryStatus::NeedsConsent { lost: 1, is_complete: true });
+    assert_eq!(
+        try_recovery(&mut story, CASH_0),
+        RecoveryStatus::NeedsConsent { lost: 1, is_complete: false }
+    );
     assert_eq!(story.lost_singles(CASH_0), [lost]);
 }
 
