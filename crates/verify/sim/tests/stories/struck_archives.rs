@@ -297,7 +297,7 @@ fn a_payment_that_only_gateways_have_seen_is_listed_as_lost_though_those_restart
         scene.go_back(&[CASH], setback, Strike::PutBack(3));
         scene.restart_the_gateways();
         scene.assert_no_status(&[id]);
-        assert_eq!(scene.try_to_override(CASH), RecoveryStatus::NeedsConsent { lost: 1, is_complete: true });
+        assert_eq!(scene.try_to_override(CASH), RecoveryStatus::NeedsConsent { lost: 1, is_complete: false });
         assert!(scene.story.operate(NodeId { group: CASH, number: 0 }, Operation::AcceptLoss));
         scene.story.wait_ms(3000);
         assert_eq!(scene.story.tally(&[id]), [("lost", 1)].into());

@@ -149,15 +149,9 @@ fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
         lose_every_disk(&mut story, CASH);
         boot(&mut story, &[GATEWAYS]);
 
-        if is_heard {
-            assert_eq!(
-                try_recovery(&mut story, CASH_0),
-                RecoveryStatus::NeedsConsent { lost: 1, is_complete: true }
-            );
-            consent(&mut story, CASH_0);
-        } else {
-            recover_whole(&mut story, CASH_0);
-        }
+        let asks = RecoveryStatus::NeedsConsent { lost: is_heard.into(), is_complete: is_heard };
+        assert_eq!(try_recovery(&mut story, CASH_0), asks);
+        consent(&mut story, CASH_0);
         story.wait_ms(2000);
         assert_eq!(story.tally(&[id]), [(if is_heard { "lost" } else { "applied" }, 1)].into());
         assert_eq!(story.balance(CASH, SHOP), Ok((!is_heard).into()));
