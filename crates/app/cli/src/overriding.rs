@@ -92,6 +92,8 @@ fn print_losses(LostSingles { singles, is_complete, file }: &LostSingles) -> Res
     if *is_complete {
         say!("The list is complete.")
     } else {
-        say!("The list is INCOMPLETE: a gateway has not answered or has lost its notes, so more may be lost.")
+        say!(
+            "The list is INCOMPLETE: a gateway has not answered or may have lost notes, so more may be lost."
+        )
     }
 }
