@@ -190,7 +190,11 @@ impl<L: Leader> Context<'_, L> {
         &mut self,
         command: &Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
-        self.replica.propose(wire::encode(&(self.time_ms(), command)))
+        let proposal_id = self.replica.propose(wire::encode(&(self.time_ms(), command)));
+        if command.own().is_some() {
+            self.replica.hurry_archives();
+        }
+        proposal_id
     }
 
     /// The index of the last entry that the core has applied.

@@ -39,6 +39,10 @@ const MAX_UNCONFIRMED_POLLS: usize = 64;
 /// A replica that has had no leader for this long asks its peers whether it has missed a revision.
 const ASK_FOR_NEWER_MS: u64 = 1000;
 
+/// A ledger's saved singles gather for up to this long on their way to the archives. That delays their
+/// acknowledgements, and no outcome.
+const LEDGER_SHIPPING_PERIOD_MS: u64 = 25;
+
 /// The answer to a gateway's poll.
 struct UnconfirmedPoll {
     /// Of the state that it was read from.
@@ -111,7 +115,8 @@ impl<L: Leader> Server<L> {
     ) -> Result<Self, Fatal> {
         let group = config.id.group;
         let serves_unprotected = file.network.ledger(group).is_some();
-        let config = ReplicaConfig { has_witnesses: true, serves_unprotected, ..config };
+        let shipping_period_ms = if serves_unprotected { LEDGER_SHIPPING_PERIOD_MS } else { 0 };
+        let config = ReplicaConfig { has_witnesses: true, serves_unprotected, shipping_period_ms, ..config };
         let mut replica = Replica::new(config, disk, Arc::new((setup, seal_check)), host)?;
         replica.promote_only(&[]);
         file.archives().serving(group).into_iter().for_each(|set| replica.set_archives(set, &key));
@@ -677,6 +682,9 @@ impl<L: Leader> Process for Server<L> {
                 let logged = self.replica.machine().map(|(it, _)| &it.witness.marks);
                 self.marking.advance(host, &self.newest.network, &self.replica, &self.key, logged);
                 self.tell_time(host);
+                if self.lead.as_ref().is_some_and(|(_, resources)| resources.responder.holds_urgent()) {
+                    self.replica.hurry_archives();
+                }
                 self.replica.end_turn();
                 return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));
             }

@@ -19,6 +19,9 @@ pub struct ReplicaConfig {
     pub has_witnesses: bool,
     /// Whether a barrier waits only briefly for the archives, as a ledger's must for the sake of singles.
     pub serves_unprotected: bool,
+    /// Entries go to the archives at most once in each period of this length, unless the role
+    /// [hurries](crate::Replica::hurry_archives) them. With 0 they always go at once.
+    pub shipping_period_ms: u64,
     /// Whether its group is being added to a network in service. If not, a founder takes the whole network for new.
     pub is_added: bool,
     /// A checkpoint is due when this much log has been applied since the last one.
@@ -52,6 +55,7 @@ impl ReplicaConfig {
             key: None,
             has_witnesses: false,
             serves_unprotected: false,
+            shipping_period_ms: 0,
             is_added: false,
             checkpoint_after_bytes: 96 << 20,
             checkpoint_after_ms: 30_000,

@@ -163,6 +163,12 @@ impl Responder {
         self.points.push_back((index, point));
     }
 
+    /// Whether it holds an outcome, or anything for another group. A slot waits for those, and not for the rest.
+    pub(crate) fn holds_urgent(&self) -> bool {
+        let is_urgent = |to: NodeId, held: &Held| !to.is_gateway() || matches!(held, Held::Notice(_));
+        self.held.iter().any(|(&to, held)| held.iter().any(|(_, it)| is_urgent(to, it)))
+    }
+
     /// Whether [`Responder::release`] has anything to do.
     pub(crate) fn has_due(&self, tellable: Tellable) -> bool {
         self.points.front().is_some_and(|it| it.0 <= tellable.to_groups)

@@ -43,8 +43,13 @@ impl<M: Machine> Replica<M> {
         self.consensus.confirmed_index().min(self.consensus.tellable_index())
     }
 
-    /// The same for a ledger's answers to gateways, which wait only briefly for the archives. What lies beyond
-    /// [`confirmed_index`](Self::confirmed_index) must be told as unprotected.
+    /// Says that all that has been proposed so far is to go to the archives as soon as it is committed.
+    pub fn hurry_archives(&mut self) {
+        self.is_stirred |= self.consensus.hurry();
+    }
+
+    /// The same as [`confirmed_index`](Self::confirmed_index) for a ledger's answers to gateways, which wait only briefly for the archives.
+    /// What lies beyond that must be told as unprotected.
     pub fn confirmed_for_singles(&self) -> u64 {
         if self.is_out_of_patience() { self.consensus.confirmed_index() } else { self.confirmed_index() }
     }

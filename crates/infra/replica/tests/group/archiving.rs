@@ -84,6 +84,26 @@ fn followers_ship_for_a_leader_that_the_archives_do_not_hear() {
 }
 
 #[test]
+fn entries_gather_for_a_period_unless_they_are_hurried() {
+    let mut world = World::empty(1, 3).with_archives();
+    world.tune = |config| config.shipping_period_ms = 50;
+    let mut world = world.found().warm_up();
+    world.load_every_ms = None;
+    let mut wait_ms = |pause_until_ms: Option<u64>, is_hurried| {
+        pause_until_ms.into_iter().for_each(|until_ms| world.run(until_ms - world.now_ms()));
+        let count = world.history.applied.len();
+        world.node(0).process.as_mut().unwrap().propose(Vec::new(), 0);
+        world.run_until(100, |world| world.history.applied.len() > count).unwrap();
+        if is_hurried {
+            world.replica_mut(0).hurry_archives();
+        }
+        world.run_until(100, |world| world.history.protected > count as u64).unwrap()
+    };
+    let waits_ms = [wait_ms(Some(6_000), false), wait_ms(None, true), wait_ms(None, false)];
+    assert!(matches!(waits_ms, [..6, ..6, 20..50]), "{waits_ms:?}");
+}
+
+#[test]
 fn shipping_keeps_up_on_links_that_lose_and_reorder() {
     for_seeds(0..10, |seed| {
         let mut world = as_builder_group(seed);

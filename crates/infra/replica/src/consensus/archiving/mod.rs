@@ -25,6 +25,9 @@ pub(super) struct Archiving {
     archived: u64,
     /// Since when this replica has been sending entries to the archives, as leader or to help one.
     shipping_since_ms: Option<u64>,
+    /// Until then entries gather, but for those up to the index `hurried`.
+    gather_until_ms: u64,
+    hurried: u64,
     /// Whether the last leader that it heard could not get its entries archived.
     is_help_wanted: bool,
     /// Whether the operator has asked for a seeding that is not yet done.
@@ -91,11 +94,9 @@ impl Consensus {
             self.archiving.shipping_since_ms.or(Some(now_ms)).filter(|_| ships);
         let fences_at_ms = self.check_fences(now_ms);
         self.consider_help(now_ms);
-        if ships {
-            self.ship(host);
-        }
+        let ship_at_ms = if ships { self.ship(host) } else { u64::MAX };
         self.ask_archives(host)
-            .min(fences_at_ms)
+            .min(fences_at_ms.min(ship_at_ms))
             .min(self.impatient_at_ms().filter(|&it| it > self.turn_at_ms).unwrap_or(u64::MAX))
     }
 }

@@ -33,6 +33,12 @@ pub(super) struct Fences {
     passed: Option<Barrier>,
 }
 
+impl Fences {
+    pub(super) fn is_checking(&self) -> bool {
+        !self.checks.is_empty()
+    }
+}
+
 /// It passes when most archives have answered after `round`, or when an entry after `last_index` is archived.
 struct Check {
     barrier: Barrier,

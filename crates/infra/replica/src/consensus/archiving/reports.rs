@@ -83,11 +83,11 @@ impl Consensus {
     }
 
     fn ask_at_ms(&self, seat: &Seat, now_ms: u64) -> u64 {
-        let is_awaited = self.waiting_since_ms().is_some() || seat.stream.is_busy();
+        let is_awaited = self.archiving.fences.is_checking() || seat.stream.is_busy();
         let is_prompt = seat.recent_report(now_ms).is_some_and(|report| report.holding.end.is_some());
         let pause_ms = if is_awaited && is_prompt {
             HURRIED_ASK_MS + seat.round_trip_ms()
-        } else if is_awaited || self.leader().is_none() {
+        } else if is_awaited || self.waiting_since_ms().is_some() || self.leader().is_none() {
             BRISK_ASK_MS
         } else {
             IDLE_ASK_MS

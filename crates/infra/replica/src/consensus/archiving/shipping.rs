@@ -1,6 +1,6 @@
 //! Sending committed entries to the archives, and giving them a checkpoint to begin at.
 //!
-//! Entries leave in the turn in which they are committed, so the archives' round trip overlaps the one in which the
+//! Entries that are awaited leave in the turn in which they are committed, so the archives' round trip overlaps the one in which the
 //! followers confirm the state. Archives that have come equally far get the same bytes, signed and encoded once.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,6 +19,10 @@ use crate::{
     consensus::Consensus,
 };
 
+/// An archive is sent this much beyond what is on its disk. More would only make its fsyncs long when it catches up.
+const NEAR_WINDOW_BYTES: u64 = 1 << 20;
+/// The window grows by this much for each millisecond of the round trip, up to [`WINDOW_BYTES`].
+const WINDOW_BYTES_PER_MS: u64 = 100_000;
 /// The most runs that an archive may leave unanswered.
 const MAX_RUNS_IN_FLIGHT: usize = 256;
 /// Runs that an archive has passed over are sent again after this long, doubled for each earlier try...
@@ -93,7 +97,24 @@ impl Consensus {
         }
     }
 
-    pub(super) fn ship(&mut self, host: &mut dyn Host) {
+    /// Has the entries so far sent without gathering more. Returns whether that is news.
+    pub(crate) fn hurry(&mut self) -> bool {
+        let index = self.log().last().index;
+        let is_news = self.archiving.hurried != index && self.next_to_ship().is_some();
+        self.archiving.hurried = index;
+        is_news
+    }
+
+    /// Sends all that is due, and returns when more will be.
+    pub(super) fn ship(&mut self, host: &mut dyn Host) -> u64 {
+        let Some((_, after)) = self.next_to_ship() else { return u64::MAX };
+        let (now_ms, period_ms) = (host.uptime_ms(), self.config.shipping_period_ms);
+        if now_ms < self.archiving.gather_until_ms && after >= self.archiving.hurried {
+            return self.archiving.gather_until_ms;
+        }
+        // Periods go by the wall clock, so that the runs of all groups arrive together and share one fsync.
+        self.archiving.gather_until_ms =
+            now_ms + period_ms - host.wall_ms().checked_rem(period_ms).unwrap_or(0);
         let mut parcels = BTreeMap::new();
         while let Some((id, after)) = self.next_to_ship() {
             if !parcels.contains_key(&after) {
@@ -109,6 +130,7 @@ impl Consensus {
             seat.stream.in_flight.push_back((round, after));
             seat.ask(host, id, question);
         }
+        u64::MAX
     }
 
     /// An archive that can be sent more, and the index after which.
@@ -116,11 +138,14 @@ impl Consensus {
         // An end serves as a mark, so it must name its lead.
         let archives = self.archives().filter(|_| self.archival.end.lead != 0)?;
         archives.seats.iter().find_map(|(&id, seat)| {
-            let Stream { sent, in_flight, .. } = &seat.stream;
+            let Stream { sent, in_flight, matched, .. } = &seat.stream;
             let after = sent.or_else(|| self.shared_index(seat.report.as_ref()?))?;
             let answered = in_flight.front().map_or(after, |&(_, after)| after);
+            let durable = if *matched > 0 { answered.min(*matched) } else { answered };
+            let window_bytes =
+                WINDOW_BYTES.min(NEAR_WINDOW_BYTES + seat.round_trip_ms() * WINDOW_BYTES_PER_MS);
             let has_room = in_flight.len() < MAX_RUNS_IN_FLIGHT
-                && self.log().bytes_after(answered) - self.log().bytes_after(after) < WINDOW_BYTES;
+                && self.log().bytes_after(durable) - self.log().bytes_after(after) < window_bytes;
             let can_begin = after < self.commit() && self.end_at(after).is_some_and(|end| end.is_hashed());
             (has_room && can_begin && after >= self.log().base().index).then_some((id, after))
         })
