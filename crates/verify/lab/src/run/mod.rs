@@ -126,6 +126,7 @@ impl Run<'_> {
         let local = create(site, &shape.applied_to(Default::default()), &genesis)?;
         self.workspace.data = local.nodes().map(|node| local.data_directory(node)).collect();
         local.ready(READY_PATIENCE).await.context("the network did not start")?;
+        local.protected(READY_PATIENCE).await.context("the archives were not seeded")?;
         Ok((local, Arc::new(genesis)))
     }
 
