@@ -46,6 +46,7 @@ impl LedgerRecovery {
         match seen {
             Seen::State(ledger, ..) => *ledger == self.ledger,
             Seen::Block(sighting) => sighting.ledger == self.ledger,
+            Seen::Status(_, Status::Failed(failure)) if failure.reason == Reason::Lost => false,
             // A listed single stays saved, and so must still get an outcome.
             Seen::Attempt(id, _) | Seen::Status(id, Status::Pending(_)) => {
                 self.is_own_single(network, id) && !self.is_complete && !self.listed.contains(id)
@@ -58,13 +59,9 @@ impl LedgerRecovery {
     }
 }
 
-/// What says that something has not happened stays true when less has happened. And `lost` is the word after a loss.
+/// What says that something has not happened stays true when less has happened.
 fn rests_on_a_log(seen: &Seen) -> bool {
-    match seen {
-        Seen::Status(_, Status::Failed(failure)) => failure.reason != Reason::Lost,
-        Seen::State(..) | Seen::Block(_) => true,
-        _ => shown_as_saved(seen).is_some(),
-    }
+    matches!(seen, Seen::State(..) | Seen::Block(_)) || shown_as_saved(seen).is_some()
 }
 
 /// The transaction that this shows to be saved.

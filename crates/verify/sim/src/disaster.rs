@@ -115,6 +115,7 @@ impl<'a> Disaster<'a> {
             self.world.breach(Check::Recovery, format!("after a disaster, still waiting for {awaited}"));
             return None;
         }
+        self.operator.damaged = self.is_any_damaged.then_some(self.group);
         Some(ending)
     }
 

@@ -18,13 +18,13 @@ use crate::{
     operator::Operator,
     world::{EPOCH_MS, World},
     wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks},
-    wrong_times::{misled_by_the_liar, wrong_times},
+    wrong_times::{misled_by_archives, misled_by_the_liar, wrong_times},
 };
 
 /// For how long each step of the recovery may take, as in a scenario.
 const PATIENCE_MS: u64 = 120_000;
-/// Once one has failed, the others get only long enough to fetch the chains.
-const PATIENCE_AFTER_FAILURE_MS: u64 = 10_000;
+/// Once a run has failed for being stuck, the other steps get only long enough to fetch the chains.
+const PATIENCE_WHEN_STUCK_MS: u64 = 10_000;
 /// Between two looks at whether a step is over. It shares no factor with any slot's length.
 const LOOK_EVERY_MS: u64 = 37;
 /// How far a group's time may be from the true one when most of its clocks are right.
@@ -40,7 +40,7 @@ const WRONG_WALLET_GAP_MS: u64 = 311;
 
 /// A run that has had more inputs than this, and than [`MAX_EVENTS_PER_MS`] since it began, would not end in any useful time.
 const MAX_EVENTS: u64 = 5_000_000;
-const MAX_EVENTS_PER_MS: u64 = 50;
+const MAX_EVENTS_PER_MS: u64 = 100;
 
 pub(crate) struct Run {
     pub(crate) world: World,
@@ -50,8 +50,6 @@ pub(crate) struct Run {
     monitor: Monitor,
     bundle_waits: BundleWaits,
     clocks: WrongClocks,
-    /// For how long the next wait may last.
-    patience_ms: u64,
     /// What wallets with wrong clocks have sent, and how far ahead they were.
     by_wrong_clocks: Vec<(BundleId, i64)>,
 }
@@ -60,17 +58,7 @@ pub(crate) struct Run {
 pub fn run(seed: u64, focus: &Focus) -> Outcome {
     let plan = Arc::new(Plan::draw(seed, focus));
     tracing::info!("seed {seed}: {plan}");
-    let mut run = Run {
-        clients: Clients::new(plan.clone()),
-        operator: Operator::new(&plan),
-        faults: Faults::new(seed),
-        monitor: Monitor::default(),
-        bundle_waits: BundleWaits::default(),
-        clocks: WrongClocks::default(),
-        patience_ms: PATIENCE_MS,
-        by_wrong_clocks: Vec::new(),
-        world: World::new(plan),
-    };
+    let mut run = Run::new(plan);
     run.storm();
     if run.world.plan.episode.is_some() {
         run.outlast_episode();
@@ -94,6 +82,19 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
 }
 
 impl Run {
+    fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            clients: Clients::new(plan.clone()),
+            operator: Operator::new(&plan),
+            faults: Faults::new(plan.seed),
+            monitor: Monitor::default(),
+            bundle_waits: BundleWaits::default(),
+            clocks: WrongClocks::default(),
+            by_wrong_clocks: Vec::new(),
+            world: World::new(plan),
+        }
+    }
+
     fn tick(&mut self) {
         let Self { world, clients, operator, faults, monitor, bundle_waits, clocks, .. } = self;
         let skipped_ms = clocks.skipped_ms;
@@ -263,13 +264,14 @@ impl Run {
     /// Ticks until nothing is `awaited`, and says whether that came in time.
     fn wait(&mut self, tick: fn(&mut Self), awaited: impl Fn(&Self) -> Option<String>) -> bool {
         let running_ms = |run: &Self| run.world.now_ms - run.clocks.skipped_ms;
-        let deadline_ms = running_ms(self) + self.patience_ms;
+        let began_ms = running_ms(self);
         while let Some(awaited) = awaited(self) {
-            if running_ms(self) >= deadline_ms {
+            let is_stuck =
+                self.world.breaches.iter().any(|it| matches!(it.check, Check::Recovery | Check::GoingBack));
+            if running_ms(self) >= began_ms + if is_stuck { PATIENCE_WHEN_STUCK_MS } else { PATIENCE_MS } {
                 let unrest = monitor::unrest(&self.world).filter(|it| *it != awaited);
                 let unrest = unrest.map(|it| format!(", and for {it}")).unwrap_or_default();
                 self.world.breach(Check::Recovery, format!("still waiting for {awaited}{unrest}"));
-                self.patience_ms = PATIENCE_AFTER_FAILURE_MS;
                 return false;
             }
             (0..LOOK_EVERY_MS).for_each(|_| tick(self));
@@ -293,7 +295,12 @@ impl Run {
             recoveries: world.given_up.recoveries.clone(),
             restores_ms: world.given_up.restores_ms.clone(),
             founded_ahead: clocks.founded_ahead(world),
-            witnesses_ahead: [clocks.witnesses_ahead(world), misled_by_the_liar(world)].concat(),
+            witnesses_ahead: [
+                clocks.witnesses_ahead(world),
+                misled_by_the_liar(world),
+                misled_by_archives(world),
+            ]
+            .concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };
@@ -332,4 +339,29 @@ fn missed_slot(blocks: &[Block]) -> Option<Breach> {
     let pair = blocks.windows(2).find(|pair| pair[1].seal.header.slot > pair[0].seal.header.slot + 1)?;
     let Header { ledger, slot, .. } = pair[0].seal.header;
     Some(Breach { check: Check::EverySlot, detail: format!("{ledger} has no block in slot {}", slot + 1) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+    use crate::{Change, message_of};
+
+    /// The operator's change cannot end, so the traffic goes on, and all that is refused is sent again and again.
+    #[test]
+    fn a_run_in_which_no_ledger_comes_back_fails_by_its_count_of_events() {
+        let focus =
+            Focus { faults: Some(Vec::new()), changes: Some(vec![Change::AddLedger]), ..Focus::default() };
+        let mut run = Run::new(Plan { transactions_per_s: 45, ..Plan::draw(0, &focus) }.into());
+        for ledger in run.world.network.clone().ledgers.iter() {
+            run.world.members(ledger.name).into_iter().for_each(|id| run.world.switch_off(id));
+        }
+        run.world.events = MAX_EVENTS - 500_000;
+
+        let panic = catch_unwind(AssertUnwindSafe(|| run.storm())).unwrap_err();
+
+        assert!(message_of(&*panic).starts_with("the run does not end"));
+        assert!(run.world.now_ms < PATIENCE_MS);
+    }
 }

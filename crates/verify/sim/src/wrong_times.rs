@@ -2,10 +2,10 @@
 //!
 //! It is worked out from the clocks that the simulator really set, by rule 8. No node is asked.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use sb_audit::WrongTime;
-use sb_protocol::Name;
+use sb_protocol::{Name, NodeId};
 
 use crate::{
     Change,
@@ -26,26 +26,58 @@ pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
         let builders = &world.plan.network.builders;
         world.network.ledger(group).is_some() && builders.iter().all(|it| it.name == lying)
     };
-    let clocks = world.clock_moves.iter().filter(|(id, _)| id.is_gateway()).map(|(_, moves)| moves);
-    let changes_ms = Vec::from_iter(BTreeSet::from_iter(clocks.clone().flatten().map(|&(at_ms, _)| at_ms)));
     let mut found = Vec::new();
-    for (at, &from_ms) in changes_ms.iter().enumerate() {
-        let error_ms =
-            |moves: &Vec<(u64, i64)>| moves.iter().filter(|it| it.0 <= from_ms).map(|it| it.1).sum();
-        let mut errors_ms: Vec<i64> = clocks.clone().map(error_ms).collect();
-        errors_ms.sort_unstable();
-        let Some(ahead_ms @ 1..) = errors_ms.into_iter().nth_back(world.network.gateways.len() / 2) else {
-            continue;
-        };
-        let until_ms = changes_ms.get(at + 1).map_or(u64::MAX, |next_ms| EPOCH_MS + next_ms + HEARD_FOR_MS);
+    for (heard_ms, ahead_ms) in most_are_ahead(world, NodeId::GATEWAYS) {
         for &(group, told_ms, lie_ms) in liar.told_ahead.iter().filter(|it| is_only_witness(it.0)) {
-            let during_ms = EPOCH_MS + from_ms.max(told_ms)..until_ms.min(EPOCH_MS + told_ms + HEARD_FOR_MS);
+            let during_ms = overlap(&heard_ms, &(EPOCH_MS + told_ms..EPOCH_MS + told_ms + HEARD_FOR_MS));
             if !during_ms.is_empty() {
                 found.push(WrongTime { group, during_ms, ahead_ms: ahead_ms.min(lie_ms) });
             }
         }
     }
     found
+}
+
+/// When most gateways and most archives of a group were ahead together. It then refuses what has expired by both: a
+/// known issue. It must, since it hears the same when its own clocks have come back behind.
+pub(crate) fn misled_by_archives(world: &World) -> Vec<WrongTime> {
+    let (gateways, mut found) = (most_are_ahead(world, NodeId::GATEWAYS), Vec::new());
+    for set in &world.archives().0 {
+        for (archives_ms, by_archives_ms) in most_are_ahead(world, set.name) {
+            for (gateways_ms, by_gateways_ms) in &gateways {
+                let (during_ms, ahead_ms) =
+                    (overlap(&archives_ms, gateways_ms), by_archives_ms.min(*by_gateways_ms));
+                let groups = set.groups.iter().filter(|_| !during_ms.is_empty());
+                found.extend(groups.map(|&group| WrongTime {
+                    group,
+                    during_ms: during_ms.clone(),
+                    ahead_ms,
+                }));
+            }
+        }
+    }
+    found
+}
+
+/// When a group may have heard a time that is ahead from most gateways, or most of a set of archives, and how far ahead.
+fn most_are_ahead(world: &World, witnesses: Name) -> Vec<(Range<u64>, i64)> {
+    let clocks = world.clock_moves.iter().filter(|(id, _)| id.group == witnesses).map(|(_, moves)| moves);
+    let changes_ms = Vec::from_iter(BTreeSet::from_iter(clocks.clone().flatten().map(|&(at_ms, _)| at_ms)));
+    let period = |(at, &from_ms): (usize, &u64)| {
+        let error_ms =
+            |moves: &Vec<(u64, i64)>| moves.iter().filter(|it| it.0 <= from_ms).map(|it| it.1).sum();
+        let mut errors_ms: Vec<i64> = clocks.clone().map(error_ms).collect();
+        errors_ms.sort_unstable();
+        let ahead_ms =
+            errors_ms.into_iter().nth_back(world.members(witnesses).len() / 2).filter(|&it| it > 0)?;
+        let until_ms = changes_ms.get(at + 1).map_or(u64::MAX, |next_ms| EPOCH_MS + next_ms + HEARD_FOR_MS);
+        Some((EPOCH_MS + from_ms..until_ms, ahead_ms))
+    };
+    changes_ms.iter().enumerate().filter_map(period).collect()
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
 }
 
 fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
@@ -98,7 +130,7 @@ fn most_off_ms(moves: &[(u64, i64)], now_ms: u64, sign: i64) -> i64 {
 
 #[cfg(test)]
 mod tests {
-    use sb_protocol::{NodeId, action::kind::PAYMENTS};
+    use sb_protocol::action::kind::PAYMENTS;
 
     use super::*;
     use crate::{FaultKind, Focus, Plan, Story, liar::LiarRole, world::Conditions};

@@ -39,9 +39,9 @@ fn lacking<K: Ord + Debug>(all: &[K], excused: &[K], counts: &BTreeMap<K, u64>) 
 fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass_and_reach(400, &Focus::default(), |tally| {
         [
-            // Too few of these seeds lose a link. The test of disasters requires it.
+            // Only a network from before archives has lost links, or bundles that failed as `overridden`.
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
-            // Only a ledger's own rules can be broken. Few of these seeds override a builder group with bundles pending.
+            // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
             lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),
             lacking(Change::value_variants(), &[], &tally.changes),
@@ -82,27 +82,6 @@ fn the_seeds_that_ever_failed_with_options_pass() {
     for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
         pass(seeds.into_iter(), &focus_of(options));
     }
-}
-
-/// A change to the nodes may redraw these seeds. One that then passes shows no fix.
-fn pass_with_an_override(seed: u64) {
-    let options = "--changes override,replace-machine,restart-in-turn --disaster \
-        --faults wipe,roll-back,corrupt,unreadable,full-disk,power-loss,clock-jump";
-    pass([seed].into_iter(), &focus_of(options.split_whitespace()));
-}
-
-// Known issue: a single that an overridden ledger has refused is sent again too late for the 2 s.
-#[test]
-#[should_panic(expected = "is not final: sent at 3015 ms to a healthy payments-0")]
-fn a_single_just_after_an_override_of_its_ledger_is_final_within_2_s() {
-    pass_with_an_override(1210600202);
-}
-
-// Known issue: a bundle that is sent just after an override of its builder group can be late.
-#[test]
-#[should_panic(expected = "is late: sent at 7325 ms to healthy groups")]
-fn a_bundle_just_after_an_override_of_its_builder_group_is_in_time() {
-    pass_with_an_override(1210601204);
 }
 
 /// What these options of `superbuilder sim` ask for.
@@ -151,9 +130,21 @@ fn a_group_that_loses_most_of_its_disks_never_goes_back_in_silence() {
     let focus =
         Focus { faults: Some(Vec::new()), changes: Some(Vec::new()), disaster: true, ..Focus::default() };
     pass_and_reach(100, &focus, |tally| {
-        let endings = lacking(Ending::value_variants(), &[Ending::Unknowable], &tally.disasters);
-        [lacking(&[Point::LostLink], &[], &tally.points), endings].concat()
+        lacking(Ending::value_variants(), &[Ending::Unknowable], &tally.disasters)
     });
+}
+
+#[test]
+fn overrides_lose_only_listed_singles_while_archives_fail_and_are_replaced() {
+    let focus =
+        focus_of("--changes override,replace-archive,override --archive-faults-percent 40".split(' '));
+    pass_and_reach(40, &focus, |tally| lacking(&[Reason::Lost], &[], &tally.failures));
+}
+
+#[test]
+fn restores_split_no_bundle_and_lose_nothing_before_their_cut() {
+    let tally = pass(0..32, &focus_of("--changes override,restore,restore".split(' ')));
+    assert_eq!(tally.changes[&Change::Restore], 64);
 }
 
 #[test]

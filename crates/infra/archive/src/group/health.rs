@@ -39,11 +39,16 @@ impl Group {
         self.catch_up.is_done
     }
 
-    pub(crate) fn troubles(&self, shared: &Shared, name: Name, now_ms: u64) -> impl Iterator<Item = String> {
+    /// Whether it lacks any of its newest checkpoint, or of the log after that.
+    pub(super) fn is_damaged(&self) -> bool {
         let newest = self.kept.holding().checkpoint;
-        let is_damaged = self.kept.holes().any(|hole| hole.up_to.index() > newest)
+        self.kept.holes().any(|hole| hole.up_to.index() > newest)
             || self.repair.frames.ranges_left() > 0
-            || newest < self.kept.floor();
+            || newest < self.kept.floor()
+    }
+
+    pub(crate) fn troubles(&self, shared: &Shared, name: Name, now_ms: u64) -> impl Iterator<Item = String> {
+        let is_damaged = self.is_damaged();
         let is_stuck = !self.catch_up.is_done && self.catch_up.attempts >= MANY_ATTEMPTS;
         let is_overdue = self.kept.grown_bytes > OVERDUE_CHECKPOINTS * shared.sizes.checkpoint_after_bytes;
         let is_unpruned = |oldest: &Stored| now_ms > oldest.used_at_ms + shared.sizes.linger_ms + UNPRUNED_MS;
@@ -56,6 +61,12 @@ self.kept.checkpoints.first().is_some_and(is_unpruned).then(|| format!("the log 
                 format!(
                     "no other archive can give it an intact log of {name}. If {name} still has its own disks, \
                      vouch for this archive, and the group will seed it"
+                )
+            }),
+            (self.have_sources_lost_history() && !is_damaged).then(|| {
+                format!(
+                    "the replicas of {name} have lost history that its log can make again: stop them, and override \
+                     one on an empty disk"
                 )
             }),
             is_damaged.then(|| format!("its copy of {name} is damaged, and is not yet repaired")),

@@ -93,7 +93,7 @@ fn a_seed_replaces_only_a_shorter_log_and_shares_no_frames_with_another_history(
 }
 
 #[test]
-fn history_that_no_replica_has_does_not_hold_a_checkpoint_up_and_is_fetched_once_one_has_it() {
+fn a_checkpoint_that_lacks_history_does_not_replace_the_log_that_can_make_it_again() {
     let (mut world, start) = World::seeded(0);
     let history = start.with('b', 40);
     world.ship(&ALL, &history, 10);
@@ -101,8 +101,8 @@ fn history_that_no_replica_has_does_not_hold_a_checkpoint_up_and_is_fetched_once
     lacking.disk.remove("store-000-00000004").unwrap();
     world.offer(CASH, lacking);
     world.wait_ms(PRUNING_MS);
-    assert_eq!((world.kept(A, CASH).checkpoint, world.status(A).troubles.len()), (50, 1));
-    assert!(world.read_back(A, CASH).is_err());
+    assert_eq!((world.kept(A, CASH).checkpoint, world.status(A).troubles.len()), (10, 1));
+    world.assert_holds(&ALL, &history);
     offer_and_wait(&mut world, &history);
     assert!(world.status(A).troubles.is_empty());
     world.assert_holds(&ALL, &history);

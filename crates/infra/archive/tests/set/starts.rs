@@ -122,6 +122,31 @@ fn a_vouch_stands_in_for_a_dead_archive() {
 }
 
 #[test]
+fn archives_that_cannot_copy_the_longest_log_ask_to_be_vouched_for() {
+    let (mut world, start) = World::seeded(0);
+    let history = start.with('b', 5);
+    world.ship(&ALL, &history, 10);
+    world.offers.clear();
+    ALL.into_iter().for_each(|id| world.kill(id));
+    [A, B].into_iter().for_each(|id| world.machine(id).disk.wipe());
+    let disk = world.machine(C).disk.clone();
+    let manifests = disk.list().unwrap().into_iter().filter(|(file, _)| file.contains("checkpoint"));
+    manifests.for_each(|(file, length)| disk.flip_byte(&file, length / 2));
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(60_000);
+    for id in [A, B] {
+        assert!(world.status(id).troubles.iter().any(|it| it.contains("vouch for this archive")));
+        vouch(&mut world, id);
+    }
+    // A leader repeats its offer until it is taken.
+    for _ in 0..50 {
+        world.wait_ms(100);
+        world.seed(&[A, B], &history);
+    }
+    world.assert_holds(&[A, B], &history);
+}
+
+#[test]
 fn after_a_pause_beside_a_dead_archive_it_takes_appends_but_grants_no_fence() {
     let (mut world, start) = World::seeded(0);
     world.kill(C);

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use sb_audit::{
     Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Promise, Seen, Sighting, WrongTime, check,
 };
-use sb_protocol::{
-    AsOf, BundleId, Failure, Name, PartStatus, Reason, Refusal, Status, Step, WaitingFor, action,
-};
+use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Refusal, Status, Step, WaitingFor, action};
 
 use crate::story::{Who::*, *};
 

@@ -142,6 +142,18 @@ fn a_restore_may_lose_only_what_was_told_after_its_cut() {
 }
 
 #[test]
+fn only_a_restore_from_before_its_loss_lets_a_lost_single_land() {
+    let (mut story, id) = told_and_gone(vec![pay(Ann, Bob, 30)]);
+    story.see(4900, Seen::Status(id, lost()));
+    story.place(id, 8, None);
+    story.see(8100, Seen::Status(id, applied(id, 8)));
+    story.setting.allowances.recoveries = vec![recovery(&[id])];
+    assert!(broken(&story).contains(&Promise::ForwardOnly));
+    story.setting.allowances.restores_ms.push(time_ms(3000)..time_ms(7000));
+    assert_eq!(broken(&story), []);
+}
+
+#[test]
 fn a_restore_excuses_no_half_bundle() {
     let (mut story, id) = restored(2000);
     story.place(id, 3, None);

@@ -93,7 +93,7 @@ impl Clients {
         let mut ledgers = network.ledgers.clone();
         ledgers.sort_by_cached_key(|_| dice.roll());
         ledgers.truncate(dice.pick(&[2, 2, 3]));
-        let signed = self.probes.sure_to_land(network, &ledgers, EPOCH_MS + world.now_ms);
+        let signed = self.probes.uncontended(network, &ledgers, EPOCH_MS + world.now_ms);
         let id = self.send(world, signed, None);
         self.timed_probes.push(id);
     }

@@ -86,6 +86,8 @@ enum Task {
 pub(crate) struct Operator {
     pub(crate) changes_made: Vec<Change>,
     archived: Archived,
+    /// A group of which a disaster may have damaged the only copy of some history.
+    pub(crate) damaged: Option<Name>,
     tasks: VecDeque<Task>,
     overriding: Option<Override>,
     backup: Backup,
@@ -107,6 +109,7 @@ impl Operator {
             changes_made: Vec::new(),
             archived: Archived::default(),
             tasks,
+            damaged: None,
             overriding: None,
             backup: Backup::default(),
             uninformed: BTreeSet::new(),
@@ -141,7 +144,7 @@ impl Operator {
             self.archived.look(world);
         }
         self.backs_up_early = self.backs_up_early && !self.backup.advance(world, &mut self.dice);
-        let Some(task) = self.tasks.pop_front() else { return };
+        let Some(task) = self.tasks.pop_front() else { return self.remake_lost_history(world) };
         let is_done = match task {
             Task::Begin(change) => self.begin(world, faults, change),
             Task::Publish => self.publish(world, |id| !id.is_gateway()),
@@ -184,6 +187,18 @@ impl Operator {
     pub(crate) fn recover(&mut self, world: &World, chosen: NodeId, archived_until_ms: u64) {
         self.overriding = Some(Override::of_stopped(world, chosen, archived_until_ms));
         self.tasks = [Task::Publish, Task::Override, Task::Commit, Task::Reconcile(chosen.group)].into();
+    }
+
+    /// Does what an archive asks for when no replica can give it a whole checkpoint.
+    fn remake_lost_history(&mut self, world: &mut World) {
+        let is_asked =
+            |_: &mut Name| world.archive_ids().into_iter().any(|id| says(world, id, "have lost history"));
+        let Some(group) = self.damaged.take_if(is_asked) else { return };
+        let chosen = self.dice.pick(&world.members(group));
+        world.members(group).into_iter().for_each(|id| world.switch_off(id));
+        world.node(chosen).disk.wipe();
+        world.bring_back(chosen);
+        self.recover(world, chosen, world.now_ms);
     }
 
     fn carry_override(&mut self, world: &mut World) -> bool {
@@ -407,11 +422,14 @@ impl Operator {
 /// An archive asks for that when the others' copies are damaged too.
 fn vouch_where_asked(world: &mut World, set: Name) {
     for id in world.members(set) {
-        let troubles = world.node(id).archive().map(|it| it.troubles).unwrap_or_default();
-        if troubles.iter().any(|trouble| trouble.contains("vouch for this archive")) {
+        if says(world, id, "vouch for this archive") {
             world.operate(id, Operation::Vouch);
         }
     }
+}
+
+fn says(world: &World, archive: NodeId, words: &str) -> bool {
+    world.node(archive).archive().is_some_and(|it| it.troubles.iter().any(|trouble| trouble.contains(words)))
 }
 
 fn give_up(world: &mut World, group: Name, dead: &[NodeId]) {

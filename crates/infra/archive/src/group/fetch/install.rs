@@ -24,6 +24,10 @@ const MAX_SOURCES_LACKING: usize = 4;
 const MAX_UNSIGNED: usize = 4;
 
 impl Group {
+    pub(in crate::group) fn have_sources_lost_history(&self) -> bool {
+        self.fetcher.sources_lacking >= MAX_SOURCES_LACKING
+    }
+
     /// Lists what the disk lacks of `checkpoint`, with live state first: replicas do not keep that for long.
     ///
     /// Frames that no checkpoint on the disk vouches for may be of a history that was given up, and are written over.
@@ -49,6 +53,7 @@ impl Group {
     }
 
     pub(super) fn download(&mut self, context: &mut Context, fetch: &mut Fetch) -> Poll<Option<Step>> {
+        let is_intact = !self.is_damaged();
         let Step::Downloading { head, first_run } = &mut fetch.step else {
             unreachable!("it is downloading")
         };
@@ -71,7 +76,9 @@ impl Group {
             self.fetcher.sources_lacking += 1;
             let live = checkpoint.manifest.live_state();
             let lacks_state = download.ranges().any(|&range| live.needs(range).is_some());
-            if lacks_state || self.fetcher.sources_lacking < MAX_SOURCES_LACKING {
+            // The log that this checkpoint would replace may be all from which that history can be made again.
+            let can_remake = matches!(fetch.purpose, Purpose::Next) && is_intact;
+            if lacks_state || can_remake || self.fetcher.sources_lacking < MAX_SOURCES_LACKING {
                 return Poll::Ready(None);
             }
         }
