@@ -117,11 +117,8 @@ impl Consensus {
             now_ms + period_ms - host.wall_ms().checked_rem(period_ms).unwrap_or(0);
         let mut parcels = BTreeMap::new();
         while let Some((id, after)) = self.next_to_ship() {
-            if !parcels.contains_key(&after) {
-                let parcel = self.pack(after, host.uptime_ms());
-                parcels.insert(after, parcel);
-            }
-            let Parcel { question, round, last_index } = parcels[&after].clone();
+            let parcel = parcels.entry(after).or_insert_with(|| self.pack(after, now_ms));
+            let Parcel { question, round, last_index } = parcel.clone();
             let seat =
                 self.archiving.archives.as_mut().and_then(|it| it.seats.get_mut(&id)).expect("it is due");
             if seat.stream.sent.replace(last_index).is_none() {
