@@ -190,7 +190,7 @@ class History:
         """Whether its home cannot know that it was not alive in a time of which it may have lost something."""
         expiry = self.bundles[id]["bundle"]["expiresAt"]
         return any(fault["doubted"][0] - EARLY_EXPIRY_S < expiry < fault["doubted"][1] + self.network["maxLifetimeS"] + EARLY_EXPIRY_S
-                   for fault in self.doubts if fault["group"] == self.home(id))
+                   for fault in self.doubts if fault["group"] == self.home(id) or self.home(id) not in self.keys)
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)

@@ -82,19 +82,22 @@ class Scene:
         content[self.dice.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0xFF
         file.write_bytes(content)
 
-    async def follow_advice(self, may_restore: bool = False) -> bool:
+    async def follow_advice(self, may_lose: bool = False) -> bool:
         """Runs each command that `status` names twice in a row. Returns whether it is content in the end."""
         deadline, before = time.time() + RECOVERY_LIMIT_S, set[str]()
         for _ in range(4 * RECOVERY_LIMIT_S):
             status, said = await self.network.status()
             if not status:
                 return True
-            if may_restore and "stop every host and use `superbuilder restore`" in said:
+            if may_lose and "stop every host and use `superbuilder restore`" in said:
                 return False
             advised = set(re.findall(r"`superbuilder admin ([^`A-Z]+)`", said))
             advised |= {"finish"} if "runs on revision" in said else set()  # As docs/operations.md says.
             for command in sorted(advised & before, key=lambda words: (not words.startswith("override "), words))[:1]:
-                if not (await self.admin(*command.split()))[0]:
+                status, answer = await self.admin(*command.split())
+                if status and may_lose and "--accept-data-loss" in answer:
+                    status, answer = await self.admin(*command.split(), "--accept-data-loss")
+                if not status:
                     deadline = time.time() + RECOVERY_LIMIT_S
             if time.time() > deadline:
                 break
@@ -149,10 +152,11 @@ def status_is_honest(history: History) -> Iterator[str]:
                 yield f"all was well at {verdict['start']:.2f}, and {fault['group']} was down from {fault['down'][0]:.2f} ({fault['what']})"
     heard = {(group, int(call["end"])) for call in history.calls for group in promises.confirmed_by(history, call, 0)}
     heard |= {(group, second) for group, second in getattr(history, "heard_before_a_loss", [])}
+    founded = set(history.keys) - {fault["group"] for fault in history.faults if not fault["start"]}
     well, amiss = ({int(verdict["start"]) for verdict in history.verdicts if verdict["is_well"] == side} for side in (True, False))
     for seconds in (range(first, first + SILENT_S) for first in sorted(well)):
         if seconds[-1] in well and not amiss.intersection(seconds):
-            silent = [group for group in history.keys if not any((group, second) in heard for second in seconds)]
+            silent = [group for group in founded if not any((group, second) in heard for second in seconds)]
             yield from (f"all was well for {SILENT_S} s from {seconds[0]}, and {group} confirmed nothing" for group in silent)
 
 

@@ -232,7 +232,8 @@ def honest_failure(history):
         match report["reason"]:
             case "expired": honest = history.may_have_expired(id, end) or history.has_had_its_life(id, end)
             case "cancelled": honest = any(time < end for time in cancelled[id])
-            case "overridden": honest = False  # Only a network without archives gave this reason.
+            case "overridden": honest = any(fault.get("overridden_without_archives") and fault["group"] == history.home(id)
+                                            and start < fault["end"] and fault["start"] < end for fault in history.faults)
             case "lost": honest = any(id in fault.get("listed", []) for fault in history.faults)
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)

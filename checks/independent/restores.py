@@ -16,6 +16,7 @@ import operating
 import promises
 import wipeouts
 from cables import both_ways
+from changes import NEW
 from clients import Clients
 from crashes import bad_moment
 from history import CLOCK_SLACK_S
@@ -39,6 +40,10 @@ def cut_in(said: str) -> float:
     return datetime.fromisoformat(found[1]).timestamp() if found else 0
 
 
+def one_of_each_set(scene: Scene) -> list[Path]:
+    return [scene.nodes(group)[0].data for group in sorted(scene.network.groups) if group.startswith("archive")]
+
+
 async def back_up(scene: Scene, *more: str, name: str = "backup", is_fresh: bool = True) -> Path:
     """Twice it is killed, and then it must succeed."""
     words = ["backup", "--operator", scene.network.operator, folder(scene, name), *more]
@@ -49,17 +54,17 @@ async def back_up(scene: Scene, *more: str, name: str = "backup", is_fresh: bool
     return folder(scene, name)
 
 
-async def restore(scene: Scene, source: Path, spared: list[Node] | None = None) -> Faults:
+async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None) -> Faults:
     """The old nodes die, but for the `spared`, which call the restored ones for some seconds. The command is killed, and repeated."""
     network, spared = scene.network, spared or []
     await bad_moment(scene.dice)
     await kill(without(running(network.nodes + network.revoked), spared))
     gone, out = time.time(), folder(scene, f"restored-{time.time():.0f}")
-    words = ["restore", source, "--out", out, "--accept-data-loss", *["--operator", network.operator] * (source.name == "data")]
+    words = ["restore", *sources, "--out", out, "--accept-data-loss", *["--operator", network.operator] * (sources[0].name == "data")]
     await network.run(*words, killed_after_s=scene.dice.uniform(0, scene.dice.choice([0.2, 1])))
     status, said = await network.run(*words)
     if status:
-        raise SystemExit(f"safety FAILED: {source} cannot be restored: {said}")
+        raise SystemExit(f"safety FAILED: {sources} cannot be restored: {said}")
     await asyncio.sleep(ON_ITS_WAY_S)
     times = [cut_in(said) - CLOCK_SLACK_S, time.time()]
     await network.move_to(out, spared)
@@ -111,18 +116,18 @@ async def an_old_machine_still_runs(scene: Scene) -> Faults:
     """Its nodes have a later generation and a later network file than the backup."""
     source = await back_up(scene)
     await wipeouts.a_ledger_is_emptied(scene)
-    return await restore(scene, source, on(scene.network.nodes, scene.nodes(ARCHIVES)[0].ports["address"]))
+    return await restore(scene, source, spared=on(scene.network.nodes, scene.nodes(ARCHIVES)[0].ports["address"]))
 
 
 async def one_archive_is_left(scene: Scene) -> Faults:
-    return await restore(scene, scene.nodes(ARCHIVES)[0].data)
+    return await restore(scene, *one_of_each_set(scene))
 
 
 async def the_archive_that_is_left_missed_a_group(scene: Scene) -> Faults:
     left, *others = scene.nodes(ARCHIVES)
     await scene.network.cables.cut(both_ways([left], others + scene.nodes(scene.group())))
     await asyncio.sleep(3 * disks.LOST_S)
-    return await restore(scene, left.data)
+    return await restore(scene, left.data, *one_of_each_set(scene)[1:])
 
 
 async def put_back(scene: Scene, batches: list[list[Node]]) -> Faults:
@@ -134,10 +139,10 @@ async def put_back(scene: Scene, batches: list[list[Node]]) -> Faults:
     await kill(scene.network.nodes)
     await asyncio.sleep(ON_ITS_WAY_S)
     gone = await scene.lose_disks(scene.network.nodes)
-    if await scene.follow_advice(may_restore=True):
+    if await scene.follow_advice(may_lose=True):
         faults: Faults = {group: {"given_up": [began, gone], "unnoticed": True} for group in scene.network.replicated()}
         return faults | {"gateway": {}, ARCHIVES: {}}
-    faults = await restore(scene, scene.nodes(ARCHIVES)[0].data)
+    faults = await restore(scene, *one_of_each_set(scene))
     for group in scene.network.replicated():
         faults[group]["given_up"][0] = min(began, faults[group]["given_up"][0])
     return faults
@@ -150,6 +155,36 @@ async def every_host_is_put_back(scene: Scene) -> Faults:
 
 async def every_group_is_put_back_with_the_archives(scene: Scene) -> Faults:
     return await put_back(scene, list(scene.network.groups.values()))
+
+
+async def two_hosts_come_back_empty(scene: Scene) -> Faults:
+    """The third was cut off for the last seconds. The operator starts the two again, and asks `status` what to do."""
+    network, began = scene.network, time.time()
+    lost = without(network.nodes, left := on(network.nodes, scene.nodes(ARCHIVES)[0].ports["address"]))
+    await network.cables.cut(ways := both_ways(left, lost))
+    await asyncio.sleep(disks.LOST_S)
+    await kill(lost)
+    await network.cables.mend(ways, reset=True)
+    await asyncio.sleep(ON_ITS_WAY_S)
+    gone = await scene.lose_disks(lost)
+    if await scene.follow_advice(may_lose=True):
+        faults: Faults = {
+            group: {"given_up": [began - ON_ITS_WAY_S, gone], "doubted": [began, time.time()]} for group in network.replicated()
+        }
+        return faults | {"gateway": {}, ARCHIVES: {}}
+    return await restore(scene, *(node.data for node in left if node.group.startswith("archive")))
+
+
+async def the_backup_is_taken_while_a_ledger_is_added(scene: Scene) -> Faults:
+    add = ["add-ledger", NEW, "--kind", "payments", "--replicas", str(scene.network.replicas)]
+    await scene.admin(*add, killed_after_s=scene.dice.uniform(0.5, 3))
+    faults = await restore(scene, await back_up(scene, is_fresh=False))
+    if NEW not in scene.network.groups:
+        await scene.must(*add)
+    scene.clients.ledgers.append(NEW)
+    await asyncio.sleep(3)
+    await wipeouts.lose_and_recover(scene, NEW)
+    return faults | {NEW: {"start": 0}}
 
 
 async def backups_are_damaged(scene: Scene) -> Faults:
@@ -186,6 +221,8 @@ STORIES = [
     every_host_is_put_back,
     every_group_is_put_back_with_the_archives,
     backups_are_damaged,
+    two_hosts_come_back_empty,
+    the_backup_is_taken_while_a_ledger_is_added,
 ]
 
 
@@ -241,6 +278,7 @@ def damage_passes(history: History) -> None:
 
 
 SHARE_OF_RATE = 0.25
+LAYOUT = {"archive_sets": 2}
 extra_traffic, forget_what_has_no_copy = operating.extra_traffic, given_up.forget_what_has_no_copy
 SAFETY, TIMING = [backups_are_fresh, a_damaged_backup_is_refused, operating.status_is_honest, *given_up.SAFETY], list[object]()
 LIES = [

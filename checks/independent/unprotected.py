@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import time
 from argparse import Namespace
 from collections.abc import Iterator
@@ -25,11 +26,13 @@ from splits import ids, without
 UNPROTECTED_S, ON_ITS_WAY_S = 4, 1
 
 
-async def go_unprotected_and_die(scene: Scene, ledger: str) -> Fault:
-    """It may still reach one archive, which the others then cannot."""
+async def go_unprotected_and_die(scene: Scene, ledger: str, is_copied: bool = False, reached: int = 0) -> Fault:
+    """The archives that are still `reached` are cut off from the others."""
     archives, began = scene.nodes(ARCHIVES), time.time()
-    apart = archives[scene.dice.choice([0, 0, 0, 1]) :]
+    apart = archives[reached:]
     await scene.network.cables.cut(ways := both_ways(apart, scene.nodes(ledger) + without(archives, apart)))
+    await asyncio.sleep(0.5)
+    await disks.copy_disks(scene.nodes(ledger) * is_copied)
     await asyncio.sleep(UNPROTECTED_S)
     await bad_moment(scene.dice)
     await kill(scene.nodes(ledger))
@@ -63,6 +66,10 @@ async def recover(scene: Scene, ledger: str, fault: Fault) -> Faults:
 
 async def every_gateway_has_its_notes(scene: Scene) -> Faults:
     return await recover(scene, ledger := scene.ledger(), await go_unprotected_and_die(scene, ledger))
+
+
+async def one_archive_was_still_reached(scene: Scene) -> Faults:
+    return await recover(scene, ledger := scene.ledger(), await go_unprotected_and_die(scene, ledger, reached=1))
 
 
 async def the_recovered_ledger_is_emptied_again(scene: Scene) -> Faults:
@@ -122,6 +129,32 @@ async def consent_is_given_on_another_replica(scene: Scene) -> Faults:
     return await recover(scene, ledger, fault) | {"gateway": {}}
 
 
+async def the_ledger_is_put_back_and_the_gateways_restart(scene: Scene) -> Faults:
+    """Its copies have all that the archives have, so only the gateways' disks can show the loss."""
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger(), is_copied=True)
+    await disks.restart(scene.nodes("gateway"))
+    await asyncio.sleep(ON_ITS_WAY_S)
+    await empty(scene, ledger)
+    await asyncio.sleep(UNPROTECTED_S)
+    return await consent(scene, await advised(scene, ledger), fault, "--grow") | {"gateway": {}}
+
+
+async def the_ledger_is_put_back_and_starts_before_the_gateways(scene: Scene) -> Faults:
+    """The archives vouch for it, so it seals other blocks before it learns of the loss."""
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger(), is_copied=True)
+    await kill(scene.nodes("gateway"))
+    await empty(scene, ledger)
+    await asyncio.sleep(2 * UNPROTECTED_S)
+    start(scene.nodes("gateway"))
+    await asyncio.sleep(UNPROTECTED_S)
+    return await consent(scene, await advised(scene, ledger), fault, "--grow") | {"gateway": {}}
+
+
+async def advised(scene: Scene, ledger: str) -> str:
+    found = re.search(rf"admin override ({ledger}/\d+)", (await scene.network.status())[1])
+    return found[1] if found else str(scene.nodes(ledger)[0].id)
+
+
 async def the_leaders_disk_survives(scene: Scene) -> Faults:
     """So nothing may be lost."""
     await kill(archives := scene.nodes(ARCHIVES))
@@ -167,11 +200,14 @@ STORIES = [
     every_gateway_has_its_notes,
     the_recovered_ledger_is_emptied_again,
     the_gateways_lose_their_power,
+    one_archive_was_still_reached,
     a_gateway_is_down,
     a_gateway_is_emptied,
     a_gateway_is_put_back,
     a_gateways_notes_are_damaged,
     consent_is_given_on_another_replica,
+    the_ledger_is_put_back_and_the_gateways_restart,
+    the_ledger_is_put_back_and_starts_before_the_gateways,
     the_leaders_disk_survives,
     the_archives_catch_up_first,
     the_old_majority_serves_on_with_a_gateway,

@@ -26,7 +26,7 @@ async def the_previous_release_overrides(scene: Scene) -> Faults:
         await scene.must("override", leader.id, "--accept-data-loss")
         await scene.network.recovered([leader])
         await grow_back(scene.network, leader)
-    return {group: {} for group in groups}
+    return {group: {"overridden_without_archives": True} for group in groups}
 
 
 async def all_are_killed_and_upgraded(scene: Scene) -> Faults:
