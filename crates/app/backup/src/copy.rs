@@ -118,7 +118,12 @@ impl<S: Source> Copy<'_, S> {
         // Runs that end where those of the last backup did are not written again.
         let stored = self.base.and_then(|base| base.groups.get(&group)).map_or(&[][..], |base| &base.runs);
         let mut outcome = Err(Unrestorable::NoLog(group));
-        for (source, Listing { holding, .. }) in catalogues.holders(group, &self.key(group)) {
+        let mut holders = catalogues.holders(group, &self.key(group));
+        // The better of any two has all that is archived.
+        if holders.len() > 2 && holders[0].0.is_slow() {
+            holders.rotate_left(1);
+        }
+        for (source, Listing { holding, .. }) in holders {
             let (mut longer, last) = (log.clone(), holding.end().unwrap_or_default().index());
             outcome = stored.iter().try_for_each(|run| longer.read_to(source, run.last.min(last)));
             outcome = outcome.and_then(|()| longer.read_all(source, holding));
@@ -154,7 +159,8 @@ impl<S: Source> Copy<'_, S> {
 /// Frames that two of `sources` agree on, unless there is only one. No group signs its frames, and a liar can
 /// make up their checksums.
 fn confirmed<S: Source>(group: Name, range: FrameRange, sources: &[&S]) -> Result<Bytes, Unrestorable> {
-    let mut failure = Unrestorable::NoLog(group);
+    let (mut sources, mut failure) = (sources.to_vec(), Unrestorable::NoLog(group));
+    sources.sort_by_cached_key(|source| source.is_slow());
     for (place, source) in sources.iter().enumerate() {
         failure = match source.frames(group, range) {
             Ok(frames) => {

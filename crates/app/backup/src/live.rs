@@ -1,7 +1,8 @@
 //! A running archive, read through its admin port.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sb_archive::export::{ExportAnswer, ExportRequest};
 use sb_archive::restore::Source;
@@ -13,6 +14,8 @@ use crate::writer::lock;
 
 /// For one answer, which is a few MiB.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// An archive that has once taken longer is asked last, so that it cannot draw a backup out.
+const SLOW: Duration = Duration::from_secs(1);
 
 /// One running archive.
 pub struct LiveArchive {
@@ -22,6 +25,7 @@ pub struct LiveArchive {
     idle: Mutex<Vec<ExportConnection>>,
     /// Once an archive has failed to answer it is not asked again, so that a frozen one is waited for only once.
     failure: OnceLock<String>,
+    is_slow: AtomicBool,
 }
 
 impl LiveArchive {
@@ -33,6 +37,7 @@ impl LiveArchive {
             runtime: runtime.clone(),
             idle: Mutex::default(),
             failure: OnceLock::new(),
+            is_slow: false.into(),
         }
     }
 
@@ -41,7 +46,7 @@ impl LiveArchive {
         call: impl AsyncFnOnce(&mut ExportConnection) -> Result<T, AdminError>,
     ) -> Result<T, &String> {
         self.failure.get().map_or(Ok(()), Err)?;
-        let idle = lock(&self.idle).pop();
+        let (idle, begun) = (lock(&self.idle).pop(), Instant::now());
         let outcome = self.runtime.block_on(async {
             let mut connection = match idle {
                 Some(connection) => connection,
@@ -51,6 +56,7 @@ impl LiveArchive {
             lock(&self.idle).push(connection);
             Ok(answer)
         });
+        self.is_slow.fetch_or(begun.elapsed() > SLOW, Relaxed);
         outcome.map_err(|error: AdminError| {
             self.failure.get_or_init(|| {
                 tracing::warn!("{error}");
@@ -68,6 +74,10 @@ impl Source for LiveArchive {
     fn ask(&self, request: ExportRequest) -> ExportAnswer {
         let answer = self.call(async |connection| connection.ask(request).await);
         answer.unwrap_or_else(|failure| ExportAnswer::Lacks(failure.clone()))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
     }
 
     fn agrees(&self, request: ExportRequest, answer: &ExportAnswer) -> bool {

@@ -89,3 +89,39 @@ fn names(folder: &Path) -> Result<Vec<PathBuf>> {
     let entries = fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))?;
     entries.map(|entry| Ok(entry?.file_name().into())).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write_both(draft: &Path) -> Result<()> {
+        Ok(["hosts", "operator"].iter().try_for_each(|name| fs::write(draft.join(name), "new"))?)
+    }
+
+    #[test]
+    fn a_restore_that_was_killed_between_its_moves_is_finished_and_not_begun_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, draft) = (folder.path(), folder.path().join(DRAFT));
+        write_draft(&draft, "note", write_both).unwrap();
+        fs::rename(draft.join("hosts"), path.join("hosts")).unwrap();
+        fs::write(path.join("hosts"), "in use").unwrap();
+
+        assert!(!OutFolder::at(path).unwrap().fill("note", write_both).unwrap());
+
+        let contents = ["hosts", "operator", NOTE].map(|name| fs::read_to_string(path.join(name)).unwrap());
+        assert_eq!(contents, ["in use", "new", "note"]);
+        assert!(!draft.exists());
+    }
+
+    #[test]
+    fn a_second_restore_does_not_disturb_one_that_is_under_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let out = OutFolder::at(folder.path()).unwrap();
+        let filled = out.fill("note", |draft| {
+            write_both(draft)?;
+            assert!(out.fill("note", write_both).unwrap_err().to_string().contains("another command"));
+            Ok(())
+        });
+        assert!(filled.unwrap() && folder.path().join("hosts").exists());
+    }
+}

@@ -149,3 +149,34 @@ fn briefly(error: object_store::Error) -> anyhow::Error {
         (error.to_string().replace('\n', " "), error.root_cause().to_string().replace('\n', " "));
     if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workers::Workers;
+
+    #[test]
+    fn pruning_keeps_what_the_newest_backups_each_series_and_any_backup_under_way_need() {
+        let (folder, workers) = (tempfile::tempdir().unwrap(), Workers::start().unwrap());
+        let location = Location::Folder(folder.path().into());
+        let repository =
+            Repository::open(&location, Credentials::Environment, workers.runtime.handle()).unwrap();
+        let write = |number| repository.write(ObjectId { number, checksum: checksum(b"") }, b"").unwrap();
+        let objects = Vec::from_iter((0..=7).map(write));
+        // Each row is a backup's number, its series, and the object that it needs.
+        for [number, series, needed] in [[1, 1, 0], [2, 1, 1], [3, 3, 3], [4, 3, 4], [5, 3, 3], [6, 3, 3]] {
+            let (network_key, groups) = Default::default();
+            let manifest = Manifest { network_key, setup: objects[needed as usize], groups };
+            repository.write_manifest(number, series, &manifest).unwrap();
+        }
+        let others = [objects[5].id.path() + "#1", objects[7].id.path() + "#1", "objects/notes.txt".into()];
+        let others = others.map(|name| folder.path().join(name));
+        others.iter().for_each(|path| std::fs::write(path, "").unwrap());
+
+        repository.prune(2).unwrap();
+
+        assert_eq!(Vec::from_iter(repository.manifests().unwrap().iter().map(|id| id.number)), [2, 5, 6]);
+        assert_eq!(Vec::from_iter(repository.objects().unwrap().keys().map(|id| id.number)), [1, 3, 6, 7]);
+        assert_eq!(others.map(|path| path.exists()), [false, true, true]);
+    }
+}

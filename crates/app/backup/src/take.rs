@@ -1,5 +1,6 @@
 //! Taking a backup.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -152,7 +153,8 @@ impl Backup<'_> {
             }
             return Ok(None);
         }
-        let bytes = manifest.objects().map(|object| object.bytes).sum();
+        let bytes =
+            BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
         Ok(Some(Taken { number, summary, bytes, written_bytes: self.writer.written_bytes() }))
     }
 

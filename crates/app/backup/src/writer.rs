@@ -84,8 +84,10 @@ impl<'a> Writer<'a> {
             return Ok(object);
         }
         let object = self.repository.write(id, contents)?;
-        self.written_bytes.fetch_add(object.bytes, Relaxed);
-        lock(&self.objects).insert(id.checksum, object);
+        // Another thread may have written the same meanwhile.
+        if lock(&self.objects).insert(id.checksum, object).is_none() {
+            self.written_bytes.fetch_add(object.bytes, Relaxed);
+        }
         Ok(object)
     }
 

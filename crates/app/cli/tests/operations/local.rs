@@ -18,7 +18,7 @@ async fn the_demo_buys_one_ticket_and_not_a_second() {
 }
 
 /// Starts `up`, and returns once it has printed its keys, with the first of them.
-async fn up(directory: &Path) -> (Child, Wallet, NetworkFile) {
+pub(crate) async fn up(directory: &Path) -> (Child, Wallet, NetworkFile) {
     let mut command = Command::new(BINARY);
     command.args(["up", "--ledgers", "payments=1", "--port", "0", "--directory"]).arg(directory);
     let mut up = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();

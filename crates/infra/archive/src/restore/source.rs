@@ -27,6 +27,11 @@ pub trait Source: Sync {
         self.ask(request) == *answer
     }
 
+    /// Whether others should be asked first.
+    fn is_slow(&self) -> bool {
+        false
+    }
+
     /// The checkpoint of `group` at `index`, whose manifest has been signed with `key`.
     fn checkpoint(&self, group: Name, key: &PublicKey, index: u64) -> Result<Checkpoint, Unrestorable> {
         let checkpoint = match self.ask(ExportRequest::Manifest { group, index }) {

@@ -5,13 +5,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use sb_client::{Client, api};
 use sb_node::{NodeConfig, OperatorFolder};
-use sb_protocol::{Name, NodeId};
+use sb_protocol::{Bundle, Name, NodeId, Salt, Step, Wallet};
 
 use super::buyers::Buyers;
 use super::{assert_refused, copy, cut_in, files_in, lose_everything, restore_and_start};
-use crate::PAYMENTS;
 use crate::fleet::Fleet;
+use crate::load::LIFETIME_S;
+use crate::local::up;
+use crate::{PAYMENTS, eventually};
 
 fn node_folder(id: NodeId) -> String {
     format!("nodes/{}.{}", id.group, id.number)
@@ -24,6 +27,19 @@ fn node_on(fleet: &Fleet, host: u8, group: Name) -> NodeId {
 fn archive_data(fleet: &Fleet, host: u8, set: usize) -> PathBuf {
     let id = node_on(fleet, host, fleet.file().archives.0[set].name);
     fleet.path(&format!("machine-{host}/{}/data", node_folder(id)))
+}
+
+/// Sends a second of fresh traffic, and has the audit replay every ledger's whole chain.
+async fn audit(fleet: &Fleet) {
+    let traffic = format!(
+        "\n[[traffic]]\nname = 'checkout'\nsteps = ['pay', 'ticket']\nrate = 50\nexpires_s = {LIFETIME_S}"
+    );
+    fs::write(fleet.path("load.toml"), fs::read_to_string(fleet.path("scenario.toml")).unwrap() + &traffic)
+        .unwrap();
+    let common = format!("load.toml --gateway {} --record record", fleet.file().gateway_urls().join(","));
+    fleet.run(&format!("drive {common}")).await.unwrap();
+    fleet.run(&format!("report {common} --other-clients")).await.unwrap();
+    fs::remove_dir_all(fleet.path("record")).unwrap();
 }
 
 #[tokio::test]
@@ -58,6 +74,7 @@ async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network
     assert_eq!((cut_in(&asked), cut), (stated, stated));
     assert!(cut + Duration::from_secs(2) > begun, "the backup was older than its command");
     assert!(buyers.check(&fleet, cut).await > 0);
+    audit(&fleet).await;
     fleet.run("verify receipt.json --network operator/network.toml").await.unwrap();
     assert_eq!(NodeConfig::load(&config(&fleet)).unwrap().policy, policy);
     assert_eq!(fleet.file().nodes[&node_on(&fleet, 1, PAYMENTS)].address, new_address);
@@ -102,6 +119,7 @@ async fn two_hosts_of_three_are_lost_and_the_third_ones_archive_brings_the_netwo
 
     assert!(cut + Duration::from_secs(2) > lost_at);
     buyers.check(&fleet, cut).await;
+    audit(&fleet).await;
     assert!(files_in(&fleet.path("kept")) == before, "the restore has changed its source");
 }
 
@@ -134,6 +152,7 @@ async fn copies_of_running_archives_that_are_made_one_group_after_another_split_
         lose_everything(&mut fleet, 0..3).await;
         let cut = restore_and_start(&mut fleet, source).await;
         assert!(buyers.check(&fleet, cut).await > 0, "{source}");
+        audit(&fleet).await;
     }
 }
 
@@ -166,8 +185,7 @@ async fn a_network_that_was_put_back_as_a_whole_does_not_push_out_the_backup_tha
     assert_refused(fleet.run("backup safe").await, "the archives hold less");
     let others = Buyers::start(&fleet).await;
     let said =
-        crate::eventually("the new history is the longer", async || fleet.run("backup safe").await.ok())
-            .await;
+        eventually("the new history is the longer", async || fleet.run("backup safe").await.ok()).await;
     assert!(said.contains("full backup"), "{said}");
     for _ in 0..4 {
         fleet.run("backup safe").await.unwrap();
@@ -179,4 +197,34 @@ async fn a_network_that_was_put_back_as_a_whole_does_not_push_out_the_backup_tha
         let cut = restore_and_start(&mut fleet, source).await;
         buyers.check(&fleet, cut).await;
     }
+}
+
+#[tokio::test]
+async fn the_network_of_up_comes_back_too() {
+    let fleet = Fleet::describe(0, "");
+    let (mut first, wallet, file) = up(&fleet.path("local")).await;
+    let (payee, client) = (Wallet::derive(1, "payee", 0).address(), Client::new(file.gateway_urls()));
+    let expires_at = (client.call(api::Ping {}).await.unwrap() / 1000) as u32 + 60;
+    let steps = vec![Step::transfer(PAYMENTS, wallet.address(), payee, 5)];
+    let bundle = Bundle { network: file.network.name, steps, expires_at, salt: Salt::default() };
+    client.send_and_wait(wallet.sign(bundle)).await.unwrap();
+    let paid_at = SystemTime::now();
+    let has_it = async || {
+        (cut_in(&fleet.run("backup safe --operator local/operator").await.unwrap()) > paid_at).then_some(())
+    };
+    eventually("a backup's cut is after the payment", has_it).await;
+    first.kill().await.unwrap();
+
+    assert!(
+        fleet
+            .run("restore safe --out restored --accept-data-loss")
+            .await
+            .unwrap()
+            .contains("superbuilder up")
+    );
+
+    let (_second, _, file) = up(&fleet.path("restored")).await;
+    let balance =
+        Client::new(file.gateway_urls()).call(api::GetBalance { ledger: PAYMENTS, account: payee }).await;
+    assert_eq!(balance.unwrap().value, 5);
 }

@@ -56,7 +56,13 @@ async fn a_backup_or_a_restore_that_is_killed_at_any_point_can_be_repeated() {
 async fn backups_that_are_repeated_and_overlap_stay_intact_and_do_not_pile_up() {
     let fleet = Fleet::found(3).await;
     let buyers = Buyers::start(&fleet).await;
+    let bytes = |folder| files_in(&fleet.path(folder)).values().map(Vec::len).sum::<usize>();
     fleet.run("backup safe").await.unwrap();
+    let first = files_in(&fleet.path("safe/objects"));
+    fleet.run("backup safe").await.unwrap();
+    let mut second = files_in(&fleet.path("safe/objects"));
+    second.retain(|path, _| !first.contains_key(path));
+    assert!(second.values().all(|new| first.values().all(|old| old != new)));
     for _ in 0..15 {
         let (one, other) = tokio::join!(fleet.run("backup safe --keep 2"), fleet.run("backup safe --keep 2"));
         assert!(one.is_ok() && other.is_ok(), "{one:?} {other:?}");
@@ -64,7 +70,6 @@ async fn backups_that_are_repeated_and_overlap_stay_intact_and_do_not_pile_up() 
     }
     buyers.stop();
 
-    let bytes = |folder| files_in(&fleet.path(folder)).values().map(Vec::len).sum::<usize>();
     for destination in ["safe", "safe", "alone"] {
         fleet.run(&format!("backup {destination} --keep 2")).await.unwrap();
     }

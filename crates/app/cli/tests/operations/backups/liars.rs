@@ -109,7 +109,9 @@ async fn no_lie_of_one_archive_gets_into_a_backup_or_holds_it_back() {
     fleet.destroy(0).await;
     buyers.buy().await;
     assert!(fleet.run("backup safe-0-1").await.unwrap().contains("did not answer"));
-    lose_everything(&mut fleet, 1..3).await;
+    fleet.destroy(1).await;
+    assert!(fleet.run("backup safe-0-1").await.unwrap().contains("no second archive confirms"));
+    lose_everything(&mut fleet, [2]).await;
     buyers.stop();
 
     let cut = restore_and_start(&mut fleet, "safe-0-1").await;
