@@ -57,6 +57,7 @@ fn release_by_own_file_never_half() {
 }
 
 /// Two builder replicas fail a bundle without the third. One of them dies, and the other comes back on an old disk.
+/// So do the archives, which would otherwise stop the group.
 #[test]
 fn vote_on_old_disk_forward_only() {
     let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
@@ -71,16 +72,17 @@ fn vote_on_old_disk_forward_only() {
     let bundle = story.sign(&alice, 30, steps);
     let id = auditor.send(&mut story, bundle);
     story.wait_ms(1000);
-    let backup = story.back_up_machine(old);
+    let put_back = [story.archives(), vec![old]].concat();
+    let backups = Vec::from_iter(put_back.iter().map(|&node| story.back_up_machine(node)));
     story.kill(absent);
     story.wait_ms(32_000);
     assert!(story.status(id).is_final());
     auditor.ask_status(&mut story, id);
 
     let gateways = story.members(NodeId::GATEWAYS);
-    [leader, old].iter().chain(&gateways).for_each(|&node| story.kill(node));
-    story.restore_machine(old, &backup);
-    [old, absent].iter().chain(&gateways).for_each(|&node| story.boot(node));
+    [leader].iter().chain(&put_back).chain(&gateways).for_each(|&node| story.kill(node));
+    put_back.iter().zip(&backups).for_each(|(&node, backup)| story.restore_machine(node, backup));
+    [absent].iter().chain(&put_back).chain(&gateways).for_each(|&node| story.boot(node));
     story.wait_ms(3000);
     auditor.ask_status(&mut story, id);
 

@@ -372,15 +372,21 @@ impl<M: Machine> Applier<M> {
 
     pub(crate) fn local(&self) -> Local {
         let checkpoint = self.checkpoint.as_ref().map(Checkpoint::end).unwrap_or_default();
-        let absent =
-            |why| Local { absence: Some(why), applied: checkpoint.index(), digest: None, checkpoint };
+        let lacks_frames = self.lacks_history() || self.download.ranges_left() > 0;
+        let absent = |why| Local {
+            absence: Some(why),
+            applied: checkpoint.index(),
+            digest: None,
+            checkpoint,
+            lacks_frames,
+        };
         match &self.state {
             State::Loading => absent(Standing::Loading),
             State::Fetching(_) | State::Erasing => absent(Standing::Fetching),
             State::Diverged => absent(Standing::Diverged),
             State::Running(running) => {
                 let (applied, digest) = (running.applied.position.index, Some(running.digest));
-                Local { absence: None, applied, digest, checkpoint }
+                Local { absence: None, applied, digest, checkpoint, lacks_frames }
             }
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct Local {
     pub(crate) digest: Option<u64>,
     /// Where the disk's checkpoint is.
     pub(crate) checkpoint: End,
+    /// Whether it has yet to fetch or to mend some of that.
+    pub(crate) lacks_frames: bool,
 }
 
 /// One replica's part in agreeing on the log.
@@ -163,6 +165,7 @@ impl Consensus {
                 applied: 0,
                 digest: None,
                 checkpoint: End::default(),
+                lacks_frames: false,
             },
             floor: None,
             clocks_ms: None,

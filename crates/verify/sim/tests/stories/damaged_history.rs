@@ -1,9 +1,9 @@
 //! A group is overridden on a replica whose old blocks, statuses or links are damaged or missing.
 
 use sb_group::Message;
-use sb_host::Disk;
-use sb_protocol::NodeId;
-use sb_replica::Operation;
+use sb_host::{Bytes, Disk};
+use sb_protocol::{NodeId, wire};
+use sb_replica::{Operation, archive::ToArchive};
 use sb_sim::Story;
 
 use crate::{
@@ -52,14 +52,16 @@ fn a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves
 }
 
 /// Overrides `TICKETS` on a replica that was emptied, and has fetched the state before its peers die.
-fn override_on_fetched_state(has_history: bool) {
+fn override_on_fetched_state(has_history: bool, meanwhile: fn(&mut Story)) {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    meanwhile(&mut sale.story);
     sale.sell(300);
     sale.story.wait_ms(100_000);
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.story.kill(survivor);
     sale.story.wipe(survivor);
     sale.story.heal();
+    meanwhile(&mut sale.story);
     sale.story.boot(survivor);
     let lacks_history = |story: &Story| story.replica(survivor).is_some_and(|it| it.lacks_history);
     sale.story.wait_for("the state", lacks_history);
@@ -73,12 +75,24 @@ fn override_on_fetched_state(has_history: bool) {
 
 #[test]
 fn a_ledger_serves_again_on_a_survivor_that_has_just_fetched_its_history() {
-    override_on_fetched_state(true);
+    override_on_fetched_state(true, |_| {});
 }
 
 #[test]
 fn a_ledger_serves_again_on_a_survivor_that_had_yet_to_fetch_its_history() {
-    override_on_fetched_state(false);
+    override_on_fetched_state(false, |_| {});
+}
+
+#[test]
+fn history_that_neither_the_survivor_nor_the_archives_checkpoint_has_is_made_again() {
+    override_on_fetched_state(false, |story| {
+        story.lie(|from, to, bytes| match wire::decode(&bytes) {
+            Ok(ToArchive::Transfer(_)) if (from.group, to.group) == (TICKETS, Story::ARCHIVES) => {
+                Bytes::new()
+            }
+            _ => bytes,
+        });
+    });
 }
 
 /// The survivor has got the old purchases from the archives, at an earlier override.

@@ -380,12 +380,18 @@ impl Consensus {
         let is_far_behind = commit < holding.checkpoint
             && started_over_in.is_none()
             && fetched_bytes > self.config.checkpoint_after_bytes;
+        // Frames that are newer than the archive's checkpoint can only be made again from its log.
+        let must_remake_frames = self.local.lacks_frames
+            && self.local.checkpoint.index() > holding.checkpoint
+            && started_over_in.is_none()
+            && holding.end().is_some_and(|end| end.index() >= self.log().base().index);
         let lacks_state = self.local.absence.is_some() || is_state_doubted;
         if lacks_state && relation == Relation::Empty {
             self.refuse_for_no_log();
         } else if has_parted
             || lacks_state
             || is_far_behind
+            || must_remake_frames
             || relation == Relation::Ahead && commit < holding.first
         {
             let may_extend =
