@@ -93,7 +93,7 @@ fn print_losses(LostSingles { singles, is_complete, file }: &LostSingles) -> Res
         say!("The list is complete.")
     } else {
         say!(
-            "The list is INCOMPLETE: a gateway has not answered or may have lost notes, so more may be lost."
+            "The list is INCOMPLETE: a gateway has not answered, or the notes may not show all that was told."
         )
     }
 }

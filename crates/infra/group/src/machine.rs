@@ -92,7 +92,7 @@ pub enum Command<C> {
     OwnWithMarks(C, Witness),
     /// Follows a recovery or a restore. Its time is not used.
     Lost {
-        /// These fail as lost, unless they are final.
+        /// These fail as lost, unless they are final. One whose second of expiry is closed is in doubt instead.
         singles: Vec<BundleId>,
         /// If not, any other id that has been alive since the last entry may be lost too.
         is_complete: bool,
@@ -308,6 +308,8 @@ impl<C: RoleState> GroupMachine<C> {
                         core.withdraw(&id, Reason::Lost, &mut change);
                     } else if change.statuses.is_open_to(&id) {
                         change.finish(id, Status::Failed(Failure::whole(Reason::Lost)));
+                    } else if change.statuses.is_shelved(&id) {
+                        self.given_up.begin(u64::from(id.expiry_s()) * 1000);
                     }
                 }
                 if !is_complete {

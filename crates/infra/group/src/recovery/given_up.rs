@@ -29,7 +29,7 @@ pub(crate) struct GivenUp {
 impl GivenUp {
     /// Gives up all from `time_ms` until [`GivenUp::end`].
     pub(crate) fn begin(&mut self, time_ms: u64) {
-        self.open_from_s.get_or_insert(time_ms / 1000);
+        self.open_from_s = Some(self.open_from_s.unwrap_or(u64::MAX).min(time_ms / 1000));
     }
 
     /// Learns that the group runs at `time_ms`. Clocks may have gone back meanwhile.

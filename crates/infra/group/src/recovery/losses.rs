@@ -15,6 +15,10 @@ pub(crate) struct Losses {
     pub(crate) singles: BTreeMap<BundleId, NotedSingle>,
     /// Whether no other single can have been told, and lost.
     pub(crate) is_complete: bool,
+    /// Whether a gateway has passed on a read, such as a block, of a state that the log lacks.
+    has_lost_reads: bool,
+    /// How many of `singles` are pending in the log.
+    listed_pending: u64,
 }
 
 impl Losses {
@@ -23,18 +27,32 @@ impl Losses {
         &mut self,
         network: &Network,
         replica: &Replica<GroupMachine<C>>,
-        notes: Vec<Note>,
+        mut notes: Vec<Note>,
     ) -> bool {
         let Some((machine, _)) = replica.machine() else { return false };
-        let told =
-            notes.into_iter().filter(|it| !it.mark.is_in_the_past_of(replica)).flat_map(|it| it.singles);
+        notes.retain(|it| !it.mark.is_in_the_past_of(replica));
+        self.has_lost_reads |= notes.iter().any(|it| it.singles.is_empty());
+        let end = replica.applied_mark().map(|it| it.progress.position);
+        let has_forked = notes.iter().any(|it| Some(it.mark.position()) <= end);
+        let told = notes.into_iter().flat_map(|it| it.singles);
         let own =
             told.filter(|it| network.home(&it.id) == Some(replica.id().group) && it.id.single_on().is_some());
-        for single in own.filter(|it| is_lost(machine, it)) {
+        let mut is_sure = true;
+        for single in own {
+            // A log that went on from old disks may have closed its second. Only the disk could say how it ended there.
+            let is_out_of_reach = has_forked && is_shelved(machine, &single.id);
+            is_sure &= !is_out_of_reach;
+            let was_saved = !single.status.is_final() || self.singles.contains_key(&single.id);
+            if !(is_lost(machine, &single) || is_out_of_reach && was_saved) {
+                continue;
+            }
             let is_full = self.singles.len() == MAX_SINGLES;
             match self.singles.entry(single.id) {
                 Entry::Vacant(_) if is_full => return false,
-                Entry::Vacant(place) => _ = place.insert(single),
+                Entry::Vacant(place) => {
+                    self.listed_pending += u64::from(machine.core.pending(&single.id).is_some());
+                    place.insert(single);
+                }
                 Entry::Occupied(place) => {
                     let listed = place.into_mut();
                     listed.body = listed.body.take().or(single.body);
@@ -42,7 +60,12 @@ impl Losses {
                 }
             }
         }
-        true
+        is_sure
+    }
+
+    /// Whether a read may have shown the outcome of one of the log's `pending` singles that is not listed.
+    pub(crate) fn may_have_shown_more(&self, pending: u64) -> bool {
+        self.has_lost_reads && self.listed_pending < pending
     }
 
     /// What the recovery is to log.
@@ -57,6 +80,10 @@ impl Losses {
     pub(crate) fn needs_consent(&self) -> bool {
         !self.singles.is_empty() || !self.is_complete
     }
+}
+
+fn is_shelved<C: RoleState>(machine: &GroupMachine<C>, id: &BundleId) -> bool {
+    machine.core.pending(id).is_none() && machine.statuses.is_shelved(id)
 }
 
 /// One that is pending in the log, and was told as final, is lost too: a second run might end differently.

@@ -58,7 +58,7 @@ impl Fence {
 pub struct Note {
     /// Its mark.
     pub mark: SignedMark,
-    /// What it tells of singles.
+    /// What it tells of singles. A read that names none, such as that of a block, may still show their effects.
     pub singles: Vec<NotedSingle>,
 }
 

@@ -70,6 +70,7 @@ impl Survey {
         host: &mut dyn Host,
         network: &Network,
         replica: &Replica<GroupMachine<C>>,
+        pending: u64,
     ) {
         let (group, now_ms) = (replica.id().group, host.uptime_ms());
         let silent = Vec::from_iter(witnesses(network, group).filter(|it| !self.heard.contains(it)));
@@ -89,8 +90,9 @@ impl Survey {
         let was_unprotected = self.readings.values().any(|it| it.has_heard_more);
         let is_doubted = |it: &Reading| it.has_gap || it.has_restarted && was_unprotected;
         let is_whole = |it| self.heard.contains(&it) && !is_doubted(&self.readings[&it]);
-        self.losses.is_complete =
-            network.ledger(group).is_none() || gateways.copied().map(NodeId::gateway).all(is_whole);
+        self.losses.is_complete = network.ledger(group).is_none()
+            || gateways.copied().map(NodeId::gateway).all(is_whole)
+                && !self.losses.may_have_shown_more(pending);
     }
 
     fn ask(&self, host: &mut dyn Host, witness: NodeId) {

@@ -39,10 +39,11 @@ impl<L: Leader> Server<L> {
             RecoveryStep::Archiving | RecoveryStep::Done => return,
             _ => return self.survey = None,
         }
+        let pending = self.pulse().pending;
         let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
         self.survey.take_if(|it| it.fence.generation != generation);
         let survey = self.survey.get_or_insert_with(|| Survey::begin(host, signer, generation));
-        survey.advance(host, signer.network, &self.replica);
+        survey.advance(host, signer.network, &self.replica, pending);
         if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
             self.replica.finish_recovery(survey.losses.commands());
         }

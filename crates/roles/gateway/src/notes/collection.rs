@@ -101,6 +101,6 @@ fn read_page(disk: &dyn Disk, group: Name, extent: Option<Extent>) -> io::Result
             it.and_then(|it| Some(Note { mark: it.mark, singles: wire::decode(&it.singles).ok()? }))
         }));
     let damaged = extent.filter(|_| notes.contains(&None)).map(|it| it.number);
-    let notes = Vec::from_iter(notes.into_iter().flatten().filter(|it| !it.singles.is_empty()));
+    let notes = Vec::from_iter(notes.into_iter().flatten());
     Ok(PageRead { group, notes: wire::encode(&notes).into(), damaged, next: None })
 }

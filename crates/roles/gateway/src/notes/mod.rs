@@ -54,6 +54,7 @@ pub(crate) struct Notes {
     journal: Journal,
     /// Each ledger's, in order, since an outcome must not overtake the acknowledgement of its single.
     held: BTreeMap<Name, VecDeque<Held>>,
+    /// The last note that names no single.
     last_noted: BTreeMap<Name, (SignedMark, WriteNumber)>,
     archived: BTreeMap<Name, Archived>,
     /// How far each ledger had come when this process first heard it.
@@ -139,7 +140,9 @@ impl Notes {
             Some(&(mark, write)) if mark == note.mark && note.singles.is_empty() => write,
             _ => {
                 self.journal.append(ledger, note);
-                self.last_noted.insert(ledger, (note.mark, self.journal.covering_write()));
+                if note.singles.is_empty() {
+                    self.last_noted.insert(ledger, (note.mark, self.journal.covering_write()));
+                }
                 self.journal.covering_write()
             }
         }

@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetPart, GetStatus, SendBundle, WaitForOutcome},
+    api::{Cancel, GetBlock, GetHead, GetPart, GetStatus, SendBundle, WaitForOutcome},
 };
 use sb_group::{NotedSingle, RecoveryStatus};
 use sb_host::MemoryDisk;
@@ -156,6 +156,61 @@ fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
         assert_eq!(story.tally(&[id]), [(if is_heard { "lost" } else { "applied" }, 1)].into());
         assert_eq!(story.balance(CASH, SHOP), Ok((!is_heard).into()));
     }
+}
+
+#[test]
+fn the_list_is_incomplete_if_only_a_block_has_shown_the_outcome_of_an_archived_single() {
+    let mut story = start(9);
+    story.wait_until_slot_age(100);
+    let signed = payment(&mut story, 1);
+    let id = story.send(&signed).unwrap();
+    story.lose(|_, from, to, _| from.group == CASH && (to.group == ARCHIVES || to == NodeId::gateway(0)));
+    story.wait_ms(1300);
+    let height = story.ask(1, GetHead { ledger: CASH }).unwrap().height;
+    assert_eq!(story.ask(1, GetBlock { ledger: CASH, height }).unwrap().own[0].id, id);
+
+    // By then a second run would fail it as expired.
+    lose_every_disk(&mut story, CASH);
+    story.wait_ms(70_000);
+    assert_eq!(
+        try_recovery(&mut story, CASH_0),
+        RecoveryStatus::NeedsConsent { lost: 0, is_complete: false }
+    );
+}
+
+#[test]
+fn a_lost_single_is_not_called_never_though_its_ledger_has_gone_on_from_old_disks_until_it_expired() {
+    let mut story = start(10);
+    switch_off(&mut story, &[ARCHIVES]);
+    story.wait_ms(1000);
+    let backups = back_up(&story, &[CASH]);
+    let (signed, of_the_same_expiry) = (payment(&mut story, 1), payment(&mut story, 2));
+    let hide_from = |story: &mut Story, number| {
+        let gateway = NodeId::gateway(number);
+        story.heal();
+        story.lose(move |_, from, to, _| [from, to].contains(&gateway));
+    };
+    hide_from(&mut story, 0);
+    let lost = land(&mut story, 1, signed);
+
+    switch_off(&mut story, &[CASH]);
+    hide_from(&mut story, 1);
+    put_back(&mut story, &backups);
+    boot(&mut story, &[CASH, ARCHIVES]);
+    story.wait_ms(5000);
+    land(&mut story, 0, of_the_same_expiry);
+    story.wait_ms(80_000);
+    story.heal();
+    story.wait_ms(3000);
+    assert!(has_stopped(&story, CASH));
+
+    assert_eq!(
+        try_recovery(&mut story, CASH_0),
+        RecoveryStatus::NeedsConsent { lost: 1, is_complete: false }
+    );
+    assert_eq!(story.lost_singles(CASH_0)[0], lost);
+    consent(&mut story, CASH_0);
+    assert_eq!(story.ask(0, GetStatus { id: lost.id }), Err(ApiError::InDoubt));
 }
 
 #[test]
