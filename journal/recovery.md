@@ -52,6 +52,11 @@ leader's reads pass when a later entry is archived.
 - **A replica on a snapshot ignored its archives.** Rounds are numbered by uptime, which goes back with a snapshot, and
   archives repeated the highest round that they had seen. The replica dropped those reports, went unprotected, and
   called an applied payment unknown. It now judges what they hold all the same, and a plain question sets the round back.
+- **Archives that had been put back vouched for both halves of a split.** An independent check restored the archives and
+  the builder group from one moment, and two ledgers from two later ones. The builder group stopped, but each ledger's
+  log reached its archives', so both served: 49 payments and 64 tickets. A leader now logs the archived index beside the
+  marks that it has heard, and archives that end before it cannot vouch. Nor can a witness whose log ends before what the
+  asker has heard of it. So the newest ledger waits, unless its voucher is new enough to stop the older ones.
 - **Old reports looked like a need for seeding** to a leader that was cut off while its followers shipped.
 - **An old bug:** a manifest with a good checksum that sent the load outside its live state was loaded and mended in
   turn for ever. The fuzzer met it once its samples changed. The node now stops.

@@ -501,12 +501,13 @@ impl<L: Leader> Server<L> {
                 let oath = (from, nonce, held, has_been_led);
                 self.marking.hear_oath(host, &self.newest.network, &mut self.replica, oath)
             }
-            (&WitnessMessage::Ask { nonce, acquaintance }, lead, Some(_)) => {
+            (&WitnessMessage::Ask { nonce, acquaintance, heard_index }, lead, Some(_)) => {
                 let logged =
                     || Witness::logged(&self.newest.network, &self.replica, [from.group]).held(from.group);
                 let held = lead.as_ref().map_or_else(logged, |(lead, _)| lead.witness.held(from.group));
                 let now_ms = host.uptime_ms();
-                let would_know = held.is_some() || acquaintance.is_old_enough(&self.replica, now_ms);
+                let would_know = self.replica.reaches(heard_index)
+                    && (held.is_some() || acquaintance.is_old_enough(&self.replica, now_ms));
                 let is_early =
                     acquaintance == Acquaintance::Founder && self.marking.is_in_first_round(&self.replica);
                 let nonce = nonce.filter(|_| would_know && !is_early && self.replica.is_current(now_ms));

@@ -100,6 +100,8 @@ pub enum WitnessMessage {
         nonce: Option<u64>,
         /// What it knows of this witness.
         acquaintance: Acquaintance,
+        /// How far the asker has heard the witness's own log. A witness that ends before that may have gone back.
+        heard_index: u64,
     },
     /// A witness to a replica: this one, though it may know of a later one soon.
     Show(SignedMark),
@@ -358,7 +360,9 @@ impl Marking {
                     Acquaintance::Newborn if self.is_in_second_round => Acquaintance::Founder,
                     other => other,
                 };
-                WitnessMessage::Ask { nonce, acquaintance }.send(host, witness);
+                let heard_index =
+                    replica.heard_of(witness.group).map_or(0, |it| it.mark.progress.position.index);
+                WitnessMessage::Ask { nonce, acquaintance, heard_index }.send(host, witness);
             }
         }
         if !replica.is_leading() {
@@ -383,7 +387,8 @@ impl Marking {
             }
             // Other groups show their marks in answer to a new one, and without the archives it has none for them.
             if is_unprotected {
-                let ask = WitnessMessage::Ask { nonce: None, acquaintance: Acquaintance::Stranger };
+                let ask =
+                    WitnessMessage::Ask { nonce: None, acquaintance: Acquaintance::Stranger, heard_index: 0 };
                 witnesses(network, me.group)
                     .filter(|it| !it.is_gateway())
                     .for_each(|it| ask.clone().send(host, it));

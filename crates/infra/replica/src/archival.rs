@@ -55,6 +55,8 @@ pub(crate) struct Archival {
     pub(crate) recovered_at: Position,
     /// Whether other groups hear only what is archived.
     pub(crate) is_bound: bool,
+    /// The highest index that the log says was archived.
+    pub(crate) archived: u64,
     /// The furthest mark of each other group.
     pub(crate) heard: BTreeMap<Name, Heard>,
     /// Oldest first.
@@ -82,7 +84,10 @@ impl Archival {
                 self.forged.extend(&generation.forged);
                 self.forged.drain(..self.forged.len().saturating_sub(MAX_FORGED));
             }
-            Payload::Heard(marks) => marks.iter().for_each(|heard| self.hear(heard)),
+            Payload::Heard { marks, archived } => {
+                marks.iter().for_each(|heard| self.hear(heard));
+                self.archived = self.archived.max(*archived);
+            }
             _ => {}
         }
     }

@@ -39,7 +39,7 @@
 //!    until they show no later generation. A ledger waits only 100 ms and a round trip for the sake of its
 //!    singles: see [`Replica::confirmed_for_singles`]. Its followers then ship the log too.
 //! 9. **A group stops if an archive shows what it lacks**, or a later fence, with the group's own signature.
-//!    Most archives can vouch for a restarted group, as a witness can.
+//!    Most archives can vouch for a restarted group, as a witness can, unless its log shows that they have lost entries.
 //! 10. **A [`Recovery`] loses nothing that was archived.** Any replica can do it, on any disk. It fences the
 //!     archives, takes their log, keeps its own only where that extends theirs, and logs a new [`Generation`]
 //!     in which it is the only voter.

@@ -116,6 +116,8 @@ pub(crate) struct Report {
     pub(crate) commit: Position,
     /// The same, with the lead that wrote it.
     pub(crate) mark: Option<Mark>,
+    /// The highest index that its log says was archived.
+    pub(crate) once_archived: u64,
     /// The index of its last checkpoint.
     pub(crate) checkpoint: u64,
     pub(crate) standing: Standing,

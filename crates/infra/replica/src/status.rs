@@ -231,6 +231,11 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
              group. If some cannot be, and this group has never served, run `superbuilder admin vouch`"
                 .into()
         }
+        Standing::Probing if consensus.awaits_witness() && consensus.have_archives_gone_back() => {
+            "a witness that has not gone back, since its archives have lost part of its log. If other groups are on old \
+             disks too, only `superbuilder restore` is safe"
+                .into()
+        }
         Standing::Probing if unanswered.is_empty() && consensus.awaits_witness() => {
             "a witness to show that its group has not gone back: start a builder group for a ledger, or a ledger \
              for a builder group. If none can be, and no disk is from a backup, run `superbuilder admin vouch`"

@@ -157,7 +157,7 @@ fn a_mark_that_is_unsigned_or_has_been_called_forged_keeps_no_checkpoint() {
     let thiefs = fees.with_lead(THIEF_LEAD).with('x', 99);
     let heard = cash.having_heard(&fees.with('x', 200)).run_after(10).entries[0].payload.heard()[0];
     let mut cash = cash;
-    cash.push(Payload::Heard(vec![Heard { signature: Default::default(), ..heard }]));
+    cash.push(Payload::Heard { marks: vec![Heard { signature: Default::default(), ..heard }], archived: 0 });
     let cash = cash.having_heard(&thiefs);
     world.ship(&[A], &cash, 10);
     for index in [11, 12] {

@@ -90,11 +90,14 @@ impl History {
         let mark =
             Mark { progress: Progress { epoch: 0, position: other.end().position }, lead: other.end().lead };
         let mut longer = self.clone();
-        longer.push(Payload::Heard(vec![Heard {
-            group: other.group,
-            mark,
-            signature: key(other.group).sign(&mark.digest(NETWORK, other.group)),
-        }]));
+        longer.push(Payload::Heard {
+            marks: vec![Heard {
+                group: other.group,
+                mark,
+                signature: key(other.group).sign(&mark.digest(NETWORK, other.group)),
+            }],
+            archived: 0,
+        });
         longer
     }
 

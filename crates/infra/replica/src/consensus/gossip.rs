@@ -102,6 +102,7 @@ impl Consensus {
             sound_end: self.sound_end(now_ms),
             commit: self.commit_position(),
             mark: self.committed_mark(),
+            once_archived: self.once_archived(),
             checkpoint: self.local.checkpoint.index(),
             standing: self.standing(),
             has_floor: self.floor.is_some(),

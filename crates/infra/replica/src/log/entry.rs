@@ -57,8 +57,13 @@ pub enum Payload {
     Seeded,
     /// A recovery or a restore.
     Generation(Box<Generation>),
-    /// The commands that follow may rest on what other groups had archived by these marks.
-    Heard(Vec<Heard>),
+    /// What the leader has heard from outside the group. The commands that follow may rest on it.
+    Heard {
+        /// How far other groups had archived their logs.
+        marks: Vec<Heard>,
+        /// The index up to which most archives had this log.
+        archived: u64,
+    },
 }
 
 /// One entry. It names the one before it, so a log can be rebuilt from entries found in any order.
@@ -110,7 +115,7 @@ impl Payload {
 
     /// The other groups' marks in it.
     pub fn heard(&self) -> &[Heard] {
-        if let Self::Heard(heard) = self { heard } else { &[] }
+        if let Self::Heard { marks, .. } = self { marks } else { &[] }
     }
 
     /// The members that it sets.
@@ -131,7 +136,7 @@ impl Payload {
             Self::Members(members) => {
                 (entry.entry_type, entry.data) = (EntryType::EntryConfChange, wire::encode(members).into());
             }
-            Self::Archives { .. } | Self::Seeded | Self::Generation(_) | Self::Heard(_) => {
+            Self::Archives { .. } | Self::Seeded | Self::Generation(_) | Self::Heard { .. } => {
                 (entry.context, entry.data) = (ENCODED_CONTEXT, wire::encode(self).into());
             }
         }

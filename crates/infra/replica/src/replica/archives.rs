@@ -82,9 +82,9 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// The furthest mark of `group` in the log that it has applied.
+    /// The furthest mark of `group` in its log, applied or not.
     pub fn heard_of(&self, group: Name) -> Option<Heard> {
-        self.applier.applied()?.archival.heard.get(&group).copied()
+        self.consensus.heard_of(group)
     }
 
     /// The time that the wall clocks of most archives have reached at this uptime, if most answer.

@@ -36,6 +36,11 @@ impl<M: Machine> Replica<M> {
         self.is_stirred |= self.has_started && self.consensus.renew_lead_after_sleep(host);
     }
 
+    /// Whether its log goes as far as `index`.
+    pub fn reaches(&self, index: u64) -> bool {
+        self.consensus.log().last().index >= index
+    }
+
     /// Whether its state shows all that its own log holds as committed.
     pub fn has_applied_its_log(&self) -> bool {
         self.applied_index() >= self.consensus.commit()

@@ -251,7 +251,8 @@ impl<M: Machine> Replica<M> {
         // If the lead has just been lost, the role is about to hear that this proposal id is void.
         if self.consensus.opening() == Some(tenure.opening) {
             if !tenure.unlogged.is_empty() {
-                self.consensus.append(&Payload::Heard(mem::take(&mut tenure.unlogged)));
+                let (marks, archived) = (mem::take(&mut tenure.unlogged), self.consensus.archived_index());
+                self.consensus.append(&Payload::Heard { marks, archived });
             }
             let position = self.consensus.append(&Payload::Command(command.into()));
             tenure.tickets.push_back((position.index, ProposalId(self.tickets)));

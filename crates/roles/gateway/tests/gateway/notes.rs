@@ -125,7 +125,7 @@ fn notes_outlast_a_power_cut_and_their_marks_can_stop_a_ledger_but_not_vouch_for
     stage.kill_leader(MONEY);
     stage.restart();
 
-    let ask = WitnessMessage::Ask { nonce: Some(1), acquaintance: Acquaintance::Stranger };
+    let ask = WitnessMessage::Ask { nonce: Some(1), acquaintance: Acquaintance::Stranger, heard_index: 0 };
     stage.say(MONEY, &Message::WitnessMessage(ask));
     assert!(
         matches!(stage.testimony[..], [Message::WitnessMessage(WitnessMessage::Show(it))] if it == unprotected(25))

@@ -5,7 +5,7 @@
 
 use sb_client::{
     ApiError,
-    api::{GetSeatOwner, GetStatus},
+    api::{GetBalance, GetSeatOwner, GetStatus},
 };
 use sb_group::{Message, RecoveryStatus};
 use sb_protocol::{BundleId, Name, NodeId, Step};
@@ -16,7 +16,7 @@ use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
     genesis, is_certificate, is_offer,
-    machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, override_on, switch_off},
+    machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, override_on, put_back, switch_off},
     messages::{is_vote, request},
     restarted_builder::{has_part, open_a_link},
 };
@@ -346,6 +346,49 @@ fn a_network_that_has_gone_back_with_all_its_archives_stops_at_the_first_later_m
             assert_eq!(ALL_GROUPS.map(|group| has_stopped(story, group)), [true; 4]);
         },
     );
+}
+
+/// Somebody copies the directories during a sale, one group after another, and later puts all the copies back.
+#[test]
+fn no_client_reads_a_split_from_copies_that_were_made_in_any_order() {
+    let parts = [&[ARCHIVES, GATEWAYS][..], &[BUILDER], &[CASH, FEES], &[TICKETS]];
+    let all_times = (0..3usize.pow(4)).map(|code| [1, 3, 9, 27].map(|place| code / place % 3));
+    tell_each(all_times.filter(|[.., cash, tickets]| cash != tickets), |times| {
+        let mut scene = Scene::start();
+        let mut copies = Vec::new();
+        for time in 0..3 {
+            let due = parts.iter().zip(times).filter(|&(_, at)| at == time);
+            copies.extend(due.flat_map(|(groups, _)| back_up(&scene.story, groups)));
+            scene.buy(time as u64 + 1);
+            scene.story.wait_ms(2000);
+        }
+        let (mut story, everything) = (scene.story, parts.concat());
+        kill(&mut story, &everything);
+        put_back(&mut story, &copies);
+        boot(&mut story, &everything);
+
+        let (mut payments, mut seats) = (Vec::new(), Vec::new());
+        for _ in 0..50 {
+            payments.push(story.begin(0, GetBalance { ledger: CASH, account: SHOP }));
+            seats.extend(
+                [1, 2].map(|seat| (seat, story.begin(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }))),
+            );
+            story.wait_ms(100);
+        }
+        let paid =
+            Vec::from_iter(payments.into_iter().filter_map(|call| story.answer::<GetBalance>(call).ok()));
+        for (seat, call) in seats {
+            let Ok(owner) = story.answer::<GetSeatOwner>(call) else { continue };
+            let is_whole = paid.iter().all(|paid| (paid.value >= seat.into()) == owner.value.is_some());
+            assert!(is_whole, "seat {seat} is {owner:?}, and the shop has {:?}", paid[0]);
+        }
+
+        story.restore(&[story.back_up(story.archives()[0])]).unwrap();
+        story.wait_ms(8000);
+        let owners =
+            [1, 2].map(|seat| story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap());
+        assert_eq!(story.balance(CASH, SHOP), Ok(owners.iter().flat_map(|it| it.value).count() as u64));
+    });
 }
 
 /// The builder group and all archives go back to when a link was open. Only `CASH` has heard that it was committed, and the

@@ -9,12 +9,12 @@ mod trail;
 
 use bytes::Bytes;
 use sb_host::Host;
-use sb_protocol::{ArchiveSet, GroupKey};
+use sb_protocol::{ArchiveSet, GroupKey, Name};
 
 pub(crate) use self::{protection::Archived, seats::Archives};
 use self::{protection::Fences, recovery::Attempt, trail::Trail};
 use super::Consensus;
-use crate::{Recovery, archive::End};
+use crate::{Heard, Recovery, archive::End};
 
 #[derive(Default)]
 pub(super) struct Archiving {
@@ -57,6 +57,12 @@ impl Consensus {
         self.archiving.configuration.take()
     }
 
+    pub(crate) fn heard_of(&self, group: Name) -> Option<Heard> {
+        let tail = self.log().after(self.commit()).flat_map(|entry| entry.payload.heard());
+        let marks = tail.filter(|heard| heard.group == group).chain(self.archival.heard.get(&group));
+        marks.max_by_key(|heard| heard.mark.progress.position.index).copied()
+    }
+
     /// That of the committed log.
     pub(crate) fn generation(&self) -> u64 {
         self.archival.end.generation
@@ -86,9 +92,6 @@ impl Consensus {
         }
         let now_ms = host.uptime_ms();
         self.archiving.trail.stamp(now_ms);
-        if self.archiving.vouch_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some() {
-            self.vouch(host);
-        }
         let ships = self.lead.is_some() || self.archiving.is_help_wanted && self.floor.is_some();
         self.archiving.shipping_since_ms =
             self.archiving.shipping_since_ms.or(Some(now_ms)).filter(|_| ships);

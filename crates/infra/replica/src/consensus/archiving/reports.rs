@@ -5,7 +5,7 @@ use sb_protocol::NodeId;
 
 use super::seats::Seat;
 use crate::{
-    Generation, Heard, Mark, Position, Standing,
+    Entry, Generation, Heard, Mark, Payload, Position, Standing,
     archive::{End, FromArchive, Holding, Report, Request},
     consensus::Consensus,
     probe::Progress,
@@ -139,7 +139,7 @@ impl Consensus {
             return None;
         }
         self.count_archived();
-        self.consider_vouching(now_ms);
+        self.consider_vouching(host);
         self.judge(&holding, relation).or(heard)
     }
 
@@ -158,15 +158,33 @@ impl Consensus {
             && holding.end.is_none_or(|it| self.end_at(it.end.index()) == Some(it.end) || it.is_signed(key))
     }
 
-    fn consider_vouching(&mut self, now_ms: u64) {
-        let Some(archives) = self.archives() else { return };
-        if self.awaits_witness()
-            && self.archival.is_bound
+    /// The highest index that its log says was archived. That is true whether or not the entry that says so is committed.
+    pub(in crate::consensus) fn once_archived(&self) -> u64 {
+        let said =
+            |entry: &Entry| if let Payload::Heard { archived, .. } = entry.payload { archived } else { 0 };
+        self.log().after(self.commit()).map(said).fold(self.archival.archived, u64::max)
+    }
+
+    /// Whether most archives have answered, and none has all that the group's disks say was archived.
+    pub(crate) fn have_archives_gone_back(&self) -> bool {
+        let Some(archives) = self.archives().filter(|archives| archives.most(|_| true)) else { return false };
+        let archived = self.reports().map(|peer| peer.once_archived).fold(self.once_archived(), u64::max);
+        archives.reports().all(|(_, report)| report.holding.end().map_or(0, |end| end.index()) < archived)
+    }
+
+    /// Archives that have gone back themselves cannot vouch. Other groups may have gone back with them, to before
+    /// bundles of which this group has a part.
+    fn consider_vouching(&mut self, host: &mut dyn Host) {
+        let Some(archives) = self.archives().filter(|_| self.awaits_witness()) else { return };
+        let can_vouch = self.archival.is_bound
             && self.local.absence != Some(Standing::Loading)
             && archives.most(|report| report.holding.end.is_some())
-        {
-            let at_ms = now_ms + HEARING_MS + 2 * archives.round_trip_ms();
-            self.archiving.vouch_at_ms.get_or_insert(at_ms);
+            && !self.have_archives_gone_back();
+        let (now_ms, hearing_ms) = (host.uptime_ms(), HEARING_MS + 2 * archives.round_trip_ms());
+        self.archiving.vouch_at_ms =
+            self.archiving.vouch_at_ms.or(Some(now_ms + hearing_ms)).filter(|_| can_vouch);
+        if self.archiving.vouch_at_ms.is_some_and(|at_ms| now_ms >= at_ms) && self.unanswered().is_empty() {
+            self.vouch(host);
         }
     }
 
