@@ -161,6 +161,7 @@ impl History {
             self.end(),
             Position::default(),
             true,
+            0u64,
             heard,
             Vec::from_iter((self.end().generation > 0).then_some(THIEF_LEAD)),
             Position::default(),
