@@ -57,6 +57,9 @@ leader's reads pass when a later entry is archived.
   log reached its archives', so both served: 49 payments and 64 tickets. A leader now logs the archived index beside the
   marks that it has heard, and archives that end before it cannot vouch. Nor can a witness whose log ends before what the
   asker has heard of it. So the newest ledger waits, unless its voucher is new enough to stop the older ones.
+- **Two emptied archives, filled from a third that lagged, looked intact.** In the same check an override then lost 244
+  acknowledged bundles with no warning. An archive that copies a log without sure logs on both others now marks it as
+  unsure, on its disk, until a leader's append brings it up to that leader's commit. A recovery counts only sure logs.
 - **Old reports looked like a need for seeding** to a leader that was cut off while its followers shipped.
 - **An old bug:** a manifest with a good checksum that sent the load outside its live state was loaded and mended in
   turn for ever. The fuzzer met it once its samples changed. The node now stops.

@@ -78,6 +78,11 @@ impl Survey<'_> {
         if kept.len() < set.majority() {
             return Remedy::StartArchives(set.name);
         }
+        if set.members.len() < set.majority() + kept.iter().filter(|kept| kept.is_unsure).count() {
+            return Remedy::Restore(
+                "most have lost their disks, and the one that filled them may have been behind".into(),
+            );
+        }
         let best = replicas.iter().max_by_key(|replica| (replica.generation, replica.sound_end));
         let archived = kept.iter().filter_map(|kept| kept.end).max();
         let reach = archived.max(best.map(|best| best.sound_end.index)).unwrap_or(0);

@@ -44,7 +44,8 @@ impl<'a> NewArchive<'a> {
 
     /// Appends to that log, and sets its fence. Each run gets a file of its own, so it should have a few MiB.
     pub fn append(&mut self, group: Name, fence: SignedFence, run: Run) -> io::Result<()> {
-        let changes = [Change::Fence(Grant { fence, holder: None }), Change::Append { series: SERIES, run }];
+        let changes =
+            [Change::Fence(Grant { fence, ..Grant::default() }), Change::Append { series: SERIES, run }];
         Batch::first(self.next, self.owner.clone(), changes.map(|change| (group, change)).into())
             .write(self.disk)?;
         self.next.number += 1;

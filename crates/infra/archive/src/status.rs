@@ -39,6 +39,8 @@ pub struct GroupStatus {
     pub fence: u64,
     /// The index of its last entry. `None` until the group has seeded it.
     pub end: Option<u64>,
+    /// Whether the log was copied while most archives had lost theirs, and no leader has since borne it out.
+    pub is_unsure: bool,
     /// As far as it knows, a majority of the set have the log up to this index.
     pub archived: u64,
     /// The index of its oldest checkpoint.

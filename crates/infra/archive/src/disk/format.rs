@@ -55,17 +55,19 @@ impl Owner {
     }
 }
 
-/// A group's fence.
+/// A group's fence, and whether its log will do for a recovery.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub(crate) fence: SignedFence,
     /// The incarnation of the replica that asked for it. `None` if the archive learnt of it in another way.
     pub(crate) holder: Option<u64>,
+    /// See [`Holding::is_unsure`](sb_replica::archive::Holding::is_unsure).
+    pub(crate) is_unsure: bool,
 }
 
 impl Default for Grant {
     fn default() -> Self {
-        Self { fence: SignedFence::FIRST, holder: None }
+        Self { fence: SignedFence::FIRST, holder: None, is_unsure: false }
     }
 }
 

@@ -91,7 +91,13 @@ impl Kept {
     pub(crate) fn holding(&self) -> Holding {
         let index = |stored: Option<&Stored>| stored.map_or(0, |it| it.file.index);
         let (first, checkpoint) = (index(self.checkpoints.first()), index(self.newest()));
-        Holding { fence: self.grant.fence, end: self.log.end, first, checkpoint }
+        Holding {
+            fence: self.grant.fence,
+            end: self.log.end,
+            first,
+            checkpoint,
+            is_unsure: self.grant.is_unsure,
+        }
     }
 
     /// The log may not be cut back beyond this index, since frames on the disk follow from the entries up to it.

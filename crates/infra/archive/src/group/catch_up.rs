@@ -16,7 +16,7 @@ use super::{
     fetch::Purpose,
     graft::{Fit, Graft},
 };
-use crate::{context::Context, disk::Grant};
+use crate::context::Context;
 
 /// The time between rounds, and for how long another archive must have been ahead for one to be needed.
 const REST_MS: u64 = 200;
@@ -156,10 +156,16 @@ impl Group {
             |holding: &Holding| is_deciding || holding.end().is_some_and(|it| it.generation > self.fence);
         let fences = others.iter().filter(|(_, holding)| needs(holding)).map(|(_, holding)| holding.fence);
         if let Some(fence) = fences.max_by_key(|it| it.generation).filter(|it| it.generation > self.fence) {
-            self.set_fence(context, Grant { fence, holder: None });
+            self.set_fence(context, fence, None);
         }
         if !self.is_serving(now_ms) && !others.is_empty() && others.len() == context.shared.peers.count() {
             self.drop_damaged_tail(context, &others);
+        }
+        // An entry that this archive has lost may be on any one other, so it takes all their logs to be sure of it.
+        let logs = others.iter().map(|(_, holding)| holding).filter(|holding| holding.end.is_some());
+        if self.end.is_none() && logs.clone().next().is_some() {
+            let sure = logs.filter(|holding| !holding.is_unsure).count();
+            self.set_unsure(context, sure < context.shared.peers.count());
         }
         let own = (context.shared.id.number, Holding { end: self.end, ..self.kept.holding() });
         let (numbers, holdings) = [own].into_iter().chain(others).unzip();

@@ -28,6 +28,7 @@ impl Group {
             fence: holding.fence.generation,
             end: holding.end().as_ref().map(End::index),
             archived: indexes.into_iter().nth_back(shared.peers.needed()).unwrap_or(0),
+            is_unsure: holding.is_unsure,
             first: holding.first,
             checkpoint: holding.checkpoint,
             fetching_bytes: self.fetcher.target.as_ref().map_or(0, |target| target.download.bytes_left()),

@@ -15,7 +15,7 @@ use super::{
     Group,
     graft::{Fit, Graft},
 };
-use crate::{context::Context, disk::Grant};
+use crate::context::Context;
 
 /// A run that has overtaken another waits this long for it.
 const EARLY_MS: u64 = 1_000;
@@ -54,6 +54,7 @@ struct Offered {
     from: u16,
     generation: u64,
     run: Run,
+    is_whole: bool,
     bytes: u64,
     until_ms: u64,
 }
@@ -86,7 +87,7 @@ impl Group {
                     self.hear_seed(context, from, checkpoint);
                 }
             }
-            Request::Append { fence, run } => {
+            Request::Append { fence, run, is_whole } => {
                 if self.admits(context, fence, None) && self.is_credible(context.now_ms, &mut asker, &run.end)
                 {
                     let (bytes, until_ms) = (run.bytes(), context.now_ms + EARLY_MS);
@@ -94,6 +95,7 @@ impl Group {
                         from: from.number,
                         generation: fence.generation,
                         run,
+                        is_whole,
                         bytes,
                         until_ms,
                     });
@@ -111,7 +113,7 @@ impl Group {
     fn admits(&mut self, context: &mut Context, fence: SignedFence, holder: Option<u64>) -> bool {
         let step = fence.generation.saturating_sub(self.fence);
         if step > 0 && (step <= MAX_GENERATION_STEP || self.end.is_none()) && fence.is_signed(&self.key) {
-            self.set_fence(context, Grant { fence, holder });
+            self.set_fence(context, fence, holder);
         }
         fence.generation == self.fence
     }
@@ -154,6 +156,9 @@ impl Group {
             }
             if self.extend(context, &mut offered.run) {
                 self.intake.shipper = Some(offered.from);
+                if offered.is_whole {
+                    self.set_unsure(context, false);
+                }
             } else if may_cut && self.is_durable(context) {
                 self.intake.graft = Some((offered.generation, self.begin_graft(context, own, offered.run)));
             } else if may_cut {

@@ -14,7 +14,7 @@ pub(crate) use queries::Ticket;
 use sb_protocol::{NodeId, PublicKey};
 use sb_replica::{
     Heard, Transfer,
-    archive::{Ask, End, Run, SignedEnd},
+    archive::{Ask, End, Run, SignedEnd, SignedFence},
 };
 pub(crate) use serve::read_frames;
 
@@ -33,6 +33,8 @@ pub(crate) struct Group {
     pub(crate) listed_at: u64,
     pub(crate) kept: Kept,
     fence: u64,
+    /// The last record of that fence that has gone to the journal.
+    grant: Grant,
     series: u64,
     end: Option<SignedEnd>,
     /// The batch with which those three will be durable.
@@ -65,6 +67,7 @@ impl Group {
             key,
             listed_at: context.shared.file.network.revision,
             fence: kept.grant.fence.generation,
+            grant: kept.grant,
             series: kept.series,
             end: kept.log.end,
             kept,
@@ -96,9 +99,20 @@ impl Group {
         self.series != self.kept.series
     }
 
-    fn set_fence(&mut self, context: &mut Context, grant: Grant) {
-        assert!(grant.fence.generation > self.fence, "a fence only rises");
-        (self.fence, self.intake.shipper) = (grant.fence.generation, None);
+    fn set_fence(&mut self, context: &mut Context, fence: SignedFence, holder: Option<u64>) {
+        assert!(fence.generation > self.fence, "a fence only rises");
+        (self.fence, self.intake.shipper) = (fence.generation, None);
+        self.write_grant(context, Grant { fence, holder, ..self.grant });
+    }
+
+    fn set_unsure(&mut self, context: &mut Context, is_unsure: bool) {
+        if self.grant.is_unsure != is_unsure {
+            self.write_grant(context, Grant { is_unsure, ..self.grant });
+        }
+    }
+
+    fn write_grant(&mut self, context: &mut Context, grant: Grant) {
+        self.grant = grant;
         self.last_batch = context.shared.journal.push(context.group, Change::Fence(grant));
     }
 

@@ -42,7 +42,10 @@ fn only_what_extends_the_hash_is_appended() {
     let unfenced = longer.with_generation(1).run_after(12);
     world.wait_ms(1000);
     for run in [unsigned.clone(), unsigned, fork.run_after(10), fork.run_after(12), altered, unfenced] {
-        assert_eq!(world.end_after(A, Request::Append { fence: history.fence(), run }), history.end());
+        assert_eq!(
+            world.end_after(A, Request::Append { fence: history.fence(), run, is_whole: true }),
+            history.end()
+        );
     }
     assert_eq!(world.status(A).troubles.len(), 1);
     assert_eq!(world.end_after(A, longer.append_after(12)), longer.end());
@@ -99,7 +102,7 @@ fn a_later_generation_cuts_the_log_back_only_where_it_parts() {
     let old = start.with('b', 10);
     let new = old.up_to(13).with_generation(1);
     world.ship(&[A], &old, 10);
-    let shared = Request::Append { fence: new.fence(), run: new.up_to(12).run_after(10) };
+    let shared = Request::Append { fence: new.fence(), run: new.up_to(12).run_after(10), is_whole: true };
     assert_eq!(world.end_after(A, shared), old.end());
     let foreign = start.with('x', 3).with_generation(1);
     assert_eq!(world.end_after(A, foreign.append_after(12)), old.end());

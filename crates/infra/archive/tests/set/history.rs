@@ -136,7 +136,7 @@ impl History {
     }
 
     pub(crate) fn append_after(&self, index: u64) -> Request {
-        Request::Append { fence: self.fence(), run: self.run_after(index) }
+        Request::Append { fence: self.fence(), run: self.run_after(index), is_whole: true }
     }
 
     /// A checkpoint at its end. Each command is a record of its history, and sets one of a few keys.

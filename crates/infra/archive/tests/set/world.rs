@@ -287,7 +287,7 @@ impl World {
                 to,
                 history.group,
                 1,
-                Request::Append { fence: history.fence(), run: part.run_after(after) },
+                Request::Append { fence: history.fence(), run: part.run_after(after), is_whole: true },
             );
             let end = self.report(to).and_then(|report| report.holding.end()).expect("it answers");
             assert!(end.index() >= part.index() && history.passes_through(end), "{to} refuses");

@@ -78,6 +78,8 @@ pub enum Request {
         fence: SignedFence,
         /// It must begin within the archive's log.
         run: Run,
+        /// Whether the sender leads, and the run ends with all that it has committed.
+        is_whole: bool,
     },
     /// Grant this generation to the asking incarnation, unless the archive has seen it or a later one.
     Fence(SignedFence),
@@ -102,11 +104,15 @@ pub struct Holding {
     pub first: u64,
     /// The index of its newest checkpoint.
     pub checkpoint: u64,
+    /// Whether the log may lack entries that were archived: it was copied while most archives had none of their own,
+    /// and no leader has since brought it up to date.
+    pub is_unsure: bool,
 }
 
 impl Holding {
     /// That of an archive which has never heard from the group.
-    pub const NOTHING: Self = Self { fence: SignedFence::FIRST, end: None, first: 0, checkpoint: 0 };
+    pub const NOTHING: Self =
+        Self { fence: SignedFence::FIRST, end: None, first: 0, checkpoint: 0, is_unsure: false };
 
     /// Where its log ends.
     pub fn end(&self) -> Option<End> {

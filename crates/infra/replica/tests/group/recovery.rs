@@ -251,6 +251,40 @@ fn neither_an_unsigned_mark_nor_one_that_is_called_forged_holds_a_recovery_up() 
     world.recover(2);
 }
 
+/// Two archives come back empty, and are filled from the third, which has been cut off for a while.
+fn refill_from_a_laggard(world: &mut World, is_group_killed: bool) {
+    world.part([0, 1, 2, ARCHIVES[0], ARCHIVES[1]], &ARCHIVES[2..]);
+    world.run(1_000);
+    if is_group_killed {
+        kill_all(world);
+    }
+    for &number in &ARCHIVES[..2] {
+        world.kill_archive(number);
+        world.archive(number).disk.wipe();
+    }
+    world.cuts.clear();
+    for _ in 0..2 {
+        world.start_archives();
+        world.run(4_000);
+        ARCHIVES.into_iter().for_each(|number| world.kill_archive(number));
+    }
+    world.start_archives();
+}
+
+#[test]
+fn archives_that_were_filled_from_a_single_one_refuse_a_recovery_until_a_leader_has_borne_them_out() {
+    let mut world = World::protected(1, 3);
+    refill_from_a_laggard(&mut world, true);
+    swap_disk(&mut world, 0, &MemoryDisk::new());
+    world.begin_recovery(0);
+    let step = world.await_recovery(0);
+    assert!(matches!(&step, RecoveryStep::Refused(why) if why.contains("superbuilder restore")), "{step:?}");
+
+    let mut world = World::protected(1, 3);
+    refill_from_a_laggard(&mut world, false);
+    assert_survives_total_loss(world);
+}
+
 #[test]
 fn a_recovery_that_the_role_refuses_leaves_the_group_stopped_until_the_next() {
     let mut world = World::protected(1, 3);

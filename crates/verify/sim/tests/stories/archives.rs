@@ -128,6 +128,11 @@ impl Shop {
             story.wait_ms(1000);
             story.recover(members[0]);
         }
+        self.assert_nothing_is_lost();
+    }
+
+    #[track_caller]
+    fn assert_nothing_is_lost(&mut self) {
         self.buy_within(RETURN_MS);
         self.story.wait_ms(2000);
         assert_eq!(self.story.tally(&self.landed), [("applied", self.landed.len())].into());
@@ -137,7 +142,8 @@ impl Shop {
         );
     }
 
-    /// The same after the other two archives were emptied, and have copied everything from `id`.
+    /// The ledgers die, and the other two archives are emptied and copy everything from `id`. Nobody can tell that
+    /// `id` was up to date, so an override is refused. A restore from one of the copies then loses nothing.
     #[track_caller]
     fn survive_on(&mut self, id: NodeId) {
         self.await_full(id);
@@ -151,8 +157,18 @@ impl Shop {
         self.story.wait_for("the others to fill", |story| {
             others.iter().all(|&it| story.archive(it).unwrap().is_serving)
         });
-        boot(&mut self.story, &[TICKETS]);
-        self.survive_total_loss();
+        let (story, survivor) = (&mut self.story, NodeId { group: CASH, number: 0 });
+        story.wipe(survivor);
+        story.boot(survivor);
+        story.wait_ms(1000);
+        story.begin_recovery(survivor);
+        let status = story.await_recovery(survivor);
+        assert!(
+            matches!(&status, sb_group::RecoveryStatus::Refused(why) if why.contains("restore")),
+            "{status:?}"
+        );
+        story.restore(&[story.back_up(others[0])]).unwrap();
+        self.assert_nothing_is_lost();
     }
 }
 

@@ -213,7 +213,16 @@ impl Consensus {
         if self.knows_of_leader(now_ms) {
             return self.refuse_recovery("the group has a leader again, and needs no recovery".into());
         }
-        let (answers, set) = (self.answers(now_ms), &self.archives().expect("it has begun").set);
+        let set = &self.archives().expect("it has begun").set;
+        let (unsure, answers): (Vec<_>, Vec<_>) =
+            self.answers(now_ms).into_iter().partition(|(_, it)| it.holding.is_unsure);
+        if set.members.len() - unsure.len() < set.majority() {
+            return self.refuse_recovery(
+                "most archives have lost their disks, and were filled from one that may have been behind, so only \
+                 `superbuilder restore` is safe"
+                    .into(),
+            );
+        }
         let longest =
             answers.iter().filter_map(|(_, report)| report.holding.end()).map(|end| end.index()).max();
         let (have_most, have_all) = (answers.len() >= set.majority(), answers.len() == set.members.len());
@@ -326,6 +335,7 @@ impl Consensus {
             Some(it.holding.fence.generation) == attempt.fence.map(|fence| fence.generation)
                 || Bug::RecoverWithoutFence.is_planted()
         });
+        fenced.retain(|(_, it)| !it.holding.is_unsure);
         // Of equal logs the first is taken, so a fetch keeps its source.
         fenced.sort_by_key(|&(id, _)| attempt.source.is_none_or(|(source, _)| source != id));
         let majority = self.archives().map_or(1, |archives| archives.set.majority());

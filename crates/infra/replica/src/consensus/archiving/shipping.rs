@@ -172,10 +172,12 @@ impl Consensus {
             entries.push(entry.clone());
         }
         let (after, generation) = (end_at(after), self.generation());
+        let is_whole =
+            end.index() == self.commit() && self.opening().is_some_and(|it| it.index <= end.index());
         let archives = self.archiving.archives.as_mut().expect("one of them is due");
         let (fence, run) =
             (archives.fence(generation), Run { after, entries, end: SignedEnd::new(end, &archives.key) });
-        let question = archives.encode(self.incarnation, Request::Append { fence, run }, now_ms);
+        let question = archives.encode(self.incarnation, Request::Append { fence, run, is_whole }, now_ms);
         Parcel { question, round: archives.round(), last_index: end.index() }
     }
 
