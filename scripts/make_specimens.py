@@ -215,6 +215,16 @@ def overridden(network: Network) -> None:
     network.close_shop()
 
 
+def unfinished(network: Network) -> None:
+    """The builder group has restarted while a ledger was down, and has not heard it since."""
+    network.close_shop()
+    configs = [it for it in network.root.glob("machine-*/nodes/*/node.toml") if "ticketing" not in it.parent.name]
+    for number, config in enumerate(configs):
+        command = [str(network.binary), "node", "--config", str(config)]
+        network.hosts[number] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    time.sleep(8)
+
+
 def make(number: int, story: Callable[[Network], None]) -> None:
     with tempfile.TemporaryDirectory() as root:
         network = Network(Path(sys.argv[1]).resolve(), Path(root), f"127.8.{number}")
@@ -230,4 +240,4 @@ def make(number: int, story: Callable[[Network], None]) -> None:
 
 if __name__ == "__main__":
     with ThreadPoolExecutor() as makers:
-        list(makers.map(make, range(3), [stopped, killed, overridden]))
+        list(makers.map(make, range(4), [stopped, killed, overridden, unfinished]))

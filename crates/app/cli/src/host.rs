@@ -30,8 +30,8 @@ pub(crate) struct Arguments {
     found: bool,
     // Gain: `--found` can be run once by hand, and stay out of a service's command line. Not measured. Off because
     // `host` is there to run the nodes. Turn it on when a service manager runs them. It has no journal entry.
-    /// With --found: do not go on to run the nodes, as a service manager is going to.
-    #[arg(long, requires = "found")]
+    /// Do not go on to run the nodes. Without --found, this only checks that their data can be upgraded.
+    #[arg(long)]
     no_start: bool,
 }
 
@@ -39,6 +39,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let (folder, binary) = (HostFolder::at(&arguments.folder), installed_program()?);
     let _lock = folder.lock()?;
     let nodes = nodes_to_run(&folder)?;
+    nodes.iter().try_for_each(|&id| Node::check_upgrade(&folder.config_file(id)))?;
     make_genesis(&folder)?;
     if arguments.found {
         found(&folder, &nodes)?;

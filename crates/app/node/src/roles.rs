@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
-use sb_builder::{BuilderConfig, BuilderLeader};
+use sb_builder::{BuilderConfig, BuilderLeader, BuilderState};
 use sb_execution::Rulebook;
-use sb_group::{Configuration, Gauge, Leader, MemberHint, Server, ServerStatus};
+use sb_group::{Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
-use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
+use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
 use sb_protocol::{GroupKey, PublicKey};
+use sb_replica::unfinished_work;
 
 use crate::admin::{
     Health, MemberStatus, NotedSingle, Operation, Protection, ReplicaStatus, RoleStatus, Standing,
@@ -49,6 +51,19 @@ impl Node {
             _ if self.file.archives.has_node(self.config.id) => self.run_archive(),
             _ => self.run_gateway(rulebook, live_page(&self.config)),
         }
+    }
+
+    /// Fails if the replica of `config_file` has work that only the previous release can finish. That takes the other
+    /// groups too, whose data it cannot read once they have started. So ask this before starting any node.
+    pub fn check_upgrade(config_file: &Path) -> Result<(), SetupError> {
+        let unfinished = Self::open(config_file).ok().and_then(|node| {
+            let (disk, config) = (node.disk(), node.replica_config().ok()?);
+            match node.file.network.ledger(config.id.group) {
+                Some(_) => unfinished_work::<GroupMachine<LedgerState>>(&*disk, &config),
+                None => unfinished_work::<GroupMachine<BuilderState>>(&*disk, &config),
+            }
+        });
+        unfinished.map_or(Ok(()), |problem| Err(SetupError::new(config_file, problem.to_string())))
     }
 
     fn run_ledger(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {

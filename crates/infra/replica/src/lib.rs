@@ -81,6 +81,7 @@ pub use lineage::{Heard, Mark};
 pub use log::{Entry, Payload, Position};
 pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
 pub use membership::{Membership, Operation, OperationError};
+pub use migrate::unfinished_work;
 pub use replica::{MAX_COMMAND_BYTES, Replica};
 pub use status::{
     HUNG_DISK_MS, MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage,

@@ -2,13 +2,16 @@
 //!
 //! Its log needs no change, since format 9 only adds kinds of entry. Its checkpoints lack the part about archives.
 
-use sb_host::Fatal;
+use sb_host::{Disk, Fatal};
 use sb_protocol::wire;
 use serde::Deserialize;
 
 use crate::{
-    Checkpoint, Machine, Membership, Position, archival::Archival, lineage::Lineage, log::SnapshotMeta,
-    wal::Recovered,
+    Checkpoint, Machine, Membership, Position, ReplicaConfig,
+    archival::Archival,
+    lineage::Lineage,
+    log::SnapshotMeta,
+    wal::{self, Recovered},
 };
 
 /// The version of the oldest directories that open.
@@ -36,4 +39,13 @@ pub(crate) fn check<M: Machine>(checkpoint: &Checkpoint, log: &Recovered) -> Res
     let epoch = epochs.fold(checkpoint.snapshot_meta.members.epoch, u64::max);
     let commands: Vec<_> = payloads().flat_map(|payload| payload.commands()).cloned().collect();
     M::check_format_8(&checkpoint.manifest.head, epoch, &commands).map_err(Fatal::Mismatch)
+}
+
+/// Why a replica would refuse this directory of format 8 as unfinished, if it would. The directory stays in that
+/// format. Any other problem is left for the replica to report. Blocks.
+pub fn unfinished_work<M: Machine>(disk: &dyn Disk, config: &ReplicaConfig) -> Option<Fatal> {
+    if disk.list().ok()?.is_empty() || !wal::claim_disk(disk, config).ok()?.is_format_8() {
+        return None;
+    }
+    check::<M>(&Checkpoint::read(disk).ok()??, &wal::recover(disk, config).ok()?).err()
 }

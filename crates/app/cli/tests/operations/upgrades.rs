@@ -133,3 +133,20 @@ async fn format_8_that_was_killed_with_a_link_open_opens_whole() {
 async fn format_8_that_was_once_overridden_opens_whole() {
     opens_whole_and_gets_archives("overridden").await;
 }
+
+#[tokio::test]
+async fn no_group_leaves_format_8_while_another_needs_the_previous_release() {
+    let (fleet, _) = unpack("unfinished");
+    let checksums = || {
+        let mut find = Command::new("find");
+        find.args([".", "-path", "*/data/*", "-type", "f", "-exec", "cksum", "{}", "+"]);
+        String::from_utf8(find.current_dir(fleet.path("")).output().unwrap().stdout).unwrap()
+    };
+    let before = checksums();
+    assert!(before.contains("marker"));
+    for command in ["host machine-0", "host machine-1 --no-start"] {
+        let refusal = fleet.run(command).await.unwrap_err();
+        assert!(refusal.contains("has not heard from ticketing-0"), "{refusal}");
+    }
+    assert_eq!(checksums(), before);
+}

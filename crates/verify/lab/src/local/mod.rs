@@ -166,6 +166,7 @@ impl LocalNetwork {
     pub fn reopen(site: Site) -> Result<Self> {
         let lock = site.lock()?;
         let mut file = site.file()?;
+        file.nodes.keys().try_for_each(|&id| sb_node::Node::check_upgrade(&site.host().config_file(id)))?;
         let ports = site.give_addresses(&OperatorFolder::open(&site.operator())?, &mut file)?;
         Self::start(vec![site.host()], site, file, ports, lock)
     }
