@@ -16,6 +16,8 @@ use crate::load::LIFETIME_S;
 use crate::local::up;
 use crate::{PAYMENTS, eventually};
 
+const ORDERS: [[u8; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
 fn node_folder(id: NodeId) -> String {
     format!("nodes/{}.{}", id.group, id.number)
 }
@@ -123,7 +125,57 @@ async fn two_hosts_of_three_are_lost_and_the_third_ones_archive_brings_the_netwo
     assert!(files_in(&fleet.path("kept")) == before, "the restore has changed its source");
 }
 
-/// Copies that were made so once left 89 payments with 63 tickets.
+/// Copies that were made and put back so once left 89 payments with 63 tickets.
+#[tokio::test]
+async fn status_sends_an_operator_who_has_put_back_uneven_copies_of_the_groups_to_a_restore_that_splits_nothing()
+ {
+    let mut fleet = Fleet::found(3).await;
+    let (buyers, file) = (Buyers::start(&fleet).await, fleet.file());
+    let data =
+        |fleet: &Fleet, id| fleet.path(&format!("machine-{}/{}/data", fleet.host_of(id), node_folder(id)));
+    let kept =
+        |fleet: &Fleet, id: NodeId, moment| fleet.path(&format!("copy-{}-{}-{moment}", id.group, id.number));
+    for moment in 0..4 {
+        file.members().into_iter().for_each(|id| copy(&data(&fleet, id), &kept(&fleet, id, moment)));
+        buyers.buy().await;
+        buyers.buy().await;
+    }
+    buyers.stop();
+    let folders = ["operator", "hosts"].map(|name| (fleet.path(name), fleet.path(&format!("old-{name}"))));
+    folders.iter().for_each(|(folder, old)| copy(folder, old));
+
+    for order in ORDERS {
+        lose_everything(&mut fleet, 0..3).await;
+        folders.iter().for_each(|(folder, old)| copy(old, folder));
+        (0..3).for_each(|host| fleet.ship(host));
+        for id in file.members() {
+            // The archives and the gateways were copied first.
+            let moment =
+                file.network.groups().position(|it| it == id.group).map_or(0, |place| order[place] + 1);
+            copy(&kept(&fleet, id, moment), &data(&fleet, id));
+        }
+        (0..3).for_each(|host| fleet.boot(host, ""));
+        let advice = async || {
+            fleet
+                .run("status")
+                .await
+                .err()
+                .filter(|said| said.contains("stop every host and use `superbuilder restore`"))
+        };
+        eventually("`status` advises a restore", advice).await;
+        fleet.stop(2).await;
+        fs::rename(archive_data(&fleet, 2, 0), fleet.path("archive")).unwrap();
+        fs::remove_dir_all(fleet.path("machine-2")).unwrap();
+        lose_everything(&mut fleet, 0..2).await;
+
+        let cut = restore_and_start(&mut fleet, "archive --operator old-operator").await;
+
+        assert!(buyers.check(&fleet, cut).await > 0, "{order:?}");
+        audit(&fleet).await;
+        fs::remove_dir_all(fleet.path("archive")).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn copies_of_running_archives_that_are_made_one_group_after_another_split_nothing_in_any_order() {
     let mut fleet = Fleet::init(3).await;
@@ -146,8 +198,7 @@ async fn copies_of_running_archives_that_are_made_one_group_after_another_split_
     copy(&fleet.path("operator"), &fleet.path("kept"));
     assert_refused(fleet.run("restore copy-0-0 copy-1-0 --out restored").await, "of each set");
 
-    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
-    let copies = orders.map(|[a, b, c]| format!("copy-0-{a} copy-1-{b} copy-2-{c} --operator kept"));
+    let copies = ORDERS.map(|[a, b, c]| format!("copy-0-{a} copy-1-{b} copy-2-{c} --operator kept"));
     for source in copies.iter().map(String::as_str).chain(["safe"]) {
         lose_everything(&mut fleet, 0..3).await;
         let cut = restore_and_start(&mut fleet, source).await;
