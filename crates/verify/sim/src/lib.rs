@@ -1,6 +1,6 @@
 //! A whole network on a simulated clock, network and disk, from one seed.
 //!
-//! The nodes are the production ledgers, builders and gateways, Raft included, on a simulated
+//! The nodes are the production ledgers, builders, archives and gateways, Raft included, on a simulated
 //! [`sb_host::Host`] and a [`sb_host::MemoryDisk`]. A seed always gives the same run.
 //!
 //! | module | what it does |
@@ -8,16 +8,17 @@
 //! | `plan` | draws the network's shape, timings and policies, the traffic, and which faults are on |
 //! | `world` | delivers messages, runs jobs and wakes processes, one millisecond at a time |
 //! | `clients` | send, cancel, wait and read through the gateways' API, and keep the record |
-//! | `faults` | crashes, power loss, pauses, long stalls, cuts, bad links, bad disks, clock jumps and vetoes |
+//! | `faults` | crashes, power loss, pauses, long stalls, cuts, bad links, bad disks, clock jumps, vetoes and lying archives |
 //! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
 //! | `liar` | has one ledger, builder group or gateway alter, withhold, replay and invent messages |
-//! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides; some nodes miss a change, and old machines come back |
+//! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts, overrides and restores; some nodes miss a change, and old machines come back |
+//! | `archived`, `given_up` | work out what an override or a restore may have taken back |
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
 //! | `clock_errors` | works out how far the wrong clocks can have put each group's time off |
 //! | `wrong_times` | the same for the check of the record, with the clocks that are far off too |
 //! | `certificates` | at the end, holds the certificates that the ledgers show against their blocks |
-//! | `disaster` | after the check, on some seeds: most of a group's disks are lost, and it must not go back in silence |
+//! | `disaster` | after the check, on some seeds: most of a group's disks are lost, it must not go back in silence, and the record is checked again |
 //! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
 //! | `story` | the same world with no dice for faults or traffic, for a test that sets one story up by hand |
 //!
