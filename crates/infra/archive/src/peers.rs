@@ -33,6 +33,8 @@ struct Peer {
     named: Option<Stamp>,
     /// The count of this archive's own hellos when it began to name that one.
     named_since: u64,
+    /// That count when the newest hello came.
+    heard_since: u64,
     /// When it last named this archive's present incarnation.
     heard_at_ms: Option<u64>,
     /// What it held then.
@@ -70,22 +72,24 @@ impl Peers {
     }
 
     pub(crate) fn hear(&mut self, now_ms: u64, from: u16, hello: Hello) {
+        let is_heard = self.is_heard(now_ms, from);
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let (stamp, own) = (hello.stamp, self.stamp);
         if peer.seen.replace(stamp).is_none_or(|seen| seen.incarnation != stamp.incarnation) {
             peer.greet_at_ms = 0;
         }
+        let echoes_after =
+            |count| hello.echo.is_some_and(|it| it.incarnation == own.incarnation && it.count > count);
         match peer.named.filter(|named| named.incarnation == stamp.incarnation) {
             Some(named) if stamp.count > named.count => {}
-            None if hello
-                .echo
-                .is_some_and(|it| it.incarnation == own.incarnation && it.count > peer.named_since) =>
-            {
+            // One false count must not shut a peer out for good.
+            Some(_) if !is_heard && echoes_after(peer.heard_since) => {}
+            None if echoes_after(peer.named_since) => {
                 (peer.named_since, peer.heard_at_ms, peer.greet_at_ms) = (own.count, None, 0);
             }
             _ => return,
         }
-        peer.named = Some(stamp);
+        (peer.named, peer.heard_since) = (Some(stamp), own.count);
         if hello.names == Some(own.incarnation) {
             (peer.heard_at_ms, peer.holdings) = (Some(now_ms), hello.holdings);
         }

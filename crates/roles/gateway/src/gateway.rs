@@ -319,9 +319,15 @@ impl Process for Gateway {
             && let Ok(message) = Message::decode(&message, from)
             && let Some((route, message)) =
                 Route::receive(host, &self.config.network, NodeId::GATEWAYS, from, message)
-            && self.notes.admit(&self.config.network, route.peer.group, &message)
         {
             let group = route.peer.group;
+            if !self.notes.admit(&self.config.network, group, &message) {
+                // The archives do not answer replicas that are revoked, so only this can stop them.
+                let later = self.witness.all(group).find(|it| !self.notes.is_fenced(group, it));
+                return later
+                    .into_iter()
+                    .for_each(|it| route.send(host, &Message::WitnessMessage(WitnessMessage::Show(it))));
+            }
             match (message, self.groups.get_mut(&group)) {
                 (Message::NotLeading, Some(group)) => group.reach.hear(route.peer.number, host.uptime_ms()),
                 (Message::WitnessMessage(witness_message), _) => {

@@ -1,8 +1,8 @@
 //! An archive does not trust its disk when it starts.
 
-use sb_archive::{Archive, ArchiveConfig, Operation};
+use sb_archive::{Archive, ArchiveConfig, Operation, message::PeerMessage};
 use sb_host::{Disk, Fatal};
-use sb_protocol::NodeId;
+use sb_protocol::{NodeId, wire};
 use sb_replica::archive::{Report, Request};
 
 use crate::{
@@ -68,6 +68,26 @@ fn a_report_from_before_a_start_never_counts_again_though_old_hellos_arrive() {
     world.letters.extend(late);
     let other = world.ask(B, Request::Report).unwrap();
     assert!(!count_together((A, &before), (B, &other)) && count_together((A, &after), (B, &other)));
+}
+
+#[test]
+fn an_archive_is_heard_again_after_a_hello_with_a_false_count() {
+    let (mut world, _) = World::seeded(0);
+    // After the first, the echo makes its sender begin a new incarnation.
+    for _ in 0..2 {
+        let mut has_lied = false;
+        while !has_lied {
+            world.wait_ms(2);
+            for letter in world.letters.iter_mut().filter(|letter| letter.from == A) {
+                if let Ok(PeerMessage::Hello(mut hello)) = wire::decode(&letter.bytes) {
+                    hello.stamp.count = u64::MAX;
+                    (letter.bytes, has_lied) = (wire::encode(&PeerMessage::Hello(hello)).into(), true);
+                }
+            }
+        }
+        world.wait_ms(3000);
+        assert!(ALL.iter().all(|&id| world.status(id).silent_peers.is_empty()));
+    }
 }
 
 #[test]

@@ -42,7 +42,8 @@ impl Route {
         self.relays.iter().chain([&self.peer]).all(|&node| network.has_node(node))
     }
 
-    pub(crate) fn send(&self, host: &mut dyn Host, message: &Message) {
+    /// Sends `message` to the peer, by the same way back.
+    pub fn send(&self, host: &mut dyn Host, message: &Message) {
         let Some((&first, others)) = self.relays.split_first() else { return message.send(host, self.peer) };
         let ahead = others.iter().copied().chain([self.peer]).collect();
         Message::Relayed { behind: Vec::new(), ahead, message: wire::encode(message).into() }

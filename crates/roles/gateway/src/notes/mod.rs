@@ -117,6 +117,11 @@ impl Notes {
         true
     }
 
+    /// Whether a recovery of `group` has begun since it made `signed`.
+    pub(crate) fn is_fenced(&self, group: Name, signed: &SignedMark) -> bool {
+        is_fenced(&self.journal, group, Some(signed.mark().generation()))
+    }
+
     /// Gives `event` back, unless it must wait for the disk.
     pub(crate) fn pass(&mut self, event: CallEvent<Purpose>, now_ms: u64) -> Option<CallEvent<Purpose>> {
         let (CallEvent::Answer { group, .. }

@@ -458,3 +458,24 @@ fn singles_are_final_within_2_s_without_archives_though_their_leader_dies_and_th
         assert_eq!(story.gateway(0).notes_bytes, 0);
     }
 }
+
+/// The gateway would believe them again if it lost its disk.
+#[test]
+fn a_gateway_that_has_missed_their_revocation_stops_the_old_replicas() {
+    let mut story = start(0);
+    pay(&mut story, 1, 1);
+    let chosen = follower(&mut story, CASH);
+    let old = Vec::from_iter(story.members(CASH).into_iter().filter(|&id| id != chosen));
+    let is_old = move |id: NodeId| id.group == CASH && id != chosen;
+    story.lose(move |_, from, to, _| is_old(from) != is_old(to));
+    story.wait_ms(3000);
+    story.begin_recovery(chosen);
+    assert!(matches!(story.await_recovery(chosen), RecoveryStatus::Done { .. }));
+    story.revise_without(&[NodeId::gateway(1)], |it| *it.members_mut(CASH).unwrap() = vec![chosen.number]);
+    story.wait_ms(1000);
+
+    story.heal();
+    story.wait_ms(3000);
+
+    assert!(old.iter().all(|&id| !story.replica(id).unwrap().leading));
+}
