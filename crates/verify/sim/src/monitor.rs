@@ -103,9 +103,9 @@ impl Monitor {
             world.breach(Check::Agreement, format!("{id} and replica {other} both lead term {term}"));
         }
         let Some(checksum) = world.node(id).role().and_then(|role| role.checksum()) else { return };
-        for generation in
-            [Some(generation)].into_iter().chain((applied_index <= archived_index).then_some(None))
-        {
+        // A recovery commits its replica's own tail before it logs the new generation.
+        let own = (!world.overridden.contains(&(id, generation))).then_some(Some(generation));
+        for generation in own.into_iter().chain((applied_index <= archived_index).then_some(None)) {
             let (first, expected) =
                 *self.states.entry((id.group, generation, applied_index)).or_insert((id, checksum));
             if checksum != expected && !world.breaches.iter().any(|breach| breach.check == Check::Agreement) {

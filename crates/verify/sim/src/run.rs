@@ -190,7 +190,10 @@ impl Run {
             if may_land || self.world.network.home(&id) == self.world.plan.lying_group() {
                 continue;
             }
-            let answered_ms = |run: &Self| run.clients.transactions[&id].answered_ms;
+            let answered_ms = |run: &Self| {
+                let sent = &run.clients.transactions[&id];
+                sent.answered_ms.into_iter().chain(sent.pruned_ms).min()
+            };
             while answered_ms(self).is_none() && self.world.now_ms < due_ms {
                 self.tick();
             }

@@ -9,6 +9,7 @@ use sb_protocol::{Name, NodeId};
 
 use crate::{
     Change,
+    operator::FOUNDERS,
     world::{EPOCH_MS, World},
     wrong_clocks::{HEARD_FOR_MS, NORMAL_WITHIN_MS},
 };
@@ -108,7 +109,7 @@ fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
 /// How many wrong clocks it takes to move the group's time: a majority, unless it has been short of voters.
 pub(crate) fn clocks_needed(world: &World, group: Name) -> usize {
     let members = world.network.members(group).expect("it is a group");
-    let founders = world.plan.network.members(group).unwrap_or(members);
+    let founders = world.plan.network.members(group).unwrap_or(&FOUNDERS);
     let has_shrunk = founders.iter().any(|founder| !members.contains(founder))
         || world.plan.changes.contains(&Change::Override);
     if has_shrunk { 1 } else { founders.len() / 2 + 1 }

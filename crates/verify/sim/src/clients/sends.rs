@@ -31,6 +31,8 @@ pub(crate) struct Transaction {
     pub(super) attempted_ms: u64,
     /// When it was first refused for a real reason, or its outcome told.
     pub(crate) answered_ms: Option<u64>,
+    /// When its status first read as pruned. An outage that outlasts the retention can hide its outcome.
+    pub(crate) pruned_ms: Option<u64>,
 }
 
 impl Clients {
@@ -112,6 +114,7 @@ impl Clients {
                 outcome: None,
                 attempted_ms: sent_ms,
                 answered_ms: None,
+                pruned_ms: None,
             },
         );
         self.sent.push(id);
@@ -263,7 +266,10 @@ impl Clients {
             return;
         }
         self.note(world, call, Seen::Status(id, status));
-        self.pruned_statuses += u64::from(status == Status::Pruned);
+        if status == Status::Pruned {
+            self.pruned_statuses += 1;
+            self.transaction(id).pruned_ms.get_or_insert(world.now_ms);
+        }
         if status.is_final() && self.transactions[&id].outcome.is_none() {
             self.transaction(id).outcome = Some(status);
             self.transaction(id).answered_ms.get_or_insert(world.now_ms);

@@ -27,6 +27,8 @@ use crate::{
     world::{Conditions, EPOCH_MS, World},
 };
 
+/// The first replicas of a group that is added.
+pub(crate) const FOUNDERS: [u16; 3] = [0, 1, 2];
 const STEP_EVERY_MS: u64 = 50;
 /// The longest that a machine which is taken for dead stays away.
 const MAX_ABSENCE_MS: u64 = 6000;
@@ -370,7 +372,7 @@ impl Operator {
     fn add_ledger(&mut self, world: &mut World) {
         let kind = self.dice.pick(&[PAYMENTS, TICKETING, MARKETPLACE, LOYALTY]);
         let number = world.network.ledgers.iter().filter(|ledger| ledger.kind == kind).count();
-        let ledger = ledger_info(kind, number, vec![0, 1, 2]);
+        let ledger = ledger_info(kind, number, FOUNDERS.into());
         world.revise(|network| network.ledgers.push(ledger.clone()));
         world.ledgers_added_ms.insert(ledger.name, u64::MAX);
         world.members(ledger.name).into_iter().for_each(|id| world.add_node(id, true));
@@ -458,7 +460,7 @@ pub(crate) fn latest_expiry_s(world: &World) -> u32 {
 
 fn announce_builder(world: &mut World) {
     let from_expiry_s = latest_expiry_s(world) + NOTICE_S;
-    world.announced = Some(builder_info(world.network.builders.len(), vec![0, 1, 2], from_expiry_s));
+    world.announced = Some(builder_info(world.network.builders.len(), FOUNDERS.into(), from_expiry_s));
     world.revise(|_| {});
 }
 

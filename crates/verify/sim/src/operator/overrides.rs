@@ -180,6 +180,7 @@ impl Override {
                 {
                     world.breach(Check::GoingBack, format!("the override on {chosen} is refused: {reason}"));
                 }
+                world.overridden.insert((chosen, status.replica.generation));
                 self.begin(world, archived);
             }
         }

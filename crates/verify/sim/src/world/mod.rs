@@ -100,6 +100,8 @@ pub(crate) struct World {
     pub(crate) trapped: Option<NodeId>,
     /// The groups whose members are changing, each with the fewest voters that it may have meanwhile.
     pub(crate) changing: BTreeMap<Name, usize>,
+    /// The replicas that have been overridden, each with the generation that it then had.
+    pub(crate) overridden: BTreeSet<(NodeId, u64)>,
     pub(crate) given_up: GivenUp,
     lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
@@ -148,6 +150,7 @@ impl World {
             other_rules: BTreeMap::new(),
             trapped: None,
             changing: BTreeMap::new(),
+            overridden: BTreeSet::new(),
             given_up: GivenUp::default(),
             lying_archives: LyingArchives::new(plan.seed),
             liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
