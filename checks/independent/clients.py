@@ -1,5 +1,6 @@
 """What the wallets send and the readers ask. Nothing here judges an answer."""
 import asyncio
+import math
 import random
 import time
 
@@ -37,7 +38,7 @@ class Clients:
     def __init__(self, connections, seed, record):
         self.connections, self.dice, self.record = connections, random.Random(seed), record
         self.ids, self.tasks, self.buyers, self.sale, self.life_s = [], set(), [], 0, 300
-        self.invalid_share, self.connect = 0.02, None
+        self.invalid_share, self.connect, self.longest_life_s = 0.02, None, math.inf
 
     def call(self, method, annotate=None, /, **params):
         return self.dice.choice(self.connections).call(method, annotate, **params)
@@ -57,6 +58,7 @@ class Clients:
         task.add_done_callback(self.tasks.discard)
 
     def make(self, steps, life_s=300, network=NETWORK, refusal=None, **notes):
+        life_s = life_s if refusal == 1011 else min(life_s, self.longest_life_s)
         bundle = {"network": network, "steps": steps, "expiresAt": int(time.time() + life_s),
                   "salt": hexed(self.dice.randbytes(8))}
         digest = bundle_digest(bundle)

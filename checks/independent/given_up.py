@@ -11,6 +11,8 @@ import mutations
 import promises
 from operating import Fault, History
 
+LAYOUT = {"max_lifetime_s": 12}  # So the doubt that one story leaves does not hide what the next one denies.
+
 
 def forget_what_has_no_copy(record: dict[str, Any]) -> None:
     """Moves each status of such a time to its fault's `told`. An acknowledgement counts as *pending*."""

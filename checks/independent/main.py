@@ -4,6 +4,7 @@ import asyncio
 import gc
 import itertools
 import json
+import math
 import os
 import subprocess
 import sys
@@ -102,7 +103,7 @@ async def experiment(options, record):
             clients = Clients([connect(record["calls"], gateway, followed)
                                for gateway, ledger in zip(network.groups["gateway"], itertools.cycle([*MONEY, TICKETS]))
                                for followed in (ledger, None, None, None)], options.seed, record)
-            clients.connect = connect
+            clients.connect, clients.longest_life_s = connect, getattr(trial, "LAYOUT", {}).get("max_lifetime_s", math.inf) - 1
             await clients.open()
             watchers = [asyncio.create_task(watch_machine(record["machine"])), asyncio.create_task(watch_disk(options.out / "fsync-probe", record))]
             faults = asyncio.create_task(trial.harm(Nemesis(network, clients.health, record["faults"]), clients, options))

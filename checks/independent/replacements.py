@@ -85,7 +85,7 @@ async def replace(nemesis, clients, dice, names):
     is_well, revoked = await network.recovered(network.nodes), without(known, network.nodes)
     clients.record["replacements"].append({
         "commands": [{"words": command, "old": ids(leaving), "ending": ending} for (command, leaving, _), ending in zip(chosen, endings)],
-        "places": places, "finish": finished, "groups": [await members(network, *size) for size in sizes.items()], "status": await network.status(),
+        "places": places, "finish": finished, "groups": [await members(network, *size) for size in sizes.items() if size[0] in network.replicated()], "status": await network.status(),
         "still_serving": [node.id for node in revoked if node.process.poll() is None and (await node.leads() or await node.is_ready())]})
     await kill(revoked)
     nemesis.faults += [{"what": "a change of members beside restarts", "group": group, "nodes": ids(network.groups[group]), "start": start, "end": time.time()} for group in sizes]

@@ -54,17 +54,20 @@ async def back_up(scene: Scene, *more: str, name: str = "backup", is_fresh: bool
     return folder(scene, name)
 
 
-async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None) -> Faults:
+async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None, serves_on_s: float = 0) -> Faults:
     """The old nodes die, but for the `spared`, which call the restored ones for some seconds. The command is killed, and repeated."""
     network, spared = scene.network, spared or []
     await bad_moment(scene.dice)
-    await kill(without(running(network.nodes + network.revoked), spared))
-    gone, out = time.time(), folder(scene, f"restored-{time.time():.0f}")
+    await kill([] if serves_on_s else without(running(network.nodes + network.revoked), spared))
+    out = folder(scene, f"restored-{time.time():.0f}")
     words = ["restore", *sources, "--out", out, "--accept-data-loss", *["--operator", network.operator] * (sources[0].name == "data")]
     await network.run(*words, killed_after_s=scene.dice.uniform(0, scene.dice.choice([0.2, 1])))
     status, said = await network.run(*words)
     if status:
         raise SystemExit(f"safety FAILED: {sources} cannot be restored: {said}")
+    await asyncio.sleep(serves_on_s)
+    await kill(without(running(network.nodes + network.revoked), spared))
+    gone = time.time()
     await asyncio.sleep(ON_ITS_WAY_S)
     times = [cut_in(said) - CLOCK_SLACK_S, time.time()]
     await network.move_to(out, spared)
@@ -117,6 +120,29 @@ async def an_old_machine_still_runs(scene: Scene) -> Faults:
     source = await back_up(scene)
     await wipeouts.a_ledger_is_emptied(scene)
     return await restore(scene, source, spared=on(scene.network.nodes, scene.nodes(ARCHIVES)[0].ports["address"]))
+
+
+async def the_old_network_is_stopped_last(scene: Scene) -> Faults:
+    """The source is a copy of running archives, and the old network serves for two lifetimes after the command."""
+    copies = {source: folder(scene, f"copy-of-{source.parent.name}") / "data" for source in one_of_each_set(scene)}
+    for source, copy in copies.items():
+        copy.parent.mkdir()
+        await (await asyncio.create_subprocess_exec("cp", "-a", source, copy)).wait()
+    return await restore(scene, *copies.values(), serves_on_s=2 * given_up.LAYOUT["max_lifetime_s"])
+
+
+async def the_restored_folders_are_copied_again(scene: Scene) -> Faults:
+    """Every later change says to copy them. Nothing more may be lost by that, or by the next restart."""
+    faults = await restore(scene, await back_up(scene))
+    await asyncio.sleep(60)  # So that the logs of the restore are pruned.
+    await wipeouts.a_ledger_is_emptied(scene)
+    for node in scene.network.nodes:
+        for data in scene.network.operator.parent.glob(f"hosts/*/nodes/{node.config.parent.name}/data"):
+            await (await asyncio.create_subprocess_exec("cp", "-a", "--remove-destination", data, node.config.parent)).wait()
+    await asyncio.sleep(3)
+    await disks.restart(scene.network.nodes)
+    await scene.follow_advice()
+    return faults
 
 
 async def one_archive_is_left(scene: Scene) -> Faults:
@@ -217,6 +243,8 @@ STORIES = [
     the_backup_is_taken_in_an_override,
     an_old_machine_still_runs,
     one_archive_is_left,
+    the_restored_folders_are_copied_again,
+    the_old_network_is_stopped_last,
     the_archive_that_is_left_missed_a_group,
     every_host_is_put_back,
     every_group_is_put_back_with_the_archives,
@@ -278,7 +306,7 @@ def damage_passes(history: History) -> None:
 
 
 SHARE_OF_RATE = 0.25
-LAYOUT = {"archive_sets": 2}
+LAYOUT = given_up.LAYOUT | {"archive_sets": 2}
 extra_traffic, forget_what_has_no_copy = operating.extra_traffic, given_up.forget_what_has_no_copy
 SAFETY, TIMING = [backups_are_fresh, a_damaged_backup_is_refused, operating.status_is_honest, *given_up.SAFETY], list[object]()
 LIES = [

@@ -220,11 +220,13 @@ async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
 
 def each_loss_is_listed(history: History) -> Iterator[str]:
     """A single ends as it was told, or is listed and fails as `lost`, or the list says that it is incomplete. Either takes consent."""
+    listed = set()
     for fault in given_up.losses(history):
+        listed |= set(fault["listed"])
         for report in given_up.saved_in(fault):
             last = history.last.get(report["id"], {"status": 0})
             is_kept = last == report or report["status"] == 100 and last["status"] >= 200 and last.get("reason") != "lost"
-            if not is_kept and report["id"] not in fault["listed"] and "doubted" not in fault:
+            if not is_kept and report["id"] not in listed and "doubted" not in fault:
                 yield f"{fault['what']}: {report} ends as {last}, and is not in a list that was called complete"
         for id in fault["listed"]:
             if history.last.get(id, {}).get("reason") != "lost":
@@ -258,7 +260,7 @@ def nobody_was_asked(history: History) -> None:
     a_complete_list(history)["asked"] = False
 
 
-SHARE_OF_RATE = 0.25
+SHARE_OF_RATE, LAYOUT = 0.25, given_up.LAYOUT
 extra_traffic, forget_what_has_no_copy = operating.extra_traffic, given_up.forget_what_has_no_copy
 SAFETY, TIMING = [each_loss_is_listed, operating.status_is_honest, *given_up.SAFETY], list[object]()
 LIES = [
