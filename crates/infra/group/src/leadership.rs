@@ -18,6 +18,7 @@ use crate::{
         reads::CALL_COST,
     },
     rpc::early_calls::callers,
+    silences::Silences,
 };
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
@@ -67,6 +68,7 @@ pub(crate) struct Leadership<L> {
     pub(crate) role: L,
     pub(crate) witness: Witness,
     pub(crate) latest_marks: LatestMarks,
+    pub(crate) silences: Silences,
     senders: Senders,
     gathered: Gathered,
     /// The weight that has been taken in, and is not yet in the core.
@@ -94,6 +96,7 @@ impl<L: Leader> Leadership<L> {
             role: L::new(cx),
             witness: Witness::logged(cx.network, cx.replica, cx.network.groups()),
             latest_marks: LatestMarks::default(),
+            silences: Silences::default(),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,

@@ -44,6 +44,7 @@ mod recovery;
 mod rpc;
 mod server;
 mod signed_mark;
+mod silences;
 mod statuses;
 mod time;
 mod witness;

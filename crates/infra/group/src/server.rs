@@ -516,7 +516,9 @@ impl<L: Leader> Server<L> {
                 }
                 witness::answer(host, held, from, nonce, self.replica.has_been_led())
             }
-            (&WitnessMessage::Keep { signed, .. }, Some((lead, _)), _) => {
+            (&WitnessMessage::Keep { signed, replaces }, Some((lead, _)), _) => {
+                lead.silences.hear(host.uptime_ms(), &self.newest.network, &lead.witness, from.group);
+                lead.silences.show(host, route, replaces);
                 lead.latest_marks.hear(host, route, witness_message);
                 lead.witness.receive(host, &self.newest.network, route, witness_message);
                 // It will log that mark, and a restore must keep no mark of an entry that it gives up.
@@ -594,6 +596,7 @@ impl<L: Leader> Server<L> {
             {
                 return;
             }
+            lead.silences.hear(host.uptime_ms(), network, &lead.witness, from.group);
             lead.latest_marks.hear_pong(host, &route, &message);
             lead.witness.overhear(network, from.group, &message);
             self.note_heard(from.group, mark);

@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// Between the marks that a leader sends to all its witnesses, whether or not it has told them anything.
-const MARK_EVERY_MS: u64 = 500;
+pub(crate) const MARK_EVERY_MS: u64 = 500;
 /// Between the questions of a replica that has started and has had no leader.
 const ASK_EVERY_MS: u64 = 100;
 /// One witness may have missed what another has seen, so the others get this long after it, besides the way.

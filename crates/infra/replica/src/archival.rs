@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sb_protocol::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Heard, Mark, Membership, Payload, Position, archive::End};
+use crate::{Entry, Heard, Mark, Membership, Payload, Position, archive::End, fingerprint::Tails};
 
 /// The most leads that are remembered as forged. The oldest are forgotten first.
 pub(crate) const MAX_FORGED: usize = 1024;
@@ -63,6 +63,7 @@ pub(crate) struct Archival {
     pub(crate) forged: Vec<u64>,
     /// The entry of the last restore.
     pub(crate) restored_at: Position,
+    pub(crate) tails: Tails,
 }
 
 impl Archival {
@@ -74,6 +75,7 @@ impl Archival {
     /// Takes the next committed entry, with which the log has this `end`.
     pub(crate) fn extend(&mut self, entry: &Entry, end: End) {
         self.end = end;
+        self.tails.extend(&end);
         match &entry.payload {
             Payload::Archives { is_binding: true, .. } | Payload::Seeded => self.is_bound = true,
             Payload::Generation(generation) => {

@@ -9,6 +9,7 @@ use sb_protocol::{GroupSignature, Hash, Hasher, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Fingerprint,
     log::{Entry, Payload, Position},
     probe::Progress,
 };
@@ -27,17 +28,42 @@ pub(crate) fn renewed(lead: u64, random: u64) -> u64 {
 
 /// A leader's word that its group has committed its log up to here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedMark", into = "PackedMark")]
 pub struct Mark {
     /// How far.
     pub progress: Progress,
     /// The random number of its lead.
     pub lead: u64,
+    /// What the log holds up to there.
+    pub fingerprint: Fingerprint,
+}
+
+/// A mark as it is stored, sent and signed. Format 8 has no fingerprint, so that is in the upper half of the epoch.
+#[derive(Serialize, Deserialize)]
+struct PackedMark {
+    progress: Progress,
+    lead: u64,
+}
+
+impl From<Mark> for PackedMark {
+    fn from(Mark { mut progress, lead, fingerprint }: Mark) -> Self {
+        progress.epoch |= u64::from(fingerprint.0) << u32::BITS;
+        Self { progress, lead }
+    }
+}
+
+impl From<PackedMark> for Mark {
+    fn from(PackedMark { mut progress, lead }: PackedMark) -> Self {
+        let fingerprint = Fingerprint((progress.epoch >> u32::BITS) as u32);
+        progress.epoch &= u64::from(u32::MAX);
+        Self { progress, lead, fingerprint }
+    }
 }
 
 impl Mark {
     /// What `group` signs to make this mark.
     pub fn digest(&self, network: Name, group: Name) -> Hash {
-        let Self { progress: Progress { epoch, position }, lead } = *self;
+        let PackedMark { progress: Progress { epoch, position }, lead } = (*self).into();
         let mut hasher = Hasher::new("mark");
         hasher.name(network).name(group).number(epoch).number(position.term).number(position.index);
         hasher.number(lead).finish()
@@ -91,9 +117,13 @@ impl Lineage {
         self.0.len() - self.renewed().count()
     }
 
-    /// The mark of the last entry that a leader wrote.
+    /// The mark of the last entry that a leader wrote, with no fingerprint.
     pub(crate) fn mark(&self, epoch: u64) -> Option<Mark> {
-        self.0.back().map(|&(lead, position)| Mark { progress: Progress { epoch, position }, lead })
+        self.0.back().map(|&(lead, position)| Mark {
+            progress: Progress { epoch, position },
+            lead,
+            fingerprint: Fingerprint::default(),
+        })
     }
 
     /// Whether the log of `earlier` is the beginning of this one, or is too old to tell.

@@ -7,58 +7,78 @@ use sb_host::{Disk, Fatal};
 use sb_store::fetch;
 
 use crate::{
-    Checkpoint, Entry, Generation, Mark, Membership, ReplicaConfig, archive::End, log::SnapshotMeta, wal,
+    Checkpoint, Entry, Fingerprint, Generation, Mark, Membership, ReplicaConfig, archive::End,
+    fingerprint::Tails, log::SnapshotMeta, wal,
 };
 
 /// What a committed log says about itself.
 #[derive(Debug, Clone)]
-pub struct History(SnapshotMeta);
+pub struct History {
+    meta: SnapshotMeta,
+    /// The checkpoint's.
+    tails: Tails,
+    /// Those of all later entries.
+    fingerprints: Vec<Fingerprint>,
+}
 
 impl History {
     /// That of `checkpoint` and the `entries` that follow it.
     pub fn of<'a>(checkpoint: &Checkpoint, entries: impl IntoIterator<Item = &'a Entry>) -> Self {
         let mut meta = checkpoint.snapshot_meta.clone();
+        let (tails, mut fingerprints) = (meta.archival.tails.clone(), Vec::new());
         for entry in entries {
             meta.position = entry.position;
             meta.lineage.extend(entry);
             meta.archival.extend(entry, meta.archival.end.then(entry));
+            fingerprints.push(Fingerprint::of(&meta.archival.end));
             entry.payload.members().into_iter().for_each(|members| meta.members.clone_from(members));
         }
-        Self(meta)
+        Self { meta, tails, fingerprints }
     }
 
     /// Where the log ends.
     pub fn end(&self) -> End {
-        self.0.archival.end
+        self.meta.archival.end
     }
 
     /// The mark of the last entry that a leader wrote.
     pub fn mark(&self) -> Option<Mark> {
-        self.0.lineage.mark(self.0.members.epoch)
+        let mark = self.meta.lineage.mark(self.meta.members.epoch)?;
+        Some(Mark { fingerprint: self.fingerprint_at(&mark), ..mark })
+    }
+
+    fn fingerprint_at(&self, mark: &Mark) -> Fingerprint {
+        let age = self.end().index().checked_sub(mark.progress.position.index);
+        let own = age.and_then(|age| self.fingerprints.iter().nth_back(usize::try_from(age).ok()?));
+        own.copied().unwrap_or_else(|| self.tails.at(mark))
+    }
+
+    fn accounts_for(&self, mark: &Mark) -> bool {
+        self.meta.lineage.accounts_for(mark, 0) && !self.fingerprint_at(mark).contradicts(mark.fingerprint)
     }
 
     /// Whether `mark` is surely of this log's past.
     pub fn contains(&self, mark: &Mark) -> bool {
-        self.0.lineage.accounts_for(mark, 0) && !self.0.lineage.is_too_old(mark)
+        self.accounts_for(mark) && !self.meta.lineage.is_too_old(mark)
     }
 
     /// How far this log must be kept for a group that has heard `mark`. `None` if it lacks what is marked.
     pub fn needed_for(&self, mark: &Mark) -> Option<u64> {
-        let SnapshotMeta { members, lineage, archival, .. } = &self.0;
+        let SnapshotMeta { members, archival, .. } = &self.meta;
         if mark.progress.epoch < members.epoch || archival.disowns(mark) && !self.contains(mark) {
             return Some(0);
         }
-        lineage.accounts_for(mark, members.epoch).then_some(mark.progress.position.index)
+        self.accounts_for(mark).then_some(mark.progress.position.index)
     }
 
     /// The entry with which these `voters`, and no earlier member, go on in the generation `number`.
     pub fn next_generation(&self, number: u64, voters: BTreeSet<u16>, commands: Vec<Bytes>) -> Entry {
-        let old = &self.0.members;
+        let old = &self.meta.members;
         let retired =
             old.all().chain(old.retired.iter().copied()).filter(|it| !voters.contains(it)).collect();
         let members = Membership { voters, learners: BTreeSet::new(), retired, ..old.clone() };
         Generation { number, members, forged: Vec::new(), commands, is_restore: true }
-            .into_entry(self.0.position, 0)
+            .into_entry(self.meta.position, 0)
     }
 }
 

@@ -87,8 +87,11 @@ impl History {
 
     /// The same with an entry that has heard all of `other`.
     pub(crate) fn having_heard(&self, other: &Self) -> Self {
-        let mark =
-            Mark { progress: Progress { epoch: 0, position: other.end().position }, lead: other.end().lead };
+        let mark = Mark {
+            progress: Progress { epoch: 0, position: other.end().position },
+            lead: other.end().lead,
+            fingerprint: Default::default(),
+        };
         let mut longer = self.clone();
         longer.push(Payload::Heard {
             marks: vec![Heard {

@@ -65,7 +65,8 @@ impl<L: Leader> Server<L> {
         if self.replica.machine().is_some() && self.replica.has_applied_its_log() {
             let logged = Witness::logged(&self.newest.network, &self.replica, [to.group]);
             let in_memory = self.lead.as_ref().map_or(&self.witnessed, |(lead, _)| &lead.witness);
-            let marks = logged.all(to.group).chain(in_memory.all(to.group)).collect();
+            let unchecked = self.lead.as_ref().and_then(|(lead, _)| lead.silences.unchecked(to.group));
+            let marks = logged.all(to.group).chain(in_memory.all(to.group)).chain(unchecked).collect();
             RecoveryMessage::Marks {
                 nonce,
                 marks,

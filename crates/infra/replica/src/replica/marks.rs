@@ -14,13 +14,16 @@ impl<M: Machine> Replica<M> {
 
     /// How far this replica has applied the log, which covers all that it can tell anyone.
     pub fn applied_mark(&self) -> Option<Mark> {
-        self.applier.applied().and_then(|applied| applied.lineage.mark(applied.members.epoch))
+        let applied = self.applier.applied()?;
+        let mark = applied.lineage.mark(applied.members.epoch)?;
+        Some(Mark { fingerprint: applied.archival.tails.at(&mark), ..mark })
     }
 
     /// Whether `mark` is of the past that this replica has applied, or no longer counts.
     pub fn accounts_for(&self, mark: &Mark) -> bool {
         self.applier.applied().is_some_and(|applied| {
-            applied.lineage.accounts_for(mark, applied.members.epoch) || self.consensus.disowns(mark)
+            applied.lineage.accounts_for(mark, applied.members.epoch) && !self.consensus.contradicts(mark)
+                || self.consensus.disowns(mark)
         })
     }
 

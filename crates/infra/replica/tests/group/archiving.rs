@@ -234,7 +234,7 @@ fn a_heard_mark_is_logged_once_before_the_next_command_and_kept_in_checkpoints()
         let progress = Progress { epoch: 0, position: Position { term: 2, index } };
         Heard {
             group: Name::new("other"),
-            mark: Mark { progress, lead: 9 },
+            mark: Mark { progress, lead: 9, fingerprint: Default::default() },
             signature: GroupSignature::default(),
         }
     };

@@ -219,7 +219,8 @@ const OTHER_LEAD: u64 = 77;
 fn show_mark<const IS_SIGNED: bool>(message: Bytes) -> Bytes {
     let Ok(FromArchive::Report(mut report)) = wire::decode(&message) else { return message };
     let (group, position) = (id(0).group, Position { term: 2, index: 1 << 20 });
-    let mark = Mark { progress: Progress { epoch: 0, position }, lead: OTHER_LEAD };
+    let mark =
+        Mark { progress: Progress { epoch: 0, position }, lead: OTHER_LEAD, fingerprint: Default::default() };
     let signature = if IS_SIGNED { key().sign(&mark.digest(NETWORK, group)) } else { Default::default() };
     report.heard = Some(Heard { group, mark, signature });
     wire::encode(&FromArchive::Report(report)).into()

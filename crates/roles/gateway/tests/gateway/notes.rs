@@ -15,7 +15,11 @@ use sb_replica::{
 use crate::stage::*;
 
 fn mark(lead: u64, index: u64, unprotected_in: Option<u64>) -> SignedMark {
-    let mark = Mark { progress: Progress { epoch: 0, position: Position { term: 0, index } }, lead };
+    let mark = Mark {
+        progress: Progress { epoch: 0, position: Position { term: 0, index } },
+        lead,
+        fingerprint: Default::default(),
+    };
     Signer { key: &key(), network: &network(1), group: MONEY }.sign(mark, unprotected_in)
 }
 

@@ -13,7 +13,12 @@ use crate::{cast::*, net::Net};
 fn survives_mark(signer: Name, of_group: Name, restarts: bool) -> bool {
     let mut net = Net::start();
     let progress = Progress { epoch: 0, position: Position { term: 9, index: 9_000 } };
-    let signed = SignedMark::new(&key_of(signer), &net.network, of_group, Mark { progress, lead: 1 });
+    let signed = SignedMark::new(
+        &key_of(signer),
+        &net.network,
+        of_group,
+        Mark { progress, lead: 1, fingerprint: Default::default() },
+    );
     if restarts {
         let network = net.network.clone();
         net.node(CASH).lose_power(&network);

@@ -192,7 +192,12 @@ fn claim_an_epoch(story: &mut Story, thief: NodeId, key: &GroupKey) {
 
 fn claim_an_epoch_with(story: &mut Story, thief: NodeId, key: &GroupKey, request: Request) {
     let progress = Progress { epoch: 5, position: Position { term: 1, index: 1 } };
-    let mark = SignedMark::new(key, &Story::network(&THREE_LEDGERS), BUILDER, Mark { progress, lead: 1 });
+    let mark = SignedMark::new(
+        key,
+        &Story::network(&THREE_LEDGERS),
+        BUILDER,
+        Mark { progress, lead: 1, fingerprint: Default::default() },
+    );
     let request = Arc::new(request);
     for to in [CASH, FEES, TICKETS].map(|ledger| story.leader(ledger)) {
         story.forge(

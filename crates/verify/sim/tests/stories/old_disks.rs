@@ -142,7 +142,7 @@ fn forgeries_do_not_keep_a_leader_from_hearing_the_marks_that_its_followers_pass
         &key,
         &network,
         CASH,
-        Mark { progress, lead: 1 },
+        Mark { progress, lead: 1, fingerprint: Default::default() },
     )));
     for _ in 0..3_000 {
         story.members(CASH).into_iter().for_each(|to| story.forge(NodeId::gateway(1), to, &forgery));

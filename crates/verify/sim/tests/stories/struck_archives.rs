@@ -56,6 +56,8 @@ enum Strike {
     Destroyed(usize),
     PutBack(usize),
     Emptied(usize),
+    /// They go on from snapshots of their memory, with clocks that are not set.
+    Resumed(usize),
 }
 
 /// A network, and its past.
@@ -115,7 +117,10 @@ impl Scene {
 
     fn go_back(&mut self, groups: &[Name], setback: Setback, strike: Strike) {
         let Self { story, past, .. } = self;
-        let (Strike::Destroyed(count) | Strike::PutBack(count) | Strike::Emptied(count)) = strike;
+        let (Strike::Destroyed(count)
+        | Strike::PutBack(count)
+        | Strike::Emptied(count)
+        | Strike::Resumed(count)) = strike;
         let struck = &story.archives()[..count];
         struck.iter().for_each(|&id| story.kill(id));
         switch_off(story, groups);
@@ -125,6 +130,7 @@ impl Scene {
                 Strike::Destroyed(_) => continue,
                 Strike::PutBack(_) => story.restore_machine(id, &past.back_up_machine(id)),
                 Strike::Emptied(_) => story.wipe(id),
+                Strike::Resumed(_) => story.resume_machine(id, past, ResumedClocks::Stale),
             }
             story.boot(id);
         }
@@ -393,7 +399,7 @@ fn no_client_reads_a_split_from_copies_that_were_made_in_any_order() {
 
 /// The builder group and all archives go back to when a link was open. Only `CASH` has heard that it was committed, and the
 /// group would now void it. It ran on for `later_ms` after the commit. The groups that are `down` stay so.
-fn go_back_into_a_link(setback: Setback, later_ms: u64, down: &[Name]) -> (Scene, BundleId) {
+fn go_back_into_a_link(setback: Setback, strike: Strike, later_ms: u64, down: &[Name]) -> (Scene, BundleId) {
     let mut scene = Scene::start();
     let [[id, _], _] = [&mut scene.story, &mut scene.past].map(open_a_link);
     scene.story.lose(|_, from, to, message| {
@@ -405,7 +411,7 @@ fn go_back_into_a_link(setback: Setback, later_ms: u64, down: &[Name]) -> (Scene
     scene.story.wait_ms(later_ms);
     kill(&mut scene.story, &[&[BUILDER], down].concat());
     scene.story.wait_ms(3000);
-    scene.go_back(&[BUILDER], setback, Strike::PutBack(3));
+    scene.go_back(&[BUILDER], setback, strike);
     scene.restart_the_gateways();
     scene.story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
     scene.story.wait_ms(5000);
@@ -416,7 +422,7 @@ fn go_back_into_a_link(setback: Setback, later_ms: u64, down: &[Name]) -> (Scene
 #[test]
 fn a_builder_group_that_is_put_back_with_all_archives_does_not_decide_a_link_again() {
     tell_each(TO_AN_EARLIER_STATE, |setback| {
-        let (Scene { mut story, .. }, id) = go_back_into_a_link(setback, 0, &[]);
+        let (Scene { mut story, .. }, id) = go_back_into_a_link(setback, Strike::PutBack(3), 0, &[]);
         assert!(has_stopped(&story, BUILDER));
         assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
     });
@@ -426,12 +432,16 @@ fn a_builder_group_that_is_put_back_with_all_archives_does_not_decide_a_link_aga
 #[test]
 #[should_panic(expected = "she has paid and has no seat")]
 fn a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision() {
-    let (Scene { mut story, .. }, id) = go_back_into_a_link(Setback::OldDisks, 0, &[CASH]);
+    let (Scene { mut story, .. }, id) =
+        go_back_into_a_link(Setback::OldDisks, Strike::PutBack(3), 0, &[CASH]);
     assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "she has paid and has no seat");
 }
 
 fn stop_after_a_second_decision(setback: Setback, later_ms: u64) -> Story {
-    let (mut scene, _) = go_back_into_a_link(setback, later_ms, &[CASH]);
+    stop_when_cash_returns(go_back_into_a_link(setback, Strike::PutBack(3), later_ms, &[CASH]).0)
+}
+
+fn stop_when_cash_returns(mut scene: Scene) -> Story {
     boot(&mut scene.story, &[CASH]);
     scene.story.wait_ms(3000);
     assert!(has_stopped(&scene.story, BUILDER), "it goes on");
@@ -462,21 +472,49 @@ fn snapshots_with_unset_clocks_are_stopped_though_their_log_has_outgrown_the_for
     stop_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 1000);
 }
 
-// Known issue: if all archives are put back too, snapshots whose clocks are not set can differ unnoticed in their first entry.
 #[test]
-#[should_panic(expected = "it goes on")]
 fn snapshots_with_unset_clocks_are_stopped_though_the_decision_is_all_that_they_have_forgotten() {
-    stop_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 0);
+    assert_whole_after_a_restore(stop_after_a_second_decision(Setback::Snapshots(ResumedClocks::Stale), 0));
 }
 
-// Known issue: nor can a restore tell those two entries apart, since a mark has no hash of the log.
 #[test]
-#[should_panic(expected = "it is still split")]
 fn a_restore_leaves_nothing_split_that_snapshots_with_unset_clocks_have_decided_again() {
     assert_whole_after_a_restore(stop_after_a_second_decision(
         Setback::Snapshots(ResumedClocks::Stale),
         1000,
     ));
+}
+
+/// No process of the group or its archives can tell that anything has happened, so the lead stays the same.
+#[test]
+fn a_second_decision_ends_in_a_stop_and_a_restore_though_the_archives_go_on_from_snapshots_too() {
+    tell_each([0, 1000], |later_ms| {
+        let (scene, _) = go_back_into_a_link(
+            Setback::Snapshots(ResumedClocks::Stale),
+            Strike::Resumed(3),
+            later_ms,
+            &[CASH],
+        );
+        assert_whole_after_a_restore(stop_when_cash_returns(scene));
+    });
+}
+
+fn stop_long_after_a_second_decision(strike: Strike) {
+    let (mut scene, _) = go_back_into_a_link(Setback::Snapshots(ResumedClocks::Stale), strike, 0, &[CASH]);
+    scene.story.wait_ms(600_000);
+    stop_when_cash_returns(scene);
+}
+
+#[test]
+fn a_second_decision_is_noticed_after_checkpoints_have_replaced_it() {
+    stop_long_after_a_second_decision(Strike::PutBack(3));
+}
+
+// Known issue: if the archives go on from snapshots too, a second decision goes unnoticed once checkpoints have replaced it.
+#[test]
+#[should_panic(expected = "it goes on")]
+fn a_second_decision_in_the_middle_of_a_lead_is_noticed_after_checkpoints_have_replaced_it() {
+    stop_long_after_a_second_decision(Strike::Resumed(3));
 }
 
 // Known issue: a ledger on snapshots, whose archives are all put back too, answers from its old state until it next hears a witness.

@@ -265,7 +265,7 @@ impl Consensus {
     fn refuse_if_heard(&mut self, lacks: impl Fn(&Mark) -> bool) -> bool {
         let lost =
             self.archives().and_then(|it| it.reports().find_map(|(_, report)| self.heard_in(report, &lacks)));
-        let Some(Mark { progress, lead }) = lost else { return false };
+        let Some(Mark { progress, lead, .. }) = lost else { return false };
         self.refuse_recovery(format!(
             "another group has heard of entry {} (in lead {lead}), which the archives' log lacks, so only \
              `superbuilder restore` is safe",

@@ -5,7 +5,7 @@ use sb_protocol::NodeId;
 
 use super::seats::Seat;
 use crate::{
-    Entry, Generation, Heard, Mark, Payload, Position, Standing,
+    Entry, Fingerprint, Generation, Heard, Mark, Payload, Position, Standing,
     archive::{End, FromArchive, Holding, Report, Request},
     consensus::Consensus,
     probe::Progress,
@@ -38,7 +38,18 @@ pub(super) enum Relation {
 
 impl Consensus {
     pub(super) fn mark_of(&self, end: &End) -> Mark {
-        Mark { progress: Progress { epoch: self.members.epoch, position: end.position }, lead: end.lead }
+        Mark {
+            progress: Progress { epoch: self.members.epoch, position: end.position },
+            lead: end.lead,
+            fingerprint: Fingerprint::of(end),
+        }
+    }
+
+    /// Whether the committed log is known to have other entries in the lead and up to the index of `mark`.
+    pub(crate) fn contradicts(&self, mark: &Mark) -> bool {
+        let end = self.end_at(mark.progress.position.index).filter(|end| end.lead == mark.lead);
+        let own = end.map_or_else(|| self.archival.tails.at(mark), |end| Fingerprint::of(&end));
+        own.contradicts(mark.fingerprint)
     }
 
     pub(super) fn relation(&self, end: Option<End>) -> Relation {
@@ -121,7 +132,8 @@ impl Consensus {
         }
         // This process never asked that. Another past of it may have, if it has gone on from a snapshot.
         let is_unasked = round > archives.round();
-        let lacks = |mark: &Mark| !self.lineage.accounts_for(mark, self.members.epoch);
+        let lacks =
+            |mark: &Mark| !self.lineage.accounts_for(mark, self.members.epoch) || self.contradicts(mark);
         let heard = self.heard_in(&report, lacks).filter(|_| self.leader().is_none_or(|it| it == self.me()));
         if let Some(end) = holding.end() {
             self.archiving.trail.reach_back(end, self.raft.store());
