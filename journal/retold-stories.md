@@ -73,7 +73,7 @@ ways each, the gateways restart, and the archives are struck at the same moment.
 | all put back, and only gateways have heard more | A single that was told unprotected is listed as lost. Otherwise the override is refused. |
 | everything goes back | All groups stop at the first later mark. |
 
-Five cases beyond the promise stay open as expected failures. In each, all three archives have gone back.
+Five cases beyond the promise failed, and the first three stay open as expected failures. In each, all three archives have gone back.
 
 1. A single of which every copy is gone reads as unknown. Nothing is left that could tell.
 2. A builder group decides its open link again if each ledger that knows better is down. It sees just what it would after a
@@ -86,7 +86,7 @@ Five cases beyond the promise stay open as expected failures. In each, all three
 The last two have one cause. A mark names a lead and an index, and two pasts of one snapshot share the lead. A leader now draws
 a new lead once most archives have restarted. We expected that to close the case. It stops the group in case 5, but the leader
 learns of the restart only from the answer to its first entry, and that entry has the old lead. A hash of the log in each mark
-should close both. It was not tried, since marks are stored in format 8.
+has closed both: see [Marks that pin the log](fingerprints.md).
 
 ## Deleted
 

@@ -159,3 +159,32 @@ impl Lineage {
             && (self.terms() == MAX_TERMS && is_before(&self.0[0]) || is_forgotten_renewal())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::wire;
+
+    use super::*;
+
+    const NAME: Name = Name::new("cash");
+    const OLD: Mark = Mark {
+        progress: Progress { epoch: 1, position: Position { term: 2, index: 3 } },
+        lead: 4,
+        fingerprint: Fingerprint(0),
+    };
+
+    #[test]
+    fn a_mark_of_format_8_keeps_its_bytes_and_its_digest() {
+        assert_eq!(wire::encode(&OLD), [1, 2, 3, 4]);
+        let digest =
+            Hasher::new("mark").name(NAME).name(NAME).number(1).number(2).number(3).number(4).finish();
+        assert_eq!(OLD.digest(NAME, NAME), digest);
+    }
+
+    #[test]
+    fn a_fingerprint_is_stored_and_signed() {
+        let mark = Mark { fingerprint: Fingerprint(u32::MAX), ..OLD };
+        assert_eq!(wire::decode::<Mark>(&wire::encode(&mark)).unwrap(), mark);
+        assert_ne!(mark.digest(NAME, NAME), OLD.digest(NAME, NAME));
+    }
+}

@@ -236,7 +236,7 @@ impl Consensus {
         if longest.is_none() && !self.stands_alone() {
             return self.refuse_for_no_log();
         }
-        if self.refuse_if_heard(|mark| mark.progress.position.index > reach) {
+        if self.refuse_if_heard(|_, mark| mark.progress.position.index > reach) {
             return;
         }
         let (known, last) = (self.known_numbers(), self.log().last());
@@ -262,7 +262,7 @@ impl Consensus {
     }
 
     /// Refuses if an archive shows that another group has heard of something which the log `lacks`.
-    fn refuse_if_heard(&mut self, lacks: impl Fn(&Mark) -> bool) -> bool {
+    fn refuse_if_heard(&mut self, lacks: impl Fn(&Self, &Mark) -> bool) -> bool {
         let lost =
             self.archives().and_then(|it| it.reports().find_map(|(_, report)| self.heard_in(report, &lacks)));
         let Some(Mark { progress, lead, .. }) = lost else { return false };
@@ -459,8 +459,7 @@ impl Consensus {
         if self.local.absence.is_some() || self.local.applied < self.commit() {
             return;
         }
-        let (lineage, epoch) = (self.lineage.clone(), self.members.epoch);
-        if !self.refuse_if_heard(|mark| !lineage.accounts_for(mark, epoch)) {
+        if !self.refuse_if_heard(Self::lacks) {
             self.set_step(RecoveryStep::Ready);
         }
     }

@@ -52,6 +52,11 @@ impl Consensus {
         own.contradicts(mark.fingerprint)
     }
 
+    /// Whether the committed log lacks what `mark` marks.
+    pub(super) fn lacks(&self, mark: &Mark) -> bool {
+        !self.lineage.accounts_for(mark, self.members.epoch) || self.contradicts(mark)
+    }
+
     pub(super) fn relation(&self, end: Option<End>) -> Relation {
         let Some(end) = end else { return Relation::Empty };
         match self.archiving.trail.passes_through(&end) {
@@ -132,9 +137,8 @@ impl Consensus {
         }
         // This process never asked that. Another past of it may have, if it has gone on from a snapshot.
         let is_unasked = round > archives.round();
-        let lacks =
-            |mark: &Mark| !self.lineage.accounts_for(mark, self.members.epoch) || self.contradicts(mark);
-        let heard = self.heard_in(&report, lacks).filter(|_| self.leader().is_none_or(|it| it == self.me()));
+        let heard =
+            self.heard_in(&report, Self::lacks).filter(|_| self.leader().is_none_or(|it| it == self.me()));
         if let Some(end) = holding.end() {
             self.archiving.trail.reach_back(end, self.raft.store());
         }
@@ -156,9 +160,9 @@ impl Consensus {
     }
 
     /// The mark that `report` shows another group to have heard, if this group made it and a log `lacks` it.
-    pub(super) fn heard_in(&self, report: &Report, lacks: impl Fn(&Mark) -> bool) -> Option<Mark> {
+    pub(super) fn heard_in(&self, report: &Report, lacks: impl Fn(&Self, &Mark) -> bool) -> Option<Mark> {
         let Heard { mark, signature, .. } =
-            report.heard.filter(|it| lacks(&it.mark) && !self.disowns(&it.mark))?;
+            report.heard.filter(|it| lacks(self, &it.mark) && !self.disowns(&it.mark))?;
         let digest = mark.digest(self.config.network, self.config.id.group);
         self.archives()?.public_key.signed(&digest, &signature).then_some(mark)
     }
