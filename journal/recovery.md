@@ -60,6 +60,10 @@ leader's reads pass when a later entry is archived.
 - **Two emptied archives, filled from a third that lagged, looked intact.** In the same check an override then lost 244
   acknowledged bundles with no warning. An archive that copies a log without sure logs on both others now marks it as
   unsure, on its disk, until a leader's append brings it up to that leader's commit. A recovery counts only sure logs.
+- **Old replicas served on through a gateway that the recovery could not reach.** The doubted time ended at the
+  override, so 63 singles that they told later were then called never saved. Extending the doubt when that gateway
+  returns would still deny them until then. So the recovery logs the silent gateways, and the doubt stays open until a
+  leader has fenced each, or the network file has dropped it.
 - **Old reports looked like a need for seeding** to a leader that was cut off while its followers shipped.
 - **An old bug:** a manifest with a good checksum that sent the load outside its live state was loaded and mended in
   turn for ever. The fuzzer met it once its samples changed. The node now stops.

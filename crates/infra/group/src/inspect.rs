@@ -28,7 +28,7 @@ impl Reached {
             let Ok((time_ms, place)) = wire::decode_start::<(u64, u32)>(command) else { continue };
             match (place != SAVE).then(|| wire::decode::<(u64, Command<()>)>(command)) {
                 Some(Ok((_, Command::Configure(next)))) => reached.revisions.push(next),
-                Some(Ok((_, Command::Lost { .. }))) => {}
+                Some(Ok((_, Command::Lost { .. } | Command::Unfenced(_)))) => {}
                 _ => reached.time_ms = time_ms,
             }
         }

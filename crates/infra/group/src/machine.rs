@@ -97,6 +97,8 @@ pub enum Command<C> {
         /// If not, any other id that has been alive since the last entry may be lost too.
         is_complete: bool,
     },
+    /// The gateways through which replicas from before a recovery may still be serving. Its time is not used.
+    Unfenced(Vec<u16>),
 }
 
 impl<C> Command<C> {
@@ -275,7 +277,7 @@ impl<C: RoleState> GroupMachine<C> {
         time_ms: u64,
         mut command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        if !matches!(command, Command::Configure(_) | Command::Lost { .. }) {
+        if !matches!(command, Command::Configure(_) | Command::Lost { .. } | Command::Unfenced(_)) {
             self.time_ms = time_ms;
             self.running.begin_at(time_ms);
         }
@@ -316,10 +318,11 @@ impl<C: RoleState> GroupMachine<C> {
                     self.given_up.begin(self.time_ms.saturating_sub(change.running.doubted_ms));
                 }
             }
+            Command::Unfenced(gateways) => self.given_up.unfenced = gateways,
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
                 let latest_ms = time_ms.max(change.bounds.witnessed_ms);
-                self.given_up.end(latest_ms, network.map_or(0, |it| it.max_lifetime_s));
+                network.into_iter().for_each(|network| self.given_up.end(latest_ms, network));
                 tidied = true;
             }
             Command::Close(seconds) => {

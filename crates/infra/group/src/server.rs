@@ -91,6 +91,8 @@ pub struct Server<L: Leader> {
     witnessed: Witness,
     /// That of its last recovery.
     survey: Option<Survey>,
+    /// When it next tries the gateways that a recovery did not reach.
+    fence_at_ms: u64,
     readings: Readings,
     teller: TimeTeller,
     /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
@@ -139,6 +141,7 @@ impl<L: Leader> Server<L> {
             checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
             survey: None,
+            fence_at_ms: 0,
             readings: Readings::default(),
             teller: TimeTeller::default(),
             log_ahead_ms: 0,

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use sb_protocol::{BundleId, wire};
+use sb_protocol::{BundleId, Network, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
@@ -18,12 +18,18 @@ pub fn restored_command() -> Vec<u8> {
     wire::encode(&(0u64, Command::<()>::Lost { singles: Vec::new(), is_complete: false }))
 }
 
+pub(crate) fn unfenced_command(gateways: Vec<u16>) -> Vec<u8> {
+    wire::encode(&(0u64, Command::<()>::Unfenced(gateways)))
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GivenUp {
     /// The seconds of expiry of the ids that were alive in each time.
     spans: Vec<RangeInclusive<u64>>,
     /// Where the last one begins, until a leader has logged the time at which the group has gone on.
     open_from_s: Option<u64>,
+    /// It stays open until these gateways have been fenced, or have left the network.
+    pub(crate) unfenced: Vec<u16>,
 }
 
 impl GivenUp {
@@ -33,10 +39,11 @@ impl GivenUp {
     }
 
     /// Learns that the group runs at `time_ms`. Clocks may have gone back meanwhile.
-    pub(crate) fn end(&mut self, time_ms: u64, max_lifetime_s: u32) {
-        let Some(from_s) = self.open_from_s.take() else { return };
+    pub(crate) fn end(&mut self, time_ms: u64, network: &Network) {
+        self.unfenced.retain(|gateway| network.gateways.contains(gateway));
+        let Some(from_s) = self.open_from_s.take_if(|_| self.unfenced.is_empty()) else { return };
         let now_s = time_ms.div_ceil(1000);
-        self.spans.push(from_s.min(now_s)..=from_s.max(now_s) + u64::from(max_lifetime_s));
+        self.spans.push(from_s.min(now_s)..=from_s.max(now_s) + u64::from(network.max_lifetime_s));
         if self.spans.len() > MAX_SPANS {
             let (oldest, next) = (self.spans.remove(0), &mut self.spans[0]);
             *next = *oldest.start().min(next.start())..=*oldest.end().max(next.end());

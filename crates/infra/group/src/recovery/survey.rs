@@ -9,7 +9,7 @@ use sb_host::Host;
 use sb_protocol::{Network, NodeId, wire};
 use sb_replica::Replica;
 
-use super::losses::Losses;
+use super::{given_up::unfenced_command, losses::Losses};
 use crate::{
     Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer,
     witness::{MAX_UNCHECKED_LEADS, witnesses},
@@ -93,6 +93,14 @@ impl Survey {
         self.losses.is_complete = network.ledger(group).is_none()
             || gateways.copied().map(NodeId::gateway).all(is_whole)
                 && !self.losses.may_have_shown_more(pending);
+    }
+
+    /// What the recovery is to log.
+    pub(crate) fn commands(&self, network: &Network) -> Vec<Vec<u8>> {
+        let silent =
+            network.gateways.iter().copied().filter(|&it| !self.heard.contains(&NodeId::gateway(it)));
+        let unfenced = (!self.losses.is_complete).then(|| unfenced_command(silent.collect()));
+        self.losses.commands().into_iter().chain(unfenced).collect()
     }
 
     fn ask(&self, host: &mut dyn Host, witness: NodeId) {

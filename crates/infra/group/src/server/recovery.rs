@@ -6,8 +6,12 @@ use sb_replica::{Recovery, RecoveryStep};
 
 use super::Server;
 use crate::{
-    Leader, NotedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness, recovery::survey::Survey,
+    Fence, Leader, NotedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
+    recovery::{given_up::unfenced_command, survey::Survey},
 };
+
+/// Between a leader's attempts to fence the gateways that a recovery did not reach.
+const FENCE_EVERY_MS: u64 = 500;
 
 impl<L: Leader> Server<L> {
     /// The singles that its recovery counts as lost, by id.
@@ -30,7 +34,29 @@ impl<L: Leader> Server<L> {
         })
     }
 
+    /// The gateways that it has yet to fence, if it leads.
+    fn unfenced(&self) -> &[u16] {
+        self.replica
+            .machine()
+            .filter(|_| self.is_leading())
+            .map_or(&[], |(machine, _)| &machine.given_up.unfenced)
+    }
+
+    fn fence_gateways(&mut self, host: &mut dyn Host) {
+        if self.unfenced().is_empty() || host.uptime_ms() < self.fence_at_ms {
+            return;
+        }
+        self.fence_at_ms = host.uptime_ms() + FENCE_EVERY_MS;
+        let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
+        let fence = Fence::new(signer, self.replica.generation());
+        for &gateway in self.unfenced() {
+            RecoveryMessage::AskNotes { nonce: 0, fence, page: u64::MAX }
+                .send(host, NodeId::gateway(gateway));
+        }
+    }
+
     pub(super) fn advance_recovery(&mut self, host: &mut dyn Host) {
+        self.fence_gateways(host);
         let Some(&Recovery { generation, ref step, is_loss_accepted }) = self.replica.recovery() else {
             return;
         };
@@ -45,7 +71,7 @@ impl<L: Leader> Server<L> {
         let survey = self.survey.get_or_insert_with(|| Survey::begin(host, signer, generation));
         survey.advance(host, signer.network, &self.replica, pending);
         if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
-            self.replica.finish_recovery(survey.losses.commands());
+            self.replica.finish_recovery(survey.commands(signer.network));
         }
     }
 
@@ -53,6 +79,13 @@ impl<L: Leader> Server<L> {
         let is_ready = self.replica.recovery().is_some_and(|it| it.step == RecoveryStep::Ready);
         if let RecoveryMessage::AskMarks { nonce } = message {
             self.show_marks(host, from, nonce);
+        } else if let RecoveryMessage::Notes { page, .. } = &message
+            && from.is_gateway()
+            && self.unfenced().contains(&from.number)
+            && page.fence.generation >= self.replica.generation()
+        {
+            let rest = self.unfenced().iter().copied().filter(|&it| it != from.number).collect();
+            self.replica.propose(unfenced_command(rest));
         } else if let Some(survey) = self.survey.as_mut().filter(|_| is_ready)
             && let Err(reason) = survey.hear(host, &self.newest.network, &self.replica, from, message)
         {

@@ -284,6 +284,35 @@ fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_d
 }
 
 #[test]
+fn what_old_replicas_tell_through_a_gateway_that_was_never_fenced_is_not_denied() {
+    let network = Network { max_lifetime_s: 12, ..Story::network(&CASH_AND_TICKETS) };
+    let mut story = Story::start(4, network.clone(), genesis(2, 1_000_000));
+    let sign = |story: &mut Story| {
+        story.sign(&Story::user(1), 10, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)])
+    };
+    let survivor = follower(&mut story, CASH);
+    let is_old = move |id: NodeId| id.group == CASH && id != survivor || id == NodeId::gateway(1);
+    story.lose(move |_, from, to, _| is_old(from) != is_old(to));
+    story.wait_ms(1000);
+    assert_eq!(
+        try_recovery(&mut story, survivor),
+        RecoveryStatus::NeedsConsent { lost: 0, is_complete: false }
+    );
+    assert!(story.operate(survivor, Operation::AcceptLoss));
+    story.wait_ms(20_000);
+    let signed = sign(&mut story);
+    let id = land(&mut story, 1, signed).id;
+    story.wait_ms(15_000);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+
+    story.heal();
+    story.wait_ms(10_000);
+    assert_eq!(story.ask(1, GetStatus { id }), Err(ApiError::InDoubt));
+    let later = sign(&mut story).bundle.id(&network).unwrap();
+    assert_eq!(story.status(later), Status::Unknown);
+}
+
+#[test]
 fn replicas_that_run_on_after_a_recovery_can_tell_no_client_anything() {
     let mut story = start(4);
     let survivor = follower(&mut story, CASH);
