@@ -79,13 +79,14 @@ async fn a_leader_whose_disk_hangs_is_down_and_no_change_counts_on_it() {
 #[tokio::test]
 async fn idle_nodes_notice_that_their_disks_have_stalled_and_that_they_have_recovered() {
     let fleet = lab().await;
-    let (builders, client) = (followers(&fleet, BUILDER).await, fleet.client());
+    let (mut stalled, client) = (followers(&fleet, BUILDER).await, fleet.client());
+    stalled.push(fleet.file().group(crate::ARCHIVES)[0]);
 
-    for &id in builders.iter().chain([&GATEWAY]) {
+    for &id in stalled.iter().chain([&GATEWAY]) {
         slow_disk(&fleet, id, 8_000).await;
     }
 
-    for id in &builders {
+    for id in &stalled {
         status_says(&fleet, format!("{id} is down"), "its disk has saved nothing").await;
     }
     status_says(&fleet, format!("{GATEWAY} is degraded"), "its disk has saved nothing").await;
@@ -95,7 +96,7 @@ async fn idle_nodes_notice_that_their_disks_have_stalled_and_that_they_have_reco
     })
     .await;
 
-    for &id in builders.iter().chain([&GATEWAY]) {
+    for &id in stalled.iter().chain([&GATEWAY]) {
         slow_disk(&fleet, id, 0).await;
     }
     fleet.all_is_well().await;

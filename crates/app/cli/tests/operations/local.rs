@@ -4,8 +4,9 @@ use std::path::Path;
 use std::process::Stdio;
 
 use sb_client::{Client, api};
-use sb_node::NetworkFile;
-use sb_protocol::{Bundle, Salt, Status, Step, Wallet};
+use sb_lab::local::{LocalNetwork, Shape, Site};
+use sb_node::{NetworkFile, OperatorFolder};
+use sb_protocol::{Bundle, Genesis, Salt, Status, Step, Wallet, action::kind};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -78,4 +79,19 @@ async fn up_takes_its_nodes_down_with_it_and_carries_on_next_time() {
     signal("INT", &second.id().unwrap().to_string()).await;
     assert!(second.wait().await.unwrap().success());
     assert_eq!(nodes_in(directory.path()), [""; 0]);
+}
+
+#[tokio::test]
+async fn up_gives_an_archive_to_a_network_that_has_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let site = Site::new(directory.path(), BINARY);
+    let shape = Shape { ledgers: vec![(kind::PAYMENTS, 1)], archives: Some(0), ..Shape::default() };
+    LocalNetwork::create(site.clone(), &shape, &Genesis::default()).unwrap().ready(GIVE_UP).await.unwrap();
+
+    let (_up, _, file) = up(directory.path()).await;
+
+    let admin = OperatorFolder::open(&site.operator()).unwrap().admin().unwrap();
+    let kept =
+        admin.status(file.archives.nodes().next().unwrap()).await.unwrap().role.archive.unwrap().groups;
+    assert!(file.network.groups().all(|group| kept[&group].end.is_some()), "{kept:?}");
 }

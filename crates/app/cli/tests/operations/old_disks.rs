@@ -12,8 +12,8 @@ use sb_protocol::{BundleId, NodeId, Status};
 
 use crate::fleet::Fleet;
 use crate::load::transaction;
-use crate::operators::edit;
-use crate::{PAYMENTS, eventually};
+use crate::operators::{config_of, edit};
+use crate::{PAYMENTS, TICKETING, eventually};
 
 /// The ledger has the first three hosts to itself.
 const PLACEMENT: &str = "placement = { payments-0 = ['h0', 'h1', 'h2'], ticketing-0 = ['h3', 'h4', 'h5'], \
@@ -114,10 +114,8 @@ async fn a_ledger_whose_witnesses_are_all_gone_goes_on_by_the_operators_word() {
 }
 
 #[tokio::test]
-async fn an_override_does_not_choose_between_two_histories_by_their_logs() {
-    let mut fleet = Fleet::found(3).await;
-    let network = fleet.file().network.name;
-    let pay = async |fleet: &Fleet| fleet.client().send_and_wait(transaction(network, PAYMENTS, false)).await;
+async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_replica_has() {
+    let (mut fleet, mut last) = (Fleet::found(3).await, None);
     let nodes = |fleet: &Fleet, host| fleet.path(&format!("machine-{host}/nodes"));
     stop(&mut fleet, 0..3).await;
     (0..3).for_each(|host| copy(nodes(&fleet, host), fleet.path(&format!("backup-{host}"))));
@@ -127,14 +125,14 @@ async fn an_override_does_not_choose_between_two_histories_by_their_logs() {
         (0..3).for_each(|host| fleet.start(host, ""));
         fleet.all_is_well().await;
         for _ in 0..payments {
-            pay(&fleet).await.unwrap();
+            last = Some(fleet.pay(false).await);
         }
         stop(&mut fleet, 0..3).await;
         copy(data(&fleet, 0), fleet.path(history));
     }
     copy(fleet.path("first"), data(&fleet, 0));
     (0..3).for_each(|host| fleet.start(host, ""));
-    let replicas = eventually("the ledger stops", async || {
+    eventually("the ledger stops", async || {
         let replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
         let stopped: Vec<_> =
             replicas.filter(|it| it.id.group == PAYMENTS && it.stoppage.is_some()).collect();
@@ -142,12 +140,36 @@ async fn an_override_does_not_choose_between_two_histories_by_their_logs() {
     })
     .await;
 
-    let newest = replicas.iter().map(|it| it.sound_end).max().unwrap();
-    for replica in replicas.iter().filter(|it| it.sound_end < newest) {
-        let refusal =
-            fleet.run_admin(&format!("override {} --accept-data-loss", replica.id)).await.unwrap_err();
-        assert!(refusal.contains("two histories") && !refusal.contains("choose it"), "{refusal}");
-    }
+    fleet.run_admin("override payments-0/0").await.unwrap();
+
+    fleet.assert_applied(last.unwrap()).await;
+    fleet.pay(true).await;
+}
+
+/// Each machine is put back from copies that were made at different times: the ticketing ledger's are the latest.
+#[tokio::test]
+async fn status_advises_a_restore_and_no_override_if_the_archives_have_gone_back_too() {
+    let mut fleet = Fleet::found(3).await;
+    let mut older = fleet.file().members();
+    older.retain(|id| id.group != TICKETING);
+    let disks: Vec<_> = older.into_iter().map(|id| config_of(&fleet, id).with_file_name("data")).collect();
+    stop(&mut fleet, 0..3).await;
+    disks.iter().for_each(|disk| copy(disk.clone(), disk.with_extension("copy")));
+    (0..3).for_each(|host| fleet.boot(host, ""));
+    fleet.all_is_well().await;
+    fleet.pay(true).await;
+    stop(&mut fleet, 0..3).await;
+    disks.iter().for_each(|disk| copy(disk.with_extension("copy"), disk.clone()));
+    (0..3).for_each(|host| fleet.boot(host, ""));
+
+    let advice = async || fleet.run("status").await.err().filter(|said| said.contains("from its archives: "));
+    let said = eventually("status has seen the loss", advice).await;
+
+    assert!(said.contains("superbuilder restore") && !said.contains("admin override"), "{said}");
+    let before = fleet.file();
+    let refusal = fleet.run_admin("override builder-0/0 --accept-data-loss").await.unwrap_err();
+    assert!(refusal.contains("superbuilder restore"), "{refusal}");
+    assert_eq!(fleet.file(), before);
 }
 
 /// Copies the machines of hosts 0 to 2, and these other `folders`, while nothing runs.
@@ -202,7 +224,8 @@ async fn finish_does_not_revoke_the_voters_of_a_network_that_was_put_back() {
 async fn finish_revokes_no_voter_during_an_outage_of_a_network_that_was_put_back() {
     let mut fleet = put_back_after(replace_two).await;
     stop(&mut fleet, [1, 2]).await;
-    let none_serves = async || fleet.statuses().await.iter().all(|it| it.id.is_gateway() || !it.role.ready);
+    let none_serves =
+        async || fleet.statuses().await.iter().all(|it| it.role.replica.is_none() || !it.role.ready);
     eventually("no group serves", async || none_serves().await.then_some(())).await;
 
     let output = fleet.run("admin finish --patience-s 5").await.unwrap_err();

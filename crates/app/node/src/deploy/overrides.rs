@@ -49,9 +49,36 @@ impl Deployment {
         let group = chosen.group;
         let is_given_out = self.estate.numbers.get(&group).is_some_and(|&count| chosen.number < count);
         ensure!(self.file.is_replica(chosen) && is_given_out, "there is no replica {chosen}");
-        if is_led(self.answers.iter().filter(|status| status.id.group == group)) {
-            return self.carry_on(request);
-        }
+        let has_recovered = !self.is_led(group) && {
+            self.begin_override(request).await?;
+            // Other groups can be recovered at the same time.
+            self.lock = None;
+            self.recover(request, consent).await?
+        };
+        persist(patience, async || {
+            self.lock = None;
+            *self = Self::take_turn(self.operator.clone())?;
+            self.survey().await?;
+            self.conclude_overrides()?;
+            let is_open = self.estate.overriding.contains_key(&group);
+            let must_wait = if self.leader(group).is_some() {
+                is_open && has_recovered
+            } else {
+                is_open || has_recovered
+            };
+            self.lock.take_if(|_| must_wait);
+            Ok(must_wait.then(|| format!("the replica that has recovered {group} to lead")))
+        })
+        .await?;
+        self.carry_on(request)
+    }
+
+    fn is_led(&self, group: Name) -> bool {
+        is_led(self.answers.iter().filter(|status| status.id.group == group))
+    }
+
+    async fn begin_override(&mut self, request: Override<'_>) -> Result<()> {
+        let chosen @ NodeId { group, .. } = request.chosen;
         ensure!(
             self.file.nodes.contains_key(&chosen),
             "{chosen} has been revoked. Choose a replica that {group} still has, or give it a new one with \
@@ -62,24 +89,7 @@ impl Deployment {
         self.save()?;
         // The recovery must know every archive and gateway, and they must let the chosen replica in.
         self.publish(&self.admin()?, self.file.members()).await;
-
-        // Other groups can be recovered at the same time.
-        self.lock = None;
-        self.recover(request, consent).await?;
-        persist(patience, async || {
-            *self = Self::take_turn(self.operator.clone())?;
-            ensure!(self.file.nodes.contains_key(&chosen), "another command has revoked {chosen}");
-            if !self.estate.overriding.contains_key(&group) {
-                return Ok(None);
-            }
-            self.survey().await?;
-            self.conclude_overrides()?;
-            let is_open = self.estate.overriding.contains_key(&group);
-            self.lock.take_if(|_| is_open);
-            Ok(is_open.then(|| format!("{chosen} to lead")))
-        })
-        .await?;
-        Ok(chosen)
+        Ok(())
     }
 
     /// Returns the replica of `group` on `host`, which is first given a new and empty one if it has none.
@@ -89,8 +99,7 @@ impl Deployment {
         if let Some(present) = self.nodes_on(self.host(host)?).into_iter().find(|id| id.group == group) {
             return Ok(present);
         }
-        let replicas = self.answers.iter().filter(|status| status.id.group == group);
-        ensure!(!is_led(replicas), "{group} has a leader, and needs no override");
+        ensure!(!self.is_led(group), "{group} has a leader, and needs no override");
         self.check_recoverable(group)?;
         // They get every file first, so the survey has then shown that this folder knows every number in use.
         let set = self.file.archives.serving(group).expect("that has just been checked").name;
@@ -124,7 +133,7 @@ impl Deployment {
         self.estate.overriding.get(&id.group).is_some_and(|intent| intent.chosen.contains(&id))
     }
 
-    /// Does what is left of an earlier override of a group that has a leader again.
+    /// Does what is left of an override once its group has a leader.
     fn carry_on(&mut self, request: Override) -> Result<NodeId> {
         let group = request.chosen.group;
         let is_growing = self.file.starting.iter().any(|id| id.group == group);

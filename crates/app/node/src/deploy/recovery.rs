@@ -24,13 +24,14 @@ pub struct LostSingles {
 impl Deployment {
     /// Waits until `chosen` has logged a new generation. If that may lose singles, it goes on only once `consent` has
     /// passed. A replica forgets an unfinished recovery when it restarts, and is then asked again.
+    /// Returns `false` if the group has got a leader in another way.
     pub(super) async fn recover(
         &self,
         Override { chosen, forged, patience, .. }: Override<'_>,
         mut consent: impl FnMut(&LostSingles) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (admin, group) = (self.admin()?, chosen.group);
-        let mut asked_run = None;
+        let (mut asked_run, mut has_recovered, mut has_met_rival) = (None, true, false);
         persist(patience, async || {
             let Ok(own) = admin.status(chosen).await else {
                 return Ok(Some(self.how_to_start(chosen).unwrap_or(format!("{chosen} to answer"))));
@@ -38,6 +39,13 @@ impl Deployment {
             let awaited = match own.role.recovery.as_ref().filter(|_| asked_run == Some(own.run)) {
                 Some(RecoveryStatus::Done { .. }) => return Ok(None),
                 Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
+                // A replica that an earlier command had chosen may have overtaken it.
+                Some(RecoveryStatus::Refused(_))
+                    if !has_met_rival && self.file.group(group).iter().any(|&id| id != chosen && self.is_chosen(id)) =>
+                {
+                    (asked_run, has_met_rival) = (None, true);
+                    format!("{chosen} to begin again")
+                }
                 Some(RecoveryStatus::Refused(reason)) => bail!(
                     "{chosen} refuses to recover {group}: {reason}. If the archives lack part of the log, and no newer \
                      disk can be started, stop every host and use `superbuilder restore`"
@@ -52,8 +60,10 @@ impl Deployment {
                 // It has finished and restarted, or its answer to the request was lost.
                 None if own.leads_alone_after_a_recovery() => return Ok(None),
                 None => {
-                    let peers = self.peers_of(&admin, chosen).await;
-                    ensure!(!is_led(peers.iter().chain([&own])), "{group} has a leader, and needs no override");
+                    if is_led(self.peers_of(&admin, chosen).await.iter().chain([&own])) {
+                        has_recovered = false;
+                        return Ok(None);
+                    }
                     let begin = async {
                         for &lead in forged {
                             admin.operate(chosen, Operation::CallForged(lead)).await?;
@@ -71,7 +81,8 @@ impl Deployment {
             };
             Ok(Some(awaited))
         })
-        .await
+        .await?;
+        Ok(has_recovered)
     }
 
     async fn peers_of(&self, admin: &Admin, id: NodeId) -> Vec<NodeStatus> {
