@@ -36,6 +36,10 @@ The old archive is revoked at once. The new one gets its certificate only when t
 
 A first rule allowed a replacement only while both other archives served. That made two dead archives, or a dead lone one, impossible to replace, although every group still had its whole log. It is now also allowed while all the set's groups serve.
 
+A second first rule refused a whole `replace-host` if its archive could not be spared. An older test showed that this held up the host's other nodes, so such an archive is now left behind, as a replica is.
+
+One cost remains. While a new archive is awaited, a restart of another stops bundles until the new one runs or the operator vouches. Replicas do not wait in that case, because a new replica cannot vote until the file lists it.
+
 ## Placement
 
 Archives are placed after all other nodes, so a description from before them gives the other nodes the same hosts and ports. Such a description may list each host's roles, and then no host has `archive`. So where fewer than three have it, the hosts that run replicas are used.

@@ -1,7 +1,8 @@
 //! What `superbuilder status` advises for the groups that cannot serve. No one node knows enough to say.
 
-use sb_node::NetworkFile;
 use sb_node::admin::{NodeStatus, RecoveryStatus, ReplicaStatus, Standing};
+use sb_node::deploy::Deployment;
+use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{ArchiveSet, Name, NodeId};
 
 /// How a group that has no leader can come back.
@@ -19,7 +20,7 @@ enum Remedy {
 }
 
 /// A line for each group or set of archives that needs its operator, given the `answers` of the nodes.
-pub(crate) fn advice(file: &NetworkFile, answers: &[&NodeStatus]) -> Vec<String> {
+pub(crate) fn advice(operator: &OperatorFolder, file: &NetworkFile, answers: &[&NodeStatus]) -> Vec<String> {
     let survey = Survey { file, answers };
     let (led, leaderless): (Vec<Name>, _) =
         file.network.groups().partition(|&group| survey.of(group).any(|it| it.role.leading || it.role.ready));
@@ -27,6 +28,10 @@ pub(crate) fn advice(file: &NetworkFile, answers: &[&NodeStatus]) -> Vec<String>
     // A restore takes every group back, so no override is of use then.
     let needs_restore = remedies.iter().any(|(_, remedy)| matches!(remedy, Remedy::Restore(_)));
     let for_groups = remedies.into_iter().map(|(group, remedy)| match remedy {
+        Remedy::Override(_) | Remedy::Restore(_) if !Deployment::exists(operator) => format!(
+            "{group} cannot serve: start its replicas on their own disks. Only a network that `init` has laid out \
+             can be recovered from its archives"
+        ),
         Remedy::Override(node) if !needs_restore => format!(
             "{group} cannot serve. Unless its replicas can be started on their own disks, recover it from the \
              archives: `superbuilder admin override {} --grow`",

@@ -70,7 +70,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
         .chain(unfinished(&file))
-        .chain(advice(&file, &Vec::from_iter(statuses.values().flatten())))
+        .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
     if arguments.format.json {
         let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
@@ -138,7 +138,7 @@ fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Optio
             Health::Down(why) => Some(format!("is down: {why}")),
             Health::Degraded(why) => Some(format!("is degraded: {why}")),
             Health::Good if *revision != file.network.revision => {
-                Some(format!("runs on revision {revision}"))
+                Some(format!("runs on revision {revision}: run `superbuilder admin finish`"))
             }
             Health::Good => (role.leading && role.committed != Some(file.revision()))
                 .then(|| format!("has not committed revision {revision}")),

@@ -24,14 +24,17 @@ impl Node {
 impl Hosted for Archive {
     fn status(&self, _: &dyn Host) -> RoleStatus {
         let status = self.status();
+        // A set has three archives at most, so this one is part of no majority. It may have been revoked.
+        let is_cut_off = status.silent_peers.len() > 1;
         let health = match (status.is_serving, status.troubles.join("; ")) {
             (false, troubles) => Health::Down(troubles),
+            _ if is_cut_off => Health::Down("it hears no other archive of its set".into()),
             (true, troubles) if troubles.is_empty() => Health::Good,
             (true, troubles) => Health::Degraded(troubles),
         };
         RoleStatus {
             health,
-            ready: status.is_serving,
+            ready: status.is_serving && !is_cut_off,
             leading: false,
             term: 0,
             gauges: gauges(&status),

@@ -73,7 +73,7 @@ async fn a_dead_machine_is_replaced() {
 
 #[tokio::test]
 async fn groups_grow_from_three_replicas_to_five() {
-    let mut fleet = Fleet::found(3).await;
+    let mut fleet = found_with_archives_apart(3, "").await;
     let load = Load::start(fleet.client()).await;
     assert!(fleet.run_admin("grow payments-0 --replicas 5").await.unwrap_err().contains("too few"));
     for host in [3, 4] {
@@ -206,9 +206,12 @@ async fn an_override_revives_a_group_that_has_lost_its_majority() {
     let stepped_down =
         async || fleet.statuses().await.iter().all(|status| !status.role.leading).then_some(());
     eventually("the lone leaders step down", stepped_down).await;
-    for survivor in &survivors {
-        // One of the gateways is gone, so a ledger cannot know that it loses nothing.
-        fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
+    // One of the gateways is gone, so a ledger cannot know that it loses nothing.
+    let commands = survivors
+        .iter()
+        .map(|id| tokio::spawn(fleet.run_admin(&format!("override {id} --accept-data-loss"))));
+    for (survivor, command) in survivors.iter().zip(Vec::from_iter(commands)) {
+        command.await.unwrap().unwrap();
         assert_eq!(fleet.voters(survivor.group).await, [survivor.number]);
     }
     load.flows().await;

@@ -8,6 +8,7 @@ use sb_protocol::{Name, Network, Refusal, SignedBundle, Status};
 
 use crate::fleet::Fleet;
 use crate::load::{Load, transaction};
+use crate::operators::found;
 use crate::{BUILDER, PAYMENTS, eventually};
 
 const NEW_BUILDER: Name = Name::new("builder-1");
@@ -52,7 +53,9 @@ async fn bundle_for(home: Name, network: &Network) -> SignedBundle {
 
 #[tokio::test]
 async fn what_an_old_builder_group_saved_unawares_stays_its_own() {
-    let fleet = Fleet::found(4).await;
+    // An archive that had heard of the new group would tell the old one.
+    let hosts = "['h0', 'h1', 'h2']";
+    let fleet = found(4, 3, &format!("placement = {{ builder-0 = {hosts}, archive-0 = {hosts} }}")).await;
     let load = Load::start(fleet.client()).await;
     let builders_hosts: Vec<u8> =
         fleet.file().group(BUILDER).into_iter().map(|id| fleet.host_of(id)).collect();

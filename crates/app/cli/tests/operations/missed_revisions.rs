@@ -117,6 +117,12 @@ async fn a_restart_while_a_new_machine_is_awaited_stops_no_group() {
 
     fleet.stop(1).await;
     fleet.start(1, "");
+    // A replica needs no such word, but an archive that has restarted waits for both others.
+    eventually("both archives answer", async || {
+        (fleet.statuses().await.iter().filter(|it| it.role.archive.is_some()).count() == 2).then_some(())
+    })
+    .await;
+    fleet.run_admin("vouch archive-0 --no-disk-is-old").await.unwrap();
     load.flows().await;
 
     fleet.start(2, "");

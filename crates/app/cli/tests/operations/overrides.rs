@@ -59,6 +59,9 @@ async fn one_command_brings_back_a_group_that_has_lost_every_disk_under_load() {
         fleet.run_admin(&format!("override {group}/1 --grow")).await.unwrap();
 
         assert_eq!(fleet.voters(group).await, [1, 3, 4]);
+        assert!(
+            fleet.run_admin(&format!("override {group}/1")).await.unwrap_err().contains("needs no override")
+        );
         load.flows().await;
     }
     load.check().await;
@@ -150,12 +153,16 @@ async fn an_override_can_be_killed_at_any_time_and_repeated_on_any_replica() {
         PAYMENTS_HOSTS.into_iter().for_each(|host| fleet.ship(host));
         let command = fleet.run_admin(&format!("override payments-0/{} --grow", attempt % 3));
         if let Ok(output) = tokio::time::timeout(Duration::from_millis(20 * attempt), command).await {
-            output.unwrap();
+            // The last one may have been killed when there was nothing left to do.
+            assert!(
+                output.as_ref().err().is_none_or(|said| said.contains("needs no override")),
+                "{output:?}"
+            );
             break;
         }
     }
 
-    assert_eq!(fleet.voters(PAYMENTS).await.len(), 3);
+    eventually("it has three voters", async || (fleet.voters(PAYMENTS).await.len() == 3).then_some(())).await;
     fleet.all_is_well().await;
     Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
 }

@@ -38,7 +38,10 @@ impl Deployment {
         let old_nodes = self.nodes_on(host);
         let serves = |group| !self.file.founding.contains(&group) && self.has_majority(group, None);
         let (replaced, staying): (Vec<NodeId>, Vec<NodeId>) =
-            old_nodes.iter().partition(|&&id| !self.file.is_replica(id) || serves(id.group));
+            old_nodes.iter().partition(|&&id| match self.file.archives.named(id.group) {
+                Some(set) => self.can_spare_archive(set, id),
+                None => id.is_gateway() || serves(id.group),
+            });
         replaced.iter().try_for_each(|&old| self.check_spared(old))?;
         // At the old address, the new machine would be given a replica that stays, under the same number.
         let is_refused = address.is_none() || !replaced.iter().any(|&id| self.file.is_replica(id));
@@ -116,6 +119,8 @@ impl Deployment {
     pub(super) fn way_on(&self, group: Name) -> &'static str {
         if self.file.founding.contains(&group) {
             "start its replicas, or withdraw it"
+        } else if self.file.archives.named(group).is_some() {
+            "start its other archives, or vouch for them"
         } else {
             "start its replicas on their own disks, or override it"
         }

@@ -168,6 +168,11 @@ impl Deployment {
         Ok(deployment)
     }
 
+    /// Whether `operator` is the folder of a deployment, and not that of a local network, which cannot be changed.
+    pub fn exists(operator: &OperatorFolder) -> bool {
+        operator.path().join(ESTATE).exists()
+    }
+
     /// The deployment that `operator` is the folder of, unless the running nodes have gone beyond it.
     pub async fn open(operator: OperatorFolder) -> Result<Self> {
         let mut deployment = Self::take_turn(operator)?;

@@ -136,11 +136,11 @@ impl Deployment {
     /// Does what is left of an override once its group has a leader.
     fn carry_on(&mut self, request: Override) -> Result<NodeId> {
         let group = request.chosen.group;
-        let is_growing = self.file.starting.iter().any(|id| id.group == group);
+        let is_unfinished =
+            self.file.starting.iter().chain(self.estate.leaving.keys()).any(|id| id.group == group);
         let recovered = self.leader(group).filter(|leader| {
             let was_overridden = self.estate.sizes.contains_key(&group);
-            leader.leads_alone_after_a_recovery()
-                || was_overridden && (is_growing || leader.role.recovery.is_some())
+            leader.leads_alone_after_a_recovery() || was_overridden && is_unfinished
         });
         let Some(leader) = recovered else { bail!("{group} has a leader, and needs no override") };
         let id = leader.id;
