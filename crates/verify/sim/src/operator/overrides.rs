@@ -173,6 +173,11 @@ impl Override {
                     return Some(chosen);
                 }
             }
+            (Some(RecoveryStatus::Refused(reason)), _) if reason.contains("on an empty disk") => {
+                world.switch_off(chosen);
+                world.node(chosen).disk.wipe();
+                world.bring_back(chosen);
+            }
             (recovery, _) => {
                 if let Some(RecoveryStatus::Refused(reason)) = recovery
                     && reason.contains("restore")

@@ -1,6 +1,6 @@
 //! A group is overridden on a replica whose old blocks, statuses or links are damaged or missing.
 
-use sb_group::Message;
+use sb_group::{Message, RecoveryStatus};
 use sb_host::{Bytes, Disk};
 use sb_protocol::{NodeId, wire};
 use sb_replica::{Operation, archive::ToArchive};
@@ -8,7 +8,7 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats, is_certificate, is_offer,
-    machines::{kill, kill_peers},
+    machines::{boot, kill, kill_peers},
     messages::is_vote,
     sale::{Sale, fall_behind, is_sold, landed},
 };
@@ -93,6 +93,33 @@ fn history_that_neither_the_survivor_nor_the_archives_checkpoint_has_is_made_aga
             _ => bytes,
         });
     });
+}
+
+/// It could keep either its state or the archived blocks, and not both.
+#[test]
+fn an_override_is_refused_on_a_state_that_is_ahead_of_the_archives_and_lacks_its_history() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(300);
+    let (story, survivor) = (&mut sale.story, NodeId { group: TICKETS, number: 2 });
+    kill(story, &[Story::ARCHIVES]);
+    story.wait_ms(100_000);
+    story.kill(survivor);
+    story.wipe(survivor);
+    story.boot(survivor);
+    story.wait_for("the state", |story| story.replica(survivor).is_some_and(|it| it.lacks_history));
+    kill_peers(story, survivor);
+    boot(story, &[Story::ARCHIVES]);
+    story.wait_ms(3000);
+
+    story.begin_recovery(survivor);
+    let status = story.await_recovery(survivor);
+    assert!(matches!(&status, RecoveryStatus::Refused(why) if why.contains("empty disk")), "{status:?}");
+
+    story.kill(survivor);
+    story.wipe(survivor);
+    story.boot(survivor);
+    sale.override_on(survivor, 3000);
+    sale.assert_whole();
 }
 
 /// The survivor has got the old purchases from the archives, at an earlier override.

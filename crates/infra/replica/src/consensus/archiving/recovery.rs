@@ -394,10 +394,17 @@ impl Consensus {
         let must_remake_frames = self.local.lacks_frames
             && self.local.checkpoint.index() > holding.checkpoint
             && started_over_in.is_none()
-            && holding.end().is_some_and(|end| end.index() >= self.log().base().index);
+            && relation != Relation::Empty;
+        let has_gap = holding.end().is_some_and(|end| end.index() < self.log().base().index);
         let lacks_state = self.local.absence.is_some() || is_state_doubted;
         if lacks_state && relation == Relation::Empty {
             self.refuse_for_no_log();
+        } else if must_remake_frames && has_gap && !has_parted && !lacks_state {
+            self.refuse_recovery(
+                "its state is ahead of the archives' log, but lacks some history. Start a replica that has it, or \
+                 override one on an empty disk, which may lose singles"
+                    .into(),
+            );
         } else if has_parted
             || lacks_state
             || is_far_behind
