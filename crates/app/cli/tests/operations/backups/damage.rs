@@ -39,7 +39,8 @@ async fn a_backup_with_any_file_altered_cut_short_or_missing_is_refused_and_noth
 #[tokio::test]
 async fn a_later_backup_writes_again_what_an_earlier_one_has_lost() {
     let fleet = Fleet::found(3).await;
-    let harms: [(fn(&mut Vec<u8>), _, _); 3] = [
+    type Harm = fn(&mut Vec<u8>);
+    let harms: [(Harm, _, _); 3] = [
         (|bytes| bytes.clear(), "safe/objects", "backup safe"),
         (|bytes| bytes.reverse(), "safe/objects", "backup safe --verify"),
         (|bytes| bytes.reverse(), "safe/manifests", "backup safe"),
