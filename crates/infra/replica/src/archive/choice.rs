@@ -30,9 +30,14 @@ pub fn choose(holdings: &[Holding], end_at: impl Fn(usize, u64) -> Option<End>) 
     let (mut extensions, mut questions) = (Vec::new(), Vec::new());
     for (count, &(long, long_end)) in logs.iter().enumerate() {
         for &(short, end) in &logs[count + 1..] {
+            // If the two longest agree, either speaks for both. The other may be damaged where it would be asked.
+            let (first, second) = (logs[0].0, logs[1].0);
+            let is_before_one = end.index() < holdings[first].first.max(holdings[second].first);
+            let may_agree =
+                extensions.contains(&(first, second)) || questions.contains(&(first, logs[1].1.index()));
             let found = if end.index() == long_end.index() {
                 Some(long_end)
-            } else if end.index() < holdings[long].first {
+            } else if end.index() < holdings[long].first || is_before_one && may_agree {
                 // A log begins at a checkpoint that was archived or seeded, so what ends earlier cannot rival it.
                 Some(end)
             } else {
@@ -106,5 +111,17 @@ mod tests {
         assert_eq!(choose(&holdings, |_, _| None), Choice::Ask(vec![(0, 2)]));
         holdings[0].first = 3;
         assert_eq!(choose(&holdings, |_, _| None), Choice::Take(0));
+    }
+
+    #[test]
+    fn a_log_is_not_asked_what_one_that_agrees_with_it_has_left_behind() {
+        let mut holdings = ["abcde", "abcd", "ab"].each_ref().map(holding);
+        holdings[1].first = 3;
+        assert_eq!(choose(&holdings, |_, _| None), Choice::Ask(vec![(0, 4)]));
+        assert_eq!(choose(&holdings, |_, index| (index == 4).then(|| end("abcd"))), Choice::Take(0));
+        assert_eq!(
+            choose(&holdings, |_, index| (index == 4).then(|| end("axyz"))),
+            Choice::Ask(vec![(0, 2)])
+        );
     }
 }
