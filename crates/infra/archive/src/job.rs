@@ -45,6 +45,8 @@ pub(crate) enum News {
     Scrubbed(Vec<FrameRange>),
     /// Frames that replace damaged ones are durable. The answers left these out.
     Repaired(Vec<FrameRange>),
+    /// These checkpoints have intact frames that are not the ones that their group has signed.
+    Falsified(Vec<CheckpointFile>),
 }
 
 pub(crate) fn spawn(

@@ -73,6 +73,11 @@ impl Group {
             return;
         }
         let asker = self.intake.askers.remove(&from.number).filter(|it| it.incarnation == incarnation);
+        if asker.is_none() {
+            // It has started anew, perhaps on a disk of another history.
+            self.intake.shipper.take_if(|it| *it == from.number);
+            self.fetcher.last_source.take_if(|it| *it == from);
+        }
         let mut asker = asker.unwrap_or(Asker { incarnation, ..Asker::default() });
         // Appends may overtake each other. But the rounds of a replica that goes on from a snapshot really do fall.
         asker.round = if matches!(request, Request::Append { .. }) { asker.round.max(round) } else { round };

@@ -191,7 +191,11 @@ impl Group {
             News::Repaired(unserved) => {
                 self.fetcher.hashes.clear();
                 self.repair.repaired(unserved);
+                if self.repair.frames.ranges_left() == 0 {
+                    self.check_signatures(context);
+                }
             }
+            News::Falsified(files) => files.into_iter().for_each(|file| self.lose_checkpoint(context, file)),
         }
     }
 

@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use sb_host::{Lane, Point};
 use sb_protocol::NodeId;
-use sb_replica::{Download, archive::Wanted};
+use sb_replica::{Checkpoint, Download, archive::Wanted};
 use sb_store::{FrameRange, fetch};
 
 use super::{Group, Ticket};
@@ -90,6 +90,23 @@ impl Group {
         let rest_ms = if self.repair.unscrubbed.is_some() { SCRUB_REST_MS } else { SCRUB_EVERY_MS };
         self.repair.scrub_at_ms = context.now_ms + rest_ms;
         self.lose_frames(context, damaged);
+        if self.repair.unscrubbed.is_none() {
+            self.check_signatures(context);
+        }
+    }
+
+    /// A frame does not show which history it is of, so a repair may have brought one of another.
+    pub(super) fn check_signatures(&self, context: &mut Context) {
+        let (key, files) = (self.key, Vec::from_iter(self.kept.checkpoints.iter().map(|it| it.file)));
+        context.spawn(Lane::Store, move |disk| {
+            let mut falsified = Vec::new();
+            for file in files {
+                let checkpoint = file.read(disk)?.and_then(|(_, manifest)| Checkpoint::new(manifest).ok());
+                let is_signed = checkpoint.and_then(|it| it.is_signed(&key, &file.store(disk)).ok());
+                falsified.extend((is_signed == Some(false)).then_some(file));
+            }
+            Ok(News::Falsified(falsified))
+        });
     }
 
     pub(super) fn advance_repair(&mut self, context: &mut Context) {

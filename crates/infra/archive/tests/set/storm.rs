@@ -21,6 +21,8 @@ struct Storm {
     generation: u64,
     /// The archive that has lost data, until it is whole again.
     weak: Option<NodeId>,
+    /// Whether all writers are one replica, whose disk is put back and forth.
+    is_one_replica: bool,
 }
 
 impl Storm {
@@ -28,11 +30,15 @@ impl Storm {
         *ALL.choose(&mut self.world.random).unwrap()
     }
 
+    fn speak_as(&mut self, writer: usize) {
+        self.world.speaker = if self.is_one_replica { 0 } else { writer as u16 };
+    }
+
     fn write(&mut self, writer: usize) {
         let (letter, count) =
             (self.world.random.random_range('a'..='z'), self.world.random.random_range(1..12));
         self.writers[writer] = self.writers[writer].with(letter, count);
-        self.world.speaker = writer as u16;
+        self.speak_as(writer);
         for _ in 0..2 {
             let (to, history) = (self.archive(), &self.writers[writer]);
             let Some(holding) = self.world.ask(to, Request::Report).map(|it| it.holding) else { continue };
@@ -120,7 +126,7 @@ impl Storm {
             16 => self.world.cut_off.clear(),
             17 => {
                 let writer = self.world.random.random_range(writers.saturating_sub(2)..writers);
-                self.world.speaker = writer as u16;
+                self.speak_as(writer);
                 self.world.offer(CASH, self.writers[writer].offer());
             }
             _ => {
@@ -131,10 +137,18 @@ impl Storm {
     }
 }
 
-fn weather(seed: u64) {
+fn weather(seed: u64, is_one_replica: bool) {
     let (world, start) = World::seeded(seed);
     let (archived, last_reports) = (start.end(), Default::default());
-    let mut storm = Storm { world, writers: vec![start], archived, last_reports, generation: 0, weak: None };
+    let mut storm = Storm {
+        world,
+        writers: vec![start],
+        archived,
+        last_reports,
+        generation: 0,
+        weak: None,
+        is_one_replica,
+    };
     (0..150).for_each(|_| storm.step());
     storm.world.cut_off.clear();
     storm.world.wait_ms(5000);
@@ -149,13 +163,24 @@ fn weather(seed: u64) {
 }
 
 mod slow {
-    /// `ARCHIVE_SEEDS=5000` runs more.
-    #[test]
-    fn no_recovery_loses_what_was_archived() {
+    /// `ARCHIVE_SEEDS=5000` runs more. The last four have failed once.
+    fn weather_all(is_one_replica: bool) {
         let seeds = std::env::var("ARCHIVE_SEEDS").map_or(60, |count| count.parse().unwrap());
         let failed = Vec::from_iter(
-            (0..seeds).filter(|&seed| std::panic::catch_unwind(|| super::weather(seed)).is_err()),
+            (0..seeds)
+                .chain([371, 1272, 1507, 1730])
+                .filter(|&seed| std::panic::catch_unwind(|| super::weather(seed, is_one_replica)).is_err()),
         );
         assert_eq!(failed, [0; 0]);
+    }
+
+    #[test]
+    fn no_recovery_loses_what_was_archived() {
+        weather_all(false);
+    }
+
+    #[test]
+    fn nor_does_one_on_a_replica_that_also_speaks_from_the_histories_that_were_given_up() {
+        weather_all(true);
     }
 }
