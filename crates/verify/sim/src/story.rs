@@ -528,7 +528,8 @@ impl Story {
     /// Panics if an outcome has changed. Only a single that was told unprotected may end as `lost` after all.
     #[track_caller]
     fn hear_status(&mut self, id: BundleId, status: Status) {
-        let is_lost = matches!(status, Status::Failed(failure) if failure.reason == Reason::Lost);
+        let is_lost = id.single_on().is_some()
+            && matches!(status, Status::Failed(failure) if failure.reason == Reason::Lost);
         if let Some(&told) = self.outcomes.get(&id).filter(|_| !is_lost && status != Status::Pruned) {
             assert_eq!(status, told, "{id} was told differently before");
         }

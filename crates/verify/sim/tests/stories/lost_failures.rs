@@ -33,7 +33,7 @@ fn a_void_bundle_stays_failed_after_an_override_whether_or_not_a_ledger_had_sett
         let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
         story.ask(0, Cancel { cancellation }).unwrap();
         story.wait_ms(12_000);
-        assert!(matches!(story.status(id), Status::Failed(_)));
+        assert_eq!(story.tally(&[id]), [("cancelled", 1)].into());
         override_on(&mut story, survivor);
         assert_eq!(ending(&mut story, id, [CASH, TICKETS]), ([false; 2], false));
     }

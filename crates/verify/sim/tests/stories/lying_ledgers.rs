@@ -17,10 +17,19 @@ use crate::{
 
 /// For `duration_ms`, the `liars` tell the builder group that they know nothing of whatever it asks.
 fn deny_everything_for(story: &mut Story, liars: &'static [Name], duration_ms: u64) {
+    deny_and_lose_for(story, liars, duration_ms, |_| false);
+}
+
+fn deny_and_lose_for(
+    story: &mut Story,
+    liars: &'static [Name],
+    duration_ms: u64,
+    is_lost: fn(Option<&Message>) -> bool,
+) {
     let lies = Rc::new(RefCell::new(Vec::new()));
     let (told, mut serials) = (lies.clone(), Vec::new());
     story.lose(move |_, from, to, message| {
-        let Some(&Message::Answer { serial, stamp, .. }) = message else { return false };
+        let Some(&Message::Answer { serial, stamp, .. }) = message else { return is_lost(message) };
         let is_caught = liars.contains(&from.group) && to.group == BUILDER && !serials.contains(&serial);
         if is_caught {
             serials.push(serial);
@@ -165,7 +174,7 @@ fn a_committed_bundle_lands_though_all_its_ledgers_deny_it_after_an_override() {
     kill_all_but(&mut story, survivor);
     kill(&mut story, &[FEES]);
     story.begin_recovery(survivor);
-    deny_everything_for(&mut story, &[CASH, TICKETS], 3000);
+    deny_and_lose_for(&mut story, &[CASH, TICKETS], 3000, is_certificate);
     story.lose(|_, _, _, message| is_certificate(message));
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
     story.wait_ms(1000);

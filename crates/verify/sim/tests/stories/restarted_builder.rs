@@ -323,7 +323,7 @@ fn pass_the_lead(story: &mut Story) {
     story.wait_ms(100);
 }
 
-fn outlast_the_remembered_leads(story: &mut Story) {
+pub(crate) fn outlast_the_remembered_leads(story: &mut Story) {
     (0..130).for_each(|_| pass_the_lead(story));
 }
 

@@ -18,7 +18,7 @@ use crate::{
     genesis, is_certificate, is_offer,
     machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, override_on, put_back, switch_off},
     messages::{is_vote, request},
-    restarted_builder::{has_part, open_a_link},
+    restarted_builder::{has_part, open_a_link, outlast_the_remembered_leads},
 };
 
 const ALL_GROUPS: [Name; 4] = [CASH, FEES, TICKETS, BUILDER];
@@ -526,4 +526,16 @@ fn a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_ba
     scene.go_back(&[CASH], Setback::Snapshots(ResumedClocks::Stale), Strike::PutBack(3));
     scene.restart_the_gateways();
     scene.assert_no_status(&singles);
+}
+
+// Known issue: a builder group that is put back with all archives is never stopped by a ledger that stays down for 128 leads.
+#[test]
+#[should_panic(expected = "it goes on")]
+fn a_link_that_was_decided_again_ends_in_a_stop_though_its_ledger_is_down_for_many_leads() {
+    let (Scene { mut story, .. }, _) = go_back_into_a_link(Setback::OldDisks, Strike::PutBack(3), 0, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(3000);
+    assert!(has_stopped(&story, BUILDER), "it goes on");
+    assert_whole_after_a_restore(story);
 }

@@ -82,7 +82,9 @@ fn buy_in_vain(story: &mut Story, number: u64) {
 fn stop(story: &mut Story) -> NodeId {
     let survivor = story.leader(BUILDER);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
-    story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
+    story.wait_for("the stop", |story| {
+        story.replica(survivor).unwrap().stoppage.is_some_and(|it| it.loss == sb_replica::probe::Loss::Forked)
+    });
     kill_peers(story, survivor);
     story.heal();
     survivor

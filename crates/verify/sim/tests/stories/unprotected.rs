@@ -283,6 +283,22 @@ fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_d
     }
 }
 
+// Known issue: a list of lost singles is called complete if every gateway that has heard the ledger unprotected is put back.
+#[test]
+#[should_panic(expected = "it says that nothing is lost")]
+fn the_list_is_incomplete_though_every_gateway_is_put_back() {
+    let mut story = start(11);
+    let backups = back_up(&story, &[GATEWAYS]);
+    cut_off_from_archives(&mut story, CASH);
+    pay(&mut story, 0, 1);
+    switch_off(&mut story, &[GATEWAYS]);
+    lose_every_disk(&mut story, CASH);
+    put_back(&mut story, &backups);
+    restart(&mut story, &[GATEWAYS]);
+    let asks = RecoveryStatus::NeedsConsent { lost: 0, is_complete: false };
+    assert_eq!(try_recovery(&mut story, CASH_0), asks, "it says that nothing is lost");
+}
+
 #[test]
 fn what_old_replicas_tell_through_a_gateway_that_was_never_fenced_is_not_denied() {
     let network = Network { max_lifetime_s: 12, ..Story::network(&CASH_AND_TICKETS) };
