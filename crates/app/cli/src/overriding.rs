@@ -90,7 +90,7 @@ fn print_losses(LostSingles { singles, is_complete, file }: &LostSingles) -> Res
         say!("They are kept in {}, with what their owners had signed.", file.display())?;
     }
     if *is_complete {
-        say!("The list is complete.")
+        say!("The list is complete, unless a gateway runs on a copy of its disk.")
     } else {
         say!(
             "The list is INCOMPLETE: a gateway has not answered, or the notes may not show all that was told."
