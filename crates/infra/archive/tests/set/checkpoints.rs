@@ -75,6 +75,42 @@ fn an_archive_that_was_away_begins_anew_at_the_others_checkpoint() {
     world.assert_holds(&ALL, &history);
 }
 
+// Known issue: history is not signed, so an archive that lies can give false old blocks and statuses to whoever refills from it.
+#[test]
+#[should_panic(expected = "it has taken false history")]
+fn an_archive_takes_no_false_history_from_one_that_lies() {
+    let [(mut world, history), (mut invented, _)] = ['b', 'x'].map(|letter| {
+        let (mut world, start) = World::seeded(0);
+        let history = start.with(letter, 100);
+        world.cut_off.insert(C);
+        world.ship(&[A, B], &history, 10);
+        offer_and_wait(&mut world, &history);
+        world.offers.clear();
+        (world, history)
+    });
+    let false_disk = &invented.machine(A).disk;
+    for (file, length) in false_disk.list().unwrap().into_iter().filter(|it| it.0.contains("store-000")) {
+        let mut bytes = vec![0; length as usize];
+        false_disk.read(&file, 0, &mut bytes).unwrap();
+        world.machine(A).disk.write(&file, 0, &bytes).unwrap();
+    }
+    world.cut_off = [B].into();
+    world.wait_ms(PRUNING_MS);
+    world.cut_off.clear();
+    world.wait_ms(PRUNING_MS);
+    assert_eq!(world.kept(C, CASH).first, history.index());
+
+    let offer = history.offer();
+    for range in fetch::ranges(&offer.checkpoint.manifest) {
+        let archive = world.machine(C).archive.as_mut().unwrap();
+        let ExportAnswer::Frames(frames) = archive.export(ExportRequest::Frames { group: CASH, range })()
+        else {
+            panic!("it lacks frames");
+        };
+        assert!(frames == fetch::serve(&*offer.disk, range).unwrap(), "it has taken false history");
+    }
+}
+
 #[test]
 fn a_seed_replaces_only_a_shorter_log_and_shares_no_frames_with_another_history() {
     let (mut world, start) = World::seeded(0);

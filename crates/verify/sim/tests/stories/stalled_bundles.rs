@@ -60,6 +60,29 @@ fn bundles_among_near_ledgers_land_in_slots_of_a_second_whatever_delay_is_allowe
     near_bundles_land(1000, 500);
 }
 
+/// Every node is `delay_ms` from every other.
+fn a_bundle_lands_in_slots_of_100_ms(delay_ms: u64) {
+    let network = Network { slot_ms: 100, delay_ms, ..Story::network(&CASH_AND_TICKETS) };
+    let mut story = Story::start(0, network, genesis(2, 100));
+    story.wait_ms(3000);
+    let sale = purchase(&mut story, CASH, 1, 10);
+    let id = story.send(&sale).unwrap();
+    story.wait_ms(12_000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "it has not landed");
+}
+
+#[test]
+fn a_bundle_lands_in_slots_of_100_ms_at_10_ms_each_way() {
+    a_bundle_lands_in_slots_of_100_ms(10);
+}
+
+// Known issue: offers wait for the archives, so a link no longer fits in a slot of 100 ms if all nodes are 11 ms apart.
+#[test]
+#[should_panic(expected = "it has not landed")]
+fn a_bundle_lands_in_slots_of_100_ms_at_11_ms_each_way() {
+    a_bundle_lands_in_slots_of_100_ms(11);
+}
+
 /// Both ledgers take 50 parts in a block, and each runs them in an order that its config may name.
 #[test]
 fn bundles_land_on_two_ledgers_that_limit_their_blocks_and_differ_in_their_order() {
