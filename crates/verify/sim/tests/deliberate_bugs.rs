@@ -93,6 +93,42 @@ fn vote_on_old_disk_forward_only() {
     assert_no_breach(auditor, &mut story);
 }
 
+/// Two replicas land a single while the third and the archives are down. They and the gateways then lose their disks.
+#[test]
+fn ignore_lost_disks_saved() {
+    let network = Story::network(&[(PAYMENTS, 0)]);
+    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    let ([absent, first, second], alice) =
+        ([0, 1, 2].map(|number| NodeId { group: CASH, number }), Story::user(1));
+    let archives = story.archives();
+    archives.iter().for_each(|&node| story.kill(node));
+    story.wait_ms(1000);
+    story.kill(absent);
+    story.wait_ms(2000);
+    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let id = auditor.send(&mut story, single);
+    story.wait_ms(2000);
+    auditor.ask_status(&mut story, id);
+
+    let victims = [story.members(NodeId::GATEWAYS), vec![first, second]].concat();
+    victims.iter().for_each(|&node| story.kill(node));
+    let disks = [first, second].map(|node| (node, story.back_up(node)));
+    victims.iter().for_each(|&node| story.wipe(node));
+    victims.iter().chain([&absent]).for_each(|&node| story.boot(node));
+    story.wait_ms(5000);
+    auditor.ask_status(&mut story, id);
+
+    for (node, disk) in disks {
+        story.kill(node);
+        story.swap_disk(node, &disk);
+        story.boot(node);
+    }
+    archives.iter().for_each(|&node| story.boot(node));
+    story.wait_ms(5000);
+    auditor.ask_status(&mut story, id);
+    assert_no_breach(auditor, &mut story);
+}
+
 fn is_certificate(message: Option<&Message>) -> bool {
     matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_)))
 }
