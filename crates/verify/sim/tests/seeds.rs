@@ -79,9 +79,11 @@ fn the_seeds_that_ever_failed_pass() {
 
 #[test]
 fn the_seeds_that_ever_failed_with_options_pass() {
-    for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
-        pass(seeds.into_iter(), &focus_of(options));
-    }
+    thread::scope(|scope| {
+        for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
+            scope.spawn(|| pass(seeds.into_iter(), &focus_of(options)));
+        }
+    });
 }
 
 /// What these options of `superbuilder sim` ask for.
