@@ -47,7 +47,10 @@ and 6 `restore-ignores-heard`. The first three were counted with two overrides i
 - Timed bundles created things, and one waited behind a grant to everyone. They now use steps that no grant affects.
 - An added ledger's later members were taken for its founders.
 
-One excuse is new. A group refuses what has expired by most gateways and most of its archives, so it wrongly refuses while
+The record of a disaster was never checked before, and needs one excuse. If the operator swears that old disks are new,
+the ledger serves until a witness stops it. For half a second after the partition ends, its denials are not recorded.
+
+One other excuse is new. A group refuses what has expired by most gateways and most of its archives, so it wrongly refuses while
 both are ahead. It cannot tell that from its own clocks being behind.
 
 ## The seed that did not end

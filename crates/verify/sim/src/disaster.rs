@@ -27,6 +27,8 @@ const MARKED_AFTER_MS: u64 = 700;
 const LOGGED_AFTER_MS: u64 = 2_000;
 /// A group gets this long to go on or to stop, once all its replicas and witnesses can be reached.
 const VERDICT_MS: u64 = 8_000;
+/// A ledger that has gone on by a false oath may deny what it has lost for this long, once it can be reached.
+const STOPPED_AFTER_MS: u64 = 500;
 const RECOVERY_MS: u64 = 120_000;
 /// A leader begins its log with this many entries of its own.
 const OPENING_ENTRIES: u64 = 2;
@@ -222,7 +224,11 @@ impl<'a> Disaster<'a> {
             }
         }
         self.cut(&[], &[]);
-        let resumed_from = resumed_from.or(self.first_lead(VERDICT_MS));
+        self.clients.falsely_vouched =
+            self.world.network.ledger(self.group).filter(|_| is_misled).map(|it| it.name);
+        resumed_from = resumed_from.or(self.first_lead(STOPPED_AFTER_MS));
+        self.clients.falsely_vouched = None;
+        let resumed_from = resumed_from.or(self.first_lead(VERDICT_MS - STOPPED_AFTER_MS));
         let (replicas, group) = (self.replicas(), self.group);
         let is_led = replicas.iter().any(|replica| replica.leading);
         let problem = match (resumed_from, replicas.into_iter().find_map(|replica| replica.stoppage)) {

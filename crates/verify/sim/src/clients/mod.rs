@@ -22,7 +22,7 @@ use sb_client::{
     api::{Reply, Request},
 };
 use sb_gateway::{CallId, Origin, Output};
-use sb_protocol::{BundleId, Name, Network, NodeId};
+use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, Status};
 pub(crate) use sends::Transaction;
 
 use self::{
@@ -68,6 +68,8 @@ pub(crate) struct Clients {
     pub(crate) pruned_statuses: u64,
     /// The probes whose waits are being timed.
     pub(crate) timed_probes: Vec<BundleId>,
+    /// A ledger that may serve from old disks, since the operator has sworn that they are not.
+    pub(crate) falsely_vouched: Option<Name>,
     /// In the order in which they were first sent.
     sent: Vec<BundleId>,
     open: BTreeMap<CallId, OpenCall>,
@@ -90,6 +92,7 @@ impl Clients {
             chains: BTreeMap::new(),
             pruned_statuses: 0,
             timed_probes: Vec::new(),
+            falsely_vouched: None,
             sent: Vec::new(),
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -206,6 +209,14 @@ impl Clients {
 
     fn note(&mut self, world: &World, &OpenCall { gateway, asked_ms, .. }: &OpenCall, seen: Seen) {
         tracing::debug!("{} ms: asked at {asked_ms} ms, gateway {gateway} shows {seen:?}", world.now_ms);
+        let denier = match seen {
+            Seen::Status(id, Status::Unknown | Status::Never | Status::Pending(_)) => world.network.home(&id),
+            Seen::Part(_, ledger, PartStatus::Absent) => Some(ledger),
+            _ => None,
+        };
+        if denier.is_some() && denier == self.falsely_vouched {
+            return;
+        }
         let (asked_ms, answered_ms) = (EPOCH_MS + asked_ms, EPOCH_MS + world.now_ms);
         self.record.call(&Call { gateway, asked_ms, answered_ms, seen });
     }
