@@ -187,9 +187,12 @@ class History:
                    for send in self.sends[id] if send.code in (0, 2001) and self.offset_s(self.home(id), send.start) < 0)
 
     def may_be_given_up(self, id):
-        """Whether its home cannot know that it was not alive in a time of which it may have lost something."""
+        """Whether it can have been alive in a time that its home has given up. The home is unsure of its time by its earlier outages (rule 8)."""
+        def unsure_s(loss): return EARLY_EXPIRY_S + sum(fault["end"] - fault["start"] for fault in self.faults
+                                                        if fault["group"] == loss["group"] and 0 < fault["start"] < loss["start"])
+
         expiry = self.bundles[id]["bundle"]["expiresAt"]
-        return any(fault["doubted"][0] - EARLY_EXPIRY_S < expiry < fault["doubted"][1] + self.network["maxLifetimeS"] + EARLY_EXPIRY_S
+        return any(fault["doubted"][0] - unsure_s(fault) < expiry < fault["end"] + self.network["maxLifetimeS"] + EARLY_EXPIRY_S
                    for fault in self.doubts if fault["group"] == self.home(id) or self.home(id) not in self.keys)
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)

@@ -126,7 +126,7 @@ def run_one(options):
     gc.disable()  # The record only grows, and a collector's pauses would count as the network's.
     if not options.record:
         options.record = options.out / "record.json"
-        record = {"trial": options.only, "issuer": ISSUER, "banned": BANNED, "bundles": {}, "calls": [], "faults": [], "machine": [],
+        record = {"trial": options.only, "stories": options.stories, "issuer": ISSUER, "banned": BANNED, "bundles": {}, "calls": [], "faults": [], "machine": [],
                   "last": {}, "chains": {}}
         try:
             asyncio.run(experiment(options, record))

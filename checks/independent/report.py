@@ -53,7 +53,8 @@ def report(record, trial):
     tally("calls by error code", (call["error"].get("code") for call in history.calls if isinstance(call.get("error"), dict)))
     print("void parts:", sum(len(section["void"]) for chain in history.chains.values() for block in chain for section in block["linked"]))
     print(*trial.notes(history), "safety:", sep="\n")
-    safe = judge(getattr(trial, "PROMISES", SAFETY) + trial.SAFETY, trial.LIES, history, record)
+    lies = [] if record.get("stories") else trial.LIES  # They need the stories that were left out.
+    safe = judge(getattr(trial, "PROMISES", SAFETY) + trial.SAFETY, lies, history, record)
     loads = [sample["load"] for sample in history.machine]
     print(f"timing, at a load average of {min(loads):.0f} to {max(loads):.0f} on {os.cpu_count()} cores, with the client itself "
           f"up to {max(sample['late_s'] for sample in history.machine):.2f} s late and its fsyncs up to {record.get('slowest_fsync_s', 0):.2f} s:")
@@ -61,7 +62,7 @@ def report(record, trial):
     for kind, waits in kinds + [(f"swaps, {count} failovers", waits) for count, waits in sorted(swap_waits(history).items())]:
         waits_s = sorted(wait[0] for wait in waits)
         print(f"  {len(waits)} {kind}: p99 {waits_s[len(waits) * 99 // 100]:.2f} s, longest {waits_s[-1]:.2f} s")
-    timely = judge(getattr(trial, "TIMES", TIMING) + trial.TIMING, trial.LIES, history, record)
+    timely = judge(getattr(trial, "TIMES", TIMING) + trial.TIMING, lies, history, record)
     for line in beside_the_checker(history):
         print(line)
     print(f"safety {'PASSED' if safe else 'FAILED'}, timing {'PASSED' if timely else 'FAILED'}")
