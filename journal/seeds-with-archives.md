@@ -45,6 +45,7 @@ and 6 `restore-ignores-heard`. The first three were counted with two overrides i
 - A recovery commits its replica's own tail before it logs the generation. The monitor took that for a disagreement.
 - A bundle that expired and was pruned while the archives were down counted as still pending.
 - Timed bundles created things, and one waited behind a grant to everyone. They now use steps that no grant affects.
+- A lying archive altered a network file, and was believed, since simulated files have no seal. It now only withholds them.
 - An added ledger's later members were taken for its founders.
 
 The record of a disaster was never checked before, and needs one excuse. If the operator swears that old disks are new,

@@ -1,4 +1,4 @@
-//! Archives that lie to replicas and to each other. They have no group's key.
+//! Archives that lie to replicas and to each other. They have no group's key, nor the operator's.
 
 use sb_archive::message::PeerMessage;
 use sb_host::Bytes;
@@ -38,6 +38,10 @@ impl LyingArchives {
             wire::decode(&honest).map(|message: FromArchive| Field::of("", &message))
         };
         let mut fields = fields.expect("an honest archive sent it");
+        if fields.variant == "Configuration" {
+            // Simulated nodes check no seal. A real one drops a network file that was altered.
+            return Bytes::new();
+        }
         self.forger.overhear(&fields);
         self.forger.alter(&mut fields, lying.habit.unwrap_or_else(|| self.dice.roll()));
         Some(fields.encode()).filter(|lie| lie.len() <= MAX_STUDIED_BYTES).map_or(honest, Bytes::from)
