@@ -18,6 +18,8 @@ With archives, the fence stops the old replicas. So the override now follows the
 
 The command lets go of the operator's folder while it waits, so several groups can be recovered at once.
 
+A test that kills the command ever later, and repeats it on another replica each time, found two gaps. An earlier command's replica could finish while the next command waited for its own. And a command could be killed after saving the file that lists the new replicas and before sending it. Both times the repeat said that no override was needed, and now it finishes the work.
+
 The old command refused while a peer with a longer log answered. That guard now prevents a loss in one case only, when singles were told unprotected, so it is checked only when the recovery asks for consent.
 The replica has the list of those singles only in memory, so the command saves and prints it before it consents.
 

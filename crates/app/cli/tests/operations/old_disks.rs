@@ -143,6 +143,12 @@ async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_repl
     fleet.run_admin("override payments-0/0").await.unwrap();
 
     fleet.assert_applied(last.unwrap()).await;
+    // The same disk may have shown the builder group its other history, and so stopped that too.
+    eventually("every group serves", async || {
+        let _may_be_needless = fleet.run_admin("override builder-0/0").await;
+        fleet.run("status").await.ok()
+    })
+    .await;
     fleet.pay(true).await;
 }
 

@@ -139,8 +139,11 @@ impl Deployment {
         let is_unfinished =
             self.file.starting.iter().chain(self.estate.leaving.keys()).any(|id| id.group == group);
         let recovered = self.leader(group).filter(|leader| {
+            // A new replica votes only once its group has the file that lists it.
+            let has_learner =
+                leader.role.replica.iter().flat_map(|it| &it.members).any(|member| !member.voter);
             let was_overridden = self.estate.sizes.contains_key(&group);
-            leader.leads_alone_after_a_recovery() || was_overridden && is_unfinished
+            leader.leads_alone_after_a_recovery() || was_overridden && (is_unfinished || has_learner)
         });
         let Some(leader) = recovered else { bail!("{group} has a leader, and needs no override") };
         let id = leader.id;
