@@ -3,8 +3,9 @@
 ## The problem
 
 Archives replaced the old recovery, and over 200 tests changed with it. A replaced test must be as strict as the old one.
-So an independent check, by a model that wrote none of the change, read the changes to tests and checkers since `28709b8`.
+So an independent check, by a model that wrote none of the change, read the changes to tests and checkers from `28709b8` to `09480f9`.
 It also read the new code for ways to lose data, and told a story for each suspicion. Its own fixes have had no second reader.
+Of `checks/independent` it read only the promises and their general checks, and not the trials.
 
 ## Checks that had become weaker, and are restored
 
@@ -75,6 +76,20 @@ Each is left unchanged, with the steps to take in the previous release.
 | operations | Tests of taking an override back moved to `overrides.rs`. One is deleted. | No revocation is undone any more. The others keep their faults. |
 | operations | Tests that destroy two of three hosts have the archives on other hosts. | See the first cost below. |
 | operations | A fleet has 14 hosts for 11. An issuer is `0x22…` for `0x11…`. | There are three more nodes, and `init` refuses the placeholder. |
+| operations | One test lets the archives choose between two histories. One keeps a new file from the archives too. One also overrides the other two groups. | Same faults, and nothing may be lost. |
+| stories | Six stories restore, where they overrode, from archives that were refilled by one. | That override is now refused. They still demand that nothing is lost. |
+| archive | A checkpoint that lacks history no longer replaces the log. | The old test demanded a loss. |
+| seeds | A lying archive drops a network file, and does not alter it. The founders of an added ledger are counted rightly. | Simulated nodes check no seal. The second was a mistake of the check. |
+| planted bugs | A story catches `ignore-lost-disks`. | Archives hid it in all 96 disasters. |
+| trials | Overrides run without consent, and seven checks of restored parts gave way to the general ones. `in_doubt` may begin earlier by a group's outages. | By their author's list. The last is a correction of a new check. |
+
+## Changed after a failure, and left so
+
+| check | change |
+| --- | --- |
+| `an_override_revives_a_group_that_has_lost_its_majority` | Its three overrides run at once. One after another on an overloaded machine, they outlasted the load's lifetime of 10 s. |
+| `an_override_can_be_killed_at_any_time…` | The last command may say that no override is needed, and the three voters may come later. |
+| The audit after a disaster | It ignores a ledger's denials for 500 ms after a false `admin vouch`. That record was not audited at all before. |
 
 ## What the product no longer does
 
@@ -83,10 +98,13 @@ These tests could not stay as strict, since the design has a price.
 - With an archive on each of three hosts, the loss of two hosts takes a restore. An override used to do.
 - A thief's void followed by an override now splits the bundle. That half of a story is an expected failure.
 - A good transaction can be refused as expired while most gateways and most archives have clocks that are ahead. The seeds excuse it.
+- If a host restarts while another is awaited, bundles wait until the operator vouches for the archives.
+  `a_restart_while_a_new_machine_is_awaited_stops_no_group` now does that, and so is weaker than it was.
 - A recovery waits 2 s for silent witnesses, so two stories wait longer.
 
 ## What the checks still take on trust
 
 - The seeds believe a recovery that calls its list incomplete, and the time that a restore gives for its cut. Only stories
   and the tests of the cut would catch a product that gave up too much.
+- Their operator empties a replica whenever a refusal asks for that, and does not check that it was needed.
 - No seed reaches a lost link of format 8. The specimens and the replayed logs do.
