@@ -36,6 +36,7 @@ and 6 `restore-ignores-heard`. The first three were counted with two overrides i
 | A restored group stopped as forked | An archive still ended at the restore's entry. That names no lead, so it looked like another history. | The log remembers that entry. |
 | A liar stopped a restored group | It replayed a true mark of the time given up. | Marks from before a restore do not count. A restore begins at 1,000 generations for each revision, beyond any recovery since the backup. |
 | An archive was never heard again | One hello had a false count, and all later ones looked old. | A silent peer is heard again once it echoes a new hello. |
+| One damaged archive kept all three from starting | It had the longest log, with a hole that nobody could fill. It gave that up only if both others had a log. | One other log is enough. |
 | Archives waited for each other for ever | All three copies were damaged or emptied. That is beyond the promise, but nothing named the remedy. | The status asks for a vouch. |
 
 ## Mistakes in the checks

@@ -113,6 +113,7 @@ impl Group {
                 }
                 Step::Writing => Poll::Pending,
                 Step::Failed(source) => {
+                    tracing::debug!(node = %context.shared.id, group = %context.group, ?source, end = self.end().map(|it| it.index()), "a round has failed");
                     self.catch_up.shunned = *source;
                     break false;
                 }
@@ -199,10 +200,15 @@ impl Group {
     /// Cuts the log back to before a hole that no other archive reaches. What follows it was never archived, and a
     /// recovery that chose this log could never fetch it.
     fn drop_damaged_tail(&mut self, context: &mut Context, others: &[(u16, Holding)]) {
-        let is_beyond_all =
-            |end: End| others.iter().all(|(_, it)| it.end().is_some_and(|it| it.rank() < end.rank()));
-        let hole = self.kept.holes().find(|hole| is_beyond_all(hole.up_to));
-        if let Some(end) = hole.and_then(|hole| self.kept.log.signed_end_before(hole.after))
+        let Some(longest) = others.iter().filter_map(|(_, it)| it.end).max_by_key(|it| it.end.rank()) else {
+            return;
+        };
+        let Some(hole) = self.kept.holes().find(|hole| longest.end.rank() < hole.up_to.rank()) else {
+            return;
+        };
+        // A hole that begins the log has no signed end before it. The other archive can fill it up to its own.
+        let theirs = Some(longest).filter(|it| it.end.generation == hole.up_to.generation);
+        if let Some(end) = self.kept.log.signed_end_before(hole.after).or(theirs)
             && end.end.index() >= self.kept.floor()
             && self.end == self.kept.log.end
         {

@@ -140,6 +140,26 @@ fn a_damaged_tail_that_no_other_archive_has_is_given_up() {
 }
 
 #[test]
+fn a_hole_that_no_other_archive_reaches_holds_up_neither_an_intact_archive_nor_one_that_has_no_log_yet() {
+    let (mut world, start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 10));
+    let history = start.with('b', 60);
+    world.wait_ms(100);
+    world.cut_off.insert(C);
+    world.seed(&[A, B], &start);
+    world.cut_off.insert(A);
+    world.ship(&[A], &history, 20);
+    world.ship(&[B], &history.up_to(22), 20);
+    world.offers.clear();
+    ALL.into_iter().for_each(|id| world.kill(id));
+    let (file, _) = files(&mut world, A, "journal").remove(0);
+    (500..8000).step_by(100).for_each(|offset| world.machine(A).disk.flip_byte(&file, offset));
+    world.cut_off.clear();
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(5000);
+    world.assert_holds(&ALL, &history.up_to(22));
+}
+
+#[test]
 fn a_lone_archive_gets_past_damage_with_the_next_checkpoint() {
     for part in ["journal", "checkpoint", "store-000"] {
         let (mut world, start) = (World::of(0, one_set(&[0])), History::new(CASH));

@@ -16,13 +16,13 @@ use std::{
 };
 
 pub(crate) use chains::Fetch;
-use sb_audit::{Call, Record, Seen};
+use sb_audit::{Answer, Call, Record, Seen};
 use sb_client::{
     ApiError, Notice,
     api::{Reply, Request},
 };
 use sb_gateway::{CallId, Origin, Output};
-use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, Status};
+use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, Refusal, Status};
 pub(crate) use sends::Transaction;
 
 use self::{
@@ -210,7 +210,8 @@ impl Clients {
     fn note(&mut self, world: &World, &OpenCall { gateway, asked_ms, .. }: &OpenCall, seen: Seen) {
         tracing::debug!("{} ms: asked at {asked_ms} ms, gateway {gateway} shows {seen:?}", world.now_ms);
         let denier = match seen {
-            Seen::Status(id, Status::Unknown | Status::Never | Status::Pending(_)) => world.network.home(&id),
+            Seen::Status(id, Status::Unknown | Status::Never | Status::Pending(_))
+            | Seen::Attempt(id, Answer::Refused(Refusal::Expired)) => world.network.home(&id),
             Seen::Part(_, ledger, PartStatus::Absent) => Some(ledger),
             _ => None,
         };
