@@ -111,6 +111,23 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [A subscriber heard nothing while its gateway's questions to a leader were lost](bug-new-a-round-that-never-ends.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
+## Archives, recovery and backups
+
+These replace the old recovery, of which many entries above tell.
+
+- [Archives](archives.md), and [archives as nodes, with an override that revokes last](archives-as-nodes.md)
+- [Shipping a log, and recovering a group from it](recovery.md)
+- [Singles that are told before the archives have them](unprotected-singles.md)
+- [Every offer waits for the archives](offers-always-wait.md)
+- [Marks that pin the log](fingerprints.md)
+- [Backups that never split a bundle](backups.md)
+- [Deleting the old recovery](deleting-the-old-recovery.md)
+- [Format 9, and opening format 8](format-9.md)
+- [A checksum on each value that a builder reads](checksums-on-values.md)
+- [Faults that give no error, and input that people type](health-and-typed-input.md)
+- [What archives cost](what-archives-cost.md)
+- The checks: [stories](retold-stories.md), [seeds](seeds-with-archives.md), [a second reading of what changed](changed-checks-with-archives.md), and [an independent check on real processes](independent-check-of-archives.md)
+
 ## Designs, measurements and reviews
 
 Each is true of the code at the time that it was written.
