@@ -11,6 +11,7 @@ use tokio::process::Command;
 
 use crate::fleet::Fleet;
 use crate::load::Load;
+use crate::operators::found_with_archives_apart;
 use crate::{BINARY, BUILDER, PAYMENTS, TICKETING, eventually};
 
 const NEW: Name = Name::new("payments-1");
@@ -100,9 +101,8 @@ async fn a_replica_of_a_group_without_a_majority_stays_where_it_is_until_the_gro
     load.check().await;
 }
 
-#[tokio::test]
-async fn a_restart_while_a_new_machine_is_awaited_stops_no_group() {
-    let mut fleet = Fleet::found(3).await;
+/// Destroys a host, and restarts another before the replacement is up. Traffic must flow after `mend`.
+async fn restart_while_a_new_machine_is_awaited(mut fleet: Fleet, mend: impl AsyncFnOnce(&Fleet)) {
     let load = Load::start(fleet.client()).await;
     fleet.destroy(2).await;
     let replacing = format!("admin replace-host h2 --address {} --patience-s 1", fleet.address(102));
@@ -117,18 +117,31 @@ async fn a_restart_while_a_new_machine_is_awaited_stops_no_group() {
 
     fleet.stop(1).await;
     fleet.start(1, "");
-    // A replica needs no such word, but an archive that has restarted waits for both others.
-    eventually("both archives answer", async || {
-        (fleet.statuses().await.iter().filter(|it| it.role.archive.is_some()).count() == 2).then_some(())
-    })
-    .await;
-    fleet.run_admin("vouch archive-0 --no-disk-is-old").await.unwrap();
+    mend(&fleet).await;
     load.flows().await;
 
     fleet.start(2, "");
     fleet.run_admin("finish").await.unwrap();
     fleet.all_is_well().await;
     load.check().await;
+}
+
+#[tokio::test]
+async fn a_restart_while_a_new_machine_is_awaited_stops_no_group() {
+    restart_while_a_new_machine_is_awaited(found_with_archives_apart(3, "").await, async |_| ()).await;
+}
+
+#[tokio::test]
+async fn an_archive_that_restarts_while_a_new_machine_is_awaited_serves_once_it_is_vouched_for() {
+    let vouch = async |fleet: &Fleet| {
+        // A replica needs no such word, but an archive that has restarted waits for both others.
+        eventually("both archives answer", async || {
+            (fleet.statuses().await.iter().filter(|it| it.role.archive.is_some()).count() == 2).then_some(())
+        })
+        .await;
+        fleet.run_admin("vouch archive-0 --no-disk-is-old").await.unwrap();
+    };
+    restart_while_a_new_machine_is_awaited(Fleet::found(3).await, vouch).await;
 }
 
 #[tokio::test]
