@@ -524,6 +524,8 @@ fn a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_ba
     let mut scene = Scene::start();
     let (singles, _) = scene.trade();
     scene.go_back(&[CASH], Setback::Snapshots(ResumedClocks::Stale), Strike::PutBack(3));
+    // Otherwise it is a matter of chance whether the builder group's mark comes before the question.
+    scene.story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
     scene.restart_the_gateways();
     scene.assert_no_status(&singles);
 }
