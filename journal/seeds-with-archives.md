@@ -43,6 +43,7 @@ and 6 `restore-ignores-heard`. The first three were counted with two overrides i
 
 - A notification was dated from the first sending, so an outcome after a restore was taken back.
 - `lost` was never taken back, but a restore from before that recovery does take it back.
+- *Absent* was never taken back, but a part that was open at a restore's cut is decided anew.
 - A recovery commits its replica's own tail before it logs the generation. The monitor took that for a disagreement.
 - A bundle that expired and was pruned while the archives were down counted as still pending.
 - Timed bundles created things, and one waited behind a grant to everyone. They now use steps that no grant affects.

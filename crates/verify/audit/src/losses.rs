@@ -26,9 +26,11 @@ impl Allowances {
     pub(crate) fn takes_back(&self, network: &Network, call: &Call) -> bool {
         let overlaps = |period: &Range<u64>| period.start <= call.answered_ms && call.asked_ms < period.end;
         let mut recoveries = self.recoveries.iter().filter(|it| overlaps(&it.unprotected_ms));
-        rests_on_a_log(&call.seen)
-            && (self.restores_ms.iter().any(overlaps)
-                || recoveries.any(|it| it.takes_back(network, &call.seen)))
+        if self.restores_ms.iter().any(overlaps) {
+            // A part that was open at the cut may have been void, and is then decided anew.
+            return rests_on_a_log(&call.seen) || matches!(call.seen, Seen::Part(_, _, PartStatus::Absent));
+        }
+        rests_on_a_log(&call.seen) && recoveries.any(|it| it.takes_back(network, &call.seen))
     }
 
     /// Whether `id` is a single that a recovery of its own ledger has listed as lost.

@@ -1,7 +1,7 @@
 //! What a recovery and a restore may take back, each beside the nearest lie that they do not excuse.
 
-use sb_audit::{Answer, Fact, LedgerRecovery, Promise, Seen};
-use sb_protocol::{AsOf, BundleId, Failure, Name, Reason, Refusal, Status, Step};
+use sb_audit::{Answer, Fact, LedgerRecovery, Promise, Seen, Sighting};
+use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Refusal, Status, Step};
 
 use crate::story::{Who::*, *};
 
@@ -151,6 +151,18 @@ fn only_a_restore_from_before_its_loss_lets_a_lost_single_land() {
     assert!(broken(&story).contains(&Promise::ForwardOnly));
     story.setting.allowances.restores_ms.push(time_ms(3000)..time_ms(7000));
     assert_eq!(broken(&story), []);
+}
+
+#[test]
+fn a_part_that_was_open_at_the_cut_may_be_absent_only_until_the_restore() {
+    for (at_ms, passes) in [(4000, true), (6000, false)] {
+        let (mut story, id) = restored(3050);
+        story.place(id, 3, None);
+        story.see(3040, Seen::Block(Sighting::of_header(&story.chains()[&PAY][2].seal)));
+        story.see(at_ms, Seen::Part(id, PAY, PartStatus::Absent));
+        story.see(7000, Seen::Status(id, applied(id, 3)));
+        assert_eq!(story.verdict().is_ok(), passes, "at {at_ms} ms");
+    }
 }
 
 #[test]
