@@ -77,3 +77,24 @@ The override was suspected, wrongly. A build of version 0.1 with only the renami
 
 ## Runs
 
+**The goal was 5,000 fresh seeds with no breach, and it was missed.** 2,094 were run, on a machine that was busy.
+
+| commit | seeds | failed | causes |
+| --- | --- | --- | --- |
+| 50ab2c28, and c851ee90 for the last 48 | 654: `FROM=1300000000 scripts/sweep 48`, the first 20 modes | 4 | A false count (1300500020, and by its symptom 1300300032), revoked replicas (1300500047), and the simulator's founders (1301000021). All are fixed. |
+| a1195422 | 1,440 with `FROM=1400000000`: 390 `archives`, 360 `archives-overrides`, 420 `archives-disks`, 270 `restores` | 9 | One was the audit's *absent* (1402400063), which is fixed. Eight are the refusal below. |
+
+The other bugs were found by about 1,400 low seeds while the checks were written, and by `seeds.rs`.
+
+## Still open
+
+**An override is refused though only one archive was harmed at a time.** It says that most archives "were filled from one
+that may have been behind", so the group stays stopped until a restore. No wrong answer was seen.
+In 1402300002 the group had seeded one archive, and the other two copied their first log from it. They then count as
+emptied, although they never had a log. The other seven have the same message, and were not traced.
+
+- 1402200020 and 1402200329, with `--archive-faults-percent 50 --changes override,replace-archive,override`
+- 1402300002, 1402300117, 1402300129, 1402300158, 1402300162 and 1402300338, with the options of `archives-disks`
+
+**An archive never repairs its copy**, after all three were damaged several times and it was vouched for. It says so, and
+the record of that run was clean. The cause was not traced. `an_archive_is_repaired_though_all_three_were_damaged` keeps the seed.
