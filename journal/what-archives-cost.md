@@ -8,7 +8,7 @@ All runs here are release builds on an AMD EPYC of 32 vCPUs, alternately with `1
 
 The first three runs of `tidewell` had a p99 of 2,252, 1,035 and 1,035 ms. A new group holds its bundles until two archives
 have its genesis. `up` and `demo` waited for that, but `run` began its load as soon as the nodes were ready. It now waits too,
-which takes about 3 s longer with 50 million accounts. The five runs since had 1,032 to 1,049 ms. The slow run was not
+which takes about 3 s longer with 50 million accounts. The four runs of that size since had 1,032 to 1,049 ms. The slow run was not
 reproduced, so its cause is inferred from the code. A replica's `/readyz` still ignores the archives, since a ledger takes
 singles without them; `status` shows a group that is not yet seeded.
 
