@@ -127,7 +127,10 @@ impl Medley {
                         (Cut::Certificates(group), Some(Message::Call { request, .. })) => {
                             to.group == group && matches!(**request, Request::Settle(_))
                         }
-                        (Cut::Votes(group), Some(Message::Answer { response: Response::Vote(_), .. }))
+                        (
+                            Cut::Votes(group),
+                            Some(Message::Answer { response: Response::Vote { .. }, .. }),
+                        )
                         | (Cut::Pongs(group), Some(Message::Pong { .. }))
                         | (Cut::WitnessMessage(group), Some(Message::WitnessMessage(_))) => {
                             from.group == group

@@ -76,8 +76,8 @@ impl Request {
             }
             Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
             // The number goes into a header, and every JSON reader must hold it exactly.
-            Self::Offer { number, parts, .. } => {
-                is_builder && *number <= MAX_AMOUNT && parts.len() <= max_parts(network)
+            Self::Offer { number, first, parts, .. } => {
+                is_builder && *number <= MAX_AMOUNT && *first as usize + parts.len() <= max_parts(network)
             }
             Self::Settle(certificate) => is_builder && certificate.parts.len() <= Self::MAX_LINK_WEIGHT,
             Self::Pass { .. } | Self::OpenLinks => is_builder,

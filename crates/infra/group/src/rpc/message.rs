@@ -136,12 +136,15 @@ pub enum Request {
     /// Builder to a ledger: check and keep these `bundles`, which will be offered by id, and `forget`
     /// those that have failed.
     Stage { bundles: Vec<SignedBundle>, forget: Vec<BundleId> },
-    /// Builder to a ledger: these `keys` at the base of `slot`. The link is large enough to need
-    /// `extra_ms` more grace, which the ledger grants within its own bound.
-    Read { slot: u64, keys: Vec<Key>, extra_ms: u64 },
-    /// Builder to a ledger: its candidate in the link with this `number`, which was simulated on `base`.
-    /// The last so many `parts` are `chained`: they may spend what those before them credit.
-    Offer { number: u64, base: Base, parts: Vec<BundleId>, chained: u32 },
+    /// Builder to a ledger, once for each batch: these `keys` at the base of `slot`, under the holds made since.
+    /// The group's last batch will begin `close_ms` into the slot. The ledger waits for it, within its own bound.
+    Read { slot: u64, keys: Vec<Key>, close_ms: u64 },
+    /// Builder to a ledger: one batch of its candidate in the link with this `number`, which was simulated on `base`.
+    /// The `parts` are those from place `first` on. The last so many of them are `chained`: they may spend what any
+    /// part before them credits. The `last` batch, which may be empty, asks for the vote.
+    ///
+    /// It is safe to repeat, also with other bounds: the ledger skips the places that it already covers.
+    Offer { number: u64, base: Base, first: u32, parts: Vec<BundleId>, chained: u32, last: bool },
     /// Builder to a ledger: it has no parts in this `slot`.
     Pass { slot: u64 },
     /// Builder to a ledger. [`Response::Done`] says that nothing which it decides is open there any more, if it ever was.
@@ -209,8 +212,11 @@ pub enum Response {
     Staged(Vec<bool>),
     /// To `Read`, with the `checksums` of a [`Reading`].
     Base { base: Base, views: Vec<View>, checksums: Bytes },
-    /// To `Offer` or `Vouch`.
-    Vote(Vote),
+    /// To `Offer`, once the block is sealed. The `vote` `covers` so many places of the candidate, and the rest are void.
+    /// Every part has a peer, so the signed shares fit no other number.
+    Vote { vote: Vote, covers: u32 },
+    /// To an `Offer` that is not the last, or that leaves a gap: the ledger has run so many places of the candidate.
+    Held { covers: u32 },
     /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
     Missed,
     /// To `Pass` or `Settle`.
@@ -232,7 +238,7 @@ impl Response {
     pub(crate) fn awaits_confirmation(&self, network: &Network) -> bool {
         match self {
             // If one of these is wrong, a bundle waits a slot or a call is repeated.
-            Self::Staged(_) | Self::Missed | Self::Trouble(Trouble::Unavailable) => false,
+            Self::Staged(_) | Self::Held { .. } | Self::Missed | Self::Trouble(Trouble::Unavailable) => false,
             // No state went into it.
             Self::Reran(_) => false,
             Self::Base { .. } => network.has_time_to_confirm_bases(),

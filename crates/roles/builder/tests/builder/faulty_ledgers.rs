@@ -107,7 +107,7 @@ fn a_vote_too_long_for_the_log_is_not_logged() {
     let mut stage = Stage::start();
     let is_first = Cell::new(true);
     stage.ledger(LEDGERS[0]).lie = Box::new(move |_, response| {
-        if let Response::Vote(vote) = response
+        if let Response::Vote { vote, .. } = response
             && is_first.take()
         {
             vote.vetoes = vec![(u32::MAX, Veto::NotNow); sb_replica::MAX_COMMAND_BYTES / 6 + 1];

@@ -11,7 +11,7 @@ use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 fn is_a_miss(spoil: fn(&mut Vote, LinkAt)) {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
     stage.ledger(a).lie = Box::new(move |request, response| {
-        if let (Request::Offer { number, base, .. }, Response::Vote(vote)) = (request, response) {
+        if let (Request::Offer { number, base, .. }, Response::Vote { vote, .. }) = (request, response) {
             spoil(vote, LinkAt::on(base, BUILDER.group, *number));
             vote.checksum = vote.true_checksum();
         }

@@ -168,13 +168,19 @@ impl Ledger {
             Request::Offer { number, base, ref parts, .. } if self.is_full => {
                 let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
                 let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
-                Response::Vote(Vote::sign(&key(), signer, vetoes, Vec::new()))
+                Response::Vote {
+                    vote: Vote::sign(&key(), signer, vetoes, Vec::new()),
+                    covers: parts.len() as u32,
+                }
             }
             Request::Offer { number, base, ref parts, .. } => {
                 let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
                 let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
                 let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
-                Response::Vote(Vote::sign(&key(), signer, vetoes, self.shares(parts)))
+                Response::Vote {
+                    vote: Vote::sign(&key(), signer, vetoes, self.shares(parts)),
+                    covers: parts.len() as u32,
+                }
             }
             Request::Recall(ref ids) => {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())

@@ -96,10 +96,11 @@ impl Leader for LedgerLeader {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
-            Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
-            Request::Offer { number, base, parts, chained } => {
+            Request::Read { slot, keys, close_ms } => self.slot.read(cx, call, (slot, close_ms), keys),
+            Request::Offer { number, base, first: 0, parts, chained, last: true } => {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
             }
+            Request::Offer { .. } => cx.answer(call, Response::Held { covers: 0 }),
             Request::Pass { slot } => {
                 self.slot.pass(cx, call.from, slot);
                 cx.answer(call, Response::Done);

@@ -54,7 +54,7 @@ struct Intent {
 
 impl Intent {
     fn timing(&self, cx: &Context) -> Timing {
-        cx.network.timing_with(self.read.map_or(0, |(_, extra_ms)| extra_ms))
+        cx.network.timing_with(self.read.map_or(0, |(_, close_ms)| close_ms))
     }
 }
 
@@ -87,7 +87,7 @@ pub(super) struct Slot {
     /// The height of the last block whose seal was sent to the log.
     sealing: u64,
     /// The offers that wait for their block's seal, each with its link's number.
-    voting: Vec<(Call, u64, Base)>,
+    voting: Vec<(Call, u64, Base, u32)>,
 }
 
 impl Slot {
@@ -140,11 +140,11 @@ impl Slot {
         &mut self,
         cx: &mut Context,
         call: Call,
-        (slot, extra_ms): (u64, u64),
+        (slot, close_ms): (u64, u64),
         keys: Vec<Key>,
     ) {
         if let Some(intent) = self.intent(cx, slot, call.from.group) {
-            intent.read = Some((call.from.number, extra_ms));
+            intent.read = Some((call.from.number, close_ms));
         }
         self.show_base(cx, EarlyRead { call, slot, keys });
     }
@@ -173,14 +173,15 @@ impl Slot {
     }
 
     pub(super) fn offer(&mut self, cx: &mut Context, call: Call, base: Base, offer: Offer) {
+        let covers = offer.parts.len() as u32;
         if let Some(vote) = cx.core().vote(call.from.group, offer.number, base) {
-            return cx.answer(call, Response::Vote(vote.clone()));
+            return cx.answer(call, Response::Vote { vote: vote.clone(), covers });
         }
         if cx.core().base() != Some(base) {
             cx.host.reach(Point::StaleBase);
             return cx.answer(call, Response::Missed);
         }
-        self.voting.push((call, offer.number, base));
+        self.voting.push((call, offer.number, base, covers));
         if self.open_base(cx).is_some() {
             self.intents.entry((base.slot, call.from.group)).or_default().offer.get_or_insert(offer);
         }
@@ -204,9 +205,9 @@ impl Slot {
         if !vetoed.is_empty() {
             cx.host.reach(Point::AfterSeal);
         }
-        for (call, number, base) in mem::take(&mut self.voting) {
+        for (call, number, base, covers) in mem::take(&mut self.voting) {
             let vote = cx.core().vote(call.from.group, number, base);
-            cx.answer(call, vote.cloned().map_or(Response::Missed, Response::Vote));
+            cx.answer(call, vote.cloned().map_or(Response::Missed, |vote| Response::Vote { vote, covers }));
         }
         if !vetoed.is_empty() {
             cx.reach_once_answered(Point::AfterVote);

@@ -198,15 +198,17 @@ fn votes_on(seats: u64) -> Vec<(u16, usize)> {
         });
         let request = match (uptime_ms, base) {
             (2500, _) => Request::Stage { bundles: vec![purchase.clone()], forget: Vec::new() },
-            (3000, _) => Request::Read { slot: START_MS / 1000 + 3, keys: Vec::new(), extra_ms: 0 },
-            (3100 | 4900, Some(base)) => Request::Offer { number: 1, base, parts: vec![id], chained: 0 },
+            (3000, _) => Request::Read { slot: START_MS / 1000 + 3, keys: Vec::new(), close_ms: 0 },
+            (3100 | 4900, Some(base)) => {
+                Request::Offer { number: 1, base, first: 0, parts: vec![id], chained: 0, last: true }
+            }
             _ => return Vec::new(),
         };
         vec![(NodeId { group: network().home(&id).unwrap(), number: 0 }, call(uptime_ms, request))]
     });
     assert_eq!(odd_one, Standing::Diverged);
     let vote = |(number, message)| match message {
-        Message::Answer { response: Response::Vote(vote), .. } => Some((number, vote.vetoes.len())),
+        Message::Answer { response: Response::Vote { vote, .. }, .. } => Some((number, vote.vetoes.len())),
         _ => None,
     };
     heard.into_iter().filter_map(vote).collect()

@@ -169,9 +169,12 @@ fn a_bundle_of_another_group() {
     net.ask(BUILDER, CASH, Request::Stage { bundles: Vec::new(), forget: vec![theirs.id] });
     net.next_slot();
     let base = net.base(CASH);
-    let response =
-        net.ask(RIVAL, CASH, Request::Offer { number: 1, base, parts: vec![theirs.id], chained: 0 });
-    assert!(matches!(response, Response::Vote(vote) if vote.vetoes.is_empty()));
+    let response = net.ask(
+        RIVAL,
+        CASH,
+        Request::Offer { number: 1, base, first: 0, parts: vec![theirs.id], chained: 0, last: true },
+    );
+    assert!(matches!(response, Response::Vote { vote, .. } if vote.vetoes.is_empty()));
 }
 
 #[test]
@@ -264,11 +267,12 @@ fn another_link_on_a_base_that_has_one_gets_no_vote() {
     net.next_slot();
     let base = net.base(CASH);
     // The ledger waits for the rival's offer, so the second link comes before the seal and then after it.
-    net.ask(RIVAL, CASH, Request::Read { slot: base.slot, keys: Vec::new(), extra_ms: 0 });
-    let offer = |number| Request::Offer { number, base, parts: vec![sale.id], chained: 0 };
+    net.ask(RIVAL, CASH, Request::Read { slot: base.slot, keys: Vec::new(), close_ms: 0 });
+    let offer =
+        |number| Request::Offer { number, base, first: 0, parts: vec![sale.id], chained: 0, last: true };
     let [first, second] = [1, 2].map(|number| net.send(BUILDER, CASH, offer(number)));
     assert!(net.answer(first).is_none());
-    assert!(matches!(net.await_answer(first), Response::Vote(_)));
+    assert!(matches!(net.await_answer(first), Response::Vote { .. }));
     assert!(matches!(net.await_answer(second), Response::Missed));
     assert!(matches!(net.ask(BUILDER, CASH, offer(2)), Response::Missed));
 }
@@ -281,10 +285,15 @@ fn a_number_that_a_json_reader_would_round() {
     net.stage_everywhere(&sale);
     net.next_slot();
     let base = net.base(CASH);
-    let mut offer =
-        |number| net.ask(BUILDER, CASH, Request::Offer { number, base, parts: vec![sale.id], chained: 0 });
+    let mut offer = |number| {
+        net.ask(
+            BUILDER,
+            CASH,
+            Request::Offer { number, base, first: 0, parts: vec![sale.id], chained: 0, last: true },
+        )
+    };
     assert!(matches!(offer((1 << 53) + 1), Response::Trouble(Trouble::Rejected)));
-    assert!(matches!(offer((1 << 53) - 1), Response::Vote(_)));
+    assert!(matches!(offer((1 << 53) - 1), Response::Vote { .. }));
 }
 
 #[test]
@@ -295,8 +304,15 @@ fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     let (before, slot) = (net.picture(), net.next_slot());
     let requests = [
         Request::Stage { bundles: vec![sale.to_signed()], forget: vec![sale.id] },
-        Request::Read { slot, keys: Vec::new(), extra_ms: 0 },
-        Request::Offer { number: 1, base: net.base(CASH), parts: vec![sale.id], chained: 0 },
+        Request::Read { slot, keys: Vec::new(), close_ms: 0 },
+        Request::Offer {
+            number: 1,
+            base: net.base(CASH),
+            first: 0,
+            parts: vec![sale.id],
+            chained: 0,
+            last: true,
+        },
         Request::Pass { slot },
     ];
     for poser in [gateway(), NodeId { group: TICKETS, number: 0 }] {
@@ -319,6 +335,6 @@ fn one_groups_failing_parts_do_not_take_all_the_room_from_the_group_after_it() {
     // The rival comes first in odd slots.
     while net.next_slot().is_multiple_of(2) {}
     let (base, parts) = (net.base(CASH), vec![unfunded.id; Request::MAX_LINK_WEIGHT / CHECKOUT_WEIGHT]);
-    net.send(RIVAL, CASH, Request::Offer { number: 1, base, parts, chained: 0 });
+    net.send(RIVAL, CASH, Request::Offer { number: 1, base, first: 0, parts, chained: 0, last: true });
     assert_eq!(net.offer(CASH, base, &[sale.id]).unwrap().vetoes, []);
 }

@@ -89,7 +89,7 @@ impl Net {
     }
 
     pub(crate) fn base(&mut self, ledger: Name) -> Base {
-        match self.ask(BUILDER, ledger, Request::Read { slot: self.slot(), keys: Vec::new(), extra_ms: 0 }) {
+        match self.ask(BUILDER, ledger, Request::Read { slot: self.slot(), keys: Vec::new(), close_ms: 0 }) {
             Response::Base { base, .. } => base,
             other => panic!("{other:?}"),
         }
@@ -98,9 +98,16 @@ impl Net {
     /// The vote, or `None` if `ledger` says that it has missed the candidate.
     pub(crate) fn offer(&mut self, ledger: Name, base: Base, parts: &[BundleId]) -> Option<Vote> {
         let chained = self.chained;
-        let offer = Request::Offer { number: number_on(base), base, parts: parts.to_vec(), chained };
+        let offer = Request::Offer {
+            number: number_on(base),
+            base,
+            first: 0,
+            parts: parts.to_vec(),
+            chained,
+            last: true,
+        };
         match self.ask(BUILDER, ledger, offer) {
-            Response::Vote(vote) => Some(vote),
+            Response::Vote { vote, .. } => Some(vote),
             Response::Missed => None,
             other => panic!("{other:?}"),
         }

@@ -141,8 +141,14 @@ fn a_builder_group_cannot_crowd_another_out_of_a_limited_block() {
             net.stage_everywhere(&own);
             net.next_slot();
             let base = net.base(CASH);
-            let offer =
-                Request::Offer { number: base.slot, base, parts: crowd.map(|it| it.id).into(), chained: 0 };
+            let offer = Request::Offer {
+                number: base.slot,
+                base,
+                first: 0,
+                parts: crowd.map(|it| it.id).into(),
+                chained: 0,
+                last: true,
+            };
             net.send(RIVAL, CASH, offer);
             let held_before = net.chain(CASH).open_links().count();
             assert_eq!(net.offer(CASH, base, &[own.id]).unwrap().vetoes, [], "it has been crowded out");

@@ -124,8 +124,8 @@ impl Scripts {
         let last = parts.len().saturating_sub(1) as u32;
         let after =
             Vec::from_iter((last > 0 && dice.percent(20)).then(|| (last, dice.below(last.into()) as u32)));
-        *response =
-            Response::Vote(Vote::sign(&group_key(self.group), signer, vetoes, shares).with_after(after));
+        let vote = Vote::sign(&group_key(self.group), signer, vetoes, shares).with_after(after);
+        *response = Response::Vote { vote, covers: parts.len() as u32 };
     }
 
     /// Turns some of a certificate's decisions round, for this ledger alone.
@@ -150,7 +150,7 @@ impl Scripts {
     pub(super) fn sign(&self, network: &Network, to: NodeId, message: &mut Message) {
         if let Some(certificate) = certificate_in(message) {
             certificate.signature = group_key(self.group).sign(&certificate.digest(network.name));
-        } else if let Message::Answer { serial, response: Response::Vote(vote), .. } = message
+        } else if let Message::Answer { serial, response: Response::Vote { vote, .. }, .. } = message
             && let Some(&(link, _)) = self.offers.get(&(to, *serial))
         {
             let (signer, shares) = ((network.name, self.group, link), vote.shares.clone());
@@ -176,11 +176,11 @@ impl Scripts {
 /// The `false_vote` with the lenders of the `true_vote` added. A ledger that hides one only gets a certificate
 /// that it must refuse itself. Since it never does, the liar's holds too must end after the storm.
 pub(super) fn with_true_lenders(true_vote: &Message, false_vote: &[u8]) -> Option<Vec<u8>> {
-    let Message::Answer { response: Response::Vote(truth), .. } = true_vote else {
+    let Message::Answer { response: Response::Vote { vote: truth, .. }, .. } = true_vote else {
         return None;
     };
     let mut message = wire::decode(false_vote).ok()?;
-    let Message::Answer { response: Response::Vote(vote), .. } = &mut message else { return None };
+    let Message::Answer { response: Response::Vote { vote, .. }, .. } = &mut message else { return None };
     let hidden: Vec<_> = truth.after.iter().copied().filter(|pair| !vote.after.contains(pair)).collect();
     vote.after.extend(&hidden);
     vote.checksum = vote.true_checksum();
@@ -199,7 +199,7 @@ pub(super) fn stall(message: &mut Message) {
     | Request::Read { slot, .. }
     | Request::Offer { base: Base { slot, .. }, .. } = **request
     {
-        *request = Arc::new(Request::Read { slot, keys: Vec::new(), extra_ms: u64::MAX });
+        *request = Arc::new(Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX });
     }
 }
 
@@ -251,7 +251,8 @@ mod tests {
         let (first, second) = (BundleId([1; 32]), BundleId([2; 32]));
         let base = Base { height: 3, slot: 7, digest: root([first]) };
         let link = LinkAt::on(&base, group, 1);
-        let offer = Request::Offer { number: 1, base, parts: vec![first, second], chained: 0 };
+        let offer =
+            Request::Offer { number: 1, base, first: 0, parts: vec![first, second], chained: 0, last: true };
         let instalment = Request::Settle(Certificate {
             link,
             ledger,

@@ -301,7 +301,7 @@ fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_po
                 told.lock().unwrap().push((
                     from,
                     to,
-                    Message::Answer { serial, stamp, response: Response::Vote(vote) },
+                    Message::Answer { serial, stamp, response: Response::Vote { vote, covers: 1 } },
                 ));
                 return true;
             }

@@ -11,7 +11,7 @@ pub(crate) fn is_offer(message: Option<&Message>) -> bool {
 }
 
 pub(crate) fn is_vote(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+    matches!(message, Some(Message::Answer { response: Response::Vote { .. }, .. }))
 }
 
 pub(crate) fn is_certificate(message: Option<&Message>) -> bool {

@@ -17,7 +17,7 @@ fn a_minute_after_lost_votes() -> Story {
     let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
     let (mut story, alice) = (Story::start(0, network, genesis(3, 1000)), Story::user(1));
     story.lose(|_, from, _, message| {
-        from.group == FEES && matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+        from.group == FEES && matches!(message, Some(Message::Answer { response: Response::Vote { .. }, .. }))
     });
     let purchase = story.sign(&alice, 4, buy_seats(alice.address(), FEES, 9, 1));
     let id = story.send(&purchase).unwrap();

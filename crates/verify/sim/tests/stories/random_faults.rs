@@ -51,7 +51,7 @@ fn a_ledger_that_is_faulty_in_ever_new_ways_holds_up_no_bundle_of_the_others() {
                 |it| it.is_some(),
                 is_offer,
                 is_certificate,
-                |it| matches!(it, Some(Message::Answer { response: Response::Vote(_), .. })),
+                |it| matches!(it, Some(Message::Answer { response: Response::Vote { .. }, .. })),
                 |it| matches!(it, Some(Message::Answer { response: Response::Seen { .. }, .. })),
                 |it| matches!(it, Some(Message::Call { request, .. }) if matches!(**request, Request::Stage { .. })),
             ]);

@@ -346,7 +346,10 @@ fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) 
     let purchase = story.sign(&Story::user(1), 600, buy_seats(Story::user(1).address(), CASH, 1, 1));
     let id = story.send(&purchase).unwrap();
     story.lose(|_, _, _, it| {
-        matches!(it, Some(Message::Answer { response: Response::Vote(_), .. } | Message::WitnessMessage(_)))
+        matches!(
+            it,
+            Some(Message::Answer { response: Response::Vote { .. }, .. } | Message::WitnessMessage(_))
+        )
     });
     story.wait_until_slot_age(100);
     let backups = back_up(&story, &[BUILDER]);

@@ -274,7 +274,7 @@ impl Slot {
         let awaited: BTreeMap<_, _> =
             read_sets.into_iter().enumerate().filter(|(_, it)| is_wanted(it)).collect();
         for (&place, read_set) in &awaited {
-            let read = Request::Read { slot, keys: read_set.footprint.keys().to_vec(), extra_ms };
+            let read = Request::Read { slot, keys: read_set.footprint.keys().to_vec(), close_ms: extra_ms };
             self.calls.push(ledgers.call(cx.host, read_set.ledger, read, Asked::Read(place)));
         }
         let asked: Vec<_> = awaited.values().map(|read_set| read_set.ledger).collect();
@@ -486,7 +486,7 @@ impl Slot {
 }
 
 fn checked_vote(cx: &Context, ledger: Name, number: u64, response: Response) -> Option<CheckedVote> {
-    let Response::Vote(vote) = response else { return None };
+    let Response::Vote { vote, .. } = response else { return None };
     cx.core().recent(number)?.check_vote(cx.network, ledger, vote).or_else(|| {
         tracing::error!(%ledger, link = number, "refused a vote");
         None
@@ -508,7 +508,7 @@ fn offer(cx: &mut Context, ledgers: &mut Ledgers, timing: Timing) -> Voting {
         calls.push(ledgers.call(
             cx.host,
             ledger,
-            Request::Offer { number, base, parts, chained },
+            Request::Offer { number, base, first: 0, parts, chained, last: true },
             Asked::Offer,
         ));
         if awaited.len() == half {
