@@ -39,7 +39,7 @@ for (const [number, [tool, program, file]] of examples.entries()) {
     const deaf = createServer(async (request, response) => {
       const [body, headers] = [await text(request), { 'content-type': 'application/json' }]
       const answer = await (await fetch(network.gateways[0], { method: 'POST', headers, body })).text()
-      body.includes('sb_sendBundle') ? response.destroy() : response.writeHead(200, headers).end(answer)
+      body.includes('sb_sendAndWait') ? response.destroy() : response.writeHead(200, headers).end(answer)
     })
     await once(deaf.listen(0, '127.0.0.1'), 'listening')
     t.after(() => deaf.close())

@@ -205,7 +205,7 @@ test('a send that is refused for overload is tried again', (t) =>
   buys(1, async () => {
     const data = { refused: { overloaded: { retryAfterMs: 20 } } }
     const answers = [{ error: { code: Code.overloaded, message: 'overloaded', data } }]
-    const patient = await connect(await meddler(t, (real) => answers.shift() ?? real))
+    const patient = await connect(await meddler(t, (real) => answers.shift() ?? real, 'sb_sendAndWait'))
     assert.equal((await patient.sendAndWait(await signedCheckout())).status, Status.applied)
     assert.deepEqual(answers, [])
   }))

@@ -22,10 +22,9 @@ const bundle = {
 const signature = await buyer.signTypedData({ ...typedData, primaryType: 'Bundle', message: bundle })
 const signed = { bundle, signatures: [signature] }
 try {
-  const id = await call('sb_sendBundle', signed) // saved: it cannot be lost
-  console.log(await call('sb_waitForOutcome', id)) // status 200: on both ledgers; 400: on neither; 100: ask again
+  console.log(await call('sb_sendAndWait', signed)) // status 200: on both ledgers; 400: on neither; 100: saved, ask again
 } catch (error) {
-  console.error(`${error.details}\nIt may still land, and running this again would buy twice. Give sb_sendBundle this instead:`)
+  console.error(`${error.details}\nIt may still land, and running this again would buy twice. Give sb_sendAndWait this instead:`)
   console.error(JSON.stringify(signed))
   process.exitCode = 1
 }

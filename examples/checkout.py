@@ -28,7 +28,6 @@ types = {name: info["typedData"]["types"][name] for name in ("Bundle", "Step")}
 signature = buyer.sign_typed_data(info["typedData"]["domain"], types, bundle).signature.to_0x_hex()
 signed = {"bundle": bundle, "signatures": [signature]}
 try:
-    id = call("sb_sendBundle", signed)  # saved: it cannot be lost
-    print(call("sb_waitForOutcome", id))  # status 200: on both ledgers; 400: on neither; 100: ask again
+    print(call("sb_sendAndWait", signed))  # status 200: on both ledgers; 400: on neither; 100: saved, ask again
 except Exception as error:
-    exit(f"{error}\nIt may still land, and running this again would buy twice. Give sb_sendBundle this instead:\n{json.dumps(signed)}")
+    exit(f"{error}\nIt may still land, and running this again would buy twice. Give sb_sendAndWait this instead:\n{json.dumps(signed)}")

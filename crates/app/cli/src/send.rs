@@ -4,8 +4,10 @@ use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
-use sb_client::{ApiError, Client, api};
-use sb_protocol::{Address, Bundle, BundleId, Network, Salt, SignedBundle, Step, Wallet, eip712};
+use sb_client::{ApiError, Client, Report, api};
+use sb_protocol::{
+    Address, Bundle, BundleId, Network, Salt, SignedBundle, Status, Step, WaitingFor, Wallet, eip712,
+};
 use serde_json::{Value, json};
 
 use crate::gateways::{Format, Gateways, NOT_KNOWN, failure_in_words};
@@ -77,7 +79,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     // Without its id, whoever hears "outcome unknown" could only guess, or pay twice.
     let name = format!("bundle {}", find_id(&bundle, network, &arguments.gateways).await?);
-    let id = match client.send(sign(bundle, &wallets)?).await {
+    let signed = sign(bundle, &wallets)?;
+    let saved = match arguments.no_wait {
+        true => client.send(signed).await.map(|id| Report { id, status: Status::Pending(WaitingFor::Slot) }),
+        false => client.send_and_wait_briefly(signed).await,
+    };
+    let report @ Report { id, .. } = match saved {
         Err(ApiError::OutcomeUnknown) => {
             return Ok(warn_of_repeating(&name, "may or may not have been saved"));
         }
@@ -86,7 +93,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let printed = if arguments.no_wait {
         format.print(&json!({ "id": id }), id.to_string()).map(|()| ExitCode::SUCCESS)
     } else {
-        match client.wait(id).await {
+        match client.wait_on(report).await {
             Ok(report) => format.print_report(&report),
             Err(_) => Ok(warn_of_repeating(&name, "is saved, but its outcome is not known")),
         }

@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     CallError, Connection,
-    api::{ApiError, Cancel, Item, Method, Report, SendBundle, SendBundles, WaitForOutcome},
+    api::{ApiError, Cancel, Item, Method, Report, SendAndWait, SendBundle, SendBundles, WaitForOutcome},
     backoff::Backoff,
 };
 
@@ -83,7 +83,8 @@ impl Client {
     /// carried out unseen is [`ApiError::OutcomeUnknown`].
     pub async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
         let Ending { mut result, unsure } = self.persist(&call).await;
-        if unsure && [SendBundle::NAME, SendBundles::NAME, Cancel::NAME].contains(&M::NAME) {
+        if unsure && [SendBundle::NAME, SendAndWait::NAME, SendBundles::NAME, Cancel::NAME].contains(&M::NAME)
+        {
             match &mut result {
                 Err(error) => doubt(error),
                 Ok(output) => {
@@ -118,8 +119,21 @@ impl Client {
 
     /// Saves a bundle and waits for its outcome. A bundle that fails is an outcome, not an error.
     pub async fn send_and_wait(&self, bundle: SignedBundle) -> Result<Report, ApiError> {
-        let id = self.send(bundle).await?;
-        self.wait(id).await.map_err(|_| ApiError::OutcomeUnknown)
+        let report = self.send_and_wait_briefly(bundle).await?;
+        self.wait_on(report).await.map_err(|_| ApiError::OutcomeUnknown)
+    }
+
+    /// Saves a bundle, and waits for its outcome for one round. It has the errors of [`Client::send`].
+    pub async fn send_and_wait_briefly(&self, bundle: SignedBundle) -> Result<Report, ApiError> {
+        self.call(SendAndWait { bundle: bundle.into(), timeout_ms: Some(WAIT_ROUND_MS) }).await
+    }
+
+    /// Goes on as [`Client::wait`] does, unless the status in `report` can no longer change.
+    pub async fn wait_on(&self, report: Report) -> Result<Report, ApiError> {
+        match report.status {
+            Status::Pending(_) | Status::Unknown => self.wait(report.id).await,
+            _ => Ok(report),
+        }
     }
 
     /// Asks the gateways in turn, each at most once at a time, until one gives a lasting answer.

@@ -19,7 +19,7 @@ use crate::{
     feeds::Feeds,
     group::Group,
     notes::{Notes, PageRead, Released},
-    outcomes::Waits,
+    outcomes::{Waits, wait_deadline_ms},
     overload::{backlog::TAKING_OFFICE_MS, senders::Senders},
     plans,
     queries::Query,
@@ -176,6 +176,10 @@ impl Gateway {
         match request {
             Request::SendBundle(it) => {
                 self.send(host, Sending::one(call, queued_ms), origin, vec![it.bundle], None)
+            }
+            Request::SendAndWait(it) => {
+                let deadline_ms = wait_deadline_ms(host.uptime_ms(), it.timeout_ms);
+                self.send(host, Sending::waiting(call, queued_ms, deadline_ms), origin, vec![it.bundle], None)
             }
             Request::SendBundles(it) => {
                 let feed =

@@ -24,15 +24,40 @@ const HEIGHT_WAIT_MS: u64 = 5_000;
 #[derive(Default)]
 pub(crate) struct Waits {
     by_deadline: BTreeSet<(u64, CallId)>,
-    by_call: BTreeMap<CallId, (u64, BundleId, Origin)>,
+    by_call: BTreeMap<CallId, Wait>,
+}
+
+#[derive(Clone, Copy)]
+struct Wait {
+    id: BundleId,
+    origin: Origin,
+    deadline_ms: u64,
+    /// For a call that sent the bundle itself: the status with which the home acknowledged it.
+    saved_as: Option<Status>,
 }
 
 impl Waits {
-    fn end(&mut self, call: CallId) -> (BundleId, Origin) {
-        let (deadline_ms, id, origin) = self.by_call.remove(&call).expect("a call that waits");
-        self.by_deadline.remove(&(deadline_ms, call));
-        (id, origin)
+    fn end(&mut self, call: CallId) -> Wait {
+        let wait = self.by_call.remove(&call).expect("a call that waits");
+        self.by_deadline.remove(&(wait.deadline_ms, call));
+        wait
     }
+}
+
+impl Wait {
+    /// A call that saved the bundle must not end in an error, which would say that it saved nothing. The status in
+    /// the acknowledgement held at a moment within the call, so it is still a right answer.
+    fn answer(&self, report: Result<Report, ApiError>) -> Result<Reply, ApiError> {
+        match self.saved_as {
+            Some(status) => Ok(Reply::SendAndWait(report.unwrap_or(Report { id: self.id, status }))),
+            None => report.map(Reply::WaitForOutcome),
+        }
+    }
+}
+
+/// When a wait that begins now is over.
+pub(crate) fn wait_deadline_ms(now_ms: u64, timeout_ms: Option<u64>) -> u64 {
+    now_ms + timeout_ms.unwrap_or(MAX_WAIT_MS).min(MAX_WAIT_MS)
 }
 
 /// A call that waits for a block.
@@ -77,12 +102,41 @@ impl Gateway {
         let home = plans::known_home(&self.config.network, &id)?;
         self.check_reach(home)?;
         self.check_share(home, origin, 1)?;
-        let watcher = Watcher::Call { call, connection: origin.connection };
-        self.group(home).watches.add(id, origin, watcher, host.wall_ms());
-        let deadline_ms = host.uptime_ms() + timeout_ms.unwrap_or(MAX_WAIT_MS).min(MAX_WAIT_MS);
-        self.waits.by_deadline.insert((deadline_ms, call));
-        self.waits.by_call.insert(call, (deadline_ms, id, origin));
+        let deadline_ms = wait_deadline_ms(host.uptime_ms(), timeout_ms);
+        self.begin_wait(call, Wait { id, origin, deadline_ms, saved_as: None }, host.wall_ms());
         Ok(())
+    }
+
+    /// Makes a call wait for the bundle that it has just saved, and that the leader therefore watches already.
+    pub(crate) fn wait_after_saving(
+        &mut self,
+        call: CallId,
+        origin: Origin,
+        saved: Report,
+        deadline_ms: u64,
+    ) {
+        let wait = Wait { id: saved.id, origin, deadline_ms, saved_as: Some(saved.status) };
+        match self.config.network.home(&saved.id) {
+            Some(_) => self.begin_wait(call, wait, 0),
+            None => self.answer(call, wait.answer(Err(ApiError::UnknownHome))),
+        }
+    }
+
+    fn begin_wait(&mut self, call: CallId, wait: Wait, time_ms: u64) {
+        let home = self.config.network.home(&wait.id).expect("a watched id has a home");
+        let watcher = Watcher::Call { call, connection: wait.origin.connection };
+        self.group(home).watches.add(wait.id, wait.origin, watcher, time_ms);
+        self.waits.by_deadline.insert((wait.deadline_ms, call));
+        self.waits.by_call.insert(call, wait);
+    }
+
+    /// Ends a wait whose bundle is still watched.
+    fn abandon_wait(&mut self, call: CallId) -> Wait {
+        let wait = self.waits.end(call);
+        let home = self.config.network.home(&wait.id).expect("a watched id has a home");
+        let watcher = Watcher::Call { call, connection: wait.origin.connection };
+        self.group(home).watches.remove_watcher(&wait.id, watcher);
+        wait
     }
 
     fn check_share(&self, home: Name, origin: Origin, more: usize) -> Result<(), ApiError> {
@@ -117,8 +171,8 @@ impl Gateway {
             match watcher {
                 Watcher::Feed(feed) => self.feeds.tell(feed, Report { id, status }),
                 Watcher::Call { call, .. } => {
-                    self.waits.end(call);
-                    self.answer(call, Ok(Reply::WaitForOutcome(Report { id, status })));
+                    let answer = self.waits.end(call).answer(Ok(Report { id, status }));
+                    self.answer(call, answer);
                 }
             }
         }
@@ -174,17 +228,9 @@ impl Gateway {
         while let Some(&(deadline_ms, call)) = self.waits.by_deadline.first()
             && deadline_ms <= now_ms
         {
-            let (id, origin) = self.waits.end(call);
-            let home = self.config.network.home(&id).expect("a watched id has a home");
-            self.group(home)
-                .watches
-                .remove_watcher(&id, Watcher::Call { call, connection: origin.connection });
-            self.pursue(
-                host,
-                call,
-                origin,
-                Ok(plans::status(&self.config.network, id, Reply::WaitForOutcome)),
-            );
+            let wait = self.abandon_wait(call);
+            let plan = plans::status(&self.config.network, wait.id, move |report| wait.answer(report));
+            self.pursue(host, call, wait.origin, Ok(plan));
         }
         // The chain may be going on under a leader that this gateway has never heard of.
         let is_in_vain = |it: &Group| !it.height_waits.is_empty() && it.is_down(now_ms, &self.config.network);
@@ -253,12 +299,11 @@ impl Gateway {
 
     /// Ends the calls that wait for an outcome or a block from any of `groups`.
     pub(crate) fn fail_waits(&mut self, groups: &[Name]) {
-        for (call, (_, id, Origin { connection, .. })) in self.waits.by_call.clone() {
-            if let Some(home) = self.config.network.home(&id).filter(|home| groups.contains(home)) {
-                self.waits.end(call);
-                self.group(home).watches.remove_watcher(&id, Watcher::Call { call, connection });
-                self.answer(call, Err(ApiError::Unavailable));
-            }
+        let is_lost = |wait: &Wait| self.config.network.home(&wait.id).is_some_and(|it| groups.contains(&it));
+        let lost = self.waits.by_call.iter().filter(|(_, wait)| is_lost(wait)).map(|(&call, _)| call);
+        for call in lost.collect::<Vec<_>>() {
+            let answer = self.abandon_wait(call).answer(Err(ApiError::Unavailable));
+            self.answer(call, answer);
         }
         groups.iter().for_each(|&group| self.end_height_waits(group, |_| true, &Err(ApiError::Unavailable)));
     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
 use sb_group::{Request, Response};
 use sb_host::{Host, Point};
-use sb_protocol::{Bundle, BundleId, Name, Network, Refusal, SignedBundle, Status};
+use sb_protocol::{Bundle, Name, Network, Refusal, SignedBundle, Status};
 
 use crate::{
     CallId, FeedId, Gateway, Origin,
@@ -43,27 +43,34 @@ pub(crate) const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 /// A client's call whose bundles are not all answered yet.
 pub(crate) struct Sending {
     call: CallId,
-    is_array: bool,
+    form: Form,
     /// For how long it waited for the gateway's thread.
     queued_ms: u64,
-    items: Vec<Item<BundleId>>,
+    items: Vec<Result<Report, ApiError>>,
     missing: usize,
+}
+
+/// Which method it is a call of.
+enum Form {
+    One,
+    Array,
+    /// One bundle, whose outcome is awaited until then.
+    AndWait {
+        deadline_ms: u64,
+    },
 }
 
 impl Sending {
     pub(crate) fn one(call: CallId, queued_ms: u64) -> Self {
-        Self { call, is_array: false, queued_ms, items: Vec::new(), missing: 0 }
+        Self { call, form: Form::One, queued_ms, items: Vec::new(), missing: 0 }
     }
 
     pub(crate) fn many(call: CallId, queued_ms: u64) -> Self {
-        Self { is_array: true, ..Self::one(call, queued_ms) }
+        Self { form: Form::Array, ..Self::one(call, queued_ms) }
     }
 
-    fn into_answer(mut self) -> Result<Reply, ApiError> {
-        if self.is_array {
-            return Ok(Reply::SendBundles(self.items));
-        }
-        self.items.pop().expect("its one item").0.map(Reply::SendBundle)
+    pub(crate) fn waiting(call: CallId, queued_ms: u64, deadline_ms: u64) -> Self {
+        Self { form: Form::AndWait { deadline_ms }, ..Self::one(call, queued_ms) }
     }
 }
 
@@ -114,10 +121,10 @@ impl Gateway {
                 }
                 Err(error) => error,
             };
-            sending.items.push(Item(Err(error)));
+            sending.items.push(Err(error));
         }
         if sending.missing == 0 {
-            self.answer(sending.call, sending.into_answer());
+            self.finish_sending(sending, origin);
         } else {
             self.sendings.insert(sending.call, sending);
         }
@@ -297,7 +304,7 @@ impl Gateway {
         }
     }
 
-    fn follow(&mut self, home: Name, send_tag: &SendTag, report: Report) -> BundleId {
+    fn follow(&mut self, home: Name, send_tag: &SendTag, report: Report) -> Report {
         self.counts.saved += 1;
         if let Status::Pending(_) = report.status {
             let watches = &mut self.groups.get_mut(&home).expect("a group of the network").watches;
@@ -309,18 +316,34 @@ impl Gateway {
             self.feeds.expect(feed);
             self.feeds.tell(feed, report);
         }
-        report.id
+        report
     }
 
-    pub(crate) fn fill(&mut self, send_tag: &SendTag, item: Result<BundleId, ApiError>) {
+    pub(crate) fn fill(&mut self, send_tag: &SendTag, item: Result<Report, ApiError>) {
         self.senders.note_answered(send_tag.origin, send_tag.weight);
         let sending = self.sendings.get_mut(&send_tag.call).expect("a call waits for all its bundles");
-        sending.items[send_tag.index] = Item(item);
+        sending.items[send_tag.index] = item;
         sending.missing -= 1;
         if sending.missing == 0 {
             let sending = self.sendings.remove(&send_tag.call).expect("just seen");
-            self.answer(send_tag.call, sending.into_answer());
+            self.finish_sending(sending, send_tag.origin);
         }
+    }
+
+    /// Answers a call whose bundles are all saved or refused, unless it goes on to wait for an outcome.
+    fn finish_sending(&mut self, Sending { call, form, mut items, .. }: Sending, origin: Origin) {
+        let id_of = |item: Result<Report, ApiError>| item.map(|report| report.id);
+        let answer = match form {
+            Form::Array => Ok(Reply::SendBundles(items.into_iter().map(id_of).map(Item).collect())),
+            Form::One => id_of(items.remove(0)).map(Reply::SendBundle),
+            Form::AndWait { deadline_ms } => match items.remove(0) {
+                Ok(report @ Report { status: Status::Pending(_), .. }) => {
+                    return self.wait_after_saving(call, origin, report, deadline_ms);
+                }
+                item => item.map(Reply::SendAndWait),
+            },
+        };
+        self.answer(call, answer);
     }
 }
 

@@ -98,7 +98,7 @@ impl BridgeHandle {
     ) -> Result<Reply, ApiError> {
         let (caller, answer) = oneshot::channel();
         let bundles = match &request {
-            Request::SendBundle(_) => 1,
+            Request::SendBundle(_) | Request::SendAndWait(_) => 1,
             Request::SendBundles(it) => it.bundles.len(),
             _ => 0,
         };

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use jsonrpsee::{RpcModule, types::ErrorObjectOwned};
 use sb_client::{
     ApiError, Method,
-    api::{self, MethodVisitor, SendBundle, SendBundles},
+    api::{self, MethodVisitor, SendAndWait, SendBundle, SendBundles},
 };
 
 use super::{
@@ -44,7 +44,7 @@ impl MethodVisitor for Module {
         let added = self.0.register_async_method(M::NAME, |params, _, extensions| async move {
             let session = Session::of(&extensions);
             let _charge = session.admit()?;
-            if [SendBundle::NAME, SendBundles::NAME].contains(&M::NAME) {
+            if [SendBundle::NAME, SendAndWait::NAME, SendBundles::NAME].contains(&M::NAME) {
                 session
                     .bridge_handle
                     .shedder

@@ -92,6 +92,17 @@ methods! {
         bundle: Submission,
     } -> BundleId;
 
+    /// Saves a bundle as `sb_sendBundle` does, with the same errors, and returns its status once it is no longer
+    /// pending. The status is 100 if the time is up first, if this gateway loses touch with the bundle's group,
+    /// or if it needs the room for other clients. The bundle is saved then: call `sb_waitForOutcome`, or this again.
+    "sb_sendAndWait": SendAndWait {
+        /// The bundle and its signatures.
+        bundle: Submission,
+        /// How long to wait: 30,000 at most, which is the default. The call waits for the saving in any case.
+        #[serde(default, deserialize_with = "text::optional_number")]
+        timeout_ms: Option<u64>,
+    } -> Report;
+
     /// Saves many bundles. Each gets its own id or error, in order, unless an overloaded gateway refuses the call.
     "sb_sendBundles": SendBundles {
         /// The bundles and their signatures.

@@ -24,7 +24,7 @@ pub const MAX_ITEMS: usize = 2_000;
 pub const MAX_REQUEST_BYTES: u32 = 4 << 20;
 /// The largest answer or notification, as JSON. A full block is the largest.
 pub const MAX_ANSWER_BYTES: u32 = 512 << 20;
-/// The longest [`WaitForOutcome::timeout_ms`].
+/// The longest [`WaitForOutcome::timeout_ms`] and [`SendAndWait::timeout_ms`].
 pub const MAX_WAIT_MS: u64 = 30_000;
 
 /// The parameters of a call, and through them the call itself.

@@ -10,8 +10,12 @@ use sb_protocol::{
 
 use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
 
-pub(crate) fn status(network: &Network, id: BundleId, wrap: fn(Report) -> Reply) -> Plan {
-    reports(network, vec![id], move |mut items| items.pop().expect("one id").0.map(wrap))
+pub(crate) fn status(
+    network: &Network,
+    id: BundleId,
+    wrap: impl FnOnce(Result<Report, ApiError>) -> Result<Reply, ApiError> + Send + 'static,
+) -> Plan {
+    reports(network, vec![id], move |mut items| wrap(items.pop().expect("one id").0))
 }
 
 pub(super) fn statuses(network: &Network, ids: Vec<BundleId>) -> Plan {

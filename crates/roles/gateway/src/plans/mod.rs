@@ -65,7 +65,7 @@ pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiEr
 pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError> {
     let network = &config.network;
     match call {
-        Call::GetStatus(it) => Ok(status(network, it.id, Reply::GetStatus)),
+        Call::GetStatus(it) => Ok(status(network, it.id, |report| report.map(Reply::GetStatus))),
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
@@ -87,6 +87,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         Call::GetCertificate(it) => chain::certificate(network, &it),
         Call::GetSettledCertificate(it) => chain::settled_certificate(network, &it),
         Call::SendBundle(_)
+        | Call::SendAndWait(_)
         | Call::SendBundles(_)
         | Call::WatchOutcomes(_)
         | Call::WaitForOutcome(_)

@@ -1,10 +1,10 @@
 use sb_client::{
     ApiError, Report,
-    api::{GetTraffic, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
+    api::{GetTraffic, SendAndWait, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
 };
 use sb_gateway::FeedId;
 use sb_group::{Request, Response, Trouble};
-use sb_protocol::{BundleId, NodeId, Status, WaitingFor};
+use sb_protocol::{BundleId, NodeId, Refusal, Status, WaitingFor};
 
 use crate::stage::*;
 
@@ -38,6 +38,51 @@ fn an_outcome_is_told_once_however_often_it_was_sent_and_noticed() {
     stage.notify(MONEY, vec![(id, APPLIED)]);
     assert_eq!(stage.told(), [(feed, id, APPLIED)]);
     assert_eq!(stage.watched(), 0);
+}
+
+fn send_and_wait(stage: &mut Stage, verdict: &Result<Status, Refusal>) -> Ticket<SendAndWait> {
+    stage.pass_batch_gap();
+    let call = stage.call(SendAndWait { bundle: payment(1).into(), timeout_ms: Some(500) });
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, verdict);
+    call
+}
+
+#[test]
+fn one_call_sends_and_waits_and_asks_the_leader_nothing_more() {
+    let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
+    let call = send_and_wait(&mut stage, &Ok(PENDING));
+    stage.pass(200);
+    assert_eq!(stage.answer(&call), None);
+    assert!(stage.all_asked(MONEY).is_empty());
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    assert_eq!(stage.answer(&call), Some(Ok(Report { id, status: APPLIED })));
+
+    let again = send_and_wait(&mut stage, &Ok(APPLIED));
+    assert_eq!(stage.answer(&again), Some(Ok(Report { id, status: APPLIED })));
+    let refused = send_and_wait(&mut stage, &Err(Refusal::BadSignature));
+    assert_eq!(stage.answer(&refused), Some(Err(Refusal::BadSignature.into())));
+}
+
+#[test]
+fn a_call_that_has_saved_its_bundle_never_ends_in_an_error() {
+    let mishaps: [fn(&mut Stage); 2] = [
+        |stage| {
+            stage.pass(600);
+            let asked = stage.asked(MONEY);
+            stage.respond(&asked, Response::Trouble(Trouble::Unavailable));
+        },
+        |stage| {
+            stage.cut_off(MONEY, &[0, 1, 2]);
+            stage.pass(450);
+        },
+    ];
+    for mishap in mishaps {
+        let mut stage = Stage::new();
+        let call = send_and_wait(&mut stage, &Ok(PENDING));
+        mishap(&mut stage);
+        assert_eq!(stage.answer(&call), Some(Ok(Report { id: id_of(&payment(1)), status: PENDING })));
+    }
 }
 
 #[test]

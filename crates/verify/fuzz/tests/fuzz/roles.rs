@@ -116,6 +116,7 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
     vec![
         ("sb_simulate", json!({ "bundle": signed[1].bundle })),
         ("sb_sendBundle", json!({ "bundle": last })),
+        ("sb_sendAndWait", json!({ "bundle": last, "timeoutMs": 1500 })),
         ("sb_sendBundles", json!({ "bundles": signed })),
         ("sb_cancel", json!({ "cancellation": cancellation })),
         ("sb_getStatus", json!({ "id": id })),

@@ -119,7 +119,7 @@ pub(crate) type Held<'a> = Vec<SemaphorePermit<'a>>;
 /// Waits for room for the items of `request`. Sends need none: the shedder turns them away instead.
 pub(crate) async fn for_items<'a>(rooms: [&'a Room; 3], request: &Request) -> Held<'a> {
     let items = match request {
-        Request::SendBundle(_) | Request::SendBundles(_) => return Held::new(),
+        Request::SendBundle(_) | Request::SendAndWait(_) | Request::SendBundles(_) => return Held::new(),
         Request::GetStatuses(it) => it.ids.len(),
         Request::WatchOutcomes(it) => it.ids.len(),
         Request::GetValues(it) => it.keys.len(),
