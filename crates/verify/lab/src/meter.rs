@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use sb_host::Point;
 use sb_node::admin::NodeStatus;
 use sb_protocol::NodeId;
 
@@ -88,6 +89,8 @@ struct Readings {
     /// The kind of second that the next statuses tell of.
     second: Second,
     busy: BusyReadings,
+    /// Those that gave the groups their leaders before any traffic.
+    first_elections: u64,
     footprints: Vec<Footprint>,
 }
 
@@ -126,6 +129,10 @@ impl Meter {
         };
         let statuses =
             async {
+                sleep_until(schedule.start_us - READ_EVERY_US).await;
+                self.read_statuses(network, network.nodes(), 10 * STATUS_PATIENCE).await;
+                let elections = self.readings().elections();
+                self.readings().first_elections = elections;
                 // This one only marks off what was measured during warm-up.
                 sleep_until(schedule.zero_us - READ_EVERY_US).await;
                 self.read_statuses(network, network.nodes(), STATUS_PATIENCE).await;
@@ -163,6 +170,7 @@ impl Meter {
         let mut costs = Costs {
             cpu_s: readings.cpu_s,
             written_mb: readings.written_mb,
+            elections: readings.elections() - readings.first_elections,
             busy: std::mem::take(&mut readings.busy),
             ..Costs::default()
         };
@@ -234,6 +242,10 @@ impl Readings {
             self.busy.measures.entry(role).or_default().add_since(earlier, &status);
         }
         self.statuses.insert(process, status);
+    }
+
+    fn elections(&self) -> u64 {
+        self.statuses.values().filter_map(|status| status.points.get(Point::Elected.name())).sum()
     }
 
     fn totals(&self, network: &LocalNetwork) -> Totals {

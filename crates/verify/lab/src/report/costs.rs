@@ -151,6 +151,8 @@ pub struct Costs {
     pub written_mb: ByRole,
     /// What was read from the nodes in the busy seconds.
     pub busy: BusyReadings,
+    /// How often a replica became its group's leader, from the start of warm-up on.
+    pub elections: u64,
     /// What the nodes counted.
     pub tallies: BTreeMap<Role, Tallies>,
     /// One for each second.

@@ -205,6 +205,7 @@ impl Report {
                 busy.duration_s, self.duration_s
             )
         }));
+        notes.extend(self.elections.map(|elections| format!("elections since traffic began: {elections}")));
         notes.extend(self.ready_s.map(|ready_s| format!("the network was ready in {ready_s:.1} s")));
         if let (Some(growth), Some(log_mb)) = (self.rss_growth_percent, self.longest_log_mb) {
             notes.push(format!(

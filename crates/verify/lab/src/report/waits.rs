@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::Timed;
+use super::{Timed, rounded};
 use crate::driver::{Fate, Sample};
 
 const SECOND_US: u64 = 1_000_000;
@@ -26,6 +26,8 @@ pub struct Waits {
     pub failed: u64,
     /// How many were acknowledged and never became final.
     pub lost: u64,
+    /// How many a second became final while traffic was timed, whenever they were due.
+    pub throughput_per_s: f64,
     /// The median wait.
     pub p50_ms: Option<f64>,
     /// The 99th percentile.
@@ -71,7 +73,14 @@ impl Timed<'_> {
         };
         let waits_us = sorted(|sample| sample.fate.is_final().then_some(sample.wait_us));
         let applied_us = sorted(|sample| (sample.fate == Fate::Applied).then_some(sample.wait_us));
+        let timed_us = self.schedule.zero_us..self.schedule.end_us;
+        let ended_in_time = |sample: &Sample| {
+            sample.fate.is_final() && timed_us.contains(&(sample.due_us + u64::from(sample.wait_us)))
+        };
+        let served =
+            self.samples.par_iter().flatten().filter(|&sample| ended_in_time(sample) && is_wanted(sample));
         Waits {
+            throughput_per_s: rounded(served.count() as f64 / self.schedule.duration_s()),
             sent: wanted.len() as u64,
             refused: count(is_refusal),
             unanswered: count(|fate| fate == Fate::Unanswered),
