@@ -120,7 +120,7 @@ impl<L: Leader> Leadership<L> {
         }
         self.role.heard(cx, call.from);
         match request {
-            Request::Save { bundles, watch, within_ms } => {
+            Request::Save { bundles, watch, within_ms, .. } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
             }
             request if !request.reads(cx.network) => self.role.request(cx, call, request),

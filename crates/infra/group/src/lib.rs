@@ -60,8 +60,12 @@ pub use member_hint::MemberHint;
 pub use migrate::{Format8, Unfinished};
 pub use overload::{
     admission::FULL_ENTRY_WEIGHT,
+    delay::{Delay, forecast_ms},
     fair_queue::{FairQueue, Turn},
     log_limit::LogLimit,
+    rule::{Rule, RuleCounts},
+    space::{Holding, Space, leaves_enough},
+    window::{Window, WindowSize},
 };
 pub use recovery::{
     given_up::restored_command,

@@ -1,15 +1,18 @@
 //! What a gateway keeps for one ledger or builder group.
 
+use std::net::IpAddr;
+
+use sb_group::Space;
 use sb_protocol::Network;
 
 use crate::{
     Seed,
     outcomes::HeightWait,
-    overload::{backlog::Backlog, probation::Probation, shares::Shares},
+    overload::{backlog::Backlog, probation::Probation},
     reach::Reach,
     reads::Reads,
     sends::Batch,
-    watches::Watches,
+    watches::{RESERVED_WAITS, Watches},
 };
 
 /// For how long a client's call waits for a leader's answer. It outlasts an election.
@@ -35,7 +38,7 @@ pub(crate) struct Group {
     pub(crate) reads: Reads,
     pub(crate) watches: Watches,
     pub(crate) height_waits: Vec<HeightWait>,
-    pub(crate) height_shares: Shares,
+    pub(crate) height_shares: Space<IpAddr>,
 }
 
 impl Group {
@@ -49,7 +52,7 @@ impl Group {
             reads: Reads::default(),
             watches: Watches::new(seed),
             height_waits: Vec::new(),
-            height_shares: Shares::new(MAX_HEIGHT_WAITS, seed),
+            height_shares: Space::new(MAX_HEIGHT_WAITS, RESERVED_WAITS),
         }
     }
 

@@ -261,8 +261,8 @@ impl Gateway {
         let Group { height_waits: waits, height_shares: shares, .. } = self.group(ledger);
         if sealed >= height {
             self.answer(call, Ok(Reply::WaitForHeight(sealed)));
-        } else if shares.has_room(origin, 1) {
-            shares.take(origin);
+        } else if shares.has_room(origin.address, origin.connection, 1) {
+            shares.take(origin.address, origin.connection, 1);
             waits.push(HeightWait {
                 call,
                 connection: origin.connection,
@@ -288,7 +288,7 @@ impl Gateway {
         answer: &Result<Reply, ApiError>,
     ) {
         for wait in self.group(ledger).height_waits.extract_if(.., is_over).collect::<Vec<_>>() {
-            self.group(ledger).height_shares.give_back(wait.connection);
+            self.group(ledger).height_shares.give_back(wait.connection, 1);
             self.answer(wait.call, answer.clone());
         }
     }

@@ -246,7 +246,12 @@ impl Gateway {
         let within_ms =
             singles.map(|send_tag| self.cut_within_ms(home, send_tag, host.uptime_ms())).collect();
         // Every bundle is watched, because its outcome tells on its sender.
-        self.ask(host, home, Request::Save { bundles, watch: true, within_ms }, Purpose::Save(send_tags));
+        self.ask(
+            host,
+            home,
+            Request::Save { bundles, watch: true, within_ms, senders: Vec::new() },
+            Purpose::Save(send_tags),
+        );
     }
 
     /// How soon a single's cut must come, after all that it has waited here. In an overload less is left for it,

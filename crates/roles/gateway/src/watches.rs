@@ -6,13 +6,15 @@ use std::{
 };
 
 use sb_client::{ApiError, Notice};
-use sb_group::{FairQueue, Message, NoStatus, Request, Turn};
+use sb_group::{FairQueue, Message, NoStatus, Request, Space, Turn};
 use sb_protocol::{BundleId, Status};
 
-use crate::{CallId, FeedId, Map, Origin, Seed, overload::shares::Shares, plans::error_of};
+use crate::{CallId, FeedId, Map, Origin, Seed, plans::error_of};
 
 /// The watchers of one group's bundles that clients share. Beyond its share, a client can add none but by sending.
 const MAX_WATCHERS: usize = 1 << 20;
+/// The waits that a connection may hold whatever the others do. Connections are bounded, so these are too.
+pub(crate) const RESERVED_WAITS: usize = 128;
 /// What one round may cost the leader: so much for the ids in doubt, and so much more for new ones.
 const DOUBTED_COST: usize = Request::READ_WINDOW;
 const UNASKED_COST: usize = Request::READ_WINDOW / 2;
@@ -75,7 +77,7 @@ pub(crate) struct Question {
 /// deposed. So ids that it may not know are put to it in rounds, one round at a time.
 pub(crate) struct Watches {
     by_id: Map<BundleId, Watch>,
-    shares: Shares,
+    shares: Space<IpAddr>,
     /// Those that clients have added.
     unasked: FairQueue<IpAddr, BundleId>,
     /// Those that the leader may have forgotten.
@@ -98,7 +100,7 @@ impl Watches {
     pub(crate) fn new(seed: &Seed) -> Self {
         Self {
             by_id: Map::with_hasher(seed.clone()),
-            shares: Shares::new(MAX_WATCHERS, seed),
+            shares: Space::new(MAX_WATCHERS, RESERVED_WAITS),
             unasked: FairQueue::default(),
             doubted: Vec::new(),
             all_in_doubt: false,
@@ -117,7 +119,7 @@ impl Watches {
     }
 
     pub(crate) fn has_room(&self, origin: Origin, more: usize) -> bool {
-        self.shares.has_room(origin, more)
+        self.shares.has_room(origin.address, origin.connection, more)
     }
 
     /// Whether the bundle is pending, and came through this gateway.
@@ -132,7 +134,7 @@ impl Watches {
         watch.round = self.round;
         let is_new = watcher.is_some_and(|watcher| watch.join(watcher));
         if is_new {
-            self.shares.take(sender.origin);
+            self.shares.take(sender.origin.address, sender.origin.connection, 1);
         }
         is_new
     }
@@ -147,14 +149,14 @@ impl Watches {
         watch.round = self.round;
         let is_new = watch.join(watcher);
         if is_new {
-            self.shares.take(origin);
+            self.shares.take(origin.address, origin.connection, 1);
         }
         is_new
     }
 
     pub(crate) fn remove(&mut self, id: &BundleId) -> Option<Watch> {
         let watch = self.by_id.remove(id)?;
-        watch.watchers().for_each(|watcher| self.shares.give_back(watcher.connection()));
+        watch.watchers().for_each(|watcher| self.shares.give_back(watcher.connection(), 1));
         watch.turn.and_then(|turn| self.unasked.remove(turn));
         Some(watch)
     }
@@ -162,7 +164,7 @@ impl Watches {
     pub(crate) fn remove_watcher(&mut self, id: &BundleId, gone: Watcher) {
         let Some(watch) = self.by_id.get_mut(id) else { return };
         if watch.first.take_if(|first| *first == gone).is_some() || watch.others.remove(&gone) {
-            self.shares.give_back(gone.connection());
+            self.shares.give_back(gone.connection(), 1);
         }
         if watch.sender.is_none() && watch.watchers().next().is_none() {
             self.remove(id);
@@ -183,7 +185,7 @@ impl Watches {
     ) -> Vec<(BundleId, Origin, Watcher)> {
         let ids: Vec<_> = self.by_id.keys().copied().filter(has_moved).collect();
         let watchers = ids.iter().flat_map(|id| self.by_id[id].watchers().map(move |watcher| (*id, watcher)));
-        let moved = watchers.map(|(id, it)| (id, self.shares.holder(it.connection()), it)).collect();
+        let moved = watchers.map(|(id, it)| (id, it.origin(&self.shares), it)).collect();
         ids.iter().for_each(|id| drop(self.remove(id)));
         moved
     }
@@ -268,8 +270,7 @@ impl Watches {
     fn ask_again(&mut self, id: BundleId, time_ms: u64) {
         let watch = self.by_id.get_mut(&id).expect("it is watched");
         let watcher = watch.watchers().next().filter(|_| watch.sender.is_none());
-        let Some(Origin { connection, address }) = watcher.map(|it| self.shares.holder(it.connection()))
-        else {
+        let Some(Origin { connection, address }) = watcher.map(|it| it.origin(&self.shares)) else {
             return self.doubted.push(id);
         };
         let cost = Request::status_cost(&id, time_ms);
@@ -334,6 +335,10 @@ fn take_for(budget: usize, time_ms: u64, mut next: impl FnMut() -> Option<Bundle
 }
 
 impl Watcher {
+    fn origin(self, shares: &Space<IpAddr>) -> Origin {
+        Origin { connection: self.connection(), address: shares.party_of(self.connection()) }
+    }
+
     fn connection(self) -> u64 {
         match self {
             Self::Feed(FeedId { connection, .. }) | Self::Call { connection, .. } => connection,

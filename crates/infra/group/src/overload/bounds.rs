@@ -57,8 +57,8 @@ impl Request {
     pub(crate) fn is_allowed_from(&self, caller: NodeId, network: &Network) -> bool {
         let (is_gateway, is_builder) = (caller.is_gateway(), network.builder(caller.group).is_some());
         match self {
-            Self::Save { bundles, within_ms, .. } => {
-                is_gateway && is_one_batch(bundles) && within_ms.len() <= bundles.len()
+            Self::Save { bundles, within_ms, senders, .. } => {
+                is_gateway && is_one_batch(bundles) && within_ms.len().max(senders.len()) <= bundles.len()
             }
             Self::Status { ids, .. } => is_gateway && ids.len() <= Self::MAX_IDS,
             Self::Look { keys, .. } if is_gateway => {

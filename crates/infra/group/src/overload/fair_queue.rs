@@ -1,4 +1,4 @@
-//! Weighted fair queueing.
+//! The rule of the fair queue: serve by weight, and on overflow drop from the flow with the most queued.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,12 +24,15 @@ pub struct FairQueue<P, T> {
     /// That of the last item served.
     finish: u64,
     pushed: u64,
+    /// Of all the items.
+    cost: usize,
 }
 
 struct Item<P, T> {
     party: P,
     flow: u64,
     start: u64,
+    cost: usize,
     value: T,
 }
 
@@ -42,7 +45,14 @@ struct Flow {
 
 impl<P, T> Default for FairQueue<P, T> {
     fn default() -> Self {
-        Self { items: BTreeMap::new(), starts: BTreeSet::new(), flows: BTreeMap::new(), finish: 0, pushed: 0 }
+        Self {
+            items: BTreeMap::new(),
+            starts: BTreeSet::new(),
+            flows: BTreeMap::new(),
+            finish: 0,
+            pushed: 0,
+            cost: 0,
+        }
     }
 }
 
@@ -55,10 +65,21 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
         let start = own.finish.max(self.finish);
         *own = Flow { waiting: own.waiting + 1, finish: start + (cost * flow_count) as u64 };
         self.pushed += 1;
+        self.cost += cost;
         let turn = Turn { finish: own.finish, serial: self.pushed };
-        self.items.insert(turn, Item { party, flow, start, value });
+        self.items.insert(turn, Item { party, flow, start, cost, value });
         self.starts.insert((start, turn));
         turn
+    }
+
+    /// Whether nothing is waiting.
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    /// The cost of all that is waiting.
+    pub fn cost(&self) -> usize {
+        self.cost
     }
 
     /// Takes the item whose turn it is.
@@ -68,11 +89,16 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
         self.remove(turn)
     }
 
-    /// If more than `most` are waiting, takes the item with the most of its own flow's cost ahead of it.
-    /// Its own cost does not count, or a flood of cheap items would push out a flow's only one.
-    pub fn pop_excess(&mut self, most: usize) -> Option<T> {
-        let &(_, turn) = self.starts.last().filter(|_| self.items.len() > most)?;
+    /// Takes the item with the most of its own flow's cost ahead of it. Its own cost does not count, or a
+    /// flood of cheap items would push out a flow's only one.
+    pub fn pop_furthest(&mut self) -> Option<T> {
+        let &(_, turn) = self.starts.last()?;
         self.remove(turn)
+    }
+
+    /// The same, if more than `most` are waiting.
+    pub fn pop_excess(&mut self, most: usize) -> Option<T> {
+        (self.items.len() > most).then(|| self.pop_furthest())?
     }
 
     /// Takes out the items that `is_unwanted`.
@@ -84,7 +110,8 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
 
     /// Takes out one item, unless it has left already.
     pub fn remove(&mut self, turn: Turn) -> Option<T> {
-        let Item { party, flow, start, value } = self.items.remove(&turn)?;
+        let Item { party, flow, start, cost, value } = self.items.remove(&turn)?;
+        self.cost -= cost;
         self.starts.remove(&(start, turn));
         let flows = self.flows.get_mut(&party).expect("a waiting item's party");
         let own = flows.get_mut(&flow).expect("a waiting item's flow");

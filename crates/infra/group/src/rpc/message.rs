@@ -12,7 +12,7 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, RecoveryMessage, SignedMark, TimeReading, WitnessMessage};
+use crate::{Configuration, Holding, RecoveryMessage, SignedMark, TimeReading, WitnessMessage};
 
 /// A message between roles.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -105,7 +105,8 @@ pub struct Stamp {
 pub enum Request {
     /// Gateway to the bundles' home: save these; with `watch`, send a notice as each becomes final.
     /// For singles, `within_ms` says of each how soon after this call's arrival its cut must come.
-    Save { bundles: Vec<SignedBundle>, watch: bool, within_ms: Vec<u32> },
+    /// For other bundles, `senders` says of each how much weight its connection and its address have pending.
+    Save { bundles: Vec<SignedBundle>, watch: bool, within_ms: Vec<u32>, senders: Vec<Holding> },
     /// Gateway to the bundles' home: their statuses; with `watch`, send a notice for each pending one.
     Status { ids: Vec<BundleId>, watch: bool },
     /// Gateway to the bundle's home.

@@ -253,8 +253,13 @@ impl Stage {
     pub(crate) fn save_signed(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
         for batch in bundles.chunks(Request::MAX_BATCH_WEIGHT / bundles[0].bundle.weight()) {
             self.serial += 1;
-            let request =
-                Request::Save { bundles: batch.to_vec(), watch: false, within_ms: Vec::new() }.into();
+            let request = Request::Save {
+                bundles: batch.to_vec(),
+                watch: false,
+                within_ms: Vec::new(),
+                senders: Vec::new(),
+            }
+            .into();
             self.deliver(
                 NodeId::gateway(0),
                 &Message::Call { serial: self.serial, request, mark: None, shown: Vec::new() },
@@ -267,8 +272,13 @@ impl Stage {
     pub(crate) fn save_at_once(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
         for bundle in bundles {
             self.serial += 1;
-            let request =
-                Request::Save { bundles: vec![bundle.clone()], watch: false, within_ms: Vec::new() }.into();
+            let request = Request::Save {
+                bundles: vec![bundle.clone()],
+                watch: false,
+                within_ms: Vec::new(),
+                senders: Vec::new(),
+            }
+            .into();
             let call =
                 wire::encode(&Message::Call { serial: self.serial, request, mark: None, shown: Vec::new() });
             self.builder.receive(&mut self.machine, NodeId::gateway(0), Channel::Service, call.into());

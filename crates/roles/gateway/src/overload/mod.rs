@@ -3,4 +3,3 @@
 pub(crate) mod backlog;
 pub(crate) mod probation;
 pub(crate) mod senders;
-pub(crate) mod shares;

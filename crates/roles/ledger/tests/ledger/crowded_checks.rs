@@ -29,7 +29,7 @@ fn singles_refused_beside(backlog: usize) -> usize {
         saving.push(net.send(
             gateway(),
             CASH,
-            Request::Save { bundles, watch: false, within_ms: Vec::new() },
+            Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() },
         ));
         net.wait_ms(20);
         let mut older = saving.iter().rev().skip(4);
@@ -54,7 +54,12 @@ fn a_single_that_was_taken_just_before_a_cut_is_in_that_cut() {
     let singles = [(); 2].map(|()| net.sign(&ALICE, pay(&ALICE, 1)));
     net.wait_ms(990 - net.ms_into_slot());
     let [_, second] = singles.each_ref().map(|single| {
-        let save = Request::Save { bundles: vec![single.to_signed()], watch: false, within_ms: vec![500] };
+        let save = Request::Save {
+            bundles: vec![single.to_signed()],
+            watch: false,
+            within_ms: vec![500],
+            senders: Vec::new(),
+        };
         net.send(gateway(), CASH, save)
     });
     assert!(net.answer(second).is_none(), "the test needs it not to be saved yet");
@@ -74,7 +79,8 @@ fn a_single_whose_check_outlasts_its_cut_is_refused_unless_it_is_saved_already()
     net.node(CASH).check_on_one_core();
     // Three jobs of checks, which end after the cut.
     let bundles = [vec![saved.to_signed()], vec![late.to_signed(); 150]].concat();
-    let save = Request::Save { within_ms: vec![500; bundles.len()], bundles, watch: false };
+    let save =
+        Request::Save { within_ms: vec![500; bundles.len()], bundles, watch: false, senders: Vec::new() };
 
     let Response::Saved(verdicts) = net.ask(gateway(), CASH, save) else { panic!("no verdicts") };
     assert!(matches!(verdicts[0], Ok((_, Status::Applied { .. }))));

@@ -153,7 +153,8 @@ struct Heard {
 /// What a gateway hears of an overdraft which replica `odd` lets through.
 fn outcomes_of_an_overdraft(odd: u16) -> Heard {
     let (id, overdraft) = bundle_of(pay(&ALICE, 777));
-    let save = Request::Save { bundles: vec![overdraft], watch: true, within_ms: Vec::new() };
+    let save =
+        Request::Save { bundles: vec![overdraft], watch: true, within_ms: Vec::new(), senders: Vec::new() };
     let (heard, odd_one) = run(odd, |uptime_ms, _| {
         let poll = Message::Poll { ids: vec![id], marks: Vec::new() };
         let first = if uptime_ms == 2500 { call(1, save.clone()) } else { poll };

@@ -198,7 +198,12 @@ impl Net {
         match self.ask(
             gateway(),
             single.bundle.only_ledger().unwrap_or(CASH),
-            Request::Save { bundles: vec![single.to_signed()], watch: false, within_ms: Vec::new() },
+            Request::Save {
+                bundles: vec![single.to_signed()],
+                watch: false,
+                within_ms: Vec::new(),
+                senders: Vec::new(),
+            },
         ) {
             Response::Saved(mut verdicts) => verdicts.remove(0).map(|(_, status)| status),
             other => panic!("{other:?}"),

@@ -37,7 +37,7 @@ fn a_batch_of_few_but_heavy_bundles_is_turned_down() {
     assert!(is_turned_down(
         &mut net,
         gateway(),
-        Request::Save { bundles: bundles.clone(), watch: false, within_ms: Vec::new() }
+        Request::Save { bundles: bundles.clone(), watch: false, within_ms: Vec::new(), senders: Vec::new() }
     ));
     assert!(is_turned_down(&mut net, BUILDER, Request::Stage { bundles, forget: Vec::new() }));
 }
@@ -58,7 +58,12 @@ fn heavy_singles_get_a_small_share_of_a_block_and_leave_the_rest_to_ordinary_one
             net.send(
                 gateway(),
                 TICKETS,
-                Request::Save { bundles: batch.to_vec(), watch: false, within_ms: Vec::new() },
+                Request::Save {
+                    bundles: batch.to_vec(),
+                    watch: false,
+                    within_ms: Vec::new(),
+                    senders: Vec::new(),
+                },
             )
         })
         .collect();
@@ -71,7 +76,10 @@ fn heavy_singles_get_a_small_share_of_a_block_and_leave_the_rest_to_ordinary_one
 
     let gift = Step { from: BOB.address(), seat: 0, amount: 1, ..gifts_of_seats().remove(0) };
     let bundles = vec![net.sign(&BOB, vec![gift]).to_signed()];
-    let response =
-        net.ask(gateway(), TICKETS, Request::Save { bundles, watch: false, within_ms: Vec::new() });
+    let response = net.ask(
+        gateway(),
+        TICKETS,
+        Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() },
+    );
     assert!(matches!(response, Response::Saved(verdicts) if verdicts[0].is_ok()));
 }

@@ -82,7 +82,11 @@ fn repeats_of_a_single_take_no_room_in_the_block() {
     net.next_slot();
 
     let bundles = [&landed, &pending, &pending].map(CheckedBundle::to_signed).into();
-    net.ask(gateway(), CASH, Request::Save { bundles, watch: false, within_ms: Vec::new() });
+    net.ask(
+        gateway(),
+        CASH,
+        Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() },
+    );
     assert!(net.save(&pending).is_ok());
     assert!(net.save(&last).is_ok());
 }

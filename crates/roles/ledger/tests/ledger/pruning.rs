@@ -73,7 +73,11 @@ fn an_answer_that_waited_for_the_disk_shows_that_a_notice_has_overtaken_it() {
 
     net.node(CASH).hold_reads();
     let bundles = vec![old.to_signed(), new.to_signed()];
-    let asked = net.send(gateway(), CASH, Request::Save { bundles, watch: true, within_ms: Vec::new() });
+    let asked = net.send(
+        gateway(),
+        CASH,
+        Request::Save { bundles, watch: true, within_ms: Vec::new(), senders: Vec::new() },
+    );
     net.wait_ms(2000);
     net.node(CASH).release_reads();
     let Response::Saved(verdicts) = net.await_answer(asked) else { panic!("not an answer to a save") };

@@ -1,0 +1,38 @@
+//! Which rule has refused how many transactions.
+
+use serde::{Deserialize, Serialize};
+
+/// Why something was refused as overloaded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rule {
+    /// Something that is held has reached its total, or its sender's share of that.
+    Space,
+    /// It would have missed its deadline.
+    Delay,
+    /// A queue was full, and its sender had the most in it.
+    FairQueue,
+    /// Most of what its sender has sent was of no use.
+    Waste,
+}
+
+/// How many transactions each [`Rule`] has refused.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleCounts([u64; 4]);
+
+impl RuleCounts {
+    /// Counts `refused` more.
+    pub fn add(&mut self, rule: Rule, refused: u64) {
+        self.0[rule as usize] += refused;
+    }
+
+    /// Each count, by the name of its metric.
+    pub fn metrics(self) -> impl Iterator<Item = (&'static str, u64)> {
+        let names = [
+            "overloaded_by_space_total",
+            "overloaded_by_delay_total",
+            "overloaded_by_fair_queue_total",
+            "overloaded_by_waste_total",
+        ];
+        names.into_iter().zip(self.0)
+    }
+}
