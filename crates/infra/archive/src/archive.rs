@@ -368,7 +368,7 @@ impl Process for Archive {
         let kept = self.groups.iter().map(|(name, group)| (name, &group.kept)).chain(&self.unlisted);
         let restate = |(&name, kept): (&Name, &Kept)| kept.restate().map(move |change| (name, change));
         self.shared.journal.write(host, || kept.clone().flat_map(restate).collect());
-        let holdings = || kept.clone().map(|(&name, kept)| (name, kept.holding())).collect();
+        let holdings = || kept.clone().map(|(&name, kept)| (name, kept.holding_for_peers())).collect();
         for (number, hello) in self.shared.peers.greet(now_ms, self.shared.file.network.revision, holdings) {
             send(host, NodeId { number, ..self.shared.id }, &PeerMessage::Hello(hello));
         }

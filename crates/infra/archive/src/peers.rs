@@ -95,6 +95,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn greet_now(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.greet_at_ms = 0);
+    }
+
     /// The hellos that are due, and for whom.
     pub(crate) fn greet(
         &mut self,

@@ -24,13 +24,14 @@ pub struct LedgerRecovery {
 impl Allowances {
     /// Whether `call` may have shown a past that was then given up, so that the chains need not bear it out.
     pub(crate) fn takes_back(&self, network: &Network, call: &Call) -> bool {
-        let overlaps = |period: &Range<u64>| period.start <= call.answered_ms && call.asked_ms < period.end;
-        let mut recoveries = self.recoveries.iter().filter(|it| overlaps(&it.unprotected_ms));
-        if self.restores_ms.iter().any(overlaps) {
-            // A part that was open at the cut may have been void, and is then decided anew.
-            return rests_on_a_log(&call.seen) || matches!(call.seen, Seen::Part(_, _, PartStatus::Absent));
-        }
-        rests_on_a_log(&call.seen) && recoveries.any(|it| it.takes_back(network, &call.seen))
+        let mut recoveries = self.recoveries.iter().filter(|it| overlaps(call, &it.unprotected_ms));
+        rests_on_a_log(&call.seen)
+            && (self.is_after_a_cut(call) || recoveries.any(|it| it.takes_back(network, &call.seen)))
+    }
+
+    /// Whether `call` falls in a time that a restore gave up.
+    pub(crate) fn is_after_a_cut(&self, call: &Call) -> bool {
+        self.restores_ms.iter().any(|period| overlaps(call, period))
     }
 
     /// Whether `id` is a single that a recovery of its own ledger has listed as lost.
@@ -59,6 +60,10 @@ impl LedgerRecovery {
             Seen::Cancellation(_) => false,
         }
     }
+}
+
+fn overlaps(call: &Call, period: &Range<u64>) -> bool {
+    period.start <= call.answered_ms && call.asked_ms < period.end
 }
 
 /// What says that something has not happened stays true when less has happened.

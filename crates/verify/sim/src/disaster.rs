@@ -11,7 +11,7 @@ use sb_replica::{Operation, ReplicaStatus, Standing, Stoppage, probe::Loss};
 
 use crate::{
     Change, Check, archived,
-    clients::Clients,
+    clients::{Clients, FalseOath},
     dice::Dice,
     faults::Faults,
     operator::Operator,
@@ -224,10 +224,11 @@ impl<'a> Disaster<'a> {
             }
         }
         self.cut(&[], &[]);
-        self.clients.falsely_vouched =
-            self.world.network.ledger(self.group).filter(|_| is_misled).map(|it| it.name);
+        let kept = self.commits.iter().rfind(|(_, index)| Some(**index) <= resumed_from);
+        let oath = FalseOath { ledger: self.group, kept_until_ms: kept.map_or(0, |(&at_ms, _)| at_ms) };
+        self.clients.false_oath = self.world.network.ledger(self.group).filter(|_| is_misled).map(|_| oath);
         resumed_from = resumed_from.or(self.first_lead(STOPPED_AFTER_MS));
-        self.clients.falsely_vouched = None;
+        self.clients.false_oath = None;
         let resumed_from = resumed_from.or(self.first_lead(VERDICT_MS - STOPPED_AFTER_MS));
         let (replicas, group) = (self.replicas(), self.group);
         let is_led = replicas.iter().any(|replica| replica.leading);

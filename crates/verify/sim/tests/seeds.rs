@@ -86,23 +86,6 @@ fn the_seeds_that_ever_failed_with_options_pass() {
     });
 }
 
-// Known issue: after all three archives were damaged again and again, one never repairs its copy.
-// A change to the nodes may redraw this seed. If it then passes, that shows no fix.
-#[test]
-#[should_panic(expected = "its copy of payments-0 is damaged, and is not yet repaired")]
-fn an_archive_is_repaired_though_all_three_were_damaged() {
-    pass([911_400_011].into_iter(), &focus_of("--wrong-clocks --wrong-for-s 170 --liar nobody".split(' ')));
-}
-
-// Known issue: two archives that copied their first log from the third count as emptied.
-// A change to the nodes may redraw this seed. If it then passes, that shows no fix.
-#[test]
-#[should_panic(expected = "may have been behind")]
-fn an_override_is_not_refused_while_one_archive_at_a_time_is_harmed() {
-    let options = "--archive-faults-percent 50 --changes override,replace-archive,override";
-    pass([1_402_200_020].into_iter(), &focus_of(options.split(' ')));
-}
-
 /// What these options of `superbuilder sim` ask for.
 fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);

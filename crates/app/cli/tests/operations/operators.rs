@@ -395,7 +395,15 @@ async fn an_override_loses_nothing_while_a_replica_with_a_newer_log_is_still_rea
     };
     eventually("both answer", both_answer).await;
 
-    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
+    // The archives may lack the other replica's last entries. The command must then name that one.
+    if let Err(refusal) = fleet.run_admin(&format!("override {behind} --accept-data-loss")).await {
+        assert!(refusal.contains(&format!("{ahead} holds more of the log")), "{refusal}");
+        fleet.stop(1).await;
+        NodeConfig::edit(&config_of(&fleet, ahead), |config| config.lab = None).unwrap();
+        fleet.start(1, "");
+        fleet.until_loaded(ahead).await;
+        fleet.run_admin(&format!("override {ahead}")).await.unwrap();
+    }
 
     fleet.assert_applied(report.id).await;
 }

@@ -63,11 +63,13 @@ pub(crate) struct Grant {
     pub(crate) holder: Option<u64>,
     /// See [`Holding::is_unsure`](sb_replica::archive::Holding::is_unsure).
     pub(crate) is_unsure: bool,
+    /// See [`Holding::awaits_first_log`](sb_replica::archive::Holding::awaits_first_log).
+    pub(crate) awaits_first_log: bool,
 }
 
 impl Default for Grant {
     fn default() -> Self {
-        Self { fence: SignedFence::FIRST, holder: None, is_unsure: false }
+        Self { fence: SignedFence::FIRST, holder: None, is_unsure: false, awaits_first_log: false }
     }
 }
 

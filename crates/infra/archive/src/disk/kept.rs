@@ -97,7 +97,16 @@ impl Kept {
             first,
             checkpoint,
             is_unsure: self.grant.is_unsure,
+            awaits_first_log: self.grant.awaits_first_log,
         }
+    }
+
+    /// What another archive can copy. A checkpoint that a hole follows is left out if a later one makes it needless,
+    /// since the other might wait for ever for entries that damage has taken from every log.
+    pub(crate) fn holding_for_peers(&self) -> Holding {
+        let (holding, unbroken_from) = (self.holding(), self.holes().last().map_or(0, |it| it.up_to.index()));
+        let first = self.checkpoints.iter().map(|it| it.file.index).find(|&index| index >= unbroken_from);
+        Holding { first: first.unwrap_or(holding.first), ..holding }
     }
 
     /// The log may not be cut back beyond this index, since frames on the disk follow from the entries up to it.

@@ -16,7 +16,7 @@ use super::{
     fetch::Purpose,
     graft::{Fit, Graft},
 };
-use crate::context::Context;
+use crate::{context::Context, disk::Grant};
 
 /// The time between rounds, and for how long another archive must have been ahead for one to be needed.
 const REST_MS: u64 = 200;
@@ -162,11 +162,8 @@ impl Group {
         if !self.is_serving(now_ms) && !others.is_empty() && others.len() == context.shared.peers.count() {
             self.drop_damaged_tail(context, &others);
         }
-        // An entry that this archive has lost may be on any one other, so it takes all their logs to be sure of it.
-        let logs = others.iter().map(|(_, holding)| holding).filter(|holding| holding.end.is_some());
-        if self.end.is_none() && logs.clone().next().is_some() {
-            let sure = logs.filter(|holding| !holding.is_unsure).count();
-            self.set_unsure(context, sure < context.shared.peers.count());
+        if self.end.is_none() && !self.note_why_empty(context, &others) {
+            return None;
         }
         let own = (context.shared.id.number, Holding { end: self.end, ..self.kept.holding() });
         let (numbers, holdings) = [own].into_iter().chain(others).unzip();
@@ -174,6 +171,24 @@ impl Group {
             is_deciding,
             step: Step::Comparing(Comparison { numbers, holdings, asked: BTreeMap::new() }),
         })
+    }
+
+    /// Records whether this archive, which has no log, may have lost one. Returns whether a round may begin.
+    ///
+    /// An empty disk does not show whether it is new or was emptied. So no archive takes a group's first log until
+    /// all have recorded that there was none before.
+    fn note_why_empty(&mut self, context: &mut Context, others: &[(u16, Holding)]) -> bool {
+        let (others, peers) = (others.iter().map(|(_, holding)| holding), context.shared.peers.count());
+        if others.clone().any(|it| it.end.is_some()) {
+            // An entry that this archive has lost may be on any one other, so it takes them all to be sure of it.
+            let sure = others.filter(|it| it.awaits_first_log || it.end.is_some() && !it.is_unsure).count();
+            self.set_unsure(context, sure < peers && !self.grant.awaits_first_log);
+            return true;
+        }
+        if others.len() == peers && !self.grant.awaits_first_log {
+            self.write_grant(context, Grant { awaits_first_log: true, is_unsure: false, ..self.grant });
+        }
+        context.shared.is_vouched || others.into_iter().all(|it| it.awaits_first_log)
     }
 
     /// Whether the log still lacks what another archive had at the last look, or another has long stood still behind it.

@@ -119,6 +119,9 @@ impl Group {
     /// Cuts the log back to where `run` begins, and ends it with that.
     fn append(&mut self, context: &mut Context, run: Run) {
         assert!(run.end.end.generation <= self.fence, "a generation is the fence before it writes");
+        if self.grant.awaits_first_log {
+            self.write_grant(context, Grant { awaits_first_log: false, ..self.grant });
+        }
         self.end = Some(run.end);
         self.last_batch =
             context.shared.journal.push(context.group, Change::Append { series: self.series, run });
@@ -167,8 +170,13 @@ impl Group {
     }
 
     /// Notes that a change is durable.
-    pub(crate) fn written(&mut self, context: &Context, placed: Placed) {
+    pub(crate) fn written(&mut self, context: &mut Context, placed: Placed) {
+        let had_said_so = self.kept.grant.awaits_first_log;
         self.kept.apply(placed, context.shared.sizes.span_bytes);
+        if self.kept.grant.awaits_first_log && !had_said_so {
+            // The other archives wait to hear it.
+            context.shared.peers.greet_now();
+        }
         self.intake.note_written();
     }
 

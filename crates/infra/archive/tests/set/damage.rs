@@ -7,6 +7,7 @@ use crate::{
     appends::fence,
     checkpoints::offer_and_wait,
     history::{CASH, History},
+    starts::vouch,
     world::{A, ALL, B, C, World, one_set},
 };
 
@@ -157,6 +158,29 @@ fn a_hole_that_no_other_archive_reaches_holds_up_neither_an_intact_archive_nor_o
     ALL.into_iter().for_each(|id| world.boot(id));
     world.wait_ms(5000);
     world.assert_holds(&ALL, &history.up_to(22));
+}
+
+#[test]
+fn an_archive_that_is_behind_a_hole_in_both_other_logs_copies_their_next_checkpoint() {
+    let (mut world, start) = World::seeded(0);
+    let history = start.with('b', 300);
+    world.ship(&ALL, &history.up_to(20), 10);
+    world.cut_off.insert(C);
+    world.ship(&[A, B], &history, 20);
+    world.offers.clear();
+    world.cut_off = ALL.into();
+    for id in [A, B] {
+        let (file, length) = files(&mut world, id, "journal").remove(0);
+        (500..length).step_by(100).for_each(|offset| world.machine(id).disk.flip_byte(&file, offset));
+        world.boot(id);
+    }
+    world.cut_off.clear();
+    [A, B].into_iter().for_each(|id| vouch(&mut world, id));
+    world.wait_ms(1000);
+    assert_eq!(world.kept(C, CASH).end, Some(20));
+    offer_and_wait(&mut world, &history);
+    world.wait_ms(3000);
+    world.assert_holds(&[C], &history);
 }
 
 #[test]

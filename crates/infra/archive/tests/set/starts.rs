@@ -7,7 +7,7 @@ use sb_replica::archive::{Report, Request};
 
 use crate::{
     appends::fence,
-    history::{CASH, FEES},
+    history::{CASH, FEES, History},
     world::{A, ALL, B, C, World, file, one_set},
 };
 
@@ -15,7 +15,7 @@ fn count_together(first: (NodeId, &Report), second: (NodeId, &Report)) -> bool {
     first.1.archives.agree_with(first.0.number, &second.1.archives, second.0.number)
 }
 
-fn vouch(world: &mut World, id: NodeId) {
+pub(crate) fn vouch(world: &mut World, id: NodeId) {
     world.turn(id, |archive, host| {
         archive.as_mut().unwrap().operate(host, Operation::Vouch);
         Ok(())
@@ -213,4 +213,40 @@ fn the_directory_of_another_node_or_network_is_refused() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn an_archive_that_has_never_had_a_log_is_not_taken_for_an_emptied_one() {
+    for (emptied, is_unsure) in [(&[][..], false), (&[B], false), (&[B, C], true)] {
+        let (mut world, history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH));
+        world.cut_off = ALL.into();
+        world.seed(&[A], &history);
+        for &id in emptied {
+            world.kill(id);
+            world.machine(id).disk.wipe();
+        }
+        [B, C].into_iter().for_each(|id| world.boot(id));
+        world.cut_off.clear();
+        world.wait_ms(3000);
+        world.assert_holds(&ALL, &history);
+        assert_eq!([B, C].map(|id| world.kept(id, CASH).is_unsure), [is_unsure; 2], "{emptied:?}");
+    }
+}
+
+#[test]
+fn no_archive_takes_a_first_log_until_all_have_recorded_that_there_was_none() {
+    let (mut world, history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH));
+    for id in ALL {
+        world.kill(id);
+        world.machine(id).disk.wipe();
+    }
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.machine(C).is_disk_hung = true;
+    world.wait_ms(1000);
+    world.seed(&[A], &history);
+    assert_eq!(world.kept(A, CASH).end, None);
+    world.machine(C).is_disk_hung = false;
+    world.wait_ms(100);
+    world.seed(&[A], &history);
+    assert_eq!(world.kept(A, CASH).end, Some(history.index()));
 }

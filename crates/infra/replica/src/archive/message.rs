@@ -107,12 +107,21 @@ pub struct Holding {
     /// Whether the log may lack entries that were archived: it was copied while most archives had none of their own,
     /// and no leader has since brought it up to date.
     pub is_unsure: bool,
+    /// Whether it has had this disk since before any archive had a log of the group, and has had none since.
+    /// Unlike an archive that was emptied, it has then forgotten nothing.
+    pub awaits_first_log: bool,
 }
 
 impl Holding {
     /// That of an archive which has never heard from the group.
-    pub const NOTHING: Self =
-        Self { fence: SignedFence::FIRST, end: None, first: 0, checkpoint: 0, is_unsure: false };
+    pub const NOTHING: Self = Self {
+        fence: SignedFence::FIRST,
+        end: None,
+        first: 0,
+        checkpoint: 0,
+        is_unsure: false,
+        awaits_first_log: false,
+    };
 
     /// Where its log ends.
     pub fn end(&self) -> Option<End> {

@@ -114,6 +114,11 @@ impl Judge<'_> {
                 let said = format_args!("said that {ledger} has it at height {height}, which is not so");
                 self.wrong(Promise::NeverHalf, id, call, said);
             }
+            // A part that was open at a restore's cut may have been void, and is then decided anew.
+            PartStatus::Absent
+                if self.audit.setting.allowances.is_after_a_cut(call)
+                    && id.single_on().is_none()
+                    && known.seen_landed_ms >= self.audit.surely_before(call.asked_ms) => {}
             PartStatus::Absent => {
                 let sealed_ms = landing.map(|point| self.progress[place].reached_ms(point));
                 if sealed_ms.is_some_and(|sealed_ms| sealed_ms < self.audit.surely_before(call.asked_ms)) {

@@ -166,6 +166,16 @@ fn a_part_that_was_open_at_the_cut_may_be_absent_only_until_the_restore() {
 }
 
 #[test]
+fn a_restore_excuses_no_denial_of_a_part_that_had_landed_before_its_cut() {
+    let (mut story, id) = restored(3500);
+    story.place(id, 3, None);
+    story.see(3040, Seen::Block(Sighting::of_header(&story.chains()[&PAY][2].seal)));
+    assert_eq!(broken(&story), []);
+    story.see(4000, Seen::Part(id, PAY, PartStatus::Absent));
+    assert_eq!(broken(&story), [Promise::NeverHalf]);
+}
+
+#[test]
 fn a_restore_excuses_no_half_bundle() {
     let (mut story, id) = restored(2000);
     story.place(id, 3, None);

@@ -60,6 +60,13 @@ struct OpenCall {
     known: Arc<Network>,
 }
 
+/// A ledger that may serve from old disks, since the operator has sworn that they are not.
+pub(crate) struct FalseOath {
+    pub(crate) ledger: Name,
+    /// Those disks hold all that it had committed by then.
+    pub(crate) kept_until_ms: u64,
+}
+
 pub(crate) struct Clients {
     pub(crate) record: Record,
     pub(crate) transactions: BTreeMap<BundleId, Transaction>,
@@ -68,8 +75,7 @@ pub(crate) struct Clients {
     pub(crate) pruned_statuses: u64,
     /// The probes whose waits are being timed.
     pub(crate) timed_probes: Vec<BundleId>,
-    /// A ledger that may serve from old disks, since the operator has sworn that they are not.
-    pub(crate) falsely_vouched: Option<Name>,
+    pub(crate) false_oath: Option<FalseOath>,
     /// In the order in which they were first sent.
     sent: Vec<BundleId>,
     open: BTreeMap<CallId, OpenCall>,
@@ -92,7 +98,7 @@ impl Clients {
             chains: BTreeMap::new(),
             pruned_statuses: 0,
             timed_probes: Vec::new(),
-            falsely_vouched: None,
+            false_oath: None,
             sent: Vec::new(),
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -209,14 +215,21 @@ impl Clients {
 
     fn note(&mut self, world: &World, &OpenCall { gateway, asked_ms, .. }: &OpenCall, seen: Seen) {
         tracing::debug!("{} ms: asked at {asked_ms} ms, gateway {gateway} shows {seen:?}", world.now_ms);
-        let denier = match seen {
+        let denial = match seen {
             Seen::Status(id, Status::Unknown | Status::Never | Status::Pending(_))
-            | Seen::Attempt(id, Answer::Refused(Refusal::Expired)) => world.network.home(&id),
-            Seen::Part(_, ledger, PartStatus::Absent) => Some(ledger),
+            | Seen::Attempt(id, Answer::Refused(Refusal::Expired)) => {
+                world.network.home(&id).map(|home| (home, id))
+            }
+            Seen::Part(id, ledger, PartStatus::Absent) => Some((ledger, id)),
             _ => None,
         };
-        if denier.is_some() && denier == self.falsely_vouched {
-            return;
+        if let (Some((denier, id)), Some(oath)) = (denial, &self.false_oath) {
+            // A part reaches its ledger's log after its bundle's outcome is told, so only a single's outcome dates it.
+            let told_ms =
+                self.transactions.get(&id).and_then(|it| it.answered_ms).filter(|_| id.single_on().is_some());
+            if denier == oath.ledger && told_ms.is_none_or(|told_ms| told_ms >= oath.kept_until_ms) {
+                return;
+            }
         }
         let (asked_ms, answered_ms) = (EPOCH_MS + asked_ms, EPOCH_MS + world.now_ms);
         self.record.call(&Call { gateway, asked_ms, answered_ms, seen });
