@@ -86,15 +86,33 @@ The override was suspected, wrongly. A build of version 0.1 with only the renami
 
 The other bugs were found by about 1,400 low seeds while the checks were written, and by `seeds.rs`.
 
-## Still open
+## An override that was refused needlessly
 
-**An override is refused though only one archive was harmed at a time.** It says that most archives "were filled from one
-that may have been behind", so the group stays stopped until a restore. No wrong answer was seen.
-In 1402300002 the group had seeded one archive, and the other two copied their first log from it. They then count as
-emptied, although they never had a log. The other seven have the same message, and were not traced.
+It said that most archives "were filled from one that may have been behind", though only one was harmed at a time.
 
 - 1402200020 and 1402200329, with `--archive-faults-percent 50 --changes override,replace-archive,override`
 - 1402300002, 1402300117, 1402300129, 1402300158, 1402300162 and 1402300338, with the options of `archives-disks`
 
-**An archive never repairs its copy**, after all three were damaged several times and it was vouched for. It says so, and
-the record of that run was clean. The cause was not traced. `an_archive_is_repaired_though_all_three_were_damaged` keeps the seed.
+**The cause.** An archive with no log took itself for emptied. In these runs one archive had been seeded, one was emptied again
+and again, and the third had simply not been seeded yet. Both then copied the first one's log, and neither counted.
+
+| option | |
+| --- | --- |
+| Trust a log that has only its first checkpoint. | Wrong: the two others may have gone on from there, and then both have lost their disks. |
+| Tell nobody anything until all three archives are seeded. | Right, but one archive that dies during a founding would stop bundles. |
+| **An archive records that it saw all three without a log.** | It has then forgotten nothing, and counts. No archive takes a first log until all have recorded that. It costs a founding one fsync and one round trip. |
+
+The tests are `an_archive_that_has_never_had_a_log_is_not_taken_for_an_emptied_one` and
+`no_archive_takes_a_first_log_until_all_have_recorded_that_there_was_none`.
+
+## An archive that never repaired its copy
+
+In 911400011, with `--wrong-clocks --wrong-for-s 170 --liar nobody`, one archive's log ended inside a hole that both others had.
+They had later checkpoints, but still named their oldest as the start of their logs, so it asked for the lost entries 1,065 times.
+An archive now shows its peers the first checkpoint that no hole follows.
+`an_archive_that_is_behind_a_hole_in_both_other_logs_copies_their_next_checkpoint` fails without that.
+
+## Two excuses that were too wide
+
+- After a restore's cut, the audit let any part read as *absent*. Now a single may not, nor a part that was seen to have landed.
+- After a false oath, a ledger could deny any id. Now it may not deny a single that it had told before the end of its old disks.

@@ -402,7 +402,7 @@ async fn an_override_loses_nothing_while_a_replica_with_a_newer_log_is_still_rea
         NodeConfig::edit(&config_of(&fleet, ahead), |config| config.lab = None).unwrap();
         fleet.start(1, "");
         fleet.until_loaded(ahead).await;
-        fleet.run_admin(&format!("override {ahead}")).await.unwrap();
+        fleet.run_admin(&format!("override {ahead} --accept-data-loss")).await.unwrap();
     }
 
     fleet.assert_applied(report.id).await;
