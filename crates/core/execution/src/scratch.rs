@@ -60,9 +60,8 @@ impl Footprint {
 
     /// The copy that the ledger's answer makes, unless that does not fit the keys.
     pub fn fill(self, views: Vec<View>) -> Option<Scratch> {
-        let fits =
-            self.keys.len() == views.len() && iter::zip(&self.keys, &views).all(|(key, view)| view.fits(key));
-        fits.then(|| Scratch { footprint: self, unspent: vec![0; views.len()], views })
+        let mut scratch = Scratch { footprint: self, ..Scratch::default() };
+        (scratch.unread().len() == views.len() && scratch.take_in(views)).then_some(scratch)
     }
 
     /// The places of the keys of the steps from `first` up to `end`.
@@ -101,8 +100,8 @@ pub fn failure_on(rules: &dyn Rules, bundle: &Bundle, ledger: Name, views: Vec<V
     }
 }
 
-/// A [`Footprint`]'s keys, as their ledger reported them.
-#[derive(Debug)]
+/// A [`Footprint`]'s keys, as their ledger reported them. It can grow: a part may be run once its keys are read.
+#[derive(Debug, Default)]
 pub struct Scratch {
     footprint: Footprint,
     views: Vec<View>,
@@ -111,6 +110,41 @@ pub struct Scratch {
 }
 
 impl Scratch {
+    /// As [`Footprint::add`].
+    pub fn add(&mut self, rules: &dyn Rules, bundle: &Bundle, ledger: Name) -> PartKeys {
+        self.footprint.add(rules, bundle, ledger)
+    }
+
+    /// As [`Footprint::has_parts`].
+    pub fn has_parts(&self) -> bool {
+        self.footprint.has_parts()
+    }
+
+    /// The keys that have been added and not yet read.
+    pub fn unread(&self) -> &[Key] {
+        &self.footprint.keys[self.views.len()..]
+    }
+
+    /// Takes the `views` of the first so many [unread](Self::unread) keys, and says whether they fit those.
+    pub fn take_in(&mut self, mut views: Vec<View>) -> bool {
+        let keys = self.unread().get(..views.len());
+        let fits = keys.is_some_and(|keys| iter::zip(keys, &views).all(|(key, view)| view.fits(key)));
+        if fits {
+            if self.views.is_empty() {
+                self.views = views
+            } else {
+                self.views.append(&mut views)
+            }
+            self.unspent.resize(self.views.len(), 0);
+        }
+        fits
+    }
+
+    /// Whether all the keys of the part have been read.
+    pub fn has_read(&self, part: PartKeys) -> bool {
+        self.footprint.places(part.steps).iter().all(|&place| (place as usize) < self.views.len())
+    }
+
     /// Runs a part, changing nothing. `part` is what [`Footprint::add`] gave for these arguments.
     pub fn run(&self, rules: &dyn Rules, bundle: &Bundle, ledger: Name, part: PartKeys) -> Verdict {
         run_with(rules, bundle, ledger, &PartState { scratch: self, part }, self.footprint.keys_in_turn(part))

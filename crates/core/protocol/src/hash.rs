@@ -54,12 +54,44 @@ impl Hasher {
 
 /// The Merkle root of a list of ids or hashes.
 pub fn root<T: AsRef<[u8; 32]>>(leaves: impl IntoIterator<Item = T>) -> Hash {
-    let mut level = first_level(leaves);
-    let count = level.len();
+    let level = first_level(leaves);
+    root_above(level.len(), level)
+}
+
+/// The root of a list of `count` leaves, from any one `level` of its tree.
+fn root_above(count: usize, mut level: Vec<[u8; 32]>) -> Hash {
     while level.len() > 1 {
         level = next_level(&level);
     }
     crown(count as u64, level.first().unwrap_or(&[0; 32]))
+}
+
+/// The [`root`] of a list that grows. Nearly all of the hashing is done as the leaves come.
+#[derive(Debug, Clone, Default)]
+pub struct GrowingRoot {
+    /// The nodes just above the leaves, but for the `last` leaves.
+    nodes: Vec<[u8; 32]>,
+    last: Vec<[u8; 32]>,
+}
+
+impl GrowingRoot {
+    /// Adds the next leaf.
+    pub fn push(&mut self, leaf: &[u8; 32]) {
+        self.last.push(*leaf);
+        if self.last.len() == FAN_OUT {
+            self.nodes.push(blake3::hash(self.last.as_flattened()).into());
+            self.last.clear();
+        }
+    }
+
+    /// The root of the leaves so far.
+    pub fn root(&self) -> Hash {
+        if self.nodes.is_empty() {
+            return root_above(self.last.len(), self.last.clone());
+        }
+        let level = [&self.nodes[..], &next_level(&self.last)].concat();
+        root_above(self.nodes.len() * FAN_OUT + self.last.len(), level)
+    }
 }
 
 fn first_level<T: AsRef<[u8; 32]>>(leaves: impl IntoIterator<Item = T>) -> Vec<[u8; 32]> {

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, Name, NodeId, PublicKey, action::kind};
 
-/// A slot's usual deadlines have room for a majority to take this long to confirm each step.
-const USUAL_CONFIRMING_MS: u64 = 50;
-
 /// One ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
@@ -61,28 +58,6 @@ pub struct Network {
     pub builders: Vec<BuilderInfo>,
     /// The numbers of the gateways.
     pub gateways: Vec<u16>,
-}
-
-/// The deadlines of one slot, each counted from its start.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Timing {
-    /// A builder stops waiting for ledgers' state.
-    pub read_ms: u64,
-    /// The same, while it has hope for those that are late, or is newly elected itself.
-    pub last_read_ms: u64,
-    /// A ledger stops waiting for candidates.
-    pub grace_ms: u64,
-    /// The same, for a builder group that has read the base and is still being heard.
-    pub overtime_ms: u64,
-    /// A builder stops waiting for votes.
-    pub close_ms: u64,
-}
-
-impl Timing {
-    /// When a builder stops waiting for ledgers' state.
-    pub fn reads_end_ms(&self, is_patient: bool) -> u64 {
-        if is_patient { self.last_read_ms } else { self.read_ms }
-    }
 }
 
 impl Network {
@@ -196,48 +171,10 @@ impl Network {
         serving.nth(place).map(|builder| builder.name)
     }
 
-    /// The slot's deadlines. Short slots keep the order of the steps, with less room for each.
-    pub fn timing(&self) -> Timing {
-        self.timing_with(0)
-    }
-
-    /// Whether a base can wait for a majority and the archives to confirm the state that it comes from, and still
-    /// meet the slot's deadlines.
-    pub fn has_time_to_confirm_bases(&self) -> bool {
-        self.delay_ms <= self.slot_ms / 40
-    }
-
     /// Bounds a wait for more bundles to share a message. A gateway or builder sends one to each
     /// ledger every time, so the more ledgers there are, the less often it may do so.
     pub fn batch_gap_ms(&self, wanted_ms: u64) -> u64 {
         let ledgers = self.ledgers.len() as u64;
         wanted_ms.max(ledgers / 16).min((ledgers / 2).clamp(16, 64))
-    }
-
-    /// The deadlines of a slot whose link is large enough to need `extra_ms`.
-    pub fn timing_with(&self, extra_ms: u64) -> Timing {
-        let extra_ms = extra_ms.min(self.slot_ms);
-        let allow = |usual_ms: u64, delays: u64, percent_of_slot: u64| {
-            (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
-        };
-        // An offer and a vote each wait a round trip to be confirmed, and so may the base before them.
-        let vote_ms = (2 * self.delay_ms).saturating_sub(USUAL_CONFIRMING_MS);
-        let base_ms = if self.has_time_to_confirm_bases() { vote_ms } else { 0 };
-        let offer_ms = if self.has_time_to_confirm_bases() { vote_ms } else { 2 * self.delay_ms };
-        // A link takes eight delays to reach its ledgers.
-        let grace_percent = if self.delay_ms <= self.slot_ms / 12 { 85 } else { 95 };
-        let read_ms = allow(200 + extra_ms / 2 + base_ms, 4, 45);
-        let grace_ms = allow(400 + extra_ms + base_ms + offer_ms, 7, grace_percent);
-        let overtime_ms = allow(470 + extra_ms + base_ms + offer_ms, 7, grace_percent);
-        // After the reads the link must be logged and reach the ledgers. That takes its delays and
-        // its share of `extra_ms` as ever, but gets only half of the usual time to spare.
-        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + offer_ms + extra_ms / 2) / 2;
-        Timing {
-            read_ms,
-            last_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
-            grace_ms,
-            overtime_ms,
-            close_ms: allow(600 + extra_ms + base_ms + offer_ms + vote_ms, 10, 150),
-        }
     }
 }

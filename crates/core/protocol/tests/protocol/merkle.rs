@@ -60,3 +60,14 @@ fn an_inner_node_cannot_pass_for_a_leaf() {
     assert_ne!(root(leaves.chunks(16).map(node)), root(&leaves));
     assert_ne!(root([Hash::default()]), root::<Hash>([]));
 }
+
+#[test]
+fn a_growing_root_is_the_root_of_its_leaves_at_every_length() {
+    let leaves: Vec<_> =
+        (0..600).map(|number| sb_protocol::Hasher::new("leaf").number(number).finish()).collect();
+    let mut growing = sb_protocol::GrowingRoot::default();
+    for (count, leaf) in leaves.iter().enumerate() {
+        assert_eq!(growing.root(), root(&leaves[..count]), "{count} leaves");
+        growing.push(&leaf.0);
+    }
+}

@@ -24,7 +24,7 @@ pub(super) struct Readers {
 impl Readers {
     pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
         if is_in_doubt(cx, &request) {
-            let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms + PATIENCE_MS;
+            let until_ms = cx.host.uptime_ms() + cx.network.timing().votes_ms + PATIENCE_MS;
             self.waiting.push_back((until_ms, call, request));
         } else {
             answer(cx, call, request);

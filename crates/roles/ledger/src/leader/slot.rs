@@ -286,7 +286,7 @@ impl Slot {
         let grace_ms = offered.map(|intent| intent.timing(cx).overtime_ms).fold(awaited.max()?, u64::min);
         let found_ms = (self.leading_since_ms.0 + NEW_LEADER_GRACE_MS + 2 * delay_ms)
             .saturating_sub_signed(self.start_ms);
-        let last_ms = cx.network.timing().close_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
+        let last_ms = cx.network.timing().votes_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
         Some(grace_ms.max(found_ms.min(last_ms)))
     }
 

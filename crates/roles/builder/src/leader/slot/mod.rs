@@ -517,8 +517,8 @@ fn offer(cx: &mut Context, ledgers: &mut Ledgers, timing: Timing) -> Voting {
     }
     // A link found in the log may be long overdue, and its votes are still worth a short wait.
     // Or it may seem far ahead, to a new leader that has yet to hear the ledgers' time.
-    let latest_ms = cx.host.uptime_ms() + timing.close_ms;
-    let close_at_ms = cx.uptime_at(slot, timing.close_ms).clamp(latest_ms - timing.grace_ms, latest_ms);
+    let latest_ms = cx.host.uptime_ms() + timing.votes_ms;
+    let close_at_ms = cx.uptime_at(slot, timing.votes_ms).clamp(latest_ms - timing.grace_ms, latest_ms);
     let (largest, voted_ms) = (awaited.values().copied().max().unwrap_or(0), cx.host.uptime_ms());
     Voting { number, awaited, close_at_ms: Some(close_at_ms), largest, voted_ms, calls }
 }
