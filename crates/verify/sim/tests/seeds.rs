@@ -112,10 +112,14 @@ fn changes_are_made_under_wrong_clocks() {
 
 #[test]
 fn a_builder_group_that_stalls_the_ledgers_holds_up_no_other() {
-    let (liar, lies) = (Some(LiarRole::Builder), Some(vec![Lie::Stall]));
-    let tally =
-        pass(0..8, &Focus { faults: Some(Vec::new()), delay_ms: Some(0), liar, lies, ..Focus::default() });
-    assert!(tally.healthy_bundles[&1000].count() > 50, "{tally}");
+    for lie in [Lie::Stall, Lie::NeverEnd] {
+        let (liar, lies) = (Some(LiarRole::Builder), Some(vec![lie]));
+        let tally = pass(
+            0..8,
+            &Focus { faults: Some(Vec::new()), delay_ms: Some(0), liar, lies, ..Focus::default() },
+        );
+        assert!(tally.healthy_bundles[&1000].count() > 50, "{tally}");
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@
 //! be fetched.
 
 mod archives;
+mod batches;
 mod field;
 mod forger;
 mod plan;
@@ -313,6 +314,7 @@ impl Liar {
             }
             Lie::ClaimSuccess => self.scripts.claim_success(to, &mut message),
             Lie::Stall => scripts::stall(&mut message),
+            Lie::NeverEnd => scripts::never_end(&mut message, dice),
             Lie::FalsifyState => scripts::falsify_state(&self.forger, &mut message, habit),
             Lie::VoteAtRandom => self.scripts.vote_at_random(network, to, &mut message, &mut self.dice),
             Lie::DecideBothWays => self.scripts.decide_both_ways(network, to, &mut message, &mut self.dice),

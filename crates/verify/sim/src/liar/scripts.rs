@@ -9,12 +9,12 @@ use sb_execution::{
 use sb_group::{Message, Request, Response};
 use sb_host::Bytes;
 use sb_protocol::{
-    Base, BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, Share, Status, Veto, Vote, root,
-    wire,
+    Base, BundleId, Certificate, Decision, Hash, LinkAt, Name, Network, NodeId, Share, Status, Veto, Vote,
+    root, wire,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{field::Field, forger::Forger};
+use super::{batches::Batches, field::Field, forger::Forger};
 use crate::{dice::Dice, plan::group_key};
 
 type Parts = Vec<(BundleId, Decision)>;
@@ -26,16 +26,18 @@ pub(super) struct Scripts {
     notices_skipped: u64,
     /// The ledgers of each bundle that was staged at the liar.
     ledgers: BTreeMap<BundleId, Vec<Name>>,
-    /// The offers that it was made, by caller and serial.
-    offers: BTreeMap<(NodeId, u64), (LinkAt, Vec<BundleId>)>,
-    /// The candidates that it has offered, and the instalments that it has sent, by slot.
+    /// The link and the base of each offer that it was made, by caller and serial.
+    offers: BTreeMap<(NodeId, u64), (LinkAt, Hash)>,
+    /// The batches that it was offered, or has offered, by link and base.
+    batches: BTreeMap<(LinkAt, Hash), Batches>,
+    /// The instalments that it has sent, by slot.
     unfinished: BTreeMap<u64, Vec<Parts>>,
 }
 
 impl Scripts {
     pub(super) fn new(group: Name) -> Self {
-        let (foreign, ledgers, offers, unfinished) = Default::default();
-        Self { group, foreign, notices_skipped: 0, ledgers, offers, unfinished }
+        let (foreign, ledgers, offers, batches, unfinished) = Default::default();
+        Self { group, foreign, notices_skipped: 0, ledgers, offers, batches, unfinished }
     }
 
     /// Notes what an honest node sends.
@@ -50,9 +52,10 @@ impl Scripts {
                         .iter()
                         .filter_map(|it| Some((it.bundle.id(network)?, it.bundle.ledgers().to_vec()))),
                 ),
-                Request::Offer { number, base, parts, .. } => {
-                    let link = LinkAt::on(base, from.group, *number);
-                    self.offers.insert((from, *serial), (link, parts.clone()));
+                Request::Offer { number, base, first, parts, .. } => {
+                    let link = (LinkAt::on(base, from.group, *number), base.digest);
+                    self.offers.insert((from, *serial), link);
+                    self.batches.entry(link).or_default().add(*first, parts);
                 }
                 _ => {}
             },
@@ -65,8 +68,9 @@ impl Scripts {
         match wire::decode(message) {
             Ok(Message::Relayed { message, .. }) => self.note_sent(&message),
             Ok(Message::Call { request, .. }) => match &*request {
-                Request::Offer { base, parts, .. } => {
-                    self.note_open(base.slot, parts.iter().map(|&id| (id, Decision::Open)).collect());
+                Request::Offer { number, base, first, parts, .. } => {
+                    let link = (LinkAt::on(base, self.group, *number), base.digest);
+                    self.batches.entry(link).or_default().add(*first, parts);
                 }
                 Request::Settle(certificate) => {
                     self.note_open(certificate.link.slot, certificate.parts.clone())
@@ -99,7 +103,8 @@ impl Scripts {
         }
     }
 
-    /// Replaces a vote by one that is sound in itself, and has nothing to do with the block.
+    /// Replaces a vote by one that is sound in itself, and has nothing to do with the block. It may come before
+    /// the last batch, and may cover less than was offered.
     pub(super) fn vote_at_random(
         &self,
         network: &Network,
@@ -108,9 +113,13 @@ impl Scripts {
         dice: &mut Dice,
     ) {
         let Message::Answer { serial, response, .. } = message else { return };
-        let Some((link, parts)) = self.offers.get(&(to, *serial)) else { return };
+        let Some(offered @ (link, _)) = self.offers.get(&(to, *serial)) else { return };
+        let mut parts = dice.pick(&self.batches[offered].candidates());
+        if dice.percent(25) {
+            parts.truncate(dice.below(parts.len() as u64 + 1) as usize);
+        }
         let (mut vetoes, mut shared) = (Vec::new(), BTreeMap::<Name, Vec<BundleId>>::new());
-        for (place, id) in (0..).zip(parts) {
+        for (place, id) in (0..).zip(&parts) {
             if dice.percent(25) {
                 vetoes.push((place, dice.pick(&[Veto::NotNow, Veto::Never])));
                 continue;
@@ -161,15 +170,17 @@ impl Scripts {
 
     /// For each state in which `ledger` may have `link`, a certificate that voids what is open.
     pub(super) fn void_all(&self, network: &Network, link: LinkAt, ledger: Name) -> Vec<Request> {
-        let void = |parts: &Parts| {
+        let void = |mut parts: Parts| {
             let (votes, signature) = Default::default();
-            let mut parts = parts.clone();
             parts.iter_mut().filter(|part| part.1 == Decision::Open).for_each(|part| part.1 = Decision::Void);
             let certificate = Certificate { link, ledger, parts, votes, signature };
             let signature = group_key(self.group).sign(&certificate.digest(network.name));
             Request::Settle(Certificate { signature, ..certificate })
         };
-        self.unfinished.get(&link.slot).into_iter().flatten().map(void).collect()
+        let offered =
+            self.batches.iter().filter(|((it, _), _)| *it == link).flat_map(|(_, it)| it.candidates());
+        let offered = offered.map(|ids| ids.into_iter().map(|id| (id, Decision::Open)).collect());
+        offered.chain(self.unfinished.get(&link.slot).into_iter().flatten().cloned()).map(void).collect()
     }
 }
 
@@ -200,6 +211,24 @@ pub(super) fn stall(message: &mut Message) {
     | Request::Offer { base: Base { slot, .. }, .. } = **request
     {
         *request = Arc::new(Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX });
+    }
+}
+
+/// Keeps a link growing. A builder group asks for the latest close and marks no batch as its last. A ledger never
+/// votes, and says that it holds any share of what it was sent.
+pub(super) fn never_end(message: &mut Message, dice: &mut Dice) {
+    match message {
+        Message::Call { request, .. } => match Arc::make_mut(request) {
+            Request::Read { close_ms, .. } => *close_ms = u64::MAX,
+            Request::Offer { last, .. } => *last = false,
+            _ => {}
+        },
+        Message::Answer { response, .. } => {
+            if let Response::Held { covers } | Response::Vote { covers, .. } = *response {
+                *response = Response::Held { covers: dice.below(u64::from(covers) + 1) as u32 };
+            }
+        }
+        _ => {}
     }
 }
 
