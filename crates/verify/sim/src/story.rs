@@ -160,7 +160,7 @@ impl Story {
                 self.answers.insert(call, answer);
             }
         }
-        assert!(self.world.breaches.is_empty(), "{}", self.world.breaches[0]);
+        assert!(self.world.breaches.is_empty(), "story: {}", self.world.breaches[0]);
     }
 
     /// Lets time pass.

@@ -1,9 +1,15 @@
 //! Stories for the deliberate bugs that seeds seldom bring out. Each passes the check of the record, and
 //! `scripts/deliberate-bugs` requires that check to name the broken promise once the bug is planted.
 
+use std::sync::Arc;
+
+use sb_execution::kinds::Money;
 use sb_group::{Message, Request};
 use sb_host::Point;
-use sb_protocol::{Address, Name, Network, NodeId, Step, action::kind::PAYMENTS};
+use sb_protocol::{
+    Address, Name, Network, NodeId, Status, Step,
+    action::{RUN_PROGRAMME, kind::PAYMENTS},
+};
 use sb_sim::{Auditor, Story};
 
 const CASH: Name = Name::new("payments-0");
@@ -125,6 +131,28 @@ fn ignore_lost_disks_saved() {
     }
     archives.iter().for_each(|&node| story.boot(node));
     story.wait_ms(5000);
+    auditor.ask_status(&mut story, id);
+    assert_no_breach(auditor, &mut story);
+}
+
+/// A gateway asks for one of the longest records a million times over.
+#[test]
+fn look_without_bound_message_too_long() {
+    let network = Story::network(&[(PAYMENTS, 0)]);
+    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    let issuer = Story::user(0);
+    let accepts = (0..8).map(|number| Name::new(&format!("{number:0>23}"))).collect();
+    let programme = Step { amount: 1, price: 1, accepts, ..Step::new(CASH, RUN_PROGRAMME, issuer.address()) };
+    let programme = story.sign(&issuer, 60, vec![programme]);
+    let id = auditor.send(&mut story, programme);
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs the record");
+
+    let look = Request::Look { keys: vec![Money::programme(issuer.address()); 1_000_000], patient: false };
+    let call = Message::Call { serial: u64::MAX, request: Arc::new(look), mark: None, shown: Vec::new() };
+    let leader = story.leader(CASH);
+    story.forge(NodeId::gateway(1), leader, &call);
+    story.wait_ms(1000);
     auditor.ask_status(&mut story, id);
     assert_no_breach(auditor, &mut story);
 }
