@@ -1,0 +1,102 @@
+//! The one table of a slot's times, for builders and ledgers alike.
+//!
+//! The usual times are for slots of a second. Short slots keep the order of the steps, with less room for each,
+//! and [`Network::delay_ms`] adds room for the network.
+
+use crate::Network;
+
+/// A slot's usual deadlines have room for a majority to take this long to confirm each step.
+const USUAL_CONFIRMING_MS: u64 = 50;
+/// A far network's disks and threads get this long for a link, beside its delays.
+const FAR_WORK_MS: u64 = 10;
+
+/// The times of one slot. Deadlines are counted from its start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timing {
+    /// Deadline: a builder stops waiting for the ledgers' state for its first batch.
+    pub read_ms: u64,
+    /// Deadline: the same, while it has hope for those that are late, or is newly elected itself.
+    pub last_read_ms: u64,
+    /// Deadline: the latest close, at which a builder begins its last batch. If it is 0, a link has only one batch.
+    pub latest_close_ms: u64,
+    /// Deadline: a ledger stops waiting for candidates.
+    pub grace_ms: u64,
+    /// Deadline: the same, for a builder group that has read the base and is still being heard.
+    pub overtime_ms: u64,
+    /// Deadline: a builder stops waiting for votes.
+    pub votes_ms: u64,
+    /// The time that a small batch is given to be read, logged and offered. Batches begin no closer than this.
+    pub batch_ms: u64,
+    /// How long a vote waits for others to share its entry of the builder's log.
+    pub straggler_ms: u64,
+    /// How long a builder puts off the bookkeeping of what it has told, while votes may still come.
+    pub booking_ms: u64,
+    /// A ledger that has been silent for less than this may have a new leader at any moment.
+    pub election_ms: u64,
+    /// For how long a leader counts as new, so that what its election has held up is waited for.
+    pub new_leader_ms: u64,
+    /// How long a new builder leader waits to hear from most ledgers.
+    pub first_pongs_ms: u64,
+}
+
+impl Timing {
+    /// When a builder stops waiting for the ledgers' state for its first batch.
+    pub fn reads_end_ms(&self, is_patient: bool) -> u64 {
+        if is_patient { self.last_read_ms } else { self.read_ms }
+    }
+}
+
+impl Network {
+    /// The times of a slot whose link is one small batch.
+    pub fn timing(&self) -> Timing {
+        self.timing_with(0)
+    }
+
+    /// Whether a base can wait for a majority and the archives to confirm the state that it comes from, and still
+    /// meet the slot's deadlines.
+    pub fn has_time_to_confirm_bases(&self) -> bool {
+        self.delay_ms <= self.slot_ms / 40
+    }
+
+    /// The times of a slot whose link needs `close_ms` more, because it closes that late or is that large.
+    pub fn timing_with(&self, close_ms: u64) -> Timing {
+        let Self { slot_ms, delay_ms, .. } = *self;
+        let close_ms = close_ms.min(slot_ms);
+        let share_ms = |percent: u64| slot_ms * percent / 100;
+        let allow =
+            |usual_ms: u64, delays: u64, percent: u64| (usual_ms + delays * delay_ms).min(share_ms(percent));
+        let is_near = self.has_time_to_confirm_bases();
+        // An offer and a vote each wait a round trip to be confirmed, and so may the base before them.
+        let vote_ms = (2 * delay_ms).saturating_sub(USUAL_CONFIRMING_MS);
+        let base_ms = if is_near { vote_ms } else { 0 };
+        let offer_ms = if is_near { vote_ms } else { 2 * delay_ms };
+        let grace_percent = if delay_ms <= slot_ms / 12 { 85 } else { 95 };
+        let read_ms = allow(200 + close_ms / 2 + base_ms, 4, 45);
+        let grace_ms = allow(400 + close_ms + base_ms + offer_ms, 7, grace_percent);
+        let mut overtime_ms = allow(470 + close_ms + base_ms + offer_ms, 7, grace_percent);
+        let mut votes_ms = allow(600 + close_ms + base_ms + offer_ms + vote_ms, 10, 150);
+        // A link takes eight delays to reach its ledgers, and its votes five more. Where that is just over a slot, the
+        // block stays open for it, and the next cut is that much late. No link follows it in that next slot.
+        let far_ms = 9 * delay_ms + FAR_WORK_MS;
+        if (share_ms(95) + 1..=share_ms(125)).contains(&far_ms) {
+            (overtime_ms, votes_ms) = (far_ms, votes_ms.max(far_ms + 6 * delay_ms));
+        }
+        // After the reads the link must be logged and reach the ledgers. That takes its delays and
+        // its share of `close_ms` as ever, but gets only half of the usual time to spare.
+        let margin_ms = (grace_ms - read_ms + 3 * delay_ms + offer_ms + close_ms / 2) / 2;
+        Timing {
+            read_ms,
+            last_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
+            latest_close_ms: if is_near { share_ms(55) - 10 * delay_ms } else { 0 },
+            grace_ms,
+            overtime_ms,
+            votes_ms,
+            batch_ms: allow(30, 8, 25),
+            straggler_ms: allow(10, 0, 1),
+            booking_ms: allow(100, 0, 10),
+            election_ms: 600 + 6 * delay_ms,
+            new_leader_ms: 200 + 4 * delay_ms,
+            first_pongs_ms: 100 + 2 * delay_ms,
+        }
+    }
+}
