@@ -64,6 +64,10 @@ impl<'a> Access<'a> {
         Self::on_credit(state, &|_| 0)
     }
 
+    pub(crate) fn for_single(state: &'a dyn State) -> Self {
+        Self { may_overwrite: true, ..Self::new(state) }
+    }
+
     pub(crate) fn on_credit(state: &'a dyn State, unspent: &'a dyn Fn(&Key) -> u64) -> Self {
         let (effects, shortfalls, later_changes) = Default::default();
         Self { state, unspent, effects, shortfalls, later_changes, declared: None, may_overwrite: false }

@@ -40,6 +40,14 @@ pub struct Loan {
 }
 
 impl Loan {
+    /// The numbers of the parts that have made these `loans`, each once.
+    pub fn lenders(loans: &[Self]) -> Vec<u32> {
+        let mut lenders = Vec::from_iter(loans.iter().map(|loan| loan.lender));
+        lenders.sort_unstable();
+        lenders.dedup();
+        lenders
+    }
+
     /// What to hold for a part with these `effects` and `loans`. Only a credit that has landed is in the
     /// counter for others to take, so only then is the debit that spends it held.
     pub fn held(effects: &Effects, loans: &[Self], has_landed: impl Fn(u32) -> bool) -> Effects {
@@ -106,6 +114,12 @@ impl Credits {
         let mut access = Access::on_credit(state, &unspent);
         run_steps(rules, bundle, ledger, &mut access, |step, payment| rules.keys(step, payment)).ok()?;
         Some(access.into_chained())
+    }
+
+    /// Makes the same `loans` as [`Credits::lend`] once did at this point of the link.
+    pub fn lend_again(&mut self, loans: &[Loan]) {
+        let again = self.lend(&loans.iter().map(|loan| (loan.key, loan.amount)).collect());
+        assert_eq!(again, loans, "the earliest credits are lent first");
     }
 
     /// Lends the earliest credits to the part that was just run. It comes after their parts.

@@ -109,6 +109,17 @@ impl Holds {
         self.adjust(effects, |total, amount| *total -= amount);
     }
 
+    /// Counts no part as open.
+    pub fn clear(&mut self) {
+        self.counters.clear();
+        self.cells.clear();
+    }
+
+    /// The `settled` state under these holds.
+    pub fn over<'a>(&'a self, settled: &'a impl State) -> impl State + 'a {
+        Held { holds: self, settled }
+    }
+
     fn adjust(&mut self, effects: &Effects, change: impl Fn(&mut u64, u64)) {
         for (key, effect) in effects {
             match effect {
@@ -166,6 +177,21 @@ impl Holds {
             }
         }
         settled
+    }
+}
+
+struct Held<'a, S> {
+    holds: &'a Holds,
+    settled: &'a S,
+}
+
+impl<S: State> State for Held<'_, S> {
+    fn counter(&self, key: &Key) -> Range {
+        self.holds.over_counter(key, self.settled.counter(key))
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        self.holds.over_cell(key, self.settled.cell(key))
     }
 }
 

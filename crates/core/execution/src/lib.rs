@@ -31,5 +31,7 @@ pub use fates::{Fates, Trial};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use reading::Reading;
-pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_single};
+pub use rules::{
+    BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_on_keys, run_single, run_single_on_keys,
+};
 pub use scratch::{Footprint, PartKeys, Scratch, failure_on};

@@ -178,9 +178,34 @@ pub fn run(rules: &dyn Rules, bundle: &Bundle, ledger: Name, state: &dyn State) 
 /// As [`run`], for a single. It is applied at once, after all open parts, so it may overwrite any cell of theirs.
 /// The caller must keep their writes from undoing its own.
 pub fn run_single(rules: &dyn Rules, single: &Bundle, ledger: Name, state: &dyn State) -> Verdict {
-    let mut access = Access::new(state);
-    access.may_overwrite = true;
-    judge(rules, single, ledger, access, |step, payment| rules.keys(step, payment))
+    judge(rules, single, ledger, Access::for_single(state), |step, payment| rules.keys(step, payment))
+}
+
+/// As [`run`], given what [`Rules::keys`] has said of each of the part's steps.
+pub fn run_on_keys(
+    rules: &dyn Rules,
+    bundle: &Bundle,
+    ledger: Name,
+    state: &dyn State,
+    keys: &[Keys],
+) -> Verdict {
+    judge(rules, bundle, ledger, Access::new(state), in_turn(keys))
+}
+
+/// The same for [`run_single`].
+pub fn run_single_on_keys(
+    rules: &dyn Rules,
+    single: &Bundle,
+    ledger: Name,
+    state: &dyn State,
+    keys: &[Keys],
+) -> Verdict {
+    judge(rules, single, ledger, Access::for_single(state), in_turn(keys))
+}
+
+fn in_turn<'a>(keys: &'a [Keys]) -> impl FnMut(&Step, Option<Payment>) -> &'a Keys {
+    let mut keys = keys.iter();
+    move |_, _| keys.next().expect("there are keys for each step")
 }
 
 /// As [`run`], for a caller that has each step's keys at hand.
@@ -194,12 +219,12 @@ pub(crate) fn run_with(
     judge(rules, bundle, ledger, Access::new(state), keys)
 }
 
-fn judge(
+fn judge<K: AsRef<[Key]>>(
     rules: &dyn Rules,
     bundle: &Bundle,
     ledger: Name,
     mut access: Access,
-    keys: impl FnMut(&Step, Option<Payment>) -> Keys,
+    keys: impl FnMut(&Step, Option<Payment>) -> K,
 ) -> Verdict {
     match run_steps(rules, bundle, ledger, &mut access, keys) {
         Ok(()) => Verdict::Yes(access.effects),
@@ -209,15 +234,15 @@ fn judge(
 }
 
 /// Runs the part's steps up to the first that halts, whose number it then gives.
-pub(crate) fn run_steps(
+pub(crate) fn run_steps<K: AsRef<[Key]>>(
     rules: &dyn Rules,
     bundle: &Bundle,
     ledger: Name,
     access: &mut Access,
-    mut keys: impl FnMut(&Step, Option<Payment>) -> Keys,
+    mut keys: impl FnMut(&Step, Option<Payment>) -> K,
 ) -> Result<(), (u8, Halt)> {
     bundle.part(ledger).try_for_each(|(number, step)| {
         let payment = bundle.payment_of(step);
-        rules.execute(step, payment, &keys(step, payment), access).map_err(|halt| (number, halt))
+        rules.execute(step, payment, keys(step, payment).as_ref(), access).map_err(|halt| (number, halt))
     })
 }

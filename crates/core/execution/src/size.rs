@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use sb_protocol::Reason;
+use serde::{Deserialize, Serialize};
 
 use crate::{Authority, CellView, Effect, Effects, Halt, Holds, Key, Range, State, kinds::Marketplace};
 
@@ -43,7 +44,7 @@ pub trait SizedState: State {
 /// Keeps count of the room under the cap while one section of a block is run.
 ///
 /// Every part that it admits must be applied, or held, before it is asked about the next.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Room {
     /// Whether the parts are held. Any of them may then be void, so none makes room for another.
     is_linked: bool,

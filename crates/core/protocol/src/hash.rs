@@ -67,7 +67,7 @@ fn root_above(count: usize, mut level: Vec<[u8; 32]>) -> Hash {
 }
 
 /// The [`root`] of a list that grows. Nearly all of the hashing is done as the leaves come.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct GrowingRoot {
     /// The nodes just above the leaves, but for the `last` leaves.
     nodes: Vec<[u8; 32]>,

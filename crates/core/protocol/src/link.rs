@@ -268,6 +268,13 @@ impl Certificate {
         self.votes_for(voter, index).next().is_some()
     }
 
+    /// The same for all of these `indices`. That is quickest if they rise.
+    pub fn has_votes(&self, voter: Name, mut indices: impl Iterator<Item = u32>) -> bool {
+        let first = self.votes.iter().find(|vote| vote.voter == voter);
+        let mut accepted = first.into_iter().flat_map(|vote| &vote.accepted);
+        indices.all(|index| accepted.any(|&it| it == index) || self.has_vote(voter, index))
+    }
+
     /// Whether it holds the word of `voter` that its own part of the bundle at `index` has landed.
     pub fn has_landed_on(&self, voter: Name, index: u32) -> bool {
         self.votes_for(voter, index).any(|vote| vote.height == LinkAt::LANDED)

@@ -34,6 +34,8 @@ points! {
     AfterOpen = "after_open",
     /// A builder has handed out half of a link's candidates.
     MidOffer = "mid_offer",
+    /// A ledger's leader has applied a batch, and its block is not yet sealed.
+    AfterHold = "after_hold",
     /// A ledger has sealed a block with a link in it, and has not yet sent its vote.
     AfterSeal = "after_seal",
     /// A ledger has sent its vote.

@@ -5,23 +5,26 @@
 //! | save | as singles come | the singles |
 //! | stage | as builders send bundles ahead | the bundles, whose signatures the leader has checked |
 //! | cut | at the slot's start | the height and the slot. Applying it runs the saved singles, which are then final, and leaves the *base* that builders read |
-//! | seal | when the offers are in, or the grace is over | the candidates' ids and the policy's verdicts. Applying it runs the parts, holds their effects, and signs the block and the votes |
-//! | settle | when a certificate has passed its check | the decisions. Applying them lands or drops the effects recorded at the seal |
+//! | hold | as a builder offers each batch of its link | the batch's ids and the policy's verdicts. Applying it runs the parts, and holds those that surely succeed |
+//! | seal | when the last batches are in, or the grace is over | those batches. Applying it holds them too, and signs the block and the votes |
+//! | settle | when a certificate has passed its check | the decisions. Applying them lands or drops the held parts |
 //!
-//! [`LedgerState`] is the replicated state that these change; [`LedgerLeader`] decides when.
+//! [`LedgerState`] is the replicated state that these change; [`LedgerLeader`] decides when. An [`engine::Engine`] runs the steps.
 //!
 //! # What is persisted
 //!
-//! Counters and cells, in tables; headers, own sections, settled linked sections and the
+//! The engine's state, in tables; headers, own sections, settled linked sections and the
 //! [`Evidence`] of their certificates, on shelves; and
-//! in each checkpoint's head the saved singles, staged bundles, open parts and last votes.
+//! in each checkpoint's head the saved singles, staged bundles, held batches, open parts and last votes.
 
+pub mod engine;
 mod leader;
 mod policy;
 mod state;
 
 use std::{io, sync::Arc};
 
+pub use engine::built_in::BuiltIn;
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;
@@ -29,7 +32,9 @@ use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
-pub use state::{BadCertificate, Candidate, Delivery, LedgerCommand, LedgerEvent, LedgerSetup, LedgerState};
+pub use state::{
+    BadCertificate, Batch, Delivery, HeldCandidate, LedgerCommand, LedgerEvent, LedgerSetup, LedgerState,
+};
 
 /// One replica of a ledger.
 pub type Ledger = Server<LedgerLeader>;
@@ -66,7 +71,7 @@ pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> 
         ledger,
         slot_ms: network.slot_ms,
         key: key.clone(),
-        rules,
+        engine: BuiltIn::kind(rules),
         genesis,
     };
     Server::new(

@@ -1,7 +1,7 @@
 //! The real chain against plain sequential execution, for every way that the open parts can go.
 //!
-//! Two builder groups offer reordered, vetoed and chained candidates, and settle them in instalments, honest or
-//! not. The time jumps both ways, old ids come again, and a twin is restored from checkpoints along the way.
+//! Two builder groups offer reordered, vetoed and chained candidates in batches, and settle them in instalments, honest
+//! or not, also between two batches. The time jumps both ways, old ids come again, and a twin is restored from checkpoints along the way.
 //! `FATE_SEEDS` sets how many histories are played.
 
 use std::{
@@ -16,7 +16,7 @@ use sb_execution::{
 };
 use sb_group::{Command, GroupMachine, SealCheck, Tidy};
 use sb_host::MemoryDisk;
-use sb_ledger::{Candidate, Delivery, LedgerCommand, LedgerSetup, LedgerState};
+use sb_ledger::{Batch, BuiltIn, Delivery, LedgerCommand, LedgerSetup, LedgerState};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, Genesis, GroupKey,
     Hasher, LedgerInfo, LinkAt, MAX_AMOUNT, Name, Network, Reason, Salt, Share, Status, Step, Veto, Vote,
@@ -144,6 +144,7 @@ struct World {
     dice: Dice,
     ledger: Name,
     network: Arc<Network>,
+    rules: Arc<dyn Rules>,
     setup: (LedgerSetup, SealCheck),
     replicas: [Replica; 2],
     time_ms: u64,
@@ -193,8 +194,14 @@ impl World {
         let cells = rules.opening(&genesis, ledger).cells.into_iter().collect();
         let fates = vec![Fate { landed: BTreeSet::new(), counters, cells }];
         let genesis = Box::new(move || Ok(genesis.clone()));
-        let setup =
-            LedgerSetup { network: NETWORK, ledger, slot_ms: 1000, key: key_of(ledger), rules, genesis };
+        let setup = LedgerSetup {
+            network: NETWORK,
+            ledger,
+            slot_ms: 1000,
+            key: key_of(ledger),
+            engine: BuiltIn::kind(rules.clone()),
+            genesis,
+        };
         let setup = (setup, SealCheck::accept_all());
         let (bodies, landed, finished, links, keys, tally) = Default::default();
         let mut world = Self {
@@ -208,6 +215,7 @@ impl World {
             dice,
             ledger,
             network,
+            rules,
             setup,
             fates,
             bodies,
@@ -323,7 +331,7 @@ impl World {
         bundle.check_form(&self.network).unwrap();
         Rulebook::standard().check(&self.network, &bundle).unwrap();
         let mut footprint = Footprint::default();
-        footprint.add(&*self.setup.0.rules, &bundle, self.ledger);
+        footprint.add(&*self.rules, &bundle, self.ledger);
         self.keys.extend(footprint.keys());
         let id = bundle.id(&self.network).unwrap();
         let checked = Arc::new(CheckedBundle { id, bundle, signatures: Default::default() });
@@ -353,7 +361,7 @@ impl World {
             assert!(self.finished.insert(id), "a single has two outcomes");
             let bundle = &self.bodies[&id].bundle;
             let ends: Vec<_> =
-                self.fates.iter().map(|it| it.after(&*self.setup.0.rules, bundle, self.ledger)).collect();
+                self.fates.iter().map(|it| it.after(&*self.rules, bundle, self.ledger)).collect();
             match status {
                 Status::Applied { .. } => {
                     assert!(!id.is_expired_at(slot * 1000) && self.landed.insert(id));
@@ -403,7 +411,7 @@ impl World {
 
     /// With each counter's true range over the fates, a step must depend on them, or else the cap must be in reach.
     fn has_cause_to_be_held(&self, bundle: &Bundle) -> bool {
-        match run_single(&*self.setup.0.rules, bundle, self.ledger, self) {
+        match run_single(&*self.rules, bundle, self.ledger, self) {
             Verdict::Depends(_) => true,
             Verdict::Yes(_) => self.is_capped,
             Verdict::No(_) => false,
@@ -411,7 +419,7 @@ impl World {
     }
 
     fn effects_differ(&self, bundle: &Bundle) -> bool {
-        let changes = |fate: &Fate| match run(&*self.setup.0.rules, bundle, self.ledger, fate) {
+        let changes = |fate: &Fate| match run(&*self.rules, bundle, self.ledger, fate) {
             Verdict::Yes(effects) => Vec::from_iter(effects.into_iter().filter(|it| it.1 != Effect::Read)),
             _ => unreachable!("it succeeds in every fate"),
         };
@@ -419,45 +427,86 @@ impl World {
     }
 
     fn succeeds_but_for_the_cap(&self, bundle: &Bundle) -> bool {
-        self.fates
-            .iter()
-            .all(|fate| matches!(run(&*self.setup.0.rules, bundle, self.ledger, fate), Verdict::Yes(_)))
+        self.fates.iter().all(|fate| matches!(run(&*self.rules, bundle, self.ledger, fate), Verdict::Yes(_)))
     }
 
     fn open_parts(&self) -> usize {
         self.links.iter().map(|link| link.accepted.len() - link.settled.len()).sum()
     }
 
-    fn candidate(&mut self, group: Name) -> Candidate {
-        let bundles: Vec<_> = (0..self.dice.below(if self.is_busy { 16 } else { 9 }))
+    fn candidate(&mut self, group: Name, max_parts: u32) -> Vec<Batch> {
+        let (number, mut first) = (self.dice.below(3), 0);
+        let mut bundles: Vec<_> = (0..self.dice.below(if self.is_busy { 16 } else { 9 }))
             .map(|_| self.transaction(false))
             .collect();
-        let parts: Vec<_> = bundles.iter().map(|it| it.id).collect();
-        let deliveries = [(group, Delivery { bundles, ..Delivery::default() })].into();
+        let deliveries = [(group, Delivery { bundles: bundles.clone(), ..Delivery::default() })].into();
         self.log(&Command::Own(LedgerCommand::Stage(deliveries)));
-        let (vetoed, mut order): (Vec<_>, Vec<_>) =
-            (0..parts.len() as u32).partition(|_| self.dice.one_in(12));
-        let chained = order.split_off(self.dice.below(order.len() as u64 / 2 + 1) as usize);
-        order.sort_by_cached_key(|_| self.dice.below(100));
-        let vetoes = vetoed.into_iter().map(|index| (index, Veto::NotNow)).collect();
-        Candidate { group, number: self.dice.below(3), parts, vetoes, order, chained }
+        let mut batches = Vec::new();
+        while batches.is_empty() || !bundles.is_empty() {
+            let size = if self.dice.one_in(2) {
+                bundles.len()
+            } else {
+                bundles.len().min(self.dice.below(5) as usize)
+            };
+            let parts: Vec<_> = bundles.drain(..size).map(|it| it.id).collect();
+            let (vetoed, mut order): (Vec<_>, Vec<_>) = (0..size as u32).partition(|_| self.dice.one_in(12));
+            let chained = order.split_off(self.dice.below(order.len() as u64 / 2 + 1) as usize);
+            order.sort_by_cached_key(|_| self.dice.below(100));
+            let (vetoes, max_weight) =
+                (vetoed.into_iter().map(|index| (index, Veto::NotNow)).collect(), u32::MAX);
+            batches.push(Batch {
+                group,
+                number,
+                first,
+                parts,
+                vetoes,
+                order,
+                chained,
+                max_parts,
+                max_weight,
+            });
+            first += size as u32;
+        }
+        batches
+    }
+
+    /// Logs the first of the `batches` before the seal, each now and then with one that has had its turn.
+    fn hold_and_seal(&mut self, height: u64, batches: &[Batch]) {
+        let early = self.dice.below(batches.len() as u64 + 1) as usize;
+        for place in 0..early {
+            let again = self.dice.one_in(4).then(|| self.dice.pick(&batches[..=place]));
+            let batches = [batches[place].clone()].into_iter().chain(again).collect();
+            self.log(&Command::Own(LedgerCommand::Hold { height, batches }));
+            self.count("batch: held early");
+            let keys: Vec<_> = self.keys.iter().copied().collect();
+            let [views, twins] = self.replicas.each_ref().map(|it| it.machine.core.views_for_batch(&keys));
+            assert_eq!(views, twins, "the replicas' batches hold different things");
+            self.maybe_settle();
+        }
+        self.log(&Command::Own(LedgerCommand::Seal { height, batches: batches[early..].to_vec() }));
     }
 
     fn seal(&mut self) {
         let base = self.chain().base().unwrap();
         let groups = self.dice.pick(&[&GROUPS[..], &GROUPS[..1], &[GROUPS[1], GROUPS[0]], &[]]).to_vec();
-        let candidates: Vec<_> = groups.into_iter().map(|group| self.candidate(group)).collect();
         let max_parts = (MAX_OPEN - self.open_parts()) as u32;
-        let seal = LedgerCommand::Seal { height: base.height, max_parts, candidates: candidates.clone() };
-        self.log(&Command::Own(seal));
+        let candidates: Vec<_> = groups.into_iter().map(|group| self.candidate(group, max_parts)).collect();
+        self.hold_and_seal(base.height, &candidates.concat());
         let bases = self.fates.clone();
-        for Candidate { group, number, parts, order, chained, .. } in candidates {
+        for batches in candidates {
+            let Batch { group, number, .. } = batches[0];
+            let parts: Vec<_> = batches.iter().flat_map(|it| it.parts.clone()).collect();
+            let places =
+                |batch: &Batch, indices: &[u32]| Vec::from_iter(indices.iter().map(|it| batch.first + it));
+            let chained: Vec<_> = batches.iter().flat_map(|it| places(it, &it.chained)).collect();
+            let order =
+                batches.iter().flat_map(|it| [places(it, &it.order), places(it, &it.chained)].concat());
             let vote = self.chain().vote(group, number, base).unwrap().clone();
             assert!(vote.vetoes.is_sorted_by(|one, next| one.0 < next.0));
             assert!(vote.after.iter().all(|(part, lender)| chained.contains(part) && lender < part));
             let mut accepted = BTreeMap::new();
-            for index in order.into_iter().chain(chained) {
-                let (id, rules) = (parts[index as usize], self.setup.0.rules.clone());
+            for index in order {
+                let (id, rules) = (parts[index as usize], self.rules.clone());
                 let (body, ledger) = (self.bodies[&id].clone(), self.ledger);
                 match vote.vetoes.iter().find(|it| it.0 == index) {
                     Some((_, Veto::StateFull)) => {
@@ -485,6 +534,10 @@ impl World {
                         self.fates.extend(landing);
                         accepted.insert(index, self.parts);
                         self.parts += 1;
+                        let first = batches.iter().map(|it| it.first).rfind(|&first| first <= index);
+                        if vote.after.iter().any(|it| it.0 == index && Some(it.1) < first) {
+                            self.count("part: chained on an earlier batch");
+                        }
                         self.count(if lenders.is_empty() { "part: accepted" } else { "part: chained" });
                     }
                 }
@@ -587,8 +640,10 @@ impl World {
         }
         assert_eq!(self.chain().open_links().count(), self.links.len());
         if self.links.is_empty() {
-            assert_eq!((self.chain().keys_held(), self.fates.len()), (0, 1));
-            assert_eq!(self.chain().state_bytes(), self.fates[0].bytes());
+            let has_batches = self.chain().held_candidates().any(|it| it.parts > 0);
+            assert!((has_batches || self.chain().keys_held() == 0) && self.fates.len() == 1);
+            assert!(views.iter().all(View::is_certain), "a reader waits for a part that has no vote");
+            assert_eq!(self.chain().usage().bytes, self.fates[0].bytes());
         }
     }
 
@@ -648,7 +703,13 @@ fn what_is_included_succeeds_and_what_fails_does_so_whichever_way_the_open_parts
         world.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     tally.iter().for_each(|(what, count)| println!("{count:>10}  {what}"));
-    for wanted in ["part: chained", "part: state full", "certificate: refused", "single: applied"] {
+    for wanted in [
+        "part: chained",
+        "part: chained on an earlier batch",
+        "part: state full",
+        "certificate: refused",
+        "single: applied",
+    ] {
         assert!(tally.contains_key(wanted), "no history had a {wanted}");
     }
 }

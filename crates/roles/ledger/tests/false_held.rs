@@ -78,7 +78,7 @@ fn a_single_that_an_open_chain_leaves_enough_for_is_not_held() {
 }
 
 fn leave_room_for(net: &mut Net, accounts: u64) {
-    let amount = net.chain(CASH).state_bytes() + accounts * COUNTER_BYTES;
+    let amount = net.chain(CASH).usage().bytes + accounts * COUNTER_BYTES;
     let cap = net.sign(&ISSUER, vec![Step { amount, ..Step::new(CASH, SET_CAP, ISSUER.address()) }]);
     assert!(matches!(last_outcome(net, &[cap]), Status::Applied { .. }));
 }
@@ -158,7 +158,7 @@ fn an_open_part_that_lands_does_not_undo_the_single_that_overwrote_it() {
     let (link, single) = (net.link(&[&open]), net.sign(&ISSUER, vec![set_cap(1 << 31)]));
     last_outcome(&mut net, &[single]);
     net.decide(&link, &[Committed]);
-    assert_eq!(net.chain(CASH).state_cap_bytes(), 1 << 31);
+    assert_eq!(net.chain(CASH).usage().cap_bytes, 1 << 31);
 }
 
 const PARTS: u64 = 800;

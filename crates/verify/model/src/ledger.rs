@@ -8,7 +8,7 @@ use std::{
 
 use sb_execution::{Footprint, Verdict, View, run};
 use sb_group::{Command, RoleState};
-use sb_ledger::{BadCertificate, Candidate, Delivery, LedgerCommand, LedgerSetup, LedgerState};
+use sb_ledger::{BadCertificate, Batch, BuiltIn, Delivery, LedgerCommand, LedgerSetup, LedgerState};
 use sb_protocol::{CheckedBundle, LinkAt, Name, Vote, wire};
 use serde::Serialize;
 
@@ -56,8 +56,14 @@ impl Ledger {
         }
         let keys = footprint.keys().to_vec();
         let genesis = Box::new(|| Ok(GENESIS.clone()));
-        let setup =
-            LedgerSetup { network, ledger: name, slot_ms: SLOT_MS, key: key_of(name), rules, genesis };
+        let setup = LedgerSetup {
+            network,
+            ledger: name,
+            slot_ms: SLOT_MS,
+            key: key_of(name),
+            engine: BuiltIn::kind(rules),
+            genesis,
+        };
         let log = Log::new(setup, &scenario.network);
         let opening = Values(keys.iter().copied().zip(LedgerState::views(log.core(), &keys)).collect());
 
@@ -107,12 +113,12 @@ impl Ledger {
         // As real leaders do, take the groups in an order that rotates with the slot.
         candidates
             .sort_by_key(|it| groups.iter().cycle().skip(slot as usize).position(|&group| group == it.group));
-        let seal = LedgerCommand::Seal { height: slot, max_parts: u32::MAX, candidates: candidates.clone() };
+        let seal = LedgerCommand::Seal { height: slot, batches: candidates.clone() };
         let log = self.after_cut(None, Some(seal));
 
         let base = self.after_cut(None, None).core().base().expect("it has been cut");
         let (mut accepted, mut votes) = (Vec::new(), BTreeMap::new());
-        for Candidate { group, number, parts, order, chained, .. } in candidates {
+        for Batch { group, number, parts, order, chained, .. } in candidates {
             let link = LinkAt::on(&base, group, number);
             let vote = log.core().vote(group, number, base).expect("a vote on each candidate");
             let Vote { vetoes, after, .. } = vote;
@@ -254,7 +260,7 @@ impl Role for Ledger {
     }
 }
 
-fn candidate(offer: &Message, stance: Stance) -> Candidate {
+fn candidate(offer: &Message, stance: Stance) -> Batch {
     let Message::Offer { link, parts, chained } = offer.clone() else {
         unreachable!("only offers are sealed")
     };
@@ -266,5 +272,15 @@ fn candidate(offer: &Message, stance: Stance) -> Candidate {
         Stance::VetoFirst(veto) if order.is_empty() => vetoes.push((chained.remove(0), veto)),
         Stance::VetoFirst(veto) => vetoes.push((order.remove(0), veto)),
     }
-    Candidate { group: link.group, number: link.number, parts, vetoes, order, chained }
+    Batch {
+        group: link.group,
+        number: link.number,
+        first: 0,
+        parts,
+        vetoes,
+        order,
+        chained,
+        max_parts: u32::MAX,
+        max_weight: u32::MAX,
+    }
 }

@@ -216,7 +216,8 @@ pub enum Response {
     /// To `Offer`, once the block is sealed. The `vote` `covers` so many places of the candidate, and the rest are void.
     /// Every part has a peer, so the signed shares fit no other number.
     Vote { vote: Vote, covers: u32 },
-    /// To an `Offer` that is not the last, or that leaves a gap: the ledger has run so many places of the candidate.
+    /// To an `Offer` that is not the last, or that leaves a gap: the ledger has so many places of the candidate. This is
+    /// only a hint of where to go on, since a new leader may have fewer.
     Held { covers: u32 },
     /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
     Missed,

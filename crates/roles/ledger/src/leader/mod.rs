@@ -16,10 +16,10 @@ use sb_replica::ProposalId;
 use self::{
     admission::Admission,
     readers::Readers,
-    slot::{Offer, Slot},
+    slot::{Offer, Read, Slot},
     staging::Staging,
 };
-use crate::{BadCertificate, LedgerCommand, LedgerEvent, LedgerState, Policy};
+use crate::{BadCertificate, LedgerCommand, LedgerEvent, LedgerState, Policy, engine::Usage};
 
 type Context<'a> = sb_group::Context<'a, LedgerLeader>;
 
@@ -96,11 +96,10 @@ impl Leader for LedgerLeader {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
-            Request::Read { slot, keys, close_ms } => self.slot.read(cx, call, (slot, close_ms), keys),
-            Request::Offer { number, base, first: 0, parts, chained, last: true } => {
-                self.slot.offer(cx, call, base, Offer { number, parts, chained })
+            Request::Read { slot, keys, close_ms } => self.slot.read(cx, Read { call, slot, keys }, close_ms),
+            Request::Offer { number, base, first, parts, chained, last } => {
+                self.slot.offer(cx, call, base, Offer { number, first, parts, chained, last })
             }
-            Request::Offer { .. } => cx.answer(call, Response::Held { covers: 0 }),
             Request::Pass { slot } => {
                 self.slot.pass(cx, call.from, slot);
                 cx.answer(call, Response::Done);
@@ -127,6 +126,7 @@ impl Leader for LedgerLeader {
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }
+            LedgerEvent::Held => return cx.host.reach(Point::AfterHold),
             LedgerEvent::Other => return,
             LedgerEvent::Sealed => self.slot.was_sealed(cx),
             // What was logged may not be what was sent, so this is no verdict on the caller.
@@ -167,18 +167,16 @@ impl Leader for LedgerLeader {
     }
 
     fn gauges(&self, chain: &LedgerState, gauges: &mut Vec<Gauge>) {
-        let counts = [
-            ("keys_stored", chain.keys_stored()),
-            ("keys_held", chain.keys_held()),
-            ("staged", chain.staged_count()),
-        ];
+        let Usage { keys_stored, keys_held, bytes, cap_bytes } = chain.usage();
+        let counts =
+            [("keys_stored", keys_stored), ("keys_held", keys_held), ("staged", chain.staged_count())];
         gauges.extend(counts.map(|(name, count)| Gauge::new(name, count as u64)));
-        gauges.push(Gauge::new("state_bytes", chain.state_bytes()));
-        gauges.push(Gauge::new("state_cap_bytes", chain.state_cap_bytes()));
+        gauges.push(Gauge::new("state_bytes", bytes));
+        gauges.push(Gauge::new("state_cap_bytes", cap_bytes));
     }
 
     fn trouble(&self, chain: &LedgerState) -> Option<String> {
-        let (bytes, cap_bytes) = (chain.state_bytes(), chain.state_cap_bytes());
+        let Usage { bytes, cap_bytes, .. } = chain.usage();
         let percent = bytes * 100 / cap_bytes.max(1);
         (percent >= STATE_ALARM_PERCENT).then(|| {
             format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")

@@ -6,23 +6,29 @@ use sb_group::OutsideTime;
 use sb_protocol::{BundleId, Certificate, CheckedBundle, LinkAt, Name, Veto};
 use serde::{Deserialize, Serialize};
 
-use super::migrate::Retired8;
+use super::migrate::{Candidate8, Retired8};
 
-/// One builder group's offer, with the policy's verdict on it.
+/// Some places of one builder group's candidate, with the policy's verdict on them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Candidate {
+pub struct Batch {
     /// The builder group.
     pub group: Name,
     /// The number of its link.
     pub number: u64,
+    /// The place in the candidate of the first of `parts`.
+    pub first: u32,
     /// The parts, as offered.
     pub parts: Vec<BundleId>,
     /// Those that the policy turned down, as indices into `parts`.
     pub vetoes: Vec<(u32, Veto)>,
     /// The others, in the order in which to run them.
     pub order: Vec<u32>,
-    /// The rest, which are run last and as offered, and may spend what those before them credit.
+    /// The rest, which are run last and as offered, and may spend what any part of the link before them credits.
     pub chained: Vec<u32>,
+    /// The most parts that the block may hold after this batch, with those of all batches before it.
+    pub max_parts: u32,
+    /// The same for the weight of the parts that it has run.
+    pub max_weight: u32,
 }
 
 /// What one builder group has sent ahead.
@@ -45,8 +51,7 @@ pub enum LedgerCommand {
     /// Starts the block at `height`, in `slot`, with up to `max_singles`. One that depends on an open part waits
     /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails. The `outside_time` bears on expiry.
     Cut { height: u64, slot: u64, max_singles: u32, patient_from_ms: u64, outside_time: OutsideTime },
-    /// Ends the block at `height` with up to `max_parts` from the `candidates`, in their order.
-    Seal { height: u64, max_parts: u32, candidates: Vec<Candidate> },
+    Seal8 { height: u64, max_parts: u32, candidates: Vec<Candidate8> },
     /// Applies a certificate's decisions. Each replica checks it for itself.
     Settle(Certificate),
     Release8 { group: Name, heights: Vec<u64>, needed: Vec<Range<u64>> },
@@ -64,4 +69,9 @@ pub enum LedgerCommand {
     Upgrade,
     /// Takes what each builder group has sent ahead.
     Stage(BTreeMap<Name, Delivery>),
+    /// Runs and holds these `batches` in the block at `height`. One counts only if it goes on where the block's last
+    /// section ends, or is the first of a builder group that has no section.
+    Hold { height: u64, batches: Vec<Batch> },
+    /// Holds the last `batches` likewise, and ends the block with all that it holds.
+    Seal { height: u64, batches: Vec<Batch> },
 }

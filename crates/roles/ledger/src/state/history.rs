@@ -62,7 +62,7 @@ impl History {
         })
     }
 
-    pub(crate) fn put_own(&mut self, store: &mut Store, height: u64, singles: &[Arc<CheckedBundle>]) {
+    pub(crate) fn put_own(&mut self, store: &mut Store, height: u64, singles: &[&CheckedBundle]) {
         self.own.put(store, height, wire::encode(singles).into());
     }
 

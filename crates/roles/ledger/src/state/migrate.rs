@@ -9,15 +9,21 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
+use sb_execution::{Effects, Loan};
 use sb_group::{Change, Format8, Trouble, Unfinished};
 use sb_protocol::{
-    Base, BundleId, Certificate, CheckedBundle, Decision, GroupSignature, Hash, Name, SignedHeader, Vote,
-    wire,
+    Base, BundleId, Certificate, CheckedBundle, Decision, GroupSignature, Hash, LinkAt, Name, SignedHeader,
+    Veto, Vote, wire,
 };
 use sb_store::{RecordLog, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use super::{Head, IndexMap, LedgerCommand, LedgerState, Miss, Section, Staged, Unsealed, Waiting, history};
+use super::{
+    Batch, CastVote, Evidence, Head, IndexMap, LedgerCommand, LedgerState, MAX_LINKED_WEIGHT, Miss,
+    SealedPart, Section, Staged, Unsealed, Waiting, history,
+};
+use crate::engine::built_in::{self, HeldLink, HeldPart};
 
 /// The key of a restored part's certificate has the height at which it was delivered above so many bits.
 const RESTORED_BITS: u32 = 20;
@@ -25,8 +31,9 @@ const RESTORED_BITS: u32 = 20;
 #[derive(Deserialize)]
 struct Head8 {
     tip: Option<SignedHeader>,
-    unsealed: Option<Unsealed>,
-    unsettled: BTreeMap<u64, Vec<Section>>,
+    /// The base, and the root of the own section.
+    unsealed: Option<(Base, Hash)>,
+    unsettled: BTreeMap<u64, Vec<Section8>>,
     singles: IndexMap<BundleId, Waiting>,
     staged: BTreeMap<Name, Staged8>,
     votes: BTreeMap<Name, (u64, Base, Vote)>,
@@ -43,6 +50,69 @@ struct Head8 {
     _is_owed_due: bool,
     restored: BTreeMap<Name, (u64, GroupSignature)>,
     _retired: BTreeMap<Name, Retired8>,
+}
+
+#[derive(Deserialize)]
+struct Section8 {
+    link: LinkAt,
+    parts: Vec<SealedPart8>,
+    settled_at_ms: Option<u64>,
+    evidence: Option<Evidence>,
+    disowned: Option<Evidence>,
+}
+
+#[derive(Deserialize)]
+struct SealedPart8 {
+    bundle: Arc<CheckedBundle>,
+    index: u32,
+    decision: Decision,
+    effects: Effects,
+    loans: Vec<Loan>,
+}
+
+impl Section8 {
+    /// What the chain of `ledger` keeps of it today, and what the engine does.
+    fn split(self, ledger: Option<Name>) -> (Section, HeldLink) {
+        let Self { link, settled_at_ms, evidence, disowned, .. } = self;
+        let (mut parts, mut held, mut shared) = (Vec::new(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (number, SealedPart8 { bundle, index, decision, effects, loans }) in (0..).zip(self.parts) {
+            for peer in bundle.bundle.ledgers().into_iter().filter(|&peer| Some(peer) != ledger) {
+                shared.entry(peer).or_default().push(number);
+            }
+            parts.push(SealedPart { bundle, index, decision, lenders: Loan::lenders(&loans) });
+            held.push(HeldPart { decision, effects, loans });
+        }
+        (Section { link, parts, shared, settled_at_ms, evidence, disowned }, HeldLink { link, parts: held })
+    }
+}
+
+/// A whole candidate, with the policy's verdict on it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Candidate8 {
+    group: Name,
+    number: u64,
+    parts: Vec<BundleId>,
+    vetoes: Vec<(u32, Veto)>,
+    order: Vec<u32>,
+    chained: Vec<u32>,
+}
+
+/// The batches that do what a seal of format 8 did. Each candidate had an equal share of the weight, and what those
+/// before it had left.
+pub(super) fn batches(max_parts: u32, candidates: Vec<Candidate8>) -> Vec<Batch> {
+    let share = (MAX_LINKED_WEIGHT / candidates.len().max(1)) as u32;
+    let batch = |(shares, Candidate8 { group, number, parts, vetoes, order, chained })| Batch {
+        group,
+        number,
+        first: 0,
+        parts,
+        vetoes,
+        order,
+        chained,
+        max_parts,
+        max_weight: shares * share,
+    };
+    (1u32..).zip(candidates).map(batch).collect()
 }
 
 #[derive(Deserialize)]
@@ -78,8 +148,8 @@ pub struct Retired8 {
     revision: u64,
 }
 
-/// The head of today for one of format 8.
-pub(super) fn head(bytes: &[u8]) -> Result<Head, wire::Undecodable> {
+/// The heads of today's chain and of the built-in engine, for one of format 8.
+pub(super) fn head(bytes: &[u8]) -> Result<(Head, Bytes), wire::Undecodable> {
     let old: Head8 = wire::decode(bytes)?;
     let (mut staged, mut replay) = (BTreeMap::<_, Staged>::new(), Replay::default());
     for (group, Staged8 { bundles, .. }) in old.staged {
@@ -90,19 +160,26 @@ pub(super) fn head(bytes: &[u8]) -> Result<Head, wire::Undecodable> {
         }
     }
     let last_restored = old.restored.into_iter().map(|(group, (key, _))| (group, key)).collect();
-    let Head8 { tip, unsealed, unsettled, singles, votes, settled, effects, .. } = old;
-    Ok(Head {
-        tip,
-        unsealed,
+    let (mut unsettled, mut held) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for section in old.unsettled.into_values().flatten() {
+        let (section, link) = section.split(old.tip.as_ref().map(|tip| tip.header.ledger));
+        unsettled.entry(section.link.height).or_default().push(section);
+        held.push(link);
+    }
+    let cast = |(group, (number, base, vote))| (group, CastVote { number, base, vote, covers: None });
+    let head = Head {
+        tip: old.tip,
+        unsealed: old.unsealed.map(|(base, own)| Unsealed::new(base, own)),
         unsettled,
-        singles,
+        singles: old.singles,
         staged,
-        votes,
-        settled,
-        effects,
+        votes: old.votes.into_iter().map(cast).collect(),
+        settled: old.settled,
+        effects: old.effects,
         last_restored,
         replay: Some(replay),
-    })
+    };
+    Ok((head, wire::encode(&built_in::Head::of_sealed(held)).into()))
 }
 
 /// Refuses a ledger whose checkpoint does not have all that its last override had lost.

@@ -4,20 +4,22 @@ mod cut;
 mod evidence;
 mod format;
 mod history;
+mod hold;
 mod migrate;
 mod recent;
 mod seal;
 mod settle;
 mod staged;
-mod values;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub(crate) use self::seal::goes_by_offers;
-pub use format::{Candidate, Delivery, LedgerCommand};
-use hashbrown::HashSet;
+use bytes::Bytes;
+pub use format::{Batch, Delivery, LedgerCommand};
+use hashbrown::HashMap;
 pub(crate) use history::{HistoryReader, Miss};
-use sb_execution::{Effects, Holds, Key, Loan, Rules, State, View};
+pub use hold::HeldCandidate;
+pub(crate) use hold::goes_by_offers;
+use sb_execution::{Key, View};
 use sb_group::{Change, Deadline, Format8, OpenLinks, Request, RoleState, Unfinished};
 use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
@@ -25,29 +27,31 @@ use sb_protocol::{
     Reason, SignedHeader, Status, Vote, wire,
 };
 use sb_store::{Store, StoreError};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 pub use settle::BadCertificate;
 
 use self::{
+    cut::CutOrder,
     evidence::Evidence,
     history::History,
+    hold::Unsealed,
     migrate::{Replay, Restored},
     recent::Recent,
     staged::Staged,
-    values::{HeldState, Values},
 };
-use crate::GenesisSource;
+use crate::{
+    GenesisSource,
+    engine::{Engine, EngineHead, EngineKind, HoldsShown, Usage},
+};
 
 /// The most that a block's own section may weigh.
 pub(crate) const MAX_OWN_WEIGHT: usize = 320_000;
 /// The most that the bundles of its linked sections may weigh.
-const MAX_LINKED_WEIGHT: usize = Request::MAX_LINK_WEIGHT;
+pub(crate) const MAX_LINKED_WEIGHT: usize = Request::MAX_LINK_WEIGHT;
 const _: () = assert!(
     (MAX_OWN_WEIGHT + MAX_LINKED_WEIGHT) * BYTES_PER_WEIGHT < MAX_MESSAGE_BYTES,
     "a block fits in a message"
 );
-/// Running a part mostly waits for memory, so the keys of this many are fetched together first.
-const WARM_BATCH: usize = 64;
 
 /// Keeps its order, which follows from the log alone, whatever the hasher's seed.
 type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
@@ -62,8 +66,8 @@ pub struct LedgerSetup {
     pub slot_ms: u64,
     /// The ledger's key.
     pub key: GroupKey,
-    /// The rules of its kind.
-    pub rules: Arc<dyn Rules>,
+    /// What runs its steps.
+    pub engine: Box<dyn EngineKind>,
     /// Its opening state.
     pub genesis: GenesisSource,
 }
@@ -76,6 +80,8 @@ pub enum LedgerEvent {
     Staged,
     /// A cut, in which so many singles failed as `held`.
     Cut { held: usize },
+    /// Batches were run before the seal.
+    Held,
     /// A seal was applied.
     Sealed,
     /// A certificate on `link` made so many parts `void`, and left so many `open`.
@@ -93,23 +99,25 @@ struct Waiting {
     deadline: Deadline,
 }
 
-/// A block that is cut and not yet sealed.
+/// The vote on one builder group's last sealed link.
 #[derive(Clone, Serialize, Deserialize)]
-struct Unsealed {
+pub(crate) struct CastVote {
+    number: u64,
     base: Base,
-    own: Hash,
+    pub(crate) vote: Vote,
+    /// How many places of the candidate it covers. Format 8 did not record that, and always covered all.
+    pub(crate) covers: Option<u32>,
 }
 
-/// A part that a sealed block has accepted.
+/// A part that a block has accepted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SealedPart {
     pub(crate) bundle: Arc<CheckedBundle>,
     /// Its place in the candidate.
     pub(crate) index: u32,
     pub(crate) decision: Decision,
-    effects: Effects,
-    /// The credits that it spends, if it is chained. Their lenders go by their places in its section.
-    loans: Vec<Loan>,
+    /// The parts whose credits it spends, by their places in its section.
+    lenders: Vec<u32>,
 }
 
 /// One link's parts in a block that is not wholly settled, in the block's order.
@@ -117,6 +125,8 @@ pub(crate) struct SealedPart {
 struct Section {
     link: LinkAt,
     parts: Vec<SealedPart>,
+    /// For each other ledger, the places in `parts` of those that need its vote.
+    shared: BTreeMap<Name, Vec<u32>>,
     /// Set when its last part is settled.
     settled_at_ms: Option<u64>,
     /// Of the last certificate.
@@ -137,8 +147,8 @@ struct Head {
     singles: IndexMap<BundleId, Waiting>,
     /// By builder group. A group may link only its own bundles, or two logs would decide one bundle.
     staged: BTreeMap<Name, Staged>,
-    /// The number and the base of each builder group's last sealed link, and the vote on it.
-    votes: BTreeMap<Name, (u64, Base, Vote)>,
+    /// By builder group.
+    votes: BTreeMap<Name, CastVote>,
     /// The digests of the certificates settled since the tip.
     settled: Vec<Hash>,
     /// Covers the writes since the tip.
@@ -149,16 +159,25 @@ struct Head {
     replay: Option<Replay>,
 }
 
+/// The engine's share of a checkpoint, which the chain cannot read.
+struct OpaqueHead(EngineHead);
+
+impl Serialize for OpaqueHead {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0())
+    }
+}
+
 /// A ledger's state and chain.
 pub struct LedgerState {
     network: Name,
     ledger: Name,
     slot_ms: u64,
     pub(crate) key: GroupKey,
-    rules: Arc<dyn Rules>,
     head: Head,
-    state: HeldState,
-    open_parts: HashSet<BundleId>,
+    engine: Box<dyn Engine>,
+    /// The parts that are held and not settled, each with the height of its block.
+    held_parts: HashMap<BundleId, u64>,
     history: History,
     restored: Restored,
     /// Singles that have been cut. Freeing them is left for a quieter moment.
@@ -174,32 +193,31 @@ impl RoleState for LedgerState {
     type Event = LedgerEvent;
 
     fn open(setup: &LedgerSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
-        let mut values = Values::open(store)?;
-        if head.is_none() {
-            values.load(store, setup.rules.opening(&(setup.genesis)()?, setup.ledger));
-        }
-        let head: Head = head.map_or_else(Head::default, |head| {
-            wire::decode_tagged(head, migrate::head).expect("a checked head")
-        });
-        let (mut holds, mut open_parts) = (Holds::default(), HashSet::new());
-        for section in head.unsettled.values().flatten() {
-            for part in section.open_parts() {
-                holds.hold(&section.held_for(part));
-                open_parts.insert(part.bundle.id);
+        let &LedgerSetup { network, ledger, slot_ms, ref key, engine: ref kind, ref genesis } = setup;
+        let (head, engine) = match head {
+            None => (Head::default(), kind.found(ledger, store, &genesis()?)?),
+            Some(bytes) => {
+                let (head, engine_head): (Head, Bytes) =
+                    wire::decode_tagged(bytes, migrate::head).expect("a checked head");
+                (head, kind.restore(ledger, store, &engine_head)?)
             }
+        };
+        let sealed = head.unsettled.values().flatten().map(|section| (section.link, &section.parts));
+        let unsealed = head.unsealed.iter().flat_map(|block| &block.sections).map(|it| (it.link, &it.parts));
+        let mut held_parts = HashMap::new();
+        for (link, parts) in sealed.chain(unsealed) {
+            let open = parts.iter().filter(|part| part.decision == Decision::Open);
+            held_parts.extend(open.map(|part| (part.bundle.id, link.height)));
         }
-        let &LedgerSetup { network, ledger, slot_ms, ref key, ref rules, .. } = setup;
-        let (key, rules, history) = (key.clone(), rules.clone(), History::open(store)?);
         let mut chain = Self {
             network,
             ledger,
             slot_ms,
-            key,
-            rules,
+            key: key.clone(),
             head,
-            state: HeldState { values, holds },
-            open_parts,
-            history,
+            engine,
+            held_parts,
+            history: History::open(store)?,
             restored: Restored::open(store)?,
             spent: Vec::new(),
             recent: Recent::default(),
@@ -210,7 +228,7 @@ impl RoleState for LedgerState {
     }
 
     fn head(&self) -> impl Serialize + Send + 'static {
-        wire::tagged(self.head.clone())
+        wire::tagged((self.head.clone(), OpaqueHead(self.engine.head())))
     }
 
     fn check_format_8(stored: &Format8<LedgerCommand>) -> Result<(), Unfinished> {
@@ -238,7 +256,7 @@ impl RoleState for LedgerState {
     }
 
     fn earliest_open_expiry_s(&self) -> Option<u32> {
-        self.open_parts.iter().map(BundleId::expiry_s).min()
+        self.held_parts.keys().map(BundleId::expiry_s).min()
     }
 
     fn tidy(&mut self, change: &mut Change, prune_before: u64) {
@@ -248,11 +266,11 @@ impl RoleState for LedgerState {
             }
         }
         self.spent.clear();
-        self.state.values.tidy(change.store);
 
         // A block stays until it is whole.
         let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.height());
         let below = oldest_needed.min(prune_before);
+        self.engine.tidy(change.store, below);
         self.restored.prune_below(change.store, below);
         self.history.prune_below(change.store, below);
     }
@@ -269,10 +287,20 @@ impl RoleState for LedgerState {
             }
             LedgerCommand::Cut { height, slot, max_singles, patient_from_ms, outside_time } => {
                 change.hear(&outside_time);
-                LedgerEvent::Cut { held: self.cut(change, (height, slot), max_singles, patient_from_ms) }
+                LedgerEvent::Cut {
+                    held: self.cut(change, CutOrder { height, slot, max_singles, patient_from_ms }),
+                }
             }
-            LedgerCommand::Seal { height, max_parts, candidates } => {
-                self.seal(change, height, max_parts, candidates);
+            LedgerCommand::Hold { height, batches } => {
+                self.hold(change, height, batches);
+                LedgerEvent::Held
+            }
+            LedgerCommand::Seal { height, batches } => {
+                self.seal(change, height, batches);
+                LedgerEvent::Sealed
+            }
+            LedgerCommand::Seal8 { height, max_parts, candidates } => {
+                self.seal(change, height, migrate::batches(max_parts, candidates));
                 LedgerEvent::Sealed
             }
             LedgerCommand::Settle(certificate) => self.settle(change, &certificate),
@@ -281,7 +309,7 @@ impl RoleState for LedgerState {
                 LedgerEvent::Other
             }
         };
-        self.state.values.fold_writes(&mut self.head.effects);
+        self.engine.flush(change.store, &mut self.head.effects);
         if matches!(event, LedgerEvent::Sealed | LedgerEvent::Settled { .. }) {
             self.list_open_links();
             change.compare(&self.shown);
@@ -321,33 +349,28 @@ impl LedgerState {
         AsOf { height: self.height() + u64::from(!sealed), sealed }
     }
 
-    /// The state of these keys, with the holds on them.
+    /// The state of these keys, with the holds of the open parts.
     pub fn views(&self, keys: &[Key]) -> Vec<View> {
-        let batches = keys.chunks(2 * WARM_BATCH).inspect(|batch| self.state.values.warm(batch.iter()));
-        batches.flatten().map(|key| self.state.view(key)).collect()
+        self.engine.views(keys, HoldsShown::Sealed)
     }
 
-    /// Gets ready to run the parts of `bundles`.
-    fn warm<'a>(&self, bundles: impl Iterator<Item = &'a Arc<CheckedBundle>> + Clone) {
-        let steps = bundles.clone().flat_map(|it| &it.bundle.steps);
-        std::hint::black_box(steps.fold(0, |sum, step| sum ^ step.amount ^ u64::from(step.from.0[0])));
-        let mut keys = Vec::with_capacity(3 * WARM_BATCH);
-        for CheckedBundle { bundle, .. } in bundles.map(Arc::as_ref) {
-            bundle
-                .part(self.ledger)
-                .for_each(|(_, step)| keys.extend(self.rules.keys(step, bundle.payment_of(step))));
-        }
-        self.state.values.warm(keys.iter());
+    /// The same with the holds of the batches so far too, as the next batch will find it.
+    pub fn views_for_batch(&self, keys: &[Key]) -> Vec<View> {
+        self.engine.views(keys, HoldsShown::All)
     }
 
     /// The vote on the link of `group` with this `number` and `base`, if it is that group's last to be sealed.
     pub fn vote(&self, group: Name, number: u64, base: Base) -> Option<&Vote> {
-        self.head.votes.get(&group).filter(|it| (it.0, it.1) == (number, base)).map(|(.., vote)| vote)
+        self.cast_vote_on(group, number, base).map(|cast| &cast.vote)
+    }
+
+    pub(crate) fn cast_vote_on(&self, group: Name, number: u64, base: Base) -> Option<&CastVote> {
+        self.head.votes.get(&group).filter(|cast| (cast.number, cast.base) == (number, base))
     }
 
     /// The votes of the last seal.
     pub(crate) fn last_votes(&self) -> impl Iterator<Item = &Vote> {
-        self.head.votes.values().filter(|(_, base, _)| base.height == self.height()).map(|(.., vote)| vote)
+        self.head.votes.values().filter(|cast| cast.base.height == self.height()).map(|cast| &cast.vote)
     }
 
     /// The links with open parts, oldest first.
@@ -358,12 +381,17 @@ impl LedgerState {
 
     /// Whether the part of the bundle `id` is sealed and not yet settled.
     pub fn is_open(&self, id: &BundleId) -> bool {
-        self.open_parts.contains(id)
+        self.held_parts.get(id).is_some_and(|&height| height <= self.height())
     }
 
-    /// How many keys the open parts hold.
+    /// How many keys are held, by open parts or by batches.
     pub fn keys_held(&self) -> usize {
-        self.state.holds.keys_held()
+        self.usage().keys_held
+    }
+
+    /// The size of its engine's state.
+    pub fn usage(&self) -> Usage {
+        self.engine.usage()
     }
 
     /// How many singles wait for a cut.

@@ -5,11 +5,13 @@
 //! are, the open ones follow the new certificate, and both certificates are kept as proof. Such a
 //! certificate must leave nothing open, so that there are never more than two to keep.
 
-use sb_execution::{Effects, Loan};
 use sb_group::{BUNDLE_LOG, Change};
-use sb_protocol::{Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Network, sabotage::Bug};
+use sb_protocol::{
+    Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Name, Network, sabotage::Bug,
+};
 
-use super::{Evidence, LedgerEvent, LedgerState, SealedPart, Section, WARM_BATCH};
+use super::{Evidence, LedgerEvent, LedgerState, SealedPart, Section};
+use crate::engine::Settling;
 
 /// A certificate names so many bundles in the node's log at most. The block has the rest.
 const MAX_REPORTED_PARTS: usize = 20;
@@ -42,7 +44,7 @@ impl LedgerState {
             return Err(BadCertificate);
         }
         if !certificate.is_of_lost_link() {
-            self.check_parts(section, certificate)?;
+            section.check_parts(certificate)?;
         }
         let evidence = Evidence::new(certificate, section.parts.iter().map(|part| part.index));
         if section.open_parts().all(|part| evidence.decision(part.index) == Decision::Open) {
@@ -56,21 +58,6 @@ impl LedgerState {
         let is_withheld =
             |it: &SealedPart| it.decision != Decision::Open && evidence.decision(it.index) == Decision::Open;
         Ok((!section.parts.iter().any(is_withheld)).then_some((digest, evidence)))
-    }
-
-    /// Each part must be at its place, and have all its votes if it is open and is to be committed.
-    fn check_parts(&self, section: &Section, certificate: &Certificate) -> Result<(), BadCertificate> {
-        let trusting = Bug::any_planted([Bug::CommitOnAnyVote, Bug::InclusionOnly]);
-        for part @ SealedPart { bundle, index, .. } in &section.parts {
-            let &(id, decision) = certificate.parts.get(*index as usize).ok_or(BadCertificate)?;
-            let has_voted =
-                |&ledger: &_| ledger == self.ledger || certificate.has_vote(ledger, *index) || trusting;
-            let lands = (part.decision, decision) == (Decision::Open, Decision::Committed);
-            if id != bundle.id || (lands && !bundle.bundle.ledgers().iter().all(has_voted)) {
-                return Err(BadCertificate);
-            }
-        }
-        Ok(())
     }
 
     /// The parts accepted from `link`, while their block is unfinished.
@@ -114,20 +101,14 @@ impl LedgerState {
             return LedgerEvent::Settled { link, void: 0, open: 0 };
         };
         for section in sections.iter_mut().filter(|section| section.link == link) {
-            // What is held for a chained part changes as its lenders land.
-            section.open_borrowers().for_each(|part| self.state.holds.release(&section.held_for(part)));
-            for at in 0..section.parts.len() {
-                if at % WARM_BATCH == 0 {
-                    let effects = section.parts[at..].iter().take(WARM_BATCH).flat_map(|part| &part.effects);
-                    self.state.values.warm(effects.map(|(key, _)| key));
-                }
-                let Some(part) = Some(&mut section.parts[at]).filter(|it| it.decision == Decision::Open)
-                else {
+            let mut decided = Vec::with_capacity(section.parts.len());
+            let staged = self.head.staged.entry(link.group).or_default();
+            for (number, SealedPart { bundle, index, decision, .. }) in (0..).zip(&mut section.parts) {
+                if *decision != Decision::Open {
                     continue;
-                };
-                let id = part.bundle.id;
-                part.decision = decide(part.index);
-                match part.decision {
+                }
+                *decision = decide(*index);
+                match decision {
                     Decision::Open => {
                         settled.open += 1;
                         continue;
@@ -135,19 +116,20 @@ impl LedgerState {
                     Decision::Void => settled.void += 1,
                     Decision::Committed => {
                         settled.committed += 1;
-                        settled.first += u32::from(part.bundle.bundle.steps[0].ledger == self.ledger);
-                        self.state.values.apply(change.store, &part.effects);
-                        self.head.staged.entry(link.group).or_default().remove(&id);
-                        change.remember_part(id, link.height);
+                        settled.first += u32::from(bundle.bundle.steps[0].ledger == self.ledger);
+                        staged.remove(&bundle.id);
+                        change.remember_part(bundle.id, link.height);
                     }
                 }
-                tracing::debug!(target: BUNDLE_LOG, %id, link.height, decision = ?part.decision, "settled");
-                if part.loans.is_empty() {
-                    self.state.holds.release(&part.effects);
-                }
-                self.open_parts.remove(&id);
+                tracing::debug!(target: BUNDLE_LOG, id = %bundle.id, link.height, ?decision, "settled");
+                decided.push(Settling { number, bundle, is_committed: *decision == Decision::Committed });
             }
-            section.open_borrowers().for_each(|part| self.state.holds.hold(&section.held_for(part)));
+            self.engine.settle(change.store, link, &decided);
+            if decided.len() == self.held_parts.len() {
+                self.held_parts.clear();
+            } else {
+                decided.iter().for_each(|part| _ = self.held_parts.remove(&part.bundle.id));
+            }
             change.compare(&Vec::from_iter(section.parts.iter().map(|part| part.decision)));
             if settled.open == 0 {
                 section.settled_at_ms.get_or_insert(change.time_ms);
@@ -169,14 +151,21 @@ impl Section {
         self.parts.iter().filter(|part| part.decision == Decision::Open)
     }
 
-    pub(super) fn open_borrowers(&self) -> impl Iterator<Item = &SealedPart> {
-        self.open_parts().filter(|part| !part.loans.is_empty())
-    }
-
-    /// What is held for one of its open parts.
-    pub(super) fn held_for(&self, part: &SealedPart) -> Effects {
-        let has_landed = |lender: u32| self.parts[lender as usize].decision == Decision::Committed;
-        Loan::held(&part.effects, &part.loans, has_landed)
+    /// Each part must be at its place, and have all its votes if it is open and is to be committed.
+    fn check_parts(&self, certificate: &Certificate) -> Result<(), BadCertificate> {
+        let is_in_place = |part: &SealedPart| {
+            certificate.parts.get(part.index as usize).is_some_and(|it| it.0 == part.bundle.id)
+        };
+        let lands = |part: &&SealedPart| {
+            (part.decision, certificate.parts[part.index as usize].1) == (Decision::Open, Decision::Committed)
+        };
+        let has_voted = |(&peer, numbers): (&Name, &Vec<u32>)| {
+            let landing = numbers.iter().map(|&number| &self.parts[number as usize]).filter(lands);
+            certificate.has_votes(peer, landing.map(|part| part.index))
+        };
+        let trusting = Bug::any_planted([Bug::CommitOnAnyVote, Bug::InclusionOnly]);
+        let is_sound = self.parts.iter().all(is_in_place) && (trusting || self.shared.iter().all(has_voted));
+        is_sound.then_some(()).ok_or(BadCertificate)
     }
 
     /// Whether `evidence` settles all the open parts, or settles some and repeats the decisions so far; and
@@ -188,11 +177,11 @@ impl Section {
             settled => settled == Decision::Committed,
         };
         let is_covered = |part: &SealedPart| {
-            !lands(part) || part.loans.iter().all(|loan| lands(&self.parts[loan.lender as usize]))
+            part.lenders.iter().all(|&lender| !lands(part) || lands(&self.parts[lender as usize]))
         };
         self.open_parts().any(is_decided)
             && (self.open_parts().all(is_decided) || evidence.repeats(&self.parts))
-            && (self.open_borrowers().all(is_covered) || Bug::CommitWithoutCredit.is_planted())
+            && (self.open_parts().all(is_covered) || Bug::CommitWithoutCredit.is_planted())
     }
 
     fn into_linked(self) -> LinkedSection {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sb_execution::Rulebook;
 use sb_group::{Command, GroupMachine, SealCheck};
 use sb_host::MemoryDisk;
-use sb_ledger::{Candidate, Delivery, LedgerCommand, LedgerSetup, LedgerState};
+use sb_ledger::{Batch, BuiltIn, Delivery, LedgerCommand, LedgerSetup, LedgerState};
 use sb_protocol::{CheckedBundle, Decision::*, LinkAt, Status, wire};
 use sb_replica::Machine;
 use sb_store::{Store, StoreConfig};
@@ -16,8 +16,14 @@ use crate::{cast::*, net::Net};
 fn status_after(sale: &CheckedBundle, link: LinkAt, command: LedgerCommand) -> Option<Status> {
     let (network, genesis) = (Arc::new(network()), Box::new(|| Ok(genesis())));
     let rules = Rulebook::standard().of(&network, CASH).unwrap().clone();
-    let setup =
-        LedgerSetup { network: NETWORK, ledger: CASH, slot_ms: 1000, key: key_of(CASH), rules, genesis };
+    let setup = LedgerSetup {
+        network: NETWORK,
+        ledger: CASH,
+        slot_ms: 1000,
+        key: key_of(CASH),
+        engine: BuiltIn::kind(rules),
+        genesis,
+    };
     let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
     let mut replica =
         GroupMachine::<LedgerState>::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
@@ -36,9 +42,21 @@ fn status_after(sale: &CheckedBundle, link: LinkAt, command: LedgerCommand) -> O
             outside_time: Default::default(),
         });
         let (parts, vetoes, order, chained) = (vec![sale.id], Vec::new(), vec![0], Vec::new());
-        let candidate =
-            (height == link.height).then_some(Candidate { group, number, parts, vetoes, order, chained });
-        log(LedgerCommand::Seal { height, max_parts: 1, candidates: Vec::from_iter(candidate) });
+        let batch = Batch {
+            group,
+            number,
+            first: 0,
+            parts,
+            vetoes,
+            order,
+            chained,
+            max_parts: 1,
+            max_weight: u32::MAX,
+        };
+        log(LedgerCommand::Seal {
+            height,
+            batches: Vec::from_iter((height == link.height).then_some(batch)),
+        });
     }
     log(command);
     replica.statuses.in_memory(&sale.id).filter(|_| !replica.core.is_open(&sale.id))

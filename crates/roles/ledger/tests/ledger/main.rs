@@ -1,5 +1,6 @@
 //! Real ledgers, each a group of one replica, with the test playing their builder and gateway.
 
+mod batches;
 mod cast;
 mod chains;
 mod clocks;

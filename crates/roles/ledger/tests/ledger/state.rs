@@ -26,7 +26,7 @@ fn stranger(number: u8) -> Address {
 }
 
 fn leave_room_for(net: &mut Net, accounts: u64) {
-    let amount = net.chain(CASH).state_bytes() + accounts * COUNTER_BYTES;
+    let amount = net.chain(CASH).usage().bytes + accounts * COUNTER_BYTES;
     assert_eq!(
         failure(net, &ISSUER, vec![Step { amount, ..Step::new(CASH, SET_CAP, ISSUER.address()) }]),
         None
@@ -36,11 +36,11 @@ fn leave_room_for(net: &mut Net, accounts: u64) {
 #[test]
 fn an_emptied_account_is_deleted_and_stays_so_after_a_restart() {
     let mut net = Net::start();
-    let with_both = net.chain(CASH).state_bytes();
+    let with_both = net.chain(CASH).usage().bytes;
     assert_eq!(failure(&mut net, &ALICE, send(&ALICE, BOB.address(), 100)), None);
-    assert_eq!(net.chain(CASH).state_bytes(), with_both - COUNTER_BYTES);
+    assert_eq!(net.chain(CASH).usage().bytes, with_both - COUNTER_BYTES);
     net.restart(CASH);
-    assert_eq!(net.chain(CASH).state_bytes(), with_both - COUNTER_BYTES);
+    assert_eq!(net.chain(CASH).usage().bytes, with_both - COUNTER_BYTES);
     assert_eq!((net.owns(&ALICE).0, net.owns(&BOB).0), (0, 200));
 }
 
@@ -71,7 +71,7 @@ fn a_sealed_part_keeps_its_room_until_it_is_settled() {
         assert_eq!(failure(&mut net, &BOB, send(&BOB, ALICE.address(), 1)), None);
         net.decide(&link, &[decision]);
         assert_eq!(failure(&mut net, &BOB, send(&BOB, stranger(0), 1)), afterwards);
-        assert_eq!(net.chain(CASH).state_bytes(), net.chain(CASH).state_cap_bytes());
+        assert_eq!(net.chain(CASH).usage().bytes, net.chain(CASH).usage().cap_bytes);
     }
 }
 

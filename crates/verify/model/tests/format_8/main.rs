@@ -7,7 +7,7 @@ use sb_builder::{BuilderCommand, BuilderSetup, BuilderState};
 use sb_execution::Rulebook;
 use sb_group::{Command, GroupMachine, RoleState, SealCheck, Unfinished};
 use sb_host::{Bytes, MemoryDisk};
-use sb_ledger::{LedgerSetup, LedgerState};
+use sb_ledger::{BuiltIn, LedgerSetup, LedgerState};
 use sb_protocol::{Address, Genesis, GroupKey, Name, wire};
 use sb_replica::Machine;
 use sb_store::{Store, StoreConfig};
@@ -89,8 +89,14 @@ fn a_ledger_applies_old_logs_with_dropped_bundles_and_lost_links_as_before() {
         let genesis = Box::new(|| {
             Ok(Genesis { users: vec![Address([1; 20])], balance: 1_000_000, ..Genesis::default() })
         });
-        let setup =
-            LedgerSetup { network: NETWORK, ledger: LEDGERS[0], slot_ms: 1000, key: key(), rules, genesis };
+        let setup = LedgerSetup {
+            network: NETWORK,
+            ledger: LEDGERS[0],
+            slot_ms: 1000,
+            key: key(),
+            engine: BuiltIn::kind(rules),
+            genesis,
+        };
         assert_same_digests::<LedgerState>(setup, &log);
     }
 }

@@ -4,16 +4,14 @@ use bytes::Bytes;
 use sb_execution::{
     CellView, Effect, Effects, Holds, Key, Opening, Range, State,
     kinds::Marketplace,
-    size::{COUNTER_BYTES, SizedState, cap_bytes, cell_bytes},
+    size::{COUNTER_BYTES, SizedState, cell_bytes},
 };
 use sb_group::FIRST_FREE_STREAM;
 use sb_protocol::{Hash, Hasher, sabotage::Bug};
 use sb_store::{Store, StoreError, StreamId, Table};
 
-use super::LedgerState;
-
 /// The settled values, as [`State`] without any holds. What is empty is not stored.
-pub(crate) struct Values {
+pub(super) struct Values {
     counters: Table<u64>,
     cells: Table<Bytes>,
     /// The size of all the cells.
@@ -23,13 +21,13 @@ pub(crate) struct Values {
 }
 
 impl Values {
-    pub(crate) fn open(store: &mut Store) -> Result<Self, StoreError> {
+    pub(super) fn open(store: &mut Store) -> Result<Self, StoreError> {
         let counters = Table::open(store, StreamId(FIRST_FREE_STREAM))?;
         let cells = Table::open(store, StreamId(FIRST_FREE_STREAM + 4))?;
         Ok(Self { counters, cells_bytes: size_of_all(&cells), cells, writes: Vec::new() })
     }
 
-    pub(crate) fn load(&mut self, store: &mut Store, Opening { counters, cells }: Opening) {
+    pub(super) fn load(&mut self, store: &mut Store, Opening { counters, cells }: Opening) {
         self.counters
             .load(store, counters.filter(|&(_, value)| value > 0).map(|(key, value)| (key.0, value)));
         let cells = cells.into_iter().filter(|(_, value)| !value.is_empty());
@@ -37,12 +35,12 @@ impl Values {
         self.cells_bytes = size_of_all(&self.cells);
     }
 
-    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+    pub(super) fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
         self.counters.warm(keys.filter(|key| !key.is_cell()).map(|key| &key.0));
     }
 
     /// Lands effects that were admitted under the holds.
-    pub(crate) fn apply(&mut self, store: &mut Store, effects: &Effects) {
+    pub(super) fn apply(&mut self, store: &mut Store, effects: &Effects) {
         let mut empty_listings = Vec::new();
         for (key, effect) in effects {
             match effect {
@@ -82,14 +80,18 @@ impl Values {
     }
 
     /// Extends `digest` to cover the writes made since the last call.
-    pub(crate) fn fold_writes(&mut self, digest: &mut Hash) {
+    pub(super) fn fold_writes(&mut self, digest: &mut Hash) {
         if !self.writes.is_empty() {
             *digest = Hasher::new("effects").bytes(&digest.0).bytes(&self.writes).finish();
             self.writes.clear();
         }
     }
 
-    pub(crate) fn tidy(&mut self, store: &mut Store) {
+    pub(super) fn keys_stored(&self) -> usize {
+        self.counters.len() + self.cells.len()
+    }
+
+    pub(super) fn tidy(&mut self, store: &mut Store) {
         self.counters.tidy(store);
         self.cells.tidy(store);
     }
@@ -110,35 +112,19 @@ impl State for Values {
     }
 }
 
-impl LedgerState {
-    /// The size of the settled state.
-    pub fn state_bytes(&self) -> u64 {
-        self.state.settled_bytes()
-    }
-
-    /// The cap on that.
-    pub fn state_cap_bytes(&self) -> u64 {
-        cap_bytes(&self.state.values).low
-    }
-
-    pub(crate) fn keys_stored(&self) -> usize {
-        self.state.values.counters.len() + self.state.values.cells.len()
-    }
-}
-
 /// The settled values under the open parts' holds.
-pub(crate) struct HeldState {
-    pub(crate) values: Values,
-    pub(crate) holds: Holds,
+pub(super) struct HeldState {
+    pub(super) values: Values,
+    pub(super) holds: Holds,
 }
 
 impl State for HeldState {
     fn counter(&self, key: &Key) -> Range {
-        self.holds.over_counter(key, self.values.counter(key))
+        self.holds.over(&self.values).counter(key)
     }
 
     fn cell(&self, key: &Key) -> CellView {
-        self.holds.over_cell(key, self.values.cell(key))
+        self.holds.over(&self.values).cell(key)
     }
 }
 

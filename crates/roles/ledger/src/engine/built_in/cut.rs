@@ -1,0 +1,153 @@
+//! Runs singles, which must succeed or fail alike in every fate of the open parts.
+
+use std::{cell::OnceCell, collections::BTreeMap};
+
+use bytes::Bytes;
+use sb_execution::{
+    Effect, Effects, Fates, Halt, Key, Keys, State, Trial, Verdict, run_single_on_keys, size::Room,
+};
+use sb_protocol::{Bundle, Decision, Failure, Reason, sabotage::Bug};
+use sb_store::Store;
+
+use super::{HeldLink, RulesEngine, WARM_BATCH};
+use crate::engine::{Landing, Single};
+
+/// What lasts from one single of a cut to the next.
+struct Cutting {
+    room: Room,
+    fates: OnceCell<Fates>,
+    /// These have steps of their own, so that the search for a failure's reason keeps no single from landing.
+    fates_for_reasons: OnceCell<Fates>,
+    /// The cells of open parts that singles have written.
+    overwritten: BTreeMap<Key, Bytes>,
+}
+
+impl RulesEngine {
+    pub(super) fn run_singles(
+        &mut self,
+        store: &mut Store,
+        singles: &[Single],
+        max_landed: usize,
+    ) -> Vec<Landing> {
+        let mut cutting = Cutting {
+            room: Room::for_singles(&self.state),
+            fates: OnceCell::new(),
+            fates_for_reasons: OnceCell::new(),
+            overwritten: BTreeMap::new(),
+        };
+        let (mut landings, mut landed) = (Vec::with_capacity(singles.len()), 0);
+        'block: for batch in singles.chunks(WARM_BATCH) {
+            let prepared = self.prepare(batch.iter().map(|single| single.bundle));
+            for (single, keys) in batch.iter().zip(prepared.parts()) {
+                if landed == max_landed {
+                    break 'block;
+                }
+                let landing = self.land(store, &mut cutting, single, keys);
+                landed += usize::from(landing == Landing::Landed);
+                landings.push(landing);
+            }
+        }
+        landings.resize(singles.len(), Landing::Waits);
+        if !cutting.overwritten.is_empty() {
+            self.supersede(&cutting.overwritten);
+        }
+        landings
+    }
+
+    fn land(&mut self, store: &mut Store, cutting: &mut Cutting, single: &Single, keys: &[Keys]) -> Landing {
+        let bundle = &single.bundle.bundle;
+        let too_busy = Failure::at(1, self.ledger, Reason::TooBusy);
+        match self.judge(bundle, keys, cutting) {
+            Some(Verdict::Yes(effects)) => {
+                self.apply(store, cutting, &effects);
+                Landing::Landed
+            }
+            Some(Verdict::No(failure)) => Landing::Failed(failure),
+            _ if single.may_wait => Landing::Waits,
+            // If undecided ones waited for the link, anyone could fill the blocks with them while its builder is down.
+            None => Landing::Failed(too_busy),
+            Some(Verdict::Depends(step)) => {
+                let fates = cutting.fates_for_reasons.get_or_init(|| self.fates());
+                Landing::Failed(match fates.try_failure(&*self.rules, bundle, self.ledger, &self.state) {
+                    Trial::Always(failure) => failure,
+                    Trial::Depends => Failure::at(step, self.ledger, Reason::Held),
+                    Trial::Undecided => too_busy,
+                })
+            }
+        }
+    }
+
+    fn apply(&mut self, store: &mut Store, cutting: &mut Cutting, effects: &Effects) {
+        self.state.values.apply(store, effects);
+        for (key, effect) in effects {
+            if let Effect::Write(value) = effect
+                && self.state.holds.overwrite(key, value)
+            {
+                cutting.overwritten.insert(*key, value.clone());
+            }
+        }
+    }
+
+    /// `None` if it has not been shown to succeed in every fate of the open parts, nor to depend on them.
+    fn judge(
+        &self,
+        single: &Bundle,
+        keys: &[Keys],
+        Cutting { room, fates, .. }: &mut Cutting,
+    ) -> Option<Verdict> {
+        let state: &dyn State =
+            if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
+        let run_on = |state: &dyn State| run_single_on_keys(&*self.rules, single, self.ledger, state, keys);
+        let fates = || fates.get_or_init(|| self.fates());
+        let mut verdict = run_on(state);
+        if let Verdict::Depends(_) = verdict {
+            verdict = run_on(&fates().narrow(&self.state.values, state));
+        }
+        let effects = match verdict {
+            Verdict::Yes(effects) => effects,
+            Verdict::No(_) => return Some(verdict),
+            Verdict::Depends(_) => match fates().try_steps(&*self.rules, single, self.ledger, &self.state) {
+                Trial::Always(effects) => effects,
+                Trial::Depends => return Some(verdict),
+                Trial::Undecided => return None,
+            },
+        };
+        match room.take(&self.state, &effects) {
+            Ok(()) => {}
+            Err(Halt::No(reason)) => return Some(Verdict::No(Failure::at(1, self.ledger, reason))),
+            Err(Halt::Depends) => match fates().try_room(&effects, &self.state) {
+                Trial::Always(()) => room.take_anyway(&self.state, &effects),
+                Trial::Depends => return Some(Verdict::Depends(1)),
+                Trial::Undecided => return None,
+            },
+        }
+        Some(Verdict::Yes(effects))
+    }
+
+    /// Has the open parts write what singles have `overwritten` their cells with, so that settling undoes none of it.
+    fn supersede(&mut self, overwritten: &BTreeMap<Key, Bytes>) {
+        let parts = self.head.sealed.iter_mut().flat_map(|link| &mut link.parts);
+        for (key, effect) in parts.flat_map(|part| &mut part.effects) {
+            if let (Effect::Write(value), Some(later)) = (effect, overwritten.get(key)) {
+                *value = later.clone();
+            }
+        }
+    }
+
+    /// The ways in which the open parts can go.
+    fn fates(&self) -> Fates {
+        let mut fates = Fates::default();
+        for HeldLink { parts, .. } in &self.head.sealed {
+            // Each part's number among the fates, if it is open and can still land.
+            let mut numbers = Vec::<Option<u32>>::with_capacity(parts.len());
+            for part in parts {
+                let lenders = part.loans.iter().map(|loan| loan.lender as usize);
+                let awaited = lenders.filter(|&at| parts[at].decision != Decision::Committed);
+                let lenders: Option<Vec<_>> = awaited.map(|at| numbers[at]).collect();
+                let lenders = lenders.filter(|_| part.decision == Decision::Open);
+                numbers.push(lenders.map(|lenders| fates.add(&part.effects, lenders)));
+            }
+        }
+        fates
+    }
+}

@@ -1,0 +1,232 @@
+//! The engine of every kind that is written as [`Rules`]: counters and cells, with each part's effects recorded when
+//! it is held, and applied as they are when it is settled.
+
+mod cut;
+mod hold;
+mod settle;
+mod values;
+
+use std::sync::Arc;
+
+use sb_execution::{
+    Credits, Effects, Holds, Key, Keys, Loan, Rules, State, View,
+    size::{Room, SizedState, cap_bytes},
+};
+use sb_group::Change;
+use sb_protocol::{CheckedBundle, Decision, Genesis, Hash, LinkAt, Name, wire};
+use sb_store::{Store, StoreError};
+use serde::{Deserialize, Serialize};
+
+use self::values::{HeldState, Values};
+use super::{
+    Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, Settling, Single, Usage,
+};
+
+/// Running a part mostly waits for memory, so the keys of this many are fetched together first.
+const WARM_BATCH: usize = 64;
+
+/// The kind of engine that runs these rules.
+pub struct BuiltIn(Arc<dyn Rules>);
+
+impl BuiltIn {
+    /// The one for `rules`.
+    pub fn kind(rules: Arc<dyn Rules>) -> Box<dyn EngineKind> {
+        Box::new(Self(rules))
+    }
+}
+
+impl EngineKind for BuiltIn {
+    fn found(
+        &self,
+        ledger: Name,
+        store: &mut Store,
+        genesis: &Genesis,
+    ) -> Result<Box<dyn Engine>, StoreError> {
+        let mut values = Values::open(store)?;
+        values.load(store, self.0.opening(genesis, ledger));
+        Ok(Box::new(RulesEngine::new(ledger, self.0.clone(), values, Head::default())))
+    }
+
+    fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
+        let head = wire::decode(head).expect("a checked head");
+        Ok(Box::new(RulesEngine::new(ledger, self.0.clone(), Values::open(store)?, head)))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HeldPart {
+    pub(crate) decision: Decision,
+    pub(crate) effects: Effects,
+    /// The credits that it spends, if it is chained.
+    pub(crate) loans: Vec<Loan>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HeldLink {
+    pub(crate) link: LinkAt,
+    pub(crate) parts: Vec<HeldPart>,
+}
+
+impl HeldLink {
+    fn open_parts(&self) -> impl Iterator<Item = &HeldPart> {
+        self.parts.iter().filter(|part| part.decision == Decision::Open)
+    }
+
+    /// What is held for one of its open parts.
+    fn held_for(&self, part: &HeldPart) -> Effects {
+        let has_landed = |lender: u32| self.parts[lender as usize].decision == Decision::Committed;
+        Loan::held(&part.effects, &part.loans, has_landed)
+    }
+
+    fn hold_in(&self, holds: &mut Holds) {
+        self.open_parts().for_each(|part| holds.hold(&self.held_for(part)));
+    }
+}
+
+/// What a checkpoint holds. The holds and the credits follow from it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Head {
+    /// The sealed links with open parts, oldest first.
+    sealed: Vec<HeldLink>,
+    /// Those of the block that is taking batches.
+    unsealed: Vec<HeldLink>,
+    /// What that block has left under the state's cap, from its first batch on.
+    room: Option<Room>,
+}
+
+impl Head {
+    /// That of a ledger which is taking no batches.
+    pub(crate) fn of_sealed(mut sealed: Vec<HeldLink>) -> Self {
+        sealed.retain(|link| link.open_parts().next().is_some());
+        Self { sealed, ..Self::default() }
+    }
+}
+
+struct RulesEngine {
+    ledger: Name,
+    rules: Arc<dyn Rules>,
+    head: Head,
+    /// Under the holds of all parts.
+    state: HeldState,
+    /// Those of the sealed parts alone, while a block is taking batches. There are usually none.
+    sealed_holds: Option<Holds>,
+    /// Of the first parts of the last unsealed link. The others are added only if a part needs to borrow.
+    credits: Credits,
+    /// How many parts that link had when this batch began, and the room then.
+    before_batch: Option<(usize, Room)>,
+}
+
+impl RulesEngine {
+    fn new(ledger: Name, rules: Arc<dyn Rules>, values: Values, head: Head) -> Self {
+        let (mut holds, mut credits) = (Holds::default(), Credits::default());
+        head.sealed.iter().for_each(|link| link.hold_in(&mut holds));
+        let sealed_holds = head.room.is_some().then(|| holds.clone());
+        head.unsealed.iter().for_each(|link| link.hold_in(&mut holds));
+        for part in head.unsealed.last().iter().flat_map(|link| &link.parts) {
+            credits.lend_again(&part.loans);
+            credits.add(&part.effects);
+        }
+        let state = HeldState { values, holds };
+        Self { ledger, rules, head, state, sealed_holds, credits, before_batch: None }
+    }
+
+    /// Finds the keys of the parts of `bundles`, and fetches their values.
+    fn prepare<'a>(&self, bundles: impl Iterator<Item = &'a CheckedBundle> + Clone) -> Prepared {
+        let steps = bundles.clone().flat_map(|it| &it.bundle.steps);
+        std::hint::black_box(steps.fold(0, |sum, step| sum ^ step.amount ^ u64::from(step.from.0[0])));
+        let mut prepared = Prepared { keys: Vec::with_capacity(2 * WARM_BATCH), starts: vec![0] };
+        for CheckedBundle { bundle, .. } in bundles {
+            let steps = bundle.part(self.ledger);
+            prepared.keys.extend(steps.map(|(_, step)| self.rules.keys(step, bundle.payment_of(step))));
+            prepared.starts.push(prepared.keys.len());
+        }
+        self.state.values.warm(prepared.keys.iter().flatten());
+        prepared
+    }
+}
+
+/// The keys of each step of a few parts.
+struct Prepared {
+    keys: Vec<Keys>,
+    /// Where in `keys` each part's begin, and where the last one's end.
+    starts: Vec<usize>,
+}
+
+impl Prepared {
+    fn parts(&self) -> impl Iterator<Item = &[Keys]> {
+        self.starts.windows(2).map(|ends| &self.keys[ends[0]..ends[1]])
+    }
+}
+
+impl Engine for RulesEngine {
+    fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
+        assert!(self.head.room.is_none(), "singles never meet an unsealed hold");
+        self.run_singles(store, singles, block.max_landed)
+    }
+
+    fn begin_batch(&mut self, link: LinkAt) {
+        self.sealed_holds.get_or_insert_with(|| self.state.holds.clone());
+        let room = self.head.room.get_or_insert_with(|| Room::for_links(&self.state)).clone();
+        if self.head.unsealed.last().is_none_or(|last| last.link != link) {
+            self.head.unsealed.push(HeldLink { link, parts: Vec::new() });
+            self.credits = Credits::default();
+        }
+        self.before_batch = self.head.unsealed.last().map(|last| (last.parts.len(), room));
+    }
+
+    fn hold(&mut self, parts: &[&CheckedBundle], chained: Option<Chaining>) -> Vec<Holding> {
+        self.hold_parts(parts, chained)
+    }
+
+    fn start_batch_over(&mut self) {
+        let (kept, room) = self.before_batch.clone().expect("a batch has begun");
+        assert!(self.credits.parts() <= kept, "nothing of the batch has borrowed");
+        let link = self.head.unsealed.last_mut().expect("a batch has begun");
+        link.parts.drain(kept..).for_each(|part| self.state.holds.release(&part.effects));
+        self.head.room = Some(room);
+    }
+
+    fn compare_held(&self, change: &mut Change, link: LinkAt, first: usize) {
+        let held = self.head.unsealed.iter().find(|it| it.link == link).expect("it has had a batch");
+        change.compare(&Vec::from_iter(held.parts[first..].iter().map(|part| (&part.effects, &part.loans))));
+    }
+
+    fn seal(&mut self) {
+        self.head.sealed.extend(self.head.unsealed.drain(..).filter(|link| !link.parts.is_empty()));
+        (self.head.room, self.sealed_holds, self.before_batch) = (None, None, None);
+    }
+
+    fn settle(&mut self, store: &mut Store, link: LinkAt, parts: &[Settling]) {
+        self.settle_parts(store, link, parts);
+    }
+
+    fn flush(&mut self, _: &mut Store, effects: &mut Hash) {
+        self.state.values.fold_writes(effects);
+    }
+
+    fn tidy(&mut self, store: &mut Store, _: u64) {
+        self.state.values.tidy(store);
+    }
+
+    fn head(&self) -> EngineHead {
+        let head = self.head.clone();
+        Box::new(move || wire::encode(&head))
+    }
+
+    fn views(&self, keys: &[Key], shown: HoldsShown) -> Vec<View> {
+        let HeldState { values, holds } = &self.state;
+        let holds = self.sealed_holds.as_ref().filter(|_| shown == HoldsShown::Sealed).unwrap_or(holds);
+        let state = holds.over(values);
+        let batches = keys.chunks(2 * WARM_BATCH).inspect(|batch| values.warm(batch.iter()));
+        batches.flatten().map(|key| state.view(key)).collect()
+    }
+
+    fn usage(&self) -> Usage {
+        Usage {
+            keys_stored: self.state.values.keys_stored(),
+            keys_held: self.state.holds.keys_held(),
+            bytes: self.state.settled_bytes(),
+            cap_bytes: cap_bytes(&self.state.values).low,
+        }
+    }
+}

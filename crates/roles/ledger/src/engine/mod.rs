@@ -1,0 +1,163 @@
+//! The seam between a ledger's chain and whatever runs its steps.
+//!
+//! The chain keeps the log, the blocks, the votes and the certificates. It decides which transactions are tried, and
+//! keeps a block to its size. An [`Engine`] keeps the state that they run on, and the holds on it. For each block:
+//!
+//! ```text
+//! cut  (begin_batch  hold*  [start_batch_over  hold*]*)*  seal
+//! ```
+//!
+//! [`Engine::settle`] may come between any two commands, but only for a link that is sealed.
+
+pub(crate) mod built_in;
+
+use sb_execution::{Key, View};
+use sb_group::Change;
+use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, LinkAt, Name};
+use sb_store::{Store, StoreError};
+
+/// Makes the engines of one kind of ledger.
+pub trait EngineKind: Send + Sync {
+    /// The engine of `ledger`, which is being founded.
+    fn found(
+        &self,
+        ledger: Name,
+        store: &mut Store,
+        genesis: &Genesis,
+    ) -> Result<Box<dyn Engine>, StoreError>;
+
+    /// The engine of `ledger`, from the store and from what [`Engine::head`] gave at the same checkpoint.
+    fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError>;
+}
+
+/// Runs one ledger's transactions. It is replicated: each answer and each write to the store must follow from the calls
+/// so far, and must be the same after a restore from a checkpoint, which may come between any two commands.
+pub trait Engine: Send {
+    /// Begins a block with these singles, and says what became of each. Once `max_landed` have landed, the rest wait.
+    /// Every held part is sealed, and a single lands only if it succeeds whichever way those go.
+    fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing>;
+
+    /// Begins a batch of `link`. That is the link of the batch before, or one that the block does not have yet.
+    fn begin_batch(&mut self, link: LinkAt);
+
+    /// Holds, in order, each of the batch's next `parts` that succeeds whichever way the held ones go. The parts that are
+    /// held for a link are numbered from 0. If these are `chained`, they may spend what earlier parts of the link credit.
+    fn hold(&mut self, parts: &[&CheckedBundle], chained: Option<Chaining>) -> Vec<Holding>;
+
+    /// Takes back all of this batch, in which nothing was chained. It is called only after a [`Holding::MayNotFit`].
+    fn start_batch_over(&mut self);
+
+    /// Has the replicas [compare](Change::compare) what it has promised for the parts of `link` from this number on.
+    fn compare_held(&self, change: &mut Change, link: LinkAt, first: usize);
+
+    /// Ends the block. The ledger has voted, so from now on its held parts may land.
+    fn seal(&mut self);
+
+    /// Lands or drops these held parts of `link`, which are in order. Landing cannot fail.
+    fn settle(&mut self, store: &mut Store, link: LinkAt, parts: &[Settling]);
+
+    /// Ends a command, and extends the block's `effects` to cover what that has written.
+    fn flush(&mut self, store: &mut Store, effects: &mut Hash);
+
+    /// Does its housekeeping, about once a second. The chain has dropped the blocks below this height.
+    fn tidy(&mut self, store: &mut Store, pruned_below: u64);
+
+    /// A copy of its state that is not in the store. It is encoded on another thread.
+    fn head(&self) -> EngineHead;
+
+    /// The state of these keys.
+    fn views(&self, keys: &[Key], holds: HoldsShown) -> Vec<View>;
+
+    /// How large its state is.
+    fn usage(&self) -> Usage;
+}
+
+/// Encodes what [`Engine::head`] has copied.
+pub type EngineHead = Box<dyn Fn() -> Vec<u8> + Send>;
+
+/// The block that a cut begins.
+#[derive(Debug, Clone, Copy)]
+pub struct Cut {
+    /// Its height.
+    pub height: u64,
+    /// When its slot began.
+    pub start_ms: u64,
+    /// The most singles that it may hold.
+    pub max_landed: usize,
+}
+
+/// A single that is due.
+#[derive(Debug, Clone, Copy)]
+pub struct Single<'a> {
+    /// Its body.
+    pub bundle: &'a CheckedBundle,
+    /// Whether it has time to wait for the next cut. If not, and the block has room, it must land or fail.
+    pub may_wait: bool,
+}
+
+/// What became of a single.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Landing {
+    /// It is in the block.
+    Landed,
+    /// It has changed nothing, and is final.
+    Failed(Failure),
+    /// It goes into the next cut.
+    Waits,
+}
+
+/// Bounds the pairs of a chained part and a lender, each of which takes room in the vote.
+#[derive(Debug, Clone, Copy)]
+pub struct Chaining {
+    /// Once the parts of this call have named more lenders than this, the rest may not borrow.
+    pub max_lenders: usize,
+}
+
+/// What became of a part.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Holding {
+    /// It will succeed if its `lenders` land.
+    Held {
+        /// The numbers of the parts whose credits it spends, each once.
+        lenders: Vec<u32>,
+    },
+    /// It fails, or depends on a held part. Its builder finds out which.
+    NotNow,
+    /// Whether it fits under the cap on the state depends on held parts.
+    MayNotFit,
+    /// It would not fit under that cap even if no other part were in the block.
+    StateFull,
+}
+
+/// A held part that has been decided.
+#[derive(Debug, Clone, Copy)]
+pub struct Settling<'a> {
+    /// Its number among the held parts of its link.
+    pub number: u32,
+    /// Its body.
+    pub bundle: &'a CheckedBundle,
+    /// If not, it is void.
+    pub is_committed: bool,
+}
+
+/// Which holds a view shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum HoldsShown {
+    /// Those of sealed parts. No other part can have been committed, so a reader need not wait for one.
+    Sealed,
+    /// Also those of the block that is still taking batches. The next batch must fit beside them.
+    All,
+}
+
+/// The size of an engine's state.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// How many keys have a value.
+    pub keys_stored: usize,
+    /// How many keys are held.
+    pub keys_held: usize,
+    /// The size of the settled state.
+    pub bytes: u64,
+    /// The cap on that.
+    pub cap_bytes: u64,
+}

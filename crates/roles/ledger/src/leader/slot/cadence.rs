@@ -1,0 +1,92 @@
+//! When to cut: once a slot, whatever the time does. Deadlines are uptimes, so that no step of the time moves them.
+
+use std::mem;
+
+use crate::{LedgerCommand, leader::Context};
+
+/// The promise to singles.
+const SINGLE_WITHIN_MS: u64 = 2000;
+/// How much of that is kept back from a single that waits on a hold, for an election.
+const SINGLE_SLACK_MS: u64 = 700;
+/// What a leader saves this soon, plus two round trips, may have been sent again after a failover.
+/// Such a single is older than it looks, and has no time left to wait on a hold.
+const RESENT_WITHIN_MS: u64 = 20;
+/// Cuts may come at this share of real time for good, since clocks lean by as much...
+const FASTEST_PERCENT: u64 = 105;
+/// ...and so many of them sooner than that, as after an election or one step of the time.
+const SPARE_CUTS: u64 = 2;
+
+pub(super) struct Cadence {
+    /// The ledger's time when this leader took over, or any earlier time that it has had since.
+    leading_since_ms: u64,
+    /// The slot at the last turn.
+    seen_slot: u64,
+    /// The slot of the last cut that was sent to the log.
+    slot: u64,
+    /// The uptime at which that slot began, which may be before this process did.
+    start_ms: i64,
+    /// The uptime before which there is no next cut, however the time has stepped.
+    may_cut_ms: i64,
+}
+
+impl Cadence {
+    pub(super) fn new(cx: &Context) -> Self {
+        let slot = cx.core().base().map_or(cx.core().sealed_slot(), |base| base.slot);
+        Self {
+            leading_since_ms: cx.time_ms(),
+            seen_slot: cx.slot(),
+            slot,
+            start_ms: start_ms(cx, slot),
+            may_cut_ms: i64::MIN,
+        }
+    }
+
+    pub(super) fn slot(&self) -> u64 {
+        self.slot
+    }
+
+    pub(super) fn start_ms(&self) -> i64 {
+        self.start_ms
+    }
+
+    /// The uptime to wait for, if a cut now would come too soon after the last ones.
+    pub(super) fn pause_until_ms(&mut self, cx: &Context) -> Option<u64> {
+        let slot = cx.slot();
+        // A block that is cut late takes no bundles. So a slot that comes much too soon goes by without one.
+        if self.may_cut_ms > start_ms(cx, slot) + cx.network.slot_ms as i64 / 10 {
+            self.seen_slot = slot;
+            return Some(cx.uptime_at(slot + 1, 0));
+        }
+        ((cx.host.uptime_ms() as i64) < self.may_cut_ms).then_some(self.may_cut_ms as u64)
+    }
+
+    /// A slot later than the last is cut at once. After a step back of the time, the next slot to begin
+    /// is cut, unless the last block is still young: that shifts the blocks by half a slot at most.
+    pub(super) fn is_cut_due(&mut self, cx: &Context, slot: u64) -> bool {
+        let has_begun = slot > mem::replace(&mut self.seen_slot, slot);
+        let age_ms = cx.host.uptime_ms() as i64 - self.start_ms;
+        slot > self.slot || has_begun && 2 * age_ms >= cx.network.slot_ms as i64
+    }
+
+    pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64) {
+        (self.slot, self.start_ms) = (slot, start_ms(cx, slot));
+        let (now_ms, slot_ms) = (cx.host.uptime_ms() as i64, cx.network.slot_ms);
+        self.may_cut_ms = self.may_cut_ms.max(now_ms - (SPARE_CUTS * slot_ms) as i64)
+            + (slot_ms * 100 / FASTEST_PERCENT) as i64;
+        self.leading_since_ms = self.leading_since_ms.min(cx.time_ms());
+        let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
+        let in_time_from_ms = (cx.start_ms(slot + 1) + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
+        cx.propose(LedgerCommand::Cut {
+            height,
+            slot,
+            max_singles: cx.settings.policy.block_size().singles,
+            patient_from_ms: in_time_from_ms.max(resent_until_ms),
+            outside_time: cx.outside_time(),
+        });
+    }
+}
+
+/// The uptime at which `slot` began, or the present one if the time has since gone back before it.
+fn start_ms(cx: &Context, slot: u64) -> i64 {
+    cx.host.uptime_ms() as i64 - cx.since_ms(slot) as i64
+}

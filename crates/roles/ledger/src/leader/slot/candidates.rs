@@ -1,0 +1,239 @@
+//! The builder groups' candidates for the open block, from the offers to the batches that the log gets.
+//!
+//! Every ledger takes the groups in the same order, so that two bundles which want the same things do not each win on
+//! one ledger. So only the first group that has not ended gets its batches held as they come. The others' wait here.
+
+use std::{collections::BTreeMap, mem};
+
+use sb_protocol::{Base, BundleId, LinkAt, Name, Veto};
+
+use crate::{
+    Batch, HeldCandidate,
+    leader::Context,
+    state::{MAX_LINKED_WEIGHT, goes_by_offers},
+};
+
+/// A builder group with so many links open here has all its parts put off until it settles one.
+const MAX_OPEN_LINKS: usize = 4;
+/// The most log entries that one candidate's batches get before the seal. Any further batches go in with that.
+const MAX_ENTRIES: usize = 16;
+
+/// One batch, as in [`sb_group::Request::Offer`].
+pub(in crate::leader) struct Offer {
+    pub(in crate::leader) number: u64,
+    pub(in crate::leader) first: u32,
+    pub(in crate::leader) parts: Vec<BundleId>,
+    pub(in crate::leader) chained: u32,
+    pub(in crate::leader) last: bool,
+}
+
+impl Offer {
+    /// The place after its last part.
+    pub(super) fn end(&self) -> u32 {
+        self.first + self.parts.len() as u32
+    }
+}
+
+/// How to answer an offer.
+pub(super) enum Taken {
+    /// The candidate has so many places, and may get more.
+    Covers(u32),
+    AwaitsSeal,
+}
+
+/// How far a candidate has come.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    /// Whether it takes no more batches.
+    pub(super) has_ended: bool,
+    /// Whether it has come in more than one offer.
+    pub(super) is_batched: bool,
+}
+
+struct Candidate {
+    number: u64,
+    /// How many places are in the log or in `queued`.
+    covers: u32,
+    /// With no gap or overlap.
+    queued: Vec<Offer>,
+    progress: Progress,
+    /// How many log entries have had batches of it.
+    entries: usize,
+}
+
+impl Candidate {
+    fn queued_parts(&self) -> usize {
+        self.queued.iter().map(|offer| offer.parts.len()).sum()
+    }
+}
+
+pub(super) struct Candidates {
+    pub(super) base: Base,
+    by_group: BTreeMap<Name, Candidate>,
+    /// The group of the last batch that was sent to the log. No other section that the block has can grow.
+    growing: Option<Name>,
+    /// The block holds at most so many parts once that batch is applied.
+    parts: usize,
+}
+
+impl Candidates {
+    /// For the block on `base`, which has the `held` ones in its log.
+    pub(super) fn new(base: Base, held: impl Iterator<Item = HeldCandidate>) -> Self {
+        let mut candidates = Self { base, by_group: BTreeMap::new(), growing: None, parts: 0 };
+        for HeldCandidate { link, covers, parts } in held {
+            let progress = Progress { has_ended: false, is_batched: true };
+            let candidate =
+                Candidate { number: link.number, covers, queued: Vec::new(), progress, entries: 1 };
+            candidates.by_group.insert(link.group, candidate);
+            candidates.turn_to(link.group);
+            candidates.parts += parts;
+        }
+        candidates
+    }
+
+    fn turn_to(&mut self, group: Name) {
+        if let Some(before) = self.growing.replace(group).filter(|&before| before != group) {
+            let candidate = self.by_group.get_mut(&before).expect("it has had a batch");
+            assert!(candidate.queued.is_empty(), "a section is whole before the next begins");
+            candidate.progress.has_ended = true;
+        }
+    }
+
+    pub(super) fn progress(&self, group: Name) -> Option<Progress> {
+        self.by_group.get(&group).map(|candidate| candidate.progress)
+    }
+
+    /// Queues the places of `offer` that are new, if they follow on from those that `group` has offered.
+    pub(super) fn take(&mut self, group: Name, mut offer: Offer) -> Taken {
+        let candidate = self.by_group.entry(group).or_insert_with(|| Candidate {
+            number: offer.number,
+            covers: 0,
+            queued: Vec::new(),
+            progress: Progress { has_ended: false, is_batched: false },
+            entries: 0,
+        });
+        if candidate.number != offer.number || candidate.progress.has_ended {
+            return Taken::AwaitsSeal;
+        }
+        candidate.progress.is_batched |= offer.first > 0 || !offer.last;
+        let Some(known) = candidate.covers.checked_sub(offer.first) else {
+            return Taken::Covers(candidate.covers);
+        };
+        candidate.progress.has_ended = offer.last;
+        // A candidate with no parts gets a vote too, so it needs a batch.
+        let is_empty_candidate = offer.last && candidate.covers == 0;
+        if offer.end() > candidate.covers || is_empty_candidate {
+            offer.parts.drain(..known as usize);
+            (offer.first, candidate.covers) = (candidate.covers, candidate.covers + offer.parts.len() as u32);
+            candidate.queued.push(offer);
+        }
+        if candidate.progress.has_ended { Taken::AwaitsSeal } else { Taken::Covers(candidate.covers) }
+    }
+
+    /// The batches to hold now, while the block waits for more. It `expects` offers from some groups that have made none.
+    pub(super) fn ready(&mut self, cx: &mut Context, expects: impl Fn(Name) -> bool) -> Vec<Batch> {
+        let may_hold =
+            |it: &Candidate| !it.progress.has_ended && !it.queued.is_empty() && it.entries < MAX_ENTRIES;
+        if !self.by_group.values().any(may_hold) {
+            return Vec::new();
+        }
+        let line = self.line(cx, expects);
+        let has_more = |group: &Name| self.progress(*group).is_none_or(|it| !it.has_ended);
+        match line.iter().position(has_more) {
+            Some(front) if self.by_group.get(&line[front]).is_some_and(may_hold) => {
+                self.review(cx, &line, front + 1)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The batches that go into the log with the seal.
+    pub(super) fn rest(&mut self, cx: &mut Context) -> Vec<Batch> {
+        self.by_group.values_mut().for_each(|candidate| candidate.progress.has_ended = true);
+        let line = self.line(cx, |_| false);
+        self.review(cx, &line, line.len())
+    }
+
+    /// The groups whose parts may yet go into the block, in order. That rotates, so that no group always comes last.
+    fn line(&self, cx: &Context, expects: impl Fn(Name) -> bool) -> Vec<Name> {
+        let mut groups: Vec<_> = cx.network.builders.iter().map(|builder| builder.name).collect();
+        let first = self.base.slot.checked_rem(groups.len() as u64).unwrap_or(0);
+        groups.rotate_left(first as usize);
+        groups.retain(|group| self.by_group.get(group).map_or_else(|| expects(*group), |it| it.entries == 0));
+        self.growing.into_iter().chain(groups).collect()
+    }
+
+    /// Puts all that the first so many groups of the `line` have queued to the policy.
+    fn review(&mut self, cx: &mut Context, line: &[Name], groups: usize) -> Vec<Batch> {
+        // Each group leaves those after it an equal share of the block, or as much of that as they have offered in all.
+        let whole =
+            self.by_group.iter().filter(|&(&group, it)| it.entries > 0 && self.growing != Some(group));
+        let sharers = (whole.count() + line.len()).max(1);
+        let max_parts = cx.settings.policy.block_size().parts as usize;
+        let share = max_parts / sharers;
+        let claim = |group: &Name| match self.by_group.get(group) {
+            Some(candidate) if candidate.progress.has_ended => candidate.queued_parts().min(share),
+            _ => share,
+        };
+        let claims: Vec<_> = line.iter().map(claim).collect();
+
+        let (mut batches, mut reserved) = (Vec::new(), claims.iter().sum::<usize>());
+        for (place, (&group, claim)) in line.iter().zip(claims).enumerate().take(groups) {
+            reserved -= claim;
+            let limit = Limit {
+                parts: max_parts - reserved,
+                weight: MAX_LINKED_WEIGHT - (line.len() - 1 - place) * (MAX_LINKED_WEIGHT / sharers),
+            };
+            let candidate =
+                self.by_group.get_mut(&group).expect("only groups that have offered are reviewed");
+            let queued = mem::take(&mut candidate.queued);
+            if !queued.is_empty() {
+                candidate.entries += 1;
+                self.turn_to(group);
+            }
+            batches.extend(queued.into_iter().map(|offer| self.review_batch(cx, group, offer, limit)));
+        }
+        batches
+    }
+
+    fn review_batch(&mut self, cx: &mut Context, group: Name, offer: Offer, limit: Limit) -> Batch {
+        let Offer { number, first, parts, chained, .. } = offer;
+        let link = LinkAt::on(&self.base, group, number);
+        let (ledger, goes_by_offers) = (cx.group, goes_by_offers(cx.network, link.slot));
+        let earliest_ms = cx.earliest_ms();
+        let (chain, settings) = cx.core_and_settings();
+        let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
+        let is_behind = chain.open_links().filter(|open| open.group == group).count() >= MAX_OPEN_LINKS;
+        for (index, id) in (0..).zip(&parts) {
+            let bundle = chain.staged(group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
+            match bundle.map_or(Some(Veto::NotNow), |bundle| settings.policy.review(ledger, link, bundle)) {
+                Some(veto) => vetoes.push((index, veto)),
+                None => order.push(index),
+            }
+        }
+        let room = limit.parts.saturating_sub(self.parts);
+        if goes_by_offers {
+            vetoes.extend(order.drain(room.min(order.len())..).map(|index| (index, Veto::NotNow)));
+        }
+        self.parts += room.min(order.len());
+
+        let first_chained = (parts.len() as u32).saturating_sub(chained);
+        let chained = order.split_off(order.partition_point(|&index| index < first_chained));
+        let allowed = order.clone();
+        settings.policy.order(&parts, &mut order);
+        if order != allowed {
+            let mut sorted = order.clone();
+            sorted.sort_unstable();
+            assert_eq!(sorted, allowed, "a policy's order must keep each part once");
+        }
+        let (max_parts, max_weight) = (limit.parts as u32, limit.weight as u32);
+        Batch { group, number, first, parts, vetoes, order, chained, max_parts, max_weight }
+    }
+}
+
+/// How large the block may be once one group's batches are in it.
+#[derive(Clone, Copy)]
+struct Limit {
+    parts: usize,
+    weight: usize,
+}

@@ -1,0 +1,242 @@
+//! The leader's slot: cut, show the base, take the batches, seal, vote.
+//!
+//! ```text
+//! Closed --a slot begins--> Cutting --the cut is applied--> Open --all have ended, or the grace is over--> Closed
+//! ```
+//!
+//! The next cut is logged only from `Closed`, so every block is sealed before it, with all that it holds.
+
+mod cadence;
+mod candidates;
+mod grace;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
+
+use sb_execution::{Key, Reading};
+use sb_group::{Call, Response};
+use sb_host::Point;
+use sb_protocol::{Base, Name, NodeId, sabotage::Bug};
+
+pub(super) use self::candidates::Offer;
+use self::{
+    cadence::Cadence,
+    candidates::{Candidates, Taken},
+    grace::Grace,
+};
+use super::Context;
+use crate::LedgerCommand;
+
+/// The most reads of one builder group that wait for a cut. They may be attempts at the same call, and
+/// the first answer to any of them ends it.
+const MAX_EARLY_READS: usize = 4;
+
+/// As in [`sb_group::Request::Read`].
+pub(super) struct Read {
+    pub(super) call: Call,
+    pub(super) slot: u64,
+    pub(super) keys: Vec<Key>,
+}
+
+enum Phase {
+    /// The block at this height is sealed, or its seal is on its way through the log.
+    Closed { height: u64 },
+    /// The cut is on its way through the log.
+    Cutting,
+    /// The block takes batches.
+    Open(Candidates),
+}
+
+/// An offer that waits for its block's seal.
+struct Voter {
+    call: Call,
+    base: Base,
+    number: u64,
+    /// The place at which its batch ends.
+    end: u32,
+}
+
+pub(super) struct Slot {
+    phase: Phase,
+    cadence: Cadence,
+    grace: Grace,
+    /// The reads of a base that is yet to be cut, by builder group.
+    early_reads: BTreeMap<Name, VecDeque<Read>>,
+    voters: Vec<Voter>,
+}
+
+impl Phase {
+    /// Where the log has left the slot, when none of this leader's commands is on its way.
+    fn logged(cx: &Context) -> Self {
+        match cx.core().base() {
+            Some(base) => Self::Open(Candidates::new(base, cx.core().held_candidates())),
+            None => Self::Closed { height: cx.core().height() },
+        }
+    }
+}
+
+impl Slot {
+    pub(super) fn new(cx: &Context) -> Self {
+        Self {
+            phase: Phase::logged(cx),
+            cadence: Cadence::new(cx),
+            grace: Grace::new(cx),
+            early_reads: BTreeMap::new(),
+            voters: Vec::new(),
+        }
+    }
+
+    pub(super) fn heard(&mut self, cx: &Context, group: Name) {
+        self.grace.heard(cx, group);
+    }
+
+    pub(super) fn is_cutting(&self) -> bool {
+        matches!(self.phase, Phase::Cutting)
+    }
+
+    /// The base of the block of `slot`, if that takes batches.
+    fn open_base(&self, slot: u64) -> Option<Base> {
+        match &self.phase {
+            Phase::Open(candidates) if candidates.base.slot == slot => Some(candidates.base),
+            _ => None,
+        }
+    }
+
+    /// Whether the next block may be that of `slot`.
+    fn is_coming(&self, cx: &Context, slot: u64) -> bool {
+        if slot == self.cadence.slot() {
+            self.is_cutting()
+        } else {
+            (cx.slot()..=cx.slot() + 1).contains(&slot)
+        }
+    }
+
+    /// Whether what a builder group says of `slot` still counts.
+    fn counts(&self, cx: &Context, slot: u64) -> bool {
+        self.open_base(slot).is_some() || self.is_coming(cx, slot)
+    }
+
+    pub(super) fn read(&mut self, cx: &mut Context, read: Read, close_ms: u64) {
+        if self.counts(cx, read.slot) {
+            self.grace.note_read(read.call.from, read.slot, close_ms);
+        }
+        self.show_base(cx, read);
+    }
+
+    fn show_base(&mut self, cx: &mut Context, read: Read) {
+        if let Some(base) = self.open_base(read.slot) {
+            let Reading { views, checksums } =
+                Reading::new(&read.keys, cx.core().views_for_batch(&read.keys));
+            cx.answer(read.call, Response::Base { base, views, checksums });
+            cx.reach_once_answered(Point::AfterRead);
+        } else if self.is_coming(cx, read.slot) {
+            let waiting = self.early_reads.entry(read.call.from.group).or_default();
+            waiting.push_back(read);
+            if waiting.len() > MAX_EARLY_READS {
+                cx.answer(waiting.pop_front().expect("there are some").call, Response::Missed);
+            }
+        } else {
+            cx.answer(read.call, Response::Missed);
+        }
+    }
+
+    pub(super) fn pass(&mut self, cx: &Context, from: NodeId, slot: u64) {
+        if self.counts(cx, slot) {
+            self.grace.note_pass(from, slot);
+        }
+    }
+
+    pub(super) fn offer(&mut self, cx: &mut Context, call: Call, base: Base, offer: Offer) {
+        let voter = Voter { call, base, number: offer.number, end: offer.end() };
+        if cx.core().base() != Some(base) {
+            let response = voter.response(cx);
+            if matches!(response, Response::Missed) {
+                cx.host.reach(Point::StaleBase);
+            }
+            return cx.answer(call, response);
+        }
+        let taken = match &mut self.phase {
+            Phase::Open(candidates) => candidates.take(call.from.group, offer),
+            // The seal is on its way.
+            Phase::Closed { .. } | Phase::Cutting => Taken::AwaitsSeal,
+        };
+        match taken {
+            Taken::Covers(covers) => cx.answer(call, Response::Held { covers }),
+            Taken::AwaitsSeal => self.voters.push(voter),
+        }
+    }
+
+    pub(super) fn was_cut(&mut self, cx: &mut Context) {
+        self.phase = Phase::logged(cx);
+        let cut_ms = cx.since_ms(self.cadence.slot());
+        cx.host.observe("cut_ms", cut_ms);
+        cx.host.reach(Point::AfterCut);
+        for read in mem::take(&mut self.early_reads).into_values().flatten() {
+            self.show_base(cx, read);
+        }
+    }
+
+    pub(super) fn was_sealed(&mut self, cx: &mut Context) {
+        let sealed_ms = cx.since_ms(cx.core().sealed_slot());
+        cx.host.observe("sealed_ms", sealed_ms);
+        let vetoed: Vec<_> = cx.core().last_votes().map(|vote| vote.vetoes.len()).collect();
+        (0..vetoed.iter().sum()).for_each(|_: usize| cx.host.reach(Point::VetoedPart));
+        if !vetoed.is_empty() {
+            cx.host.reach(Point::AfterSeal);
+        }
+        for voter in mem::take(&mut self.voters) {
+            cx.answer(voter.call, voter.response(cx));
+        }
+        if !vetoed.is_empty() {
+            cx.reach_once_answered(Point::AfterVote);
+        }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
+        if let Phase::Open(candidates) = &mut self.phase {
+            let (Base { height, slot, .. }, start_ms) = (candidates.base, self.cadence.start_ms());
+            let due_ms =
+                self.grace.end_ms(cx, start_ms, candidates).map_or(0, |end_ms| start_ms + end_ms as i64);
+            if (cx.host.uptime_ms() as i64) < due_ms {
+                let delay_ms = cx.network.delay_ms;
+                let batches =
+                    candidates.ready(cx, |group| self.grace.expects(group, slot, start_ms, delay_ms));
+                if !batches.is_empty() {
+                    cx.propose(LedgerCommand::Hold { height, batches });
+                }
+                return due_ms as u64;
+            }
+            let batches = candidates.rest(cx);
+            cx.propose(LedgerCommand::Seal { height, batches });
+            self.grace.forget(|it| it == slot);
+            self.phase = Phase::Closed { height };
+        }
+
+        let slot = cx.slot();
+        if let Some(until_ms) = self.cadence.pause_until_ms(cx) {
+            return until_ms;
+        }
+        let is_stalled = Bug::LedgerWaitsForBuilder.is_planted() && cx.core().open_links().next().is_some();
+        if let Phase::Closed { height } = self.phase
+            && !is_stalled
+            && self.cadence.is_cut_due(cx, slot)
+        {
+            self.phase = Phase::Cutting;
+            self.grace.forget(|it| it != slot && it != slot + 1);
+            self.cadence.cut(cx, height + 1, slot);
+        }
+        cx.uptime_at(slot + 1, 0)
+    }
+}
+
+impl Voter {
+    /// Its answer, once its base takes no more batches.
+    fn response(&self, cx: &Context) -> Response {
+        cx.core().cast_vote_on(self.call.from.group, self.number, self.base).map_or(
+            Response::Missed,
+            |cast| Response::Vote { vote: cast.vote.clone(), covers: cast.covers.unwrap_or(self.end) },
+        )
+    }
+}
