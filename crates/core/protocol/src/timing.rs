@@ -31,12 +31,16 @@ pub struct Timing {
     pub straggler_ms: u64,
     /// How long a builder puts off the bookkeeping of what it has told, while votes may still come.
     pub booking_ms: u64,
-    /// A ledger that has been silent for less than this may have a new leader at any moment.
+    /// A group that has been silent for less than this may have a new leader at any moment, and so is waited for.
     pub election_ms: u64,
     /// For how long a leader counts as new, so that what its election has held up is waited for.
     pub new_leader_ms: u64,
     /// How long a new builder leader waits to hear from most ledgers.
     pub first_pongs_ms: u64,
+    /// A builder group that was heard this shortly before its grace ran out is still at work.
+    pub at_work_ms: u64,
+    /// How long a ledger's leader that is elected after the grace gives the builders to find it and offer again.
+    pub offer_again_ms: u64,
 }
 
 impl Timing {
@@ -97,6 +101,8 @@ impl Network {
             election_ms: 600 + 6 * delay_ms,
             new_leader_ms: 200 + 4 * delay_ms,
             first_pongs_ms: 100 + 2 * delay_ms,
+            at_work_ms: 150,
+            offer_again_ms: 60 + 2 * delay_ms,
         }
     }
 }

@@ -7,13 +7,6 @@ use sb_protocol::{Name, NodeId, Timing};
 use super::candidates::{Candidates, Progress};
 use crate::leader::Context;
 
-/// A builder group that was silent for this long before the slot began is not waited for.
-const BUILDER_SILENCE_MS: u64 = 600;
-/// One that was heard this shortly before the grace ran out is still at work.
-const AT_WORK_MS: u64 = 150;
-/// A leader that is elected after the grace gives the builders this long to find it and offer again.
-const NEW_LEADER_GRACE_MS: u64 = 60;
-
 /// What one builder group has said of one slot, besides its offers.
 #[derive(Clone, Copy, Default)]
 struct Intent {
@@ -71,14 +64,14 @@ impl Grace {
     }
 
     /// Whether `group`, which has offered nothing in the `slot` that began at the uptime `start_ms`, is likely to.
-    pub(super) fn expects(&self, group: Name, slot: u64, start_ms: i64, delay_ms: u64) -> bool {
-        let is_alive = |&heard_ms: &u64| (heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms) as i64 >= start_ms;
+    pub(super) fn expects(&self, group: Name, slot: u64, start_ms: i64, timing: &Timing) -> bool {
+        let is_alive = |&heard_ms: &u64| (heard_ms + timing.election_ms) as i64 >= start_ms;
         self.heard_ms.get(&group).is_some_and(is_alive) && !self.intent(slot, group).has_passed
     }
 
     /// How long after the uptime `start_ms` to seal, if there is any builder group left to wait for.
     pub(super) fn end_ms(&self, cx: &Context, start_ms: i64, candidates: &Candidates) -> Option<u64> {
-        let (slot, delay_ms) = (candidates.base.slot, cx.network.delay_ms);
+        let (slot, usual) = (candidates.base.slot, cx.network.timing());
         let (mut awaited_ms, mut limit_ms) = (None, u64::MAX);
         for (&group, &heard_ms) in &self.heard_ms {
             let (intent, progress) = (self.intent(slot, group), candidates.progress(group));
@@ -91,16 +84,15 @@ impl Grace {
                 limit_ms = limit_ms.min(overtime_ms);
             }
             let has_more = |Progress { has_ended, .. }| !has_ended;
-            if progress.map_or_else(|| self.expects(group, slot, start_ms, delay_ms), has_more) {
+            if progress.map_or_else(|| self.expects(group, slot, start_ms, &usual), has_more) {
                 // A group that has read and is still heard is waiting for some ledger's election, or is just elected.
                 let is_at_work =
-                    close_ms.is_some() && (heard_ms + AT_WORK_MS) as i64 >= start_ms + grace_ms as i64;
+                    close_ms.is_some() && (heard_ms + usual.at_work_ms) as i64 >= start_ms + grace_ms as i64;
                 awaited_ms = awaited_ms.max(Some(if is_at_work { overtime_ms } else { grace_ms }));
             }
         }
-        let found_ms =
-            (self.leading_since_ms + NEW_LEADER_GRACE_MS + 2 * delay_ms).saturating_sub_signed(start_ms);
-        let last_ms = cx.network.timing().votes_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
+        let found_ms = (self.leading_since_ms + usual.offer_again_ms).saturating_sub_signed(start_ms);
+        let last_ms = usual.votes_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
         Some(awaited_ms?.min(limit_ms).max(found_ms.min(last_ms)))
     }
 }

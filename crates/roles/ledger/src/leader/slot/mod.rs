@@ -200,9 +200,9 @@ impl Slot {
             let due_ms =
                 self.grace.end_ms(cx, start_ms, candidates).map_or(0, |end_ms| start_ms + end_ms as i64);
             if (cx.host.uptime_ms() as i64) < due_ms {
-                let delay_ms = cx.network.delay_ms;
+                let timing = cx.network.timing();
                 let batches =
-                    candidates.ready(cx, |group| self.grace.expects(group, slot, start_ms, delay_ms));
+                    candidates.ready(cx, |group| self.grace.expects(group, slot, start_ms, &timing));
                 if !batches.is_empty() {
                     cx.propose(LedgerCommand::Hold { height, batches });
                 }
