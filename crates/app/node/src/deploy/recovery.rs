@@ -39,6 +39,8 @@ impl Deployment {
             let awaited = match own.role.recovery.as_ref().filter(|_| asked_run == Some(own.run)) {
                 Some(RecoveryStatus::Done { .. }) => return Ok(None),
                 Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
+                // It had finished and restarted, and was asked again before it was elected.
+                Some(RecoveryStatus::Refused(_)) if own.leads_alone_after_a_recovery() => return Ok(None),
                 // A replica that an earlier command had chosen may have overtaken it.
                 Some(RecoveryStatus::Refused(_))
                     if !has_met_rival && self.file.group(group).iter().any(|&id| id != chosen && self.is_chosen(id)) =>

@@ -162,6 +162,12 @@ impl Group {
         if !self.is_serving(now_ms) && !others.is_empty() && others.len() == context.shared.peers.count() {
             self.drop_damaged_tail(context, &others);
         }
+        if self.grant.awaits_first_log && others.iter().any(|(_, it)| it.awaits_first_log) {
+            // Only one archive has ever had a log, so nothing is archived. It cannot be copied without a checkpoint.
+            for (_, holding) in others.iter_mut().filter(|(_, it)| it.end.is_some() && it.checkpoint == 0) {
+                *holding = Holding { end: None, awaits_first_log: true, ..*holding };
+            }
+        }
         if self.end.is_none() && !self.note_why_empty(context, &others) {
             return None;
         }

@@ -201,3 +201,18 @@ fn a_lone_archive_gets_past_damage_with_the_next_checkpoint() {
         world.assert_holds(&[A], &history);
     }
 }
+
+#[test]
+fn a_first_log_that_only_one_archive_took_and_then_lost_holds_up_no_founding() {
+    let (mut world, history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH));
+    world.cut_off = ALL.into();
+    world.seed(&[A], &history);
+    ALL.into_iter().for_each(|id| world.kill(id));
+    let (file, _) = files(&mut world, A, "checkpoint").remove(0);
+    world.machine(A).disk.remove(&file).unwrap();
+    world.cut_off.clear();
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(1000);
+    world.seed(&[B, C], &history);
+    world.assert_holds(&[B, C], &history);
+}

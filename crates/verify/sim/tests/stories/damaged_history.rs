@@ -122,6 +122,43 @@ fn an_override_is_refused_on_a_state_that_is_ahead_of_the_archives_and_lacks_its
     sale.assert_whole();
 }
 
+#[test]
+fn archives_that_missed_an_override_and_hold_what_it_left_out_are_seeded_anew() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(10);
+    let (story, survivor) = (&mut sale.story, NodeId { group: TICKETS, number: 2 });
+    let archives = story.archives();
+    let (fenced, ahead) = (&archives[..2], archives[2]);
+    fenced.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(3000);
+    kill(story, &[TICKETS]);
+    story.kill(ahead);
+    fenced.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(500);
+    fenced.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+    story.wipe(survivor);
+    story.boot(survivor);
+    story.wait_ms(3000);
+    story.begin_recovery(survivor);
+    story.wait_for("the new generation", |story| {
+        story.replica(survivor).is_some_and(|it| it.generation == 1)
+            || matches!(story.recovery(survivor), Some(RecoveryStatus::NeedsConsent { .. }))
+    });
+    story.lose(|_, from, to, _| from.group == TICKETS && to.group == Story::ARCHIVES);
+    story.operate(survivor, Operation::AcceptLoss);
+    kill(story, &[Story::ARCHIVES]);
+    boot(story, &[Story::ARCHIVES]);
+    story.wait_ms(200_000);
+    story.kill(survivor);
+    story.boot(survivor);
+    story.heal();
+
+    story.wait_for("its archives", |story| story.replica(survivor).is_some_and(|it| it.archived_index > 0));
+    story.finish_recovery(survivor);
+    sale.sell(2);
+    sale.assert_whole();
+}
+
 /// The survivor has got the old purchases from the archives, at an earlier override.
 fn override_again_with_damage_in(streams: &[u8]) {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);

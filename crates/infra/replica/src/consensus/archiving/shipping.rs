@@ -154,11 +154,15 @@ impl Consensus {
         let end = report.holding.end()?;
         match self.relation(Some(end)) {
             Relation::Within(index) => Some(index),
-            Relation::Ahead | Relation::Parted if end.generation < self.generation() => Some(
-                report.holding.first.max(self.archiving.trail.first_index()).max(self.log().base().index),
-            ),
+            Relation::Ahead | Relation::Parted if end.generation < self.generation() => {
+                Some(report.holding.first.max(self.first_shippable_index()))
+            }
             _ => None,
         }
+    }
+
+    fn first_shippable_index(&self) -> u64 {
+        self.archiving.trail.first_index().max(self.log().base().index)
     }
 
     fn pack(&mut self, after: u64, now_ms: u64) -> Parcel {
@@ -188,7 +192,7 @@ impl Consensus {
     }
 
     /// A leader seeds by itself when most archives cannot go on from what they have, and would give up nothing but
-    /// the beginning of this same log. Any fewer are filled by the others.
+    /// the beginning of this same log, or what a recovery has left out of it. Any fewer are filled by the others.
     pub(super) fn seed_request(&self, seat: &Seat) -> Option<Request> {
         let archives = self.archives().filter(|_| self.opening().is_some())?;
         let is_safe = |report: &Report| {
@@ -205,8 +209,17 @@ impl Consensus {
     }
 
     pub(super) fn needs_seed(&self, report: &Report) -> bool {
-        matches!(self.relation(report.holding.end()), Relation::Empty | Relation::Behind)
-            && is_recent(report, self.turn_at_ms)
+        let end = report.holding.end();
+        let needs_seed = match self.relation(end) {
+            Relation::Empty | Relation::Behind => true,
+            Relation::Within(_) => false,
+            // Its log ends in entries that the recovery did not take, and this one no longer reaches back to them.
+            Relation::Ahead | Relation::Parted => {
+                end.is_some_and(|end| end.generation < self.generation())
+                    && self.first_shippable_index() >= self.archival.recovered_at.index
+            }
+        };
+        needs_seed && is_recent(report, self.turn_at_ms)
     }
 
     /// Seeds every archive that cannot go on from what it has, until none that answers is left.
