@@ -112,6 +112,14 @@ They had later checkpoints, but still named their oldest as the start of their l
 An archive now shows its peers the first checkpoint that no hole follows.
 `an_archive_that_is_behind_a_hole_in_both_other_logs_copies_their_next_checkpoint` fails without that.
 
+## Two more, from 300 fresh seeds after those fixes
+
+- 1502200030 (`archives-overrides`). An override left out entries that one archive had. That one then handed them to the others, which had yet to
+  hear of the new generation. By the time the leader reached them, it had dropped the entries at which the logs part, so it could neither
+  append nor seed, and its bundles waited for ever. It now seeds them.
+- 1502300093 (`archives-disks`). One archive took a group's first log and lost its checkpoint. The other two waited to copy it. They now see
+  that nothing can have been archived.
+
 ## Two excuses that were too wide
 
 - After a restore's cut, the audit let any part read as *absent*. Now a single may not, nor a part that was seen to have landed.

@@ -154,7 +154,8 @@ fn archives_that_missed_an_override_and_hold_what_it_left_out_are_seeded_anew() 
     story.heal();
 
     story.wait_for("its archives", |story| story.replica(survivor).is_some_and(|it| it.archived_index > 0));
-    story.finish_recovery(survivor);
+    story.revise(|network| *network.members_mut(TICKETS).unwrap() = vec![survivor.number]);
+    story.wait_ms(3000);
     sale.sell(2);
     sale.assert_whole();
 }
