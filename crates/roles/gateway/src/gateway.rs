@@ -8,7 +8,7 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_group::{
-    CallEvent, Caller, CancelOutcome, LatestMarks, Message, NoStatus, Response, Route, TimeReading,
+    CallEvent, Caller, CancelOutcome, LatestMarks, Message, NoStatus, Response, Route, Rule, TimeReading,
     TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
@@ -20,11 +20,11 @@ use crate::{
     group::Group,
     notes::{Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
-    overload::{backlog::TAKING_OFFICE_MS, senders::Senders},
+    overload::{intake::Intake, waste::Waste},
     plans,
     queries::Query,
     reads::Read,
-    sends::{SendTag, Sending},
+    sends::{Save, Sending},
     wait_counts::WaitCounts,
     watches::Question,
 };
@@ -42,7 +42,7 @@ pub struct GatewayConfig {
 
 /// What a call to a leader is for.
 pub(crate) enum Purpose {
-    Save(Vec<SendTag>),
+    Save(Save),
     Watch(Question),
     Query(Read),
 }
@@ -65,7 +65,7 @@ pub struct Gateway {
     pub(crate) queries: Map<CallId, Query>,
     pub(crate) waits: Waits,
     pub(crate) feeds: Feeds,
-    pub(crate) senders: Senders,
+    pub(crate) waste: Waste,
     pub(crate) counts: Counts,
     pub(crate) wait_counts: WaitCounts,
     pub(crate) notes: Notes,
@@ -93,7 +93,7 @@ impl Gateway {
             queries: Map::with_hasher(seed.clone()),
             waits: Waits::default(),
             feeds: Feeds::default(),
-            senders: Senders::new(&seed, now_ms),
+            waste: Waste::new(&seed, now_ms),
             counts: Counts::default(),
             wait_counts: WaitCounts::default(),
             witness,
@@ -110,7 +110,8 @@ impl Gateway {
     /// Takes a newer description of the network.
     pub fn set_network(&mut self, network: Arc<Network>) {
         for name in network.groups() {
-            self.groups.entry(name).or_insert_with(|| Group::new(&self.seed, self.advanced_ms));
+            let intake = || Intake::new(network.ledger(name).is_some());
+            self.groups.entry(name).or_insert_with(|| Group::new(&self.seed, intake(), self.advanced_ms));
         }
         self.caller.set_network(network.clone());
         self.config.network = network;
@@ -154,7 +155,7 @@ impl Gateway {
 
     /// Forgets a connection that has closed. Its calls are still answered.
     pub fn hang_up(&mut self, origin: Origin) {
-        self.senders.hang_up(origin);
+        self.waste.hang_up(origin);
     }
 
     /// All that has come up for clients since the last time.
@@ -203,8 +204,8 @@ impl Gateway {
                 self.answer(call, Ok(Reply::GetNetwork(info)));
             }
             request => {
-                if matches!(request, Request::Cancel(_)) {
-                    self.senders.admit_cancellation(origin)?;
+                if matches!(request, Request::Cancel(_)) && !self.waste.admit_cancellation(origin) {
+                    return Err(Rule::Waste.refusal().into());
                 }
                 let plan = plans::plan(&self.config, request);
                 self.pursue(host, call, origin, plan);
@@ -277,7 +278,7 @@ impl Gateway {
         unsure: bool,
     ) {
         match why {
-            Purpose::Save(send_tags) => self.saved(group, send_tags, response, unsure),
+            Purpose::Save(save) => self.saved(group, save, response, unsure),
             Purpose::Watch(question) => self.watched(host, group, &question, response),
             Purpose::Query(read) => self.inquired(host, group, read, response),
         }
@@ -377,6 +378,9 @@ impl Process for Gateway {
     /// Deadlines ask for no wakeup of their own: the caller's pings bring one at least every 100 ms.
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.advanced_ms = host.uptime_ms();
+        for (&name, group) in &mut self.groups {
+            group.intake.advance(self.caller.leader(host, name), self.advanced_ms);
+        }
         for released in self.notes.release(self.advanced_ms) {
             match released {
                 Released::Noted(event) => self.hear(host, event),
@@ -387,16 +391,12 @@ impl Process for Gateway {
             self.notes.pass(event, self.advanced_ms).into_iter().for_each(|event| self.hear(host, event));
         }
         self.notes.advance(host, &self.witness);
-        for (&name, group) in &mut self.groups {
-            let grace_ms = self.config.network.builder(name).map_or(0, |_| TAKING_OFFICE_MS);
-            group.saving.advance(self.caller.leader(host, name), grace_ms, self.advanced_ms);
-        }
         self.let_go_of_lost_groups(host);
         self.end_overdue_waits(host);
-        self.senders.advance(self.advanced_ms);
+        self.waste.advance(self.advanced_ms);
         self.renew_watches(host);
         self.send_reads(host);
-        self.review_probations(host);
+        self.serve_queues(host);
         let batch_due_ms = self.send_due_batches(host);
         self.give_up_overdue_calls(host);
         let (network, reading) = (&self.config.network, reading(host));

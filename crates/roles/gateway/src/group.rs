@@ -8,7 +8,7 @@ use sb_protocol::Network;
 use crate::{
     Seed,
     outcomes::HeightWait,
-    overload::{backlog::Backlog, probation::Probation},
+    overload::intake::Intake,
     reach::Reach,
     reads::Reads,
     sends::Batch,
@@ -32,9 +32,8 @@ pub(crate) struct Group {
     pub(crate) reach: Reach,
     /// The bundles not yet handed to the caller.
     pub(crate) batch: Batch,
-    pub(crate) probation: Probation,
-    /// The bundles on probation, in the batch, or handed on and not yet answered.
-    pub(crate) saving: Backlog,
+    /// The bundles that queue, are in the batch, or were handed on and are not yet answered.
+    pub(crate) intake: Intake,
     pub(crate) reads: Reads,
     pub(crate) watches: Watches,
     pub(crate) height_waits: Vec<HeightWait>,
@@ -42,13 +41,12 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
+    pub(crate) fn new(seed: &Seed, intake: Intake, now_ms: u64) -> Self {
         Self {
             heard_ms: now_ms,
             reach: Reach::default(),
             batch: Batch::default(),
-            probation: Probation::default(),
-            saving: Backlog::default(),
+            intake,
             reads: Reads::default(),
             watches: Watches::new(seed),
             height_waits: Vec::new(),

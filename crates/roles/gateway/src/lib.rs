@@ -14,10 +14,9 @@
 //!   all of that group's are asked for again.
 //! - **Reads** are plans: questions for one or more leaders, and what to make of the answers.
 //! - **Calls wait through an election**, but fail at once for a group of which no majority answers.
-//! - **Bounds** are for each group, so that one that is down takes no room from the others. A bundle
-//!   that would wait too long for its acknowledgement is refused, heavy senders' first. Senders
-//!   whose bundles are mostly wrongly signed or unfunded share one small rate, and those of
-//!   whom nothing is known yet share one small window at each leader.
+//! - **Bounds** are for each group, so that one that is down takes no room from the others. Bundles queue
+//!   fairly for a short window at each leader. If they would wait too long, those with the most queued are
+//!   refused. Senders whose bundles are mostly wrongly signed or unfunded share one small rate.
 //! - **No client takes all.** Waits are held for long, so each client has a share of the room for them.
 //!   Reads are brief, so they queue for a window at each leader, and clients take turns by their cost.
 //!   Those who ask for the same header or block, as a chain's subscribers do, share one read of it.

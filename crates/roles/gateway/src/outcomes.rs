@@ -165,7 +165,7 @@ impl Gateway {
         if let Some(Sent { origin, arrived_ms, weight }) = watch.sender {
             self.counts.end(&status);
             self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
-            self.senders.note_outcome(origin, weight, &status);
+            self.waste.note_outcome(origin, weight, &status);
         }
         for watcher in watch.watchers() {
             match watcher {

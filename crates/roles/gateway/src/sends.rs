@@ -1,9 +1,7 @@
 //! From a client's bundles to their acknowledgements.
 
-use std::ops::RangeInclusive;
-
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
-use sb_group::{Request, Response};
+use sb_group::{Request, Response, Rule};
 use sb_host::{Host, Point};
 use sb_protocol::{Bundle, Name, Network, Refusal, SignedBundle, Status};
 
@@ -11,7 +9,7 @@ use crate::{
     CallId, FeedId, Gateway, Origin,
     gateway::Purpose,
     group::Group,
-    overload::{probation::Unproven, senders::Pass},
+    overload::intake::{Departure, Queued},
     watches::{Sent, Watcher},
 };
 
@@ -21,24 +19,9 @@ const MIN_BATCH_GAP_MS: u64 = 2;
 const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 /// A batch of this many has little to gain by waiting.
 const AMPLE_BATCH_BUNDLES: usize = 64;
-/// The most unacknowledged weight for one group.
-const MAX_SAVING: usize = 1 << 17;
-/// The most acknowledged bundles whose outcomes are awaited. An honest group keeps fewer pending.
-const MAX_UNDECIDED: usize = 1 << 20;
-/// A single must be saved for a cut that begins within this time. With the cut itself and the way back,
-/// on busy machines, that makes the promised 2 s.
-const CUT_WITHIN_MS: u64 = 1_700;
-/// So with slots of a second, it may wait for this long whenever it comes. In longer slots it may too.
-const SINGLE_SLACK_MS: u64 = 700;
-/// The bounds on the wait for an acknowledgement that this comes to.
-const SINGLE_WAIT_MS: RangeInclusive<u64> = SINGLE_SLACK_MS..=900;
-/// Bundles have no such promise, and their builder bounds its own line.
-const BUNDLE_WAIT_MS: u64 = 1_100;
-/// Heavy senders get only this much of each of these bounds.
-const HEAVY_PERCENT: u64 = 75;
-/// While all gateways together have less weight than this for a group, a long wait tells of a fault and not of overload.
-const LEAST_OVERLOAD: usize = 4_096;
-pub(crate) const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
+/// A single may wait this long for its cut, beside its slack, even if slots are shorter. With the cut itself and the
+/// way back, on busy machines, that makes the promised 2 s.
+const LEAST_SLOT_MS: u64 = 1_000;
 
 /// A client's call whose bundles are not all answered yet.
 pub(crate) struct Sending {
@@ -80,10 +63,17 @@ pub(crate) struct SendTag {
     index: usize,
     pub(crate) origin: Origin,
     feed: Option<FeedId>,
-    pub(crate) arrived_ms: u64,
+    arrived_ms: u64,
+    /// The same on the clock of its group's intake.
+    pub(crate) led_ms: u64,
     queued_ms: u64,
     pub(crate) weight: usize,
-    pass: Pass,
+}
+
+/// A batch that a leader has been sent.
+pub(crate) struct Save {
+    send_tags: Vec<SendTag>,
+    departure: Departure,
 }
 
 /// Bundles on their way to one group.
@@ -105,11 +95,11 @@ impl Gateway {
         submissions: Vec<Submission>,
         feed: Option<FeedId>,
     ) {
+        self.waste.greet(origin);
         sending.items.reserve_exact(submissions.len());
         let (call, queued_ms, arrived_ms) = (sending.call, sending.queued_ms, host.uptime_ms());
         for (index, submission) in submissions.into_iter().enumerate() {
-            let send_tag =
-                SendTag { call, index, origin, feed, arrived_ms, queued_ms, weight: 0, pass: Pass::Paid };
+            let send_tag = SendTag { call, index, origin, feed, arrived_ms, queued_ms, weight: 0, led_ms: 0 };
             let error = match self.enqueue(host, submission, send_tag) {
                 Ok(()) => {
                     sending.missing += 1;
@@ -138,60 +128,64 @@ impl Gateway {
     ) -> Result<(), ApiError> {
         let signed = submission.parse()?;
         let home = self.check(&signed)?;
-        // Clients retry this quickly, which must not use up the credit that they need for other groups.
-        if self.groups[&home].reach.is_lost() {
+        let group = self.groups.get_mut(&home).expect("a group of the network");
+        if group.reach.is_lost() {
             return Err(ApiError::Unavailable);
         }
-        send_tag.weight = signed.bundle.weight();
-        let max_wait_ms = max_wait_ms(&self.config.network, home, host.wall_ms());
-        let has_room = self.has_room(home, &send_tag, max_wait_ms);
-        let group = self.groups.get_mut(&home).expect("a group of the network");
-        if !has_room {
-            group.saving.note_refusal();
+        (send_tag.weight, send_tag.led_ms) = (signed.bundle.weight(), group.intake.led_ms());
+        let SendTag { origin, weight, .. } = send_tag;
+        if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
+            return Err(self.overloaded(host, Rule::Space).into());
         }
-        let admitted =
-            if has_room { self.senders.admit(send_tag.origin, send_tag.weight) } else { Err(CROWDED) };
-        send_tag.pass = admitted.inspect_err(|_| host.reach(Point::Overloaded))?;
-        group.saving.add(&send_tag);
-        match send_tag.pass {
-            Pass::Paid => self.add_to_batch(host, home, signed, send_tag),
-            Pass::Unproven => {
-                let deadline_ms = group.deadline_ms(send_tag.arrived_ms, &self.config.network);
-                group.probation.add(Unproven { signed, send_tag, deadline_ms, max_wait_ms });
-            }
+        if !group.intake.is_open() {
+            let deadline_ms = group.deadline_ms(send_tag.arrived_ms, &self.config.network);
+            group.intake.push(Queued { signed, send_tag, deadline_ms });
+        } else if self.waste.admit(origin, weight) {
+            self.add_to_batch(host, home, signed, send_tag);
+        } else {
+            return Err(self.overloaded(host, Rule::Waste).into());
         }
         Ok(())
     }
 
-    fn has_room(&self, home: Name, send_tag: &SendTag, max_wait_ms: u64) -> bool {
-        let Group { saving, probation, watches, .. } = &self.groups[&home];
-        let is_light = self.senders.is_light(send_tag.origin);
-        let percent = if is_light { 100 } else { HEAVY_PERCENT };
-        // A light sender mostly has credit, and goes past those on probation.
-        let ahead = saving.load().total() - if is_light { probation.waiting_weight } else { 0 };
-        let is_loaded =
-            saving.is_overloaded() || ahead * self.config.network.gateways.len() >= LEAST_OVERLOAD;
-        saving.load().has_room(send_tag.weight, MAX_SAVING * percent as usize / 100)
-            && watches.len() < MAX_UNDECIDED
-            && !(is_loaded
-                && saving.is_too_long(
-                    ahead,
-                    saving.shorten(max_wait_ms * percent / 100),
-                    send_tag.arrived_ms,
-                ))
+    fn overloaded(&mut self, host: &mut dyn Host, rule: Rule) -> Refusal {
+        host.reach(Point::Overloaded);
+        self.counts.overloaded_by.add(rule, 1);
+        rule.refusal()
     }
 
-    pub(crate) fn add_to_batch(
-        &mut self,
-        host: &mut dyn Host,
-        home: Name,
-        signed: SignedBundle,
-        send_tag: SendTag,
-    ) {
+    /// Passes on as many as each leader has room for, and turns back those that would wait too long.
+    pub(crate) fn serve_queues(&mut self, host: &mut dyn Host) {
+        let busy = self.groups.iter().filter(|(_, group)| group.intake.has_queue()).map(|(&name, _)| name);
+        for home in busy.collect::<Vec<_>>() {
+            while let Some(queued) = self.group(home).intake.pop() {
+                let Queued { signed, send_tag, .. } = *queued;
+                // More may be known of its sender by now than when it came.
+                if self.waste.admit(send_tag.origin, send_tag.weight) {
+                    self.add_to_batch(host, home, signed, send_tag);
+                } else {
+                    self.turn_back(host, &send_tag, Some(Rule::Waste));
+                }
+            }
+            let group = self.group(home);
+            for (queued, rule) in group.intake.shed(host.uptime_ms(), group.reach.is_lost()) {
+                self.turn_back(host, &queued.send_tag, rule);
+            }
+        }
+    }
+
+    /// Answers for a bundle that has queued. With no `rule`, its group has no leader.
+    fn turn_back(&mut self, host: &mut dyn Host, send_tag: &SendTag, rule: Option<Rule>) {
+        let refusal = rule.map(|rule| self.overloaded(host, rule)).inspect(|it| self.counts.refuse(it));
+        self.fill(send_tag, Err(refusal.map_or(ApiError::Unavailable, ApiError::from)));
+    }
+
+    fn add_to_batch(&mut self, host: &mut dyn Host, home: Name, signed: SignedBundle, send_tag: SendTag) {
         if self.group(home).batch.weight + send_tag.weight > Request::MAX_BATCH_WEIGHT {
             self.send_batch(host, home);
         }
-        let batch = &mut self.group(home).batch;
+        let Group { batch, intake, .. } = self.group(home);
+        intake.pass(send_tag.weight);
         batch.weight += send_tag.weight;
         batch.bundles.push(signed);
         batch.send_tags.push(send_tag);
@@ -239,28 +233,26 @@ impl Gateway {
 
     fn send_batch(&mut self, host: &mut dyn Host, home: Name) {
         let next = Batch { last_sent_ms: host.uptime_ms(), ..Batch::default() };
-        let Batch { bundles, send_tags, .. } = std::mem::replace(&mut self.group(home).batch, next);
+        let Batch { bundles, send_tags, weight, .. } = std::mem::replace(&mut self.group(home).batch, next);
         host.observe("batch_bundles", bundles.len() as u64);
-        let are_singles = self.config.network.ledger(home).is_some();
-        let singles = send_tags.iter().filter(|_| are_singles);
-        let within_ms =
-            singles.map(|send_tag| self.cut_within_ms(home, send_tag, host.uptime_ms())).collect();
+        let (group, mut within_ms, mut senders) = (&self.groups[&home], Vec::new(), Vec::new());
+        if self.config.network.ledger(home).is_some() {
+            within_ms.extend(send_tags.iter().map(|send_tag| self.cut_within_ms(group, send_tag)));
+        } else {
+            let origins = send_tags.iter().map(|send_tag| send_tag.origin);
+            senders.extend(origins.map(|it| group.watches.pending.holding(it.address, it.connection)));
+        }
+        let save = Save { send_tags, departure: group.intake.depart(weight) };
         // Every bundle is watched, because its outcome tells on its sender.
-        self.ask(
-            host,
-            home,
-            Request::Save { bundles, watch: true, within_ms, senders: Vec::new() },
-            Purpose::Save(send_tags),
-        );
+        self.ask(host, home, Request::Save { bundles, watch: true, within_ms, senders }, Purpose::Save(save));
     }
 
     /// How soon a single's cut must come, after all that it has waited here. In an overload less is left for it,
     /// since there are waits that no node can time: in sockets, and for an earlier attempt at another gateway.
-    fn cut_within_ms(&self, home: Name, send_tag: &SendTag, now_ms: u64) -> u32 {
-        let (network, saving) = (&self.config.network, &self.groups[&home].saving);
-        let slot_ms = network.slot_ms.max(CUT_WITHIN_MS - SINGLE_SLACK_MS);
-        let allowed_ms = slot_ms + saving.shorten(SINGLE_SLACK_MS) + 8 * network.delay_ms;
-        let waited_ms = send_tag.queued_ms + saving.waited_ms(send_tag.arrived_ms, now_ms);
+    fn cut_within_ms(&self, Group { intake, .. }: &Group, send_tag: &SendTag) -> u32 {
+        let network = &self.config.network;
+        let allowed_ms = network.slot_ms.max(LEAST_SLOT_MS) + intake.slack_ms() + 8 * network.delay_ms;
+        let waited_ms = send_tag.queued_ms + intake.waited_ms(send_tag.led_ms);
         allowed_ms.saturating_sub(waited_ms).try_into().unwrap_or(u32::MAX)
     }
 
@@ -268,26 +260,19 @@ impl Gateway {
     pub(crate) fn saved(
         &mut self,
         home: Name,
-        send_tags: Vec<SendTag>,
+        Save { send_tags, departure }: Save,
         response: Option<Response>,
         unsure: bool,
     ) {
-        let group = self.groups.get_mut(&home).expect("a group of the network");
-        send_tags.iter().for_each(|send_tag| group.saving.remove(send_tag));
-        group.probation.let_through -= send_tags
-            .iter()
-            .filter(|send_tag| send_tag.pass == Pass::Unproven)
-            .map(|send_tag| send_tag.weight)
-            .sum::<usize>();
+        let mut checked = 0;
         match response {
             Some(Response::Saved(verdicts)) => {
-                send_tags.iter().for_each(|send_tag| group.saving.note_answer(send_tag));
                 for (send_tag, verdict) in send_tags.into_iter().zip(verdicts) {
-                    if matches!(verdict, Err(Refusal::Overloaded { .. })) {
-                        self.group(home).saving.note_refusal();
-                    } else {
+                    self.group(home).intake.count(verdict.as_ref().err());
+                    if !matches!(verdict, Err(Refusal::Overloaded { .. })) {
+                        checked += send_tag.weight;
                         let is_new = matches!(verdict, Ok((id, Status::Pending(_))) if !self.groups[&home].watches.was_sent(&id));
-                        self.senders.note_verdict(send_tag.origin, send_tag.weight, is_new);
+                        self.waste.note_verdict(send_tag.origin, send_tag.weight, is_new);
                     }
                     let item = match verdict {
                         Ok((_, Status::Unknown)) => Err(ApiError::InDoubt),
@@ -307,6 +292,7 @@ impl Gateway {
                 send_tags.iter().for_each(|send_tag| self.fill(send_tag, Err(error.clone())));
             }
         }
+        self.group(home).intake.arrive(departure, checked);
     }
 
     fn follow(&mut self, home: Name, send_tag: &SendTag, report: Report) -> Report {
@@ -324,8 +310,7 @@ impl Gateway {
         report
     }
 
-    pub(crate) fn fill(&mut self, send_tag: &SendTag, item: Result<Report, ApiError>) {
-        self.senders.note_answered(send_tag.origin, send_tag.weight);
+    fn fill(&mut self, send_tag: &SendTag, item: Result<Report, ApiError>) {
         let sending = self.sendings.get_mut(&send_tag.call).expect("a call waits for all its bundles");
         sending.items[send_tag.index] = item;
         sending.missing -= 1;
@@ -350,14 +335,6 @@ impl Gateway {
         };
         self.answer(call, answer);
     }
-}
-
-/// For how long a bundle that arrives at `time_ms` may wait for `home` to save it.
-fn max_wait_ms(network: &Network, home: Name, time_ms: u64) -> u64 {
-    let (least_ms, most_ms) = SINGLE_WAIT_MS.into_inner();
-    let last_cut_ms = (time_ms + CUT_WITHIN_MS) / network.slot_ms * network.slot_ms;
-    let single_ms = last_cut_ms.saturating_sub(time_ms).clamp(least_ms, most_ms);
-    network.ledger(home).map_or(BUNDLE_WAIT_MS, |_| single_ms) + 8 * network.delay_ms
 }
 
 /// A message costs far more than a bundle in it, and signatures are cheaper to check many at a time.

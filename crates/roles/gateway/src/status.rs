@@ -1,6 +1,7 @@
 //! What a gateway shows of itself and of the network.
 
 use sb_client::api::{GroupHealth, Health, Traffic};
+use sb_group::RuleCounts;
 use sb_host::Host;
 use sb_protocol::{Name, NodeId, Refusal, Status};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub struct Counts {
     pub saved: u64,
     /// Bundles refused for overload, here or by a leader.
     pub overloaded: u64,
+    /// Those of them that were refused here. A leader counts its own.
+    #[serde(default)]
+    pub overloaded_by: RuleCounts,
     /// Bundles refused for any other reason.
     pub refused: u64,
     /// Watched bundles that were applied.
@@ -80,10 +84,10 @@ impl Gateway {
             groups: self.groups.len(),
             leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
             counts: self.counts,
-            saving: self.groups.values().map(|group| group.saving.load().total()).sum(),
+            saving: self.groups.values().map(|group| group.intake.weight()).sum(),
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),
-            suspect_connections: self.senders.suspect_connections(),
+            suspect_connections: self.waste.suspect_connections(),
             notes_bytes: self.notes.bytes(),
             is_disk_stuck: self.notes.is_disk_stuck(),
         }

@@ -15,6 +15,8 @@ use crate::{CallId, FeedId, Map, Origin, Seed, plans::error_of};
 const MAX_WATCHERS: usize = 1 << 20;
 /// The waits that a connection may hold whatever the others do. Connections are bounded, so these are too.
 pub(crate) const RESERVED_WAITS: usize = 128;
+/// The most weight that was acknowledged and has no outcome yet. An honest group keeps far less pending.
+const MAX_PENDING_WEIGHT: usize = 1 << 21;
 /// What one round may cost the leader: so much for the ids in doubt, and so much more for new ones.
 const DOUBTED_COST: usize = Request::READ_WINDOW;
 const UNASKED_COST: usize = Request::READ_WINDOW / 2;
@@ -78,6 +80,8 @@ pub(crate) struct Question {
 pub(crate) struct Watches {
     by_id: Map<BundleId, Watch>,
     shares: Space<IpAddr>,
+    /// The weight of those that came through this gateway, by sender.
+    pub(crate) pending: Space<IpAddr>,
     /// Those that clients have added.
     unasked: FairQueue<IpAddr, BundleId>,
     /// Those that the leader may have forgotten.
@@ -101,6 +105,7 @@ impl Watches {
         Self {
             by_id: Map::with_hasher(seed.clone()),
             shares: Space::new(MAX_WATCHERS, RESERVED_WAITS),
+            pending: Space::new(MAX_PENDING_WEIGHT, 0),
             unasked: FairQueue::default(),
             doubted: Vec::new(),
             all_in_doubt: false,
@@ -130,7 +135,10 @@ impl Watches {
     /// Adds a bundle that the leader has just saved, and so watches. Returns whether `watcher` is new.
     pub(crate) fn add_saved(&mut self, id: BundleId, sender: Sent, watcher: Option<Watcher>) -> bool {
         let watch = self.by_id.entry(id).or_default();
-        watch.sender.get_or_insert(sender);
+        if watch.sender.is_none() {
+            watch.sender = Some(sender);
+            self.pending.take(sender.origin.address, sender.origin.connection, sender.weight);
+        }
         watch.round = self.round;
         let is_new = watcher.is_some_and(|watcher| watch.join(watcher));
         if is_new {
@@ -156,6 +164,7 @@ impl Watches {
 
     pub(crate) fn remove(&mut self, id: &BundleId) -> Option<Watch> {
         let watch = self.by_id.remove(id)?;
+        watch.sender.into_iter().for_each(|it| self.pending.give_back(it.origin.connection, it.weight));
         watch.watchers().for_each(|watcher| self.shares.give_back(watcher.connection(), 1));
         watch.turn.and_then(|turn| self.unasked.remove(turn));
         Some(watch)

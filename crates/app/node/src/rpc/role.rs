@@ -111,5 +111,9 @@ fn gauges(status: &GatewayStatus) -> BTreeMap<String, f64> {
         ("bundles_applied_total", counts.applied),
         ("bundles_failed_total", counts.failed),
     ];
-    gauges.into_iter().map(|(name, value)| (name.to_owned(), value as f64)).collect()
+    gauges
+        .into_iter()
+        .chain(counts.overloaded_by.metrics())
+        .map(|(name, value)| (name.to_owned(), value as f64))
+        .collect()
 }

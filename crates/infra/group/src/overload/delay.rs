@@ -10,6 +10,8 @@ use std::mem;
 const OVERLOAD_ONE_IN: u64 = 8;
 /// That is counted over this long, and over the same time before it.
 const TALLY_MS: u64 = 1000;
+/// An overload is over this long after it was last seen, or each lull would let in a new burst.
+const RECOVERY_MS: u64 = 2000;
 /// What a deadline is divided by in an overload.
 const OVERLOAD_DIVISOR: u64 = 4;
 
@@ -23,6 +25,7 @@ pub struct Delay {
     standing_since_ms: Option<u64>,
     tally: Tally,
     earlier: Tally,
+    overloaded_until_ms: u64,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +40,10 @@ impl Delay {
     pub fn advance(&mut self, now_ms: u64, is_standing: bool) {
         self.now_ms = now_ms;
         self.standing_since_ms = is_standing.then(|| self.standing_since_ms.unwrap_or(now_ms));
+        let refused = self.tally.refused + self.earlier.refused;
+        if refused * OVERLOAD_ONE_IN > refused + self.tally.taken + self.earlier.taken {
+            self.overloaded_until_ms = now_ms + RECOVERY_MS;
+        }
         if now_ms >= self.tally.since_ms + TALLY_MS {
             self.earlier = mem::replace(&mut self.tally, Tally { since_ms: now_ms, ..Tally::default() });
         }
@@ -49,8 +56,7 @@ impl Delay {
 
     /// Whether more than a few have been refused lately.
     pub fn is_overloaded(&self) -> bool {
-        let refused = self.tally.refused + self.earlier.refused;
-        refused * OVERLOAD_ONE_IN > refused + self.tally.taken + self.earlier.taken
+        self.now_ms < self.overloaded_until_ms
     }
 
     /// What is allowed now of an amount that a burst may take.

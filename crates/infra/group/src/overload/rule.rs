@@ -1,5 +1,6 @@
 //! Which rule has refused how many transactions.
 
+use sb_protocol::Refusal;
 use serde::{Deserialize, Serialize};
 
 /// Why something was refused as overloaded.
@@ -13,6 +14,14 @@ pub enum Rule {
     FairQueue,
     /// Most of what its sender has sent was of no use.
     Waste,
+}
+
+impl Rule {
+    /// What the sender hears. A queue soon moves, but room that is held comes free only with a slot.
+    pub fn refusal(self) -> Refusal {
+        let retry_after_ms = if matches!(self, Self::Delay | Self::FairQueue) { 250 } else { 1000 };
+        Refusal::Overloaded { retry_after_ms }
+    }
 }
 
 /// How many transactions each [`Rule`] has refused.

@@ -36,10 +36,12 @@ fn a_forecast_counts_once_the_queue_has_stood_and_its_deadline_shrinks_in_an_ove
     assert_eq!([400, 401].map(|weight| is_refused(&delay, weight)), [false, true]);
 
     (0..100).for_each(|number| delay.count(number >= 12));
+    delay.advance(401, true);
     assert!(!is_refused(&delay, 400), "a few refusals are no overload");
     delay.count(false);
+    delay.advance(402, true);
     assert_eq!([100, 101].map(|weight| is_refused(&delay, weight)), [false, true]);
-    [1000, 2000].into_iter().for_each(|now_ms| delay.advance(now_ms, true));
+    [1000, 2000, 4000].into_iter().for_each(|now_ms| delay.advance(now_ms, true));
     assert!(!is_refused(&delay, 400));
 }
 

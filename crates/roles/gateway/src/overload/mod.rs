@@ -1,5 +1,4 @@
-//! Admission control: what is taken, queued or refused under load.
+//! Admission control: which bundles go to a leader, in what order, and which are refused.
 
-pub(crate) mod backlog;
-pub(crate) mod probation;
-pub(crate) mod senders;
+pub(crate) mod intake;
+pub(crate) mod waste;

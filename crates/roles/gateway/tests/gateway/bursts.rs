@@ -57,7 +57,7 @@ fn refused_on(mut stage: Stage, burst_ms: u64, per_s: u64, begins_ms: impl Fn(u6
     items.filter(|Item(item)| matches!(item, Err(ApiError::Refused(Refusal::Overloaded { .. })))).count()
 }
 
-/// Such a leader needs 0.4 s for all of them, and a bundle may wait 1.1 s.
+/// Such a leader needs 0.4 s for all of them, and a bundle may wait over 2 s.
 #[test]
 fn a_burst_of_bundles_that_a_leader_can_save_in_time_is_not_refused() {
     assert_eq!([50, 100, 120, 150].map(|latency_ms| refused_of_a_burst(40_000, latency_ms)), [0; 4]);
@@ -113,9 +113,7 @@ fn a_burst_of_bundles_is_not_refused_after_a_long_outage_of_a_leader_that_had_on
     }
 }
 
-// Known issue: a leader that has just had time to take office gets none after a second outage.
 #[test]
-#[should_panic(expected = "part of the burst is refused after 2 outages")]
 fn a_burst_of_bundles_is_not_refused_when_one_leader_is_back_for_the_second_time() {
     for outages in [1, 2] {
         let mut stage = Stage::new();
@@ -131,9 +129,7 @@ fn a_burst_of_bundles_is_not_refused_when_one_leader_is_back_for_the_second_time
     }
 }
 
-// Known issue: only an outage of a second or more earns a new leader time to take office.
 #[test]
-#[should_panic(expected = "part of the burst is refused")]
 fn a_burst_of_bundles_is_not_refused_after_a_short_failover() {
     let mut stage = Stage::new();
     stage.pass(3000);
@@ -156,11 +152,11 @@ fn a_burst_of_bundles_is_not_refused_at_a_round_trip_of_200_ms() {
 }
 
 /// Twice as much comes as the leader can save, and its thread is held up for `pause_ms` of every `period_ms`.
-/// Returns the most bundles that wait at once, once it has been in office for a while.
+/// Returns the most bundles that wait at once, once that has gone on for too long to be a burst.
 fn most_waiting_in_an_overload(pause_ms: u64, period_ms: u64) -> usize {
     let (mut stage, mut calls, mut queue, mut work) = (Stage::new(), Vec::new(), VecDeque::new(), 0);
     let (mut salts, per_call, mut most) = (0.., (2 * SAVED_PER_S * TICK_MS / 1000) as usize, 0);
-    for now_ms in (0..12_000).step_by(TICK_MS as usize) {
+    for now_ms in (0..15_000).step_by(TICK_MS as usize) {
         let is_paused = now_ms % period_ms >= period_ms - pause_ms;
         stage.hold_up_pongs(BUILDER, is_paused);
         calls.push(stage.send(salts.by_ref().take(per_call).map(order), None));
@@ -173,7 +169,8 @@ fn most_waiting_in_an_overload(pause_ms: u64, period_ms: u64) -> usize {
             stage.respond(&asked, Response::Saved(saved.collect()));
         }
         calls.retain(|call| stage.answer(call).is_none());
-        most = if now_ms < 5000 { 0 } else { most.max(calls.len() * per_call) };
+        assert!(calls.len() * per_call < 18_000, "more are queued than a burst's deadline allows");
+        most = if now_ms < 8000 { 0 } else { most.max(calls.len() * per_call) };
     }
     most
 }
@@ -190,7 +187,7 @@ fn a_leader_that_falls_silent_in_every_slot_of_an_overload_has_bundles_refused_i
     }
 }
 
-/// Nothing can be timed while it is silent. But it is no new leader when it is back, and gets no time to take office.
+/// Nothing can be timed while it is silent. But it is no new leader when it is back, so the overload goes on.
 #[test]
 fn a_leader_that_is_silent_for_most_of_an_overload_has_bundles_refused_whenever_it_is_back() {
     for (pause_ms, period_ms) in [(1400, 2000), (1500, 2000), (1500, 2500)] {

@@ -128,16 +128,20 @@ fn poor_users_and_the_losers_of_an_on_sale_are_never_throttled() {
 }
 
 #[test]
-fn a_leader_has_few_unproven_bundles_at_a_time_and_a_wallets_go_past_them() {
+fn a_leader_has_few_bundles_at_a_time_and_a_wallets_go_past_those_that_queue() {
     let mut stage = Stage::new();
     let flood: Vec<_> =
         (0..10).map(|call| stage.send((0..2000).map(|salt| payment(call * 2000 + salt)), None)).collect();
     stage.origin = client(2, 2);
     stage.send([payment(99_999)], None);
     stage.pass(2);
+    let first = stage.all_asked(MONEY);
+    assert!(first.iter().flat_map(Asked::bundles).count() < 2_100);
+    first.iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
+    stage.pass(2);
     let mut asked = stage.all_asked(MONEY);
-    let bundles: Vec<_> = asked.iter().flat_map(Asked::bundles).collect();
-    assert!(bundles.len() < 2_100 && bundles.contains(&&payment(99_999)));
+    // The last 48 of the first window are still in this batch.
+    assert!(asked[0].bundles()[..50].contains(&payment(99_999)));
 
     while !asked.is_empty() {
         asked.iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
@@ -148,7 +152,7 @@ fn a_leader_has_few_unproven_bundles_at_a_time_and_a_wallets_go_past_them() {
 }
 
 #[test]
-fn an_unproven_bundle_for_which_a_live_leader_has_no_time_is_refused_for_overload() {
+fn a_bundle_for_which_a_live_leader_has_no_time_is_refused_for_overload() {
     let mut stage = Stage::new();
     let calls: Vec<_> = (0..3).map(|_| stage.send((0..2000).map(payment), None)).collect();
     stage.pass(2100);

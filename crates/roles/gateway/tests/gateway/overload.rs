@@ -6,7 +6,7 @@ use sb_client::{
     ApiError, Item,
     api::{SendBundle, SendBundles},
 };
-use sb_group::{Request, Response};
+use sb_group::{Holding, Request, Response};
 use sb_protocol::Refusal;
 
 use crate::stage::*;
@@ -147,4 +147,35 @@ fn a_single_has_as_much_less_time_as_it_has_waited_for_the_gateways_thread() {
             assert_eq!(within_ms, [left_ms]);
         }
     }
+}
+
+#[test]
+fn a_builder_group_is_told_how_much_each_sender_has_pending() {
+    let send = |stage: &mut Stage, origin, salts: Range<u64>| {
+        stage.origin = origin;
+        stage.send(salts.map(purchase), None);
+        stage.pass_batch_gap();
+        let asked = stage.asked(BUILDER);
+        stage.judge(&asked, &Ok(PENDING));
+        let Request::Save { senders, .. } = asked.request else { panic!("not a save") };
+        senders[0]
+    };
+    let stage = &mut Stage::new();
+    assert_eq!(send(stage, client(1, 1), 0..100), Holding::default());
+    assert_eq!(send(stage, client(2, 1), 100..110), Holding { flow: 0, party: 200 });
+    assert_eq!(send(stage, client(2, 1), 100..101), Holding { flow: 20, party: 220 });
+    assert_eq!(send(stage, client(3, 2), 110..111), Holding::default());
+
+    stage.notify(BUILDER, (0..105).map(|salt| (id_of(&purchase(salt)), APPLIED)).collect());
+    assert_eq!(send(stage, client(1, 1), 200..201), Holding { flow: 0, party: 10 });
+}
+
+#[test]
+fn each_refusal_is_counted_by_its_rule() {
+    let mut stage = Stage::new();
+    (0..3).for_each(|_| _ = stage.send((0..2000).map(payment), None));
+    stage.pass(1000);
+    let counts = stage.status().counts;
+    let by_rule = Vec::from_iter(counts.overloaded_by.metrics().filter(|&(_, count)| count > 0));
+    assert_eq!((counts.overloaded, by_rule), (3952, vec![("overloaded_by_delay_total", 3952)]));
 }

@@ -164,8 +164,8 @@ fn a_group_that_stays_down_does_not_hold_up_an_array_for_long() {
 fn a_full_group_refuses_its_heaviest_sender_first_and_leaves_other_groups_alone() {
     let mut stage = Stage::new();
     stage.kill_leader(BUILDER);
-    let calls: Vec<_> = (0..40).map(|_| stage.send((0..2000).map(purchase), None)).collect();
-    let refused = stage.items(&calls[39]);
+    let calls: Vec<_> = (0..70).map(|_| stage.send((0..2000).map(purchase), None)).collect();
+    let refused = stage.items(&calls[69]);
     assert!(refused.iter().all(|item| matches!(item, Err(ApiError::Refused(Refusal::Overloaded { .. })))));
 
     stage.send([payment(1)], None);
@@ -174,7 +174,9 @@ fn a_full_group_refuses_its_heaviest_sender_first_and_leaves_other_groups_alone(
     let light = stage.send([purchase(9999)], None);
     stage.elect(BUILDER);
     stage.pass(400);
-    let last = stage.all_asked(BUILDER).pop().unwrap();
-    stage.judge(&last, &Ok(PENDING));
+    for _ in 0..2 {
+        stage.all_asked(BUILDER).iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
+        stage.pass_batch_gap();
+    }
     assert_eq!(stage.items(&light), [Ok(id_of(&purchase(9999)))]);
 }

@@ -1,4 +1,4 @@
-//! Tells senders who waste the network's work from those who do not.
+//! The rule of waste: a sender's share follows its useful outcomes, and a new connection's starts small.
 //!
 //! A bad signature or an unfunded bundle costs its sender nothing and a leader 40 µs. So each
 //! connection and each address has a record of how its recent bundles went. Where under a quarter
@@ -6,12 +6,12 @@
 //! network does not feel. An honest client may share an address with a flood, so a connection also
 //! has *credit* of its own, which is spent first and which grows with each bundle that lands.
 //!
-//! An unfunded flood shows only a slot after it starts. Until then its bundles are merely *unproven*,
-//! and a leader is given only a few of those at a time. All amounts are weights.
+//! An unfunded flood shows only a slot after it starts. Until then it has its fair share of the queue, like
+//! anyone else. All amounts are weights.
 
 use std::net::IpAddr;
 
-use sb_protocol::{Reason, Refusal, Status};
+use sb_protocol::{Reason, Status};
 
 use crate::{Map, Origin, Seed};
 
@@ -23,22 +23,10 @@ const LEAST_WASTE: usize = 64;
 const OPENING_CREDIT: usize = 16;
 /// Enough for a few seconds of a busy client.
 const MAX_CREDIT: usize = 1 << 18;
-/// A connection with less than this unacknowledged is the last to be refused.
-const LIGHT_SAVING: usize = 1_024;
 /// Records lose an eighth of their weight this often.
 const FADE_EVERY_MS: u64 = 1_000;
-const THROTTLED: Refusal = Refusal::Overloaded { retry_after_ms: 1_000 };
 
-/// On what grounds a bundle was admitted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pass {
-    /// Its connection's credit, or the suspects' allowance.
-    Paid,
-    /// Only that nothing is known against its sender yet.
-    Unproven,
-}
-
-pub(crate) struct Senders {
+pub(crate) struct Waste {
     connections: Map<u64, Connection>,
     addresses: Map<IpAddr, Record>,
     /// What suspects may still send.
@@ -50,7 +38,6 @@ pub(crate) struct Senders {
 struct Connection {
     record: Record,
     credit: usize,
-    saving: usize,
 }
 
 /// Signatures are judged at once and funds a slot later, so each is counted against its own total.
@@ -66,30 +53,19 @@ struct Tally {
     wasted: usize,
 }
 
-impl Senders {
+impl Waste {
     pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
         let (connections, addresses) = (Map::with_hasher(seed.clone()), Map::with_hasher(seed.clone()));
         Self { connections, addresses, allowance: SUSPECTS_PER_S, refilled_ms: now_ms, faded_ms: now_ms }
     }
 
-    /// Takes one bundle from `origin`, or says when to send it again.
-    pub(crate) fn admit(&mut self, origin: Origin, weight: usize) -> Result<Pass, Refusal> {
-        let pass = if let Some(credit) = self.connection(origin).credit.checked_sub(weight) {
-            self.connection(origin).credit = credit;
-            Pass::Paid
-        } else if self.is_suspect(origin) {
-            self.spend_allowance(weight)?;
-            Pass::Paid
-        } else {
-            Pass::Unproven
-        };
-        self.connection(origin).saving += weight;
-        Ok(pass)
-    }
-
-    /// Looks again at the sender of an unproven bundle that has waited, as more may be known by now.
-    pub(crate) fn confirm(&mut self, origin: Origin, weight: usize) -> Result<(), Refusal> {
-        if self.is_suspect(origin) { self.spend_allowance(weight) } else { Ok(()) }
+    /// Whether one more bundle from `origin` may go to a leader.
+    pub(crate) fn admit(&mut self, origin: Origin, weight: usize) -> bool {
+        let spend = |from: &mut usize| from.checked_sub(weight).map(|left| *from = left).is_some();
+        let connection = self.connections.get_mut(&origin.connection);
+        connection.is_some_and(|it| spend(&mut it.credit))
+            || !self.is_suspect(origin)
+            || spend(&mut self.allowance)
     }
 
     fn is_suspect(&self, origin: Origin) -> bool {
@@ -97,33 +73,20 @@ impl Senders {
             || self.addresses.get(&origin.address).is_some_and(Record::is_suspect)
     }
 
-    fn spend_allowance(&mut self, weight: usize) -> Result<(), Refusal> {
-        self.allowance = self.allowance.checked_sub(weight).ok_or(THROTTLED)?;
-        Ok(())
-    }
-
-    fn connection(&mut self, origin: Origin) -> &mut Connection {
-        let fresh = || Connection { record: Record::default(), credit: OPENING_CREDIT, saving: 0 };
-        self.connections.entry(origin.connection).or_insert_with(fresh)
+    /// Opens a record for a connection that has none. One that hangs up while its bundles queue gets no other.
+    pub(crate) fn greet(&mut self, origin: Origin) {
+        let fresh = || Connection { record: Record::default(), credit: OPENING_CREDIT };
+        self.connections.entry(origin.connection).or_insert_with(fresh);
     }
 
     /// A cancellation costs a signature check too, and nobody needs many.
-    pub(crate) fn admit_cancellation(&mut self, origin: Origin) -> Result<(), Refusal> {
-        self.admit(origin, 1)?;
-        self.note_answered(origin, 1);
-        self.note_verdict(origin, 1, false);
-        Ok(())
-    }
-
-    pub(crate) fn is_light(&self, origin: Origin) -> bool {
-        self.connections.get(&origin.connection).is_none_or(|it| it.saving < LIGHT_SAVING)
-    }
-
-    /// Notes that an admitted bundle has its answer, whatever that is.
-    pub(crate) fn note_answered(&mut self, origin: Origin, weight: usize) {
-        if let Some(connection) = self.connections.get_mut(&origin.connection) {
-            connection.saving -= weight;
+    pub(crate) fn admit_cancellation(&mut self, origin: Origin) -> bool {
+        self.greet(origin);
+        let is_admitted = self.admit(origin, 1);
+        if is_admitted {
+            self.note_verdict(origin, 1, false);
         }
+        is_admitted
     }
 
     /// Notes whether a leader's check of a bundle was of use: it was not if the bundle was refused, or

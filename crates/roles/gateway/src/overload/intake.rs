@@ -1,0 +1,193 @@
+//! The way in to one group: a fair queue, before a short window of bundles that its leader has.
+//!
+//! A leader does not know who sent what, so the queue must form here. It also times the whole way: the
+//! leader's socket, its thread, its checks and its log. All amounts are weights.
+
+use std::net::IpAddr;
+
+use sb_group::{Delay, FairQueue, Rule, Window, WindowSize, forecast_ms};
+use sb_protocol::{Load, NodeId, Refusal, SignedBundle};
+
+use crate::sends::SendTag;
+
+/// The leader has as much as it answers in this time, which covers the pause in which it cuts and seals.
+const WINDOW_MS: u64 = 300;
+/// It may have this much before its rate is known: about 100 ms of one core's signature checks.
+const LEAST_WINDOW: usize = 2_048;
+/// What an ordinary bundle weighs for its one signature.
+const BUNDLE_WEIGHT: usize = 3;
+/// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
+const SINGLE_PATIENCE_MS: u64 = 400;
+/// Bundles have no such promise, so a burst of them is queued.
+const BUNDLE_PATIENCE_MS: u64 = 2_000;
+/// The most that may wait here, which takes about 70 MB.
+const MAX_QUEUED: usize = 1 << 18;
+/// How often the whole queue is searched for those that have waited too long.
+const SWEEP_MS: u64 = 50;
+
+/// A bundle that waits for its turn.
+pub(crate) struct Queued {
+    pub(crate) signed: SignedBundle,
+    pub(crate) send_tag: SendTag,
+    /// The uptime from which it waits for no election.
+    pub(crate) deadline_ms: u64,
+}
+
+/// Notes how a batch left, to time its answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Departure {
+    led_ms: u64,
+    weight: usize,
+    had_no_queue: bool,
+}
+
+pub(crate) struct Intake {
+    queue: FairQueue<IpAddr, Box<Queued>>,
+    window: Window,
+    delay: Delay,
+    patience_ms: u64,
+    least_window: usize,
+    /// For how long the group has had a leader. Waiting for an election is no overload, so this is the clock.
+    led_ms: u64,
+    /// The uptime at which that was last brought up to date, if it had a leader then.
+    heard_ms: Option<u64>,
+    /// Its last leader, and when that took over. Waits for an earlier one do not count either.
+    last_leader: Option<(NodeId, u64)>,
+    swept_ms: u64,
+}
+
+impl Intake {
+    pub(crate) fn new(takes_singles: bool) -> Self {
+        Self {
+            queue: FairQueue::default(),
+            window: Window::default(),
+            delay: Delay::default(),
+            patience_ms: if takes_singles { SINGLE_PATIENCE_MS } else { BUNDLE_PATIENCE_MS },
+            least_window: if takes_singles { LEAST_WINDOW } else { LEAST_WINDOW * BUNDLE_WEIGHT },
+            led_ms: 0,
+            heard_ms: None,
+            last_leader: None,
+            swept_ms: 0,
+        }
+    }
+
+    pub(crate) fn advance(&mut self, leader: Option<NodeId>, now_ms: u64) {
+        self.led_ms += leader.and(self.heard_ms).map_or(0, |heard_ms| now_ms - heard_ms);
+        self.heard_ms = leader.map(|_| now_ms);
+        let new = leader.filter(|&it| self.last_leader.is_none_or(|(last, _)| last != it));
+        self.last_leader = new.map(|it| (it, self.led_ms)).or(self.last_leader);
+        self.delay.advance(self.led_ms, self.has_queue() && new.is_none());
+        self.window.advance(self.led_ms);
+    }
+
+    /// The time on its own clock, by which [`Intake::waited_ms`] counts.
+    pub(crate) fn led_ms(&self) -> u64 {
+        self.led_ms
+    }
+
+    /// How long something that came at `led_ms` has waited for the present leader.
+    pub(crate) fn waited_ms(&self, led_ms: u64) -> u64 {
+        self.led_ms - led_ms.max(self.last_leader.map_or(0, |(_, since_ms)| since_ms))
+    }
+
+    /// All that is not yet answered.
+    pub(crate) fn weight(&self) -> usize {
+        self.queue.cost() + self.window.unanswered()
+    }
+
+    /// What is left now of the time that a single has to spare.
+    pub(crate) fn slack_ms(&self) -> u64 {
+        self.delay.allowed(SINGLE_PATIENCE_MS + WINDOW_MS)
+    }
+
+    /// An overload has no burst to wait for the end of, so bundles then wait no longer than singles.
+    fn patience_ms(&self) -> u64 {
+        if self.delay.is_overloaded() { SINGLE_PATIENCE_MS } else { self.patience_ms }
+    }
+
+    fn window_size(&self) -> WindowSize {
+        let least = self.delay.allowed(self.least_window as u64) as usize;
+        WindowSize { queue_ms: self.delay.allowed(WINDOW_MS), least }
+    }
+
+    pub(crate) fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Whether a bundle that comes now need not queue.
+    pub(crate) fn is_open(&self) -> bool {
+        self.queue.is_empty() && self.window.has_room(self.window_size())
+    }
+
+    pub(crate) fn push(&mut self, queued: Queued) {
+        let SendTag { origin, weight, .. } = queued.send_tag;
+        // Behind a proxy, a connection's ordinary bundles must not wait for its heavy ones.
+        let flow = origin.connection << 1 | u64::from(<Load>::is_heavy(weight));
+        self.queue.push(origin.address, flow, weight, Box::new(queued));
+    }
+
+    /// The bundle whose turn it is, if the window has room.
+    pub(crate) fn pop(&mut self) -> Option<Box<Queued>> {
+        self.window.has_room(self.window_size()).then(|| self.queue.pop())?
+    }
+
+    /// Counts a bundle into the window.
+    pub(crate) fn pass(&mut self, weight: usize) {
+        self.window.add(weight);
+    }
+
+    /// Notes that a batch of those, of this `weight`, is being sent.
+    pub(crate) fn depart(&self, weight: usize) -> Departure {
+        let had_no_queue = self.window.unanswered() <= self.least_window / 2;
+        Departure { led_ms: self.led_ms, weight, had_no_queue }
+    }
+
+    /// Counts that batch out again. The leader has checked so much of it, and has had no time for the rest.
+    pub(crate) fn arrive(&mut self, Departure { led_ms, weight, had_no_queue }: Departure, checked: usize) {
+        self.window.remove(weight, checked);
+        if checked > 0 {
+            self.window.time(self.waited_ms(led_ms), had_no_queue);
+        }
+    }
+
+    /// Counts a leader's answer, which may be a `refusal`. One for lack of space says nothing of this queue.
+    pub(crate) fn count(&mut self, refusal: Option<&Refusal>) {
+        self.delay.count(refusal != Some(&Rule::Delay.refusal()));
+    }
+
+    /// Takes out those that are to be turned back, each with the rule that says so. One with no rule has waited
+    /// in vain for a leader, as all have if the group `is_lost`.
+    pub(crate) fn shed(&mut self, now_ms: u64, is_lost: bool) -> Vec<(Box<Queued>, Option<Rule>)> {
+        let mut shed = Vec::new();
+        if is_lost || now_ms >= self.swept_ms + SWEEP_MS {
+            self.swept_ms = now_ms;
+            let allowed_ms = self.delay.allowed(self.patience_ms()) + WINDOW_MS;
+            let late_before_ms = self.led_ms.saturating_sub(allowed_ms);
+            let has_leader = self.heard_ms.is_some() && !is_lost;
+            let may_be_late = self.waited_ms(0) > allowed_ms;
+            let overdue = self.queue.remove_where(|it| match has_leader {
+                true => may_be_late && it.send_tag.led_ms < late_before_ms,
+                false => is_lost || it.deadline_ms <= now_ms,
+            });
+            shed.extend(overdue.into_iter().map(|it| (it, has_leader.then_some(Rule::Delay))));
+        }
+        while let Some(rule) = self.overflow() {
+            shed.push((self.queue.pop_furthest().expect("it is not empty"), Some(rule)));
+        }
+        shed.iter().filter(|(_, rule)| rule.is_some()).for_each(|_| self.delay.count(false));
+        shed
+    }
+
+    /// The rule by which the queue is too long, if it is.
+    fn overflow(&self) -> Option<Rule> {
+        let queued = self.queue.cost();
+        if queued > MAX_QUEUED {
+            return Some(Rule::FairQueue);
+        }
+        // A leader that pauses has no rate, and light senders must keep their places through that.
+        let beyond_least = queued.saturating_sub(self.window_size().least);
+        let wait_ms = forecast_ms(beyond_least, self.window.rate_per_s(), 1000);
+        (self.heard_ms.is_some() && self.delay.is_too_long(wait_ms, self.patience_ms()))
+            .then_some(Rule::Delay)
+    }
+}
