@@ -10,8 +10,6 @@ use crate::Message;
 
 /// Bundles in one job: about 3 ms of work.
 const JOB_BUNDLES: usize = 64;
-/// Even an overloaded machine checks this much weight.
-const SLOWEST_WEIGHT_PER_MS: usize = 4;
 /// The leader shares out jobs once its own have waited for this long.
 const SHARE_AFTER_MS: u64 = 15;
 /// The most jobs that one follower has at a time.
@@ -106,8 +104,6 @@ pub(crate) struct Checker<T> {
     local: BTreeMap<u64, Local>,
     /// How many bundles those jobs have.
     local_bundles: usize,
-    /// The weight of all the batches.
-    weight: usize,
     shared: BTreeMap<u64, Shared>,
     /// Jobs from this one on have not been hedged.
     unhedged: u64,
@@ -120,7 +116,6 @@ impl<T> Checker<T> {
             batches: BTreeMap::new(),
             local: BTreeMap::new(),
             local_bundles: 0,
-            weight: 0,
             shared: BTreeMap::new(),
             unhedged: next_job,
         }
@@ -131,17 +126,7 @@ impl<T> Checker<T> {
         self.local.first_key_value().map_or(0, |(_, job)| host.uptime_ms() - job.since_ms)
     }
 
-    /// For how long a new job would wait. A few old jobs show a pause, and are no sign of overload.
-    pub(crate) fn behind_ms(&self, host: &dyn Host) -> u64 {
-        self.delay_ms(host).min((self.weight / SLOWEST_WEIGHT_PER_MS) as u64)
-    }
-
-    /// The weight that is being checked.
-    pub(crate) fn backlog(&self) -> usize {
-        self.weight
-    }
-
-    /// The same, of the batches whose tags are `wanted`.
+    /// The weight that is being checked, of the batches whose tags are `wanted`.
     pub(crate) fn backlog_of(&self, wanted: impl Fn(&T) -> bool) -> usize {
         self.batches.values().filter(|batch| wanted(&batch.tag)).map(|batch| batch.weight).sum()
     }
@@ -157,7 +142,6 @@ impl<T> Checker<T> {
         let followers = if has_backlog { followers() } else { Vec::new() };
         let jobs = bundles.len().div_ceil(JOB_BUNDLES).max(1);
         let weight = bundles.iter().map(|signed| signed.bundle.weight()).sum();
-        self.weight += weight;
         self.batches.insert(self.next_job, Batch { tag, weight, results: vec![None; jobs] });
         let mut bundles = bundles.into_iter();
         for job in self.next_job..self.next_job + jobs as u64 {
@@ -259,8 +243,7 @@ impl<T> Checker<T> {
         if batch.results.iter().any(Option::is_none) {
             return None;
         }
-        let Batch { tag, weight, results } = self.batches.remove(&first)?;
-        self.weight -= weight;
+        let Batch { tag, results, .. } = self.batches.remove(&first)?;
         Some((tag, results.into_iter().flatten().flatten().collect()))
     }
 }

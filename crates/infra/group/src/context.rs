@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use sb_host::{Host, Point};
 use sb_protocol::{
-    Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
-    WaitingFor, wire,
+    BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor, wire,
 };
 use sb_replica::{Machine, ProposalId, Replica};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState, Route, SignedMark,
-    Statuses, Verdicts,
+    Admitted, Applicant, Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState,
+    Route, Rule, SignedMark, Statuses, Verdicts,
     checker::Checkers,
     leadership::Checking,
     overload::reads::DiskReads,
@@ -32,20 +31,14 @@ pub trait Leader: Sized {
     /// Takes the lead. The core holds all that earlier leaders committed.
     fn new(cx: &mut Context<Self>) -> Self;
 
-    /// Whether there is room for `bundle`, which has not been checked yet. It is asked once for each.
-    fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
-
-    /// How much of the next slot is spoken for, with the weight that it is still `saving`. Near 100
-    /// the heaviest senders are refused, and there all are.
-    fn fullness_percent(&self, cx: &Context<Self>, saving: usize) -> u64 {
-        0
-    }
+    /// Says by which rule there is no room for a bundle, if there is none. It is asked once for each.
+    fn find_room(&mut self, cx: &Context<Self>, applicant: Applicant) -> Result<(), Rule>;
 
     /// The last word on whether to save a bundle whose form and signatures are good.
     fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
 
     /// The moment to write to the log whatever has gathered: these `bundles` are being saved.
-    fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Arc<CheckedBundle>]);
+    fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Admitted]);
 
     /// Whether the role itself has gathered something for [`Leader::flush`].
     fn has_gathered(&self) -> bool;
@@ -277,7 +270,7 @@ impl<L: Leader> Context<'_, L> {
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
-        let are_singles = self.saves_singles() && matches!(purpose, Checking::ToSave { .. });
+        let are_singles = self.saves_singles() && matches!(purpose, Checking::ToSave(_));
         let followers = || followers(self.group, self.replica);
         self.resources.checkers.of(are_singles).submit(
             self.host,

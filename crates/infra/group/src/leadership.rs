@@ -10,20 +10,20 @@ use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712}
 use sb_replica::{Barrier, ProposalId};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, LatestMarks, Leader, NoStatus, Pulse, Request,
-    Response, RoleState, Route, Tidy, Trouble, Verdicts, Witness,
+    Admitted, Applicant, BUNDLE_LOG, Call, CancelOutcome, Command, Context, Holding, LatestMarks, Leader,
+    NoStatus, Pulse, Request, Response, RoleState, Route, Rule, RuleCounts, Space, Tidy, Trouble, Verdicts,
+    Witness,
     machine::Applied,
     overload::{
-        admission::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
+        admission::{Gathered, Latecomers, Saving, Terms, gather_ms},
         reads::CALL_COST,
     },
     rpc::early_calls::callers,
     silences::Silences,
 };
 
-const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
-/// The most weight that may be waiting for its signatures to be checked.
-const MAX_UNCHECKED_WEIGHT: usize = 1 << 18;
+/// The gateways share this much weight that has been taken in and is not yet acknowledged.
+const MAX_SAVING_WEIGHT: usize = 3 << 18;
 /// A builder group whose state has waited this long for the archives, and two round trips, refuses bundles. It could
 /// not acknowledge them, and each would add to the log that it must keep.
 const MAX_UNARCHIVED_MS: u64 = 1000;
@@ -40,15 +40,26 @@ const MAX_CLOSED_AT_ONCE: usize = 256;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
-    /// For a call to save; `last_cuts_ms` has a place for each of its bundles. It holds the refusal, or the
-    /// uptime by which a single's cut must come. Those that are not refused weigh `taken`.
-    ToSave {
-        call: Call,
-        watch: bool,
-        last_cuts_ms: Vec<Result<u64, Refusal>>,
-        taken: usize,
-    },
+    ToSave(ToSave),
     ForRole(Call),
+}
+
+/// A call to save, whose bundles are being checked.
+pub(crate) struct ToSave {
+    call: Call,
+    watch: bool,
+    arrived_ms: u64,
+    /// For each of its bundles.
+    terms: Vec<Result<Terms, Refusal>>,
+    /// The weight of those that are not refused.
+    taken: usize,
+}
+
+/// What a gateway says of the bundles of a call, as in [`Request::Save`].
+struct Said {
+    watch: bool,
+    within_ms: Vec<u32>,
+    senders: Vec<Holding>,
 }
 
 /// A command whose callers wait for it to be applied.
@@ -69,10 +80,11 @@ pub(crate) struct Leadership<L> {
     pub(crate) witness: Witness,
     pub(crate) latest_marks: LatestMarks,
     pub(crate) silences: Silences,
-    senders: Senders,
+    pub(crate) overloaded_by: RuleCounts,
+    latecomers: Latecomers,
     gathered: Gathered,
-    /// The weight that has been taken in, and is not yet in the core.
-    saving: usize,
+    /// The weight that has been taken in, and is not yet in the core, by gateway.
+    saving: Space<u16>,
     flushed_ms: u64,
     awaited: VecDeque<(ProposalId, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
@@ -97,9 +109,10 @@ impl<L: Leader> Leadership<L> {
             witness: Witness::logged(cx.network, cx.replica, cx.network.groups()),
             latest_marks: LatestMarks::default(),
             silences: Silences::default(),
-            senders: Senders::new(cx.host.random()),
+            overloaded_by: RuleCounts::default(),
+            latecomers: Latecomers::default(),
             gathered: Gathered::default(),
-            saving: 0,
+            saving: Space::new(MAX_SAVING_WEIGHT, 0),
             flushed_ms: 0,
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
@@ -120,8 +133,8 @@ impl<L: Leader> Leadership<L> {
         }
         self.role.heard(cx, call.from);
         match request {
-            Request::Save { bundles, watch, within_ms, .. } => {
-                self.take_in(cx, call, (bundles, within_ms), watch)
+            Request::Save { bundles, watch, within_ms, senders } => {
+                self.take_in(cx, call, bundles, &Said { watch, within_ms, senders })
             }
             request if !request.reads(cx.network) => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
@@ -160,54 +173,51 @@ impl<L: Leader> Leadership<L> {
     }
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
-    fn take_in(
-        &mut self,
-        cx: &mut Context<L>,
-        call: Call,
-        (bundles, within_ms): (Vec<SignedBundle>, Vec<u32>),
-        watch: bool,
-    ) {
-        let now_ms = cx.host.uptime_ms();
-        let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
+    fn take_in(&mut self, cx: &mut Context<L>, call: Call, mut bundles: Vec<SignedBundle>, said: &Said) {
+        let (arrived_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), next_cut_ms(cx), call.from.number);
+        let is_overdue =
+            |it: &NextPulse| arrived_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
         if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
             cx.host.reach(Point::Overloaded);
-            return cx.answer_at_once(call, Response::Saved(vec![Err(OVERLOADED); bundles.len()]));
+            self.overloaded_by.add(Rule::Delay, bundles.len() as u64);
+            return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
         }
-        let (fullness_percent, are_singles) =
-            (self.role.fullness_percent(cx, self.saving), cx.saves_singles());
-        let checker = cx.resources.checkers.of(are_singles);
-        let delay_ms = checker.behind_ms(cx.host).max(like_delay_ms(fullness_percent));
-        let full = cx.replica.is_congested() || checker.backlog() >= MAX_UNCHECKED_WEIGHT;
-        self.senders.advance(now_ms, delay_ms);
-        let (mut last_cuts_ms, next_cut_ms) = (Vec::with_capacity(bundles.len()), next_cut_ms(cx));
-        let mut taken = bundles;
-        taken.retain(|SignedBundle { bundle, .. }| {
-            let last_cut_ms =
-                within_ms.get(last_cuts_ms.len()).map_or(u64::MAX, |&ms| now_ms + u64::from(ms));
-            let refusal = if self.role.has_room(cx, bundle) {
-                (full || next_cut_ms > last_cut_ms || !self.senders.admits(bundle)).then_some(OVERLOADED)
+        let is_full = cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
+        let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
+        bundles.retain(|SignedBundle { bundle, .. }| {
+            let within_ms = said.within_ms.get(terms.len());
+            let last_cut_ms = within_ms.map_or(u64::MAX, |&ms| arrived_ms + u64::from(ms));
+            let (sender, saving) = (said.senders.get(terms.len()).copied(), self.saving.held() + taken);
+            let room = if is_full {
+                Err(self.overloaded_by.refuse(Rule::Space))
+            } else if next_cut_ms > last_cut_ms {
+                Err(self.overloaded_by.refuse(Rule::Delay))
             } else {
-                Some(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms })
+                // What the role lacks comes free only with a slot.
+                self.role.find_room(cx, Applicant { bundle, sender, saving }).map_err(|rule| {
+                    self.overloaded_by.add(rule, 1);
+                    Refusal::Overloaded { retry_after_ms: cx.network.slot_ms }
+                })
             };
-            let fits = refusal.is_none();
-            last_cuts_ms.push(refusal.map_or(Ok(last_cut_ms), Err));
+            let fits = room.is_ok();
+            taken += if fits { bundle.weight() } else { 0 };
+            terms.push(room.map(|()| Terms { last_cut_ms, sender }));
             fits
         });
-        if taken.len() < last_cuts_ms.len() {
+        if bundles.len() < terms.len() {
             cx.host.reach(Point::Overloaded);
         }
-        if taken.is_empty() {
-            let refusals = last_cuts_ms.into_iter().filter_map(Result::err);
+        if bundles.is_empty() {
+            let refusals = terms.into_iter().filter_map(Result::err);
             return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
         }
-        let weight = taken.iter().map(|signed| signed.bundle.weight()).sum();
-        self.saving += weight;
-        cx.check_for(Checking::ToSave { call, watch, last_cuts_ms, taken: weight }, taken);
+        self.saving.take(gateway, gateway.into(), taken);
+        cx.check_for(Checking::ToSave(ToSave { call, watch: said.watch, arrived_ms, terms, taken }), bundles);
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
-        let (call, watch, last_cuts_ms, taken) = match purpose {
-            Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
+        let ToSave { call, watch, arrived_ms, terms, taken } = match purpose {
+            Checking::ToSave(to_save) => to_save,
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
         // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
@@ -216,11 +226,12 @@ impl<L: Leader> Leadership<L> {
         let overtaken_ms = cx.overtaken_ms(next_cut_ms);
         let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
         let mut checked = verdicts.into_iter();
-        let mut judge = |last_cut_ms: Result<u64, Refusal>| {
-            let (last_cut_ms, bundle) = (last_cut_ms?, checked.next().expect("a verdict for each taken")?);
+        let mut judge = |terms: Result<Terms, Refusal>| {
+            let Terms { last_cut_ms, sender } = terms?;
+            let bundle = checked.next().expect("a verdict for each taken")?;
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
-                return Err(OVERLOADED);
+                return Err(Rule::Delay.refusal());
             }
             // It may have been saved before a step back of the time, and then its sender must hear that.
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
@@ -231,19 +242,22 @@ impl<L: Leader> Leadership<L> {
                 return Ok(bundle.id);
             }
             // Rule 10: its check has taken so long that it would not be final in time. Nor would one that is overtaken.
-            if (next_cut_ms > last_cut_ms || bundle.id.is_expired_at(overtaken_ms)) && cx.is_new(&bundle.id) {
-                return Err(OVERLOADED);
+            let is_late = next_cut_ms > last_cut_ms || self.latecomers.includes(&bundle.id, arrived_ms);
+            if (is_late || bundle.id.is_expired_at(overtaken_ms)) && cx.is_new(&bundle.id) {
+                if is_late {
+                    self.latecomers.add(bundle.id, cx.host.uptime_ms());
+                }
+                return Err(self.overloaded_by.refuse(Rule::Delay));
             }
-            self.role.admit(cx, &bundle)?;
+            self.role.admit(cx, &bundle).inspect_err(|refusal| {
+                self.overloaded_by.add(Rule::Space, matches!(refusal, Refusal::Overloaded { .. }).into());
+            })?;
             let id = bundle.id;
-            if self.senders.is_counting() && cx.is_new(&id) {
-                self.senders.count(&bundle);
-            }
             self.gathered.weight += bundle.bundle.weight();
-            self.gathered.bundles.push(bundle);
+            self.gathered.bundles.push(Admitted { bundle, sender });
             Ok(id)
         };
-        let verdicts = last_cuts_ms.into_iter().map(&mut judge).collect();
+        let verdicts = terms.into_iter().map(&mut judge).collect();
         self.gathered.by_ms.get_or_insert(next_cut_ms);
         self.gathered.calls.push(Saving { call, watch, taken, verdicts });
         if self.gathered.is_full() {
@@ -257,8 +271,9 @@ impl<L: Leader> Leadership<L> {
         if !calls.is_empty() {
             // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
             let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
-            bundles.retain(|it| u64::from(it.id.expiry_s()) <= latest_expiry_s);
-            let proposal_id = cx.propose_any(&Command::Save(bundles.clone()));
+            bundles.retain(|it| u64::from(it.bundle.id.expiry_s()) <= latest_expiry_s);
+            let proposal_id =
+                cx.propose_any(&Command::Save(bundles.iter().map(|it| it.bundle.clone()).collect()));
             self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
         }
         // After the entry, so that whatever has expired by its time has by the role's too.
@@ -303,7 +318,7 @@ impl<L: Leader> Leadership<L> {
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
     /// left out for its expiry, and one that is pruned may never have been saved.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
-        self.saving -= taken;
+        self.saving.give_back(call.from.number.into(), taken);
         let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
         self.tell(cx, call, ids, watch, move |statuses| {
@@ -487,6 +502,7 @@ impl<L: Leader> Leadership<L> {
                 cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));
             }
             let now_ms = cx.host.uptime_ms();
+            self.latecomers.forget_before(now_ms.saturating_sub(2 * cx.network.slot_ms));
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
                 outside_time: cx.outside_time(),

@@ -59,7 +59,7 @@ pub use machine::{Change, Command, FIRST_FREE_STREAM, GroupMachine, RoleState};
 pub use member_hint::MemberHint;
 pub use migrate::{Format8, Unfinished};
 pub use overload::{
-    admission::FULL_ENTRY_WEIGHT,
+    admission::{Admitted, Applicant, FULL_ENTRY_WEIGHT},
     delay::{Delay, forecast_ms},
     fair_queue::{FairQueue, Turn},
     log_limit::LogLimit,

@@ -303,6 +303,7 @@ impl<L: Leader> Server<L> {
             format!("revision {revision} of its network file contradicts its group's log, and is ignored")
         }));
         if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
+            gauges.extend(lead.overloaded_by.metrics().map(|(name, count)| Gauge::new(name, count)));
             lead.role.gauges(core, &mut gauges);
             troubles.extend(lead.role.trouble(core));
         }

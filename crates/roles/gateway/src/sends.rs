@@ -150,8 +150,7 @@ impl Gateway {
 
     fn overloaded(&mut self, host: &mut dyn Host, rule: Rule) -> Refusal {
         host.reach(Point::Overloaded);
-        self.counts.overloaded_by.add(rule, 1);
-        rule.refusal()
+        self.counts.overloaded_by.refuse(rule)
     }
 
     /// Passes on as many as each leader has room for, and turns back those that would wait too long.

@@ -206,9 +206,7 @@ fn a_single_whose_check_is_starved_is_refused_or_final_within_2_s() {
 }
 
 /// A client that has no answer after 500 ms asks another gateway, which cannot know of the first attempt.
-// Known issue: under overload a single can take over 2 s.
 #[test]
-#[should_panic(expected = "after its first attempt")]
 fn a_single_that_is_sent_to_a_second_gateway_is_refused_or_final_within_2_s() {
     let mut story = two_currencies(100);
     story.members(CASH).into_iter().for_each(|id| story.starve_checks(id, 1200));

@@ -1,83 +1,64 @@
-//! Which bundles a leader takes when it cannot take them all, and when it writes them to the log.
+//! What a leader knows of a bundle when it decides whether to take it, and when it writes those to the log.
 
-use std::{hash::BuildHasher, mem, sync::Arc};
+use std::sync::Arc;
 
-use hashbrown::HashSet;
-use sb_protocol::{Address, Bundle, BundleId, CheckedBundle, Network, Refusal};
+use hashbrown::HashMap;
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Network, Refusal};
 
-use crate::Call;
-
-/// Once new work would wait for this long, the heaviest senders are refused.
-const SHED_HEAVIEST_MS: u64 = 240;
-/// Once it would wait for this long, everyone is.
-const SHED_ALL_MS: u64 = 440;
-/// Between the two, what one sender may send in a second halves in each such time.
-const HALVING_MS: u64 = 25;
-const SENDER_BUCKETS: usize = 1 << 16;
+use crate::{Call, Holding};
 
 /// An entry is written once its bundles weigh this much.
 pub const FULL_ENTRY_WEIGHT: usize = 8192;
 
-/// The delay that calls for as much shedding as a slot that is so full: the heaviest senders are
-/// refused from 85% on.
-pub(crate) fn like_delay_ms(fullness_percent: u64) -> u64 {
-    SHED_ALL_MS
-        .saturating_sub(100u64.saturating_sub(fullness_percent) * (SHED_ALL_MS - SHED_HEAVIEST_MS) / 15)
+/// A bundle that asks to be saved, and has not been checked yet.
+#[derive(Clone, Copy)]
+pub struct Applicant<'a> {
+    /// The bundle.
+    pub bundle: &'a Bundle,
+    /// What its sender has pending, if its gateway says so.
+    pub sender: Option<Holding>,
+    /// The weight that has been taken in before it, and is not yet in the group's state.
+    pub saving: usize,
 }
 
-/// Roughly how much weight each account has sent in this second.
+/// A bundle that is being saved.
+pub struct Admitted {
+    /// The bundle.
+    pub bundle: Arc<CheckedBundle>,
+    /// As [`Applicant::sender`].
+    pub sender: Option<Holding>,
+}
+
+/// What a gateway has said of a bundle that is being checked.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    /// The uptime by which a single's cut must come.
+    pub(crate) last_cut_ms: u64,
+    pub(crate) sender: Option<Holding>,
+}
+
+/// The singles that were refused because their check ended too late.
 ///
-/// Anyone can name an account in a forged bundle, or send its bundles again. So only a bundle that is
-/// new and well signed counts against its sender.
-pub(crate) struct Senders {
-    weights: Vec<u8>,
-    counted: HashSet<BundleId>,
-    second: u64,
-    /// For how long new work would wait, as last seen.
-    delay_ms: u64,
-    hasher: foldhash::fast::FixedState,
+/// A client that hears nothing asks another gateway, which cannot know how long it has waited already. So
+/// a copy that came before the refusal is late too. One that came after it is a new attempt.
+#[derive(Default)]
+pub(crate) struct Latecomers {
+    /// When each was refused.
+    refused_ms: HashMap<BundleId, u64>,
 }
 
-impl Senders {
-    pub(crate) fn new(seed: u64) -> Self {
-        let hasher = foldhash::fast::FixedState::with_seed(seed);
-        Self { weights: vec![0; SENDER_BUCKETS], counted: HashSet::new(), second: 0, delay_ms: 0, hasher }
+impl Latecomers {
+    pub(crate) fn add(&mut self, id: BundleId, now_ms: u64) {
+        self.refused_ms.entry(id).or_insert(now_ms);
     }
 
-    /// Learns that new work would now wait for `delay_ms`.
-    pub(crate) fn advance(&mut self, now_ms: u64, delay_ms: u64) {
-        if mem::replace(&mut self.second, now_ms / 1000) != self.second && !self.counted.is_empty() {
-            self.weights.fill(0);
-            self.counted.clear();
-        }
-        self.delay_ms = delay_ms;
+    pub(crate) fn includes(&self, id: &BundleId, arrived_ms: u64) -> bool {
+        self.refused_ms.get(id).is_some_and(|&refused_ms| arrived_ms < refused_ms)
     }
 
-    /// Whether to check one more bundle that names this sender.
-    pub(crate) fn admits(&self, bundle: &Bundle) -> bool {
-        match self.delay_ms {
-            ..SHED_HEAVIEST_MS => true,
-            SHED_ALL_MS.. => false,
-            delay_ms => self.weights[self.bucket(bundle)] < 1 << ((SHED_ALL_MS - 1 - delay_ms) / HALVING_MS),
-        }
-    }
-
-    /// Counting starts well before shedding, and costs nothing while there is no queue.
-    pub(crate) fn is_counting(&self) -> bool {
-        self.delay_ms >= SHED_HEAVIEST_MS / 4
-    }
-
-    /// Counts a bundle that the group has not saved before.
-    pub(crate) fn count(&mut self, CheckedBundle { id, bundle, .. }: &CheckedBundle) {
-        if self.counted.insert(*id) {
-            let bucket = self.bucket(bundle);
-            self.weights[bucket] = self.weights[bucket].saturating_add(bundle.weight() as u8);
-        }
-    }
-
-    fn bucket(&self, bundle: &Bundle) -> usize {
-        let sender: Option<Address> = bundle.steps.first().map(|step| step.from);
-        self.hasher.hash_one(sender) as usize % SENDER_BUCKETS
+    /// A copy that came before `time_ms` has missed its own deadline by now.
+    pub(crate) fn forget_before(&mut self, time_ms: u64) {
+        self.refused_ms.retain(|_, refused_ms| *refused_ms >= time_ms);
     }
 }
 
@@ -93,7 +74,7 @@ pub(crate) struct Saving {
 /// The next entry of saved bundles, and the calls that it will answer.
 #[derive(Default)]
 pub(crate) struct Gathered {
-    pub(crate) bundles: Vec<Arc<CheckedBundle>>,
+    pub(crate) bundles: Vec<Admitted>,
     pub(crate) weight: usize,
     pub(crate) calls: Vec<Saving>,
     /// The uptime of the cut that the first of them was taken for. A leader that is busy across that moment

@@ -34,6 +34,12 @@ impl RuleCounts {
         self.0[rule as usize] += refused;
     }
 
+    /// Counts one more, and returns what its sender hears.
+    pub fn refuse(&mut self, rule: Rule) -> Refusal {
+        self.add(rule, 1);
+        rule.refusal()
+    }
+
     /// Each count, by the name of its metric.
     pub fn metrics(self) -> impl Iterator<Item = (&'static str, u64)> {
         let names = [

@@ -8,15 +8,19 @@ mod staging;
 use std::sync::Arc;
 
 use sb_execution::Rulebook;
-use sb_group::{Call, CallEvent, Caller, Gauge, Leader, Message, Pulse, Request, Response, RoleState, Route};
+use sb_group::{
+    Admitted, Applicant, Call, CallEvent, Caller, Gauge, Leader, Message, Pulse, Request, Response,
+    RoleState, Route, Rule, leaves_enough,
+};
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Refusal, Status, WaitingFor};
+use sb_protocol::{BundleId, CheckedBundle, Name, Refusal, Status, WaitingFor};
 use sb_replica::ProposalId;
 
 use self::{
     certificates::Certificates,
+    overload::admission::{LineState, SlotTime},
     slot::{Slot, clock::SlotClock, simulation::Recheck},
-    staging::Staging,
+    staging::{Shipment, Staging},
 };
 use crate::{BuilderCommand, BuilderEvent, BuilderState, FailedPart};
 
@@ -28,8 +32,7 @@ const MAX_PENDING_WEIGHT: usize = 1_200_000;
 
 /// Why a ledger was called.
 pub(crate) enum Asked {
-    /// To stage these bundles, of this weight.
-    Stage(Vec<BundleId>, usize),
+    Stage(Shipment),
     /// Whether it has these already.
     Recall(Vec<Arc<CheckedBundle>>),
     /// For the keys of the read set at this place in the draft.
@@ -77,20 +80,22 @@ impl Leader for BuilderLeader {
         }
     }
 
-    fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        let weight = bundle.weight();
-        let has_room = |ledger| {
-            self.staging.has_room(ledger, weight, cx.host.uptime_ms())
-                && self.slot.admission.has_room(ledger, weight)
+    fn find_room(&mut self, cx: &Context, applicant: Applicant) -> Result<(), Rule> {
+        let (bundle, sender) = (applicant.bundle, applicant.sender.unwrap_or_default());
+        let (weight, pending) = (bundle.weight(), cx.core().weight() + applicant.saving);
+        let has_space = |ledger| {
+            self.staging.has_room(ledger, weight, sender)
+                && leaves_enough(
+                    self.slot.admission.waiting_for(ledger) + weight,
+                    pending,
+                    MAX_PENDING_WEIGHT,
+                )
         };
-        cx.core().weight() < MAX_PENDING_WEIGHT
-            && bundle.ledgers().into_iter().all(has_room)
-            && !self.staging.cannot_excuse(bundle)
-            && self.slot.admission.take(weight)
-    }
-
-    fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
-        self.slot.fullness_percent(cx, saving)
+        if !bundle.steps.iter().all(|step| has_space(step.ledger)) || self.staging.cannot_excuse(bundle) {
+            return Err(Rule::Space);
+        }
+        let line = self.line(cx);
+        self.slot.admission.take(applicant, line).then_some(()).ok_or(Rule::Delay)
     }
 
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
@@ -99,7 +104,7 @@ impl Leader for BuilderLeader {
         self.staging.admit(cx.core(), bundle).then_some(()).ok_or(overloaded)
     }
 
-    fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {
+    fn flush(&mut self, cx: &mut Context, bundles: &[Admitted]) {
         self.follow_network(cx);
         self.staging.add(cx, bundles);
         self.staging.send(cx, &mut self.ledgers);
@@ -134,9 +139,6 @@ impl Leader for BuilderLeader {
                 if any_missed || any_kept_turn {
                     self.slot.draft_anew();
                 }
-                if any_missed {
-                    self.slot.missed();
-                }
                 self.certificates.want(ledgers);
                 if cx.core().undecided().is_none() {
                     self.slot.decided(cx, slot);
@@ -166,6 +168,7 @@ impl Leader for BuilderLeader {
         cx.shift_slots(self.slot_clock.shift_ms(cx));
         let round_ms = self.slot.advance(cx, &mut self.ledgers, &mut self.staging);
         self.staging.sweep(cx);
+        self.advance_admission(cx);
         self.certificates.advance(cx, &mut self.ledgers);
         self.staging.send(cx, &mut self.ledgers);
         round_ms.min(self.ledgers.advance(cx.host))
@@ -209,6 +212,20 @@ impl Leader for BuilderLeader {
 }
 
 impl BuilderLeader {
+    fn line(&self, cx: &Context) -> LineState {
+        LineState { in_line: self.slot.in_line(cx), per_slot: self.slot.per_slot() }
+    }
+
+    fn advance_admission(&mut self, cx: &Context) {
+        let (slot, line) = (cx.slot(), self.line(cx));
+        let (slot_ms, since_ms, uptime_ms) = (cx.network.slot_ms, cx.since_ms(slot), cx.host.uptime_ms());
+        let time = SlotTime { slot, slot_ms, since_ms, uptime_ms };
+        if self.slot.admission.is_new_slot(time) {
+            self.slot.admission.end_slot(time, self.staging.take_progress());
+        }
+        self.slot.admission.advance(time, line);
+    }
+
     fn follow_network(&mut self, cx: &Context) {
         if self.revision != cx.network.revision {
             self.revision = cx.network.revision;
@@ -233,9 +250,8 @@ impl BuilderLeader {
         response: Response,
     ) {
         match (asked, request) {
-            (Asked::Stage(ids, weight), _) => {
-                let declined = self.staging.answered(ledger, &ids, weight, response);
-                self.slot.admission.declined(ledger, declined);
+            (Asked::Stage(shipment), _) => {
+                self.staging.answered(ledger, &shipment, response, cx.host.uptime_ms())
             }
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.slot.was_read(cx, (ledger, place), response),

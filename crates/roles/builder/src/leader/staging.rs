@@ -7,39 +7,32 @@
 //! A new leader first asks which of the bundles that it finds in the log the ledgers have. Checking
 //! them all again would take much of the slot that it has just been elected in.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    sync::Arc,
-};
+mod lanes;
+mod screening;
+
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use hashbrown::{HashMap, HashSet, hash_map::Entry};
-use sb_group::{Request, Response, RoleState};
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Name, Network, Reason, SignedBundle, Status};
+use sb_group::{Admitted, Holding, Request, Response, RoleState, leaves_enough};
+use sb_protocol::{BundleId, CheckedBundle, Load, Name, Network, Reason, Status};
 use smallvec::SmallVec;
 
+pub(crate) use self::lanes::Shipment;
+use self::lanes::{Lane, Lanes};
 use super::{
     Asked, Context, Ledgers,
     certificates::is_in_arrears,
-    slot::deferrals::{Account, credited},
+    overload::admission::{Progress, is_light},
+    slot::deferrals::Account,
 };
-use crate::BuilderState;
 
-/// The most weight that may be pending on a ledger that is down. Each ledger has its own bound, so
-/// that one in trouble never crowds out the rest.
-const MAX_BACKLOG: usize = 200_000;
-/// What is beyond this in such a backlog is run once on its other ledgers, so that it takes money to fill the rest.
-const UNSCREENED_BACKLOG: usize = MAX_BACKLOG / 8;
-/// A bundle is not run so if a pending one may bring its funds. Anyone can make it look that way, so such
-/// bundles are refused once this much of them is waiting.
-const MAX_EXCUSED: usize = MAX_BACKLOG / 8;
-/// The bound for all such ledgers together, so that the others always have room in the builder group.
+/// The space for the bundles of all ledgers that are down, so that the others always have room in the builder group.
 const MAX_STRANDED: usize = super::MAX_PENDING_WEIGHT / 2;
 /// Bundles that wait for ledgers that are down may take one part in this many of the room that the
 /// other ledgers keep for this group. Any more are sent only when they can land.
 const STRANDED_PART: usize = 4;
-/// New bundles are refused for a ledger that is up, once its bundles wait this long to be sent.
-const MAX_DELAY_MS: u64 = 400;
+/// After so many slots a bundle is part of a backlog, whoever sent it.
+const FRESH_SLOTS: u64 = 2;
 /// A bundle is sent again after this long, and counts as staged for a little longer, which is still
 /// well short of the time for which a ledger keeps it.
 const RENEW_AFTER_MS: u64 = 15_000;
@@ -58,8 +51,11 @@ struct Tracked {
     renew_at_ms: u64,
     /// Since when some ledger has lacked it.
     lacking_since_ms: u64,
+    /// The lane that it takes until `old_from_ms`.
+    lane: Lane,
+    old_from_ms: u64,
     is_declined: bool,
-    /// Whether it counts against [`MAX_EXCUSED`].
+    /// Whether it is excused from [`screening`].
     is_excused: bool,
 }
 
@@ -75,15 +71,12 @@ enum Way {
 /// What goes to one ledger.
 #[derive(Default)]
 struct Outbox {
-    /// Each with the uptime since which it has waited, and its id.
-    bundles: VecDeque<(u64, BundleId, Arc<CheckedBundle>)>,
-    /// The same for heavy bundles. Ordinary ones neither wait behind them, nor are refused because of them.
-    heavy: VecDeque<(u64, BundleId, Arc<CheckedBundle>)>,
+    lanes: Lanes,
     /// Those that an earlier leader may have staged.
     to_recall: Vec<Arc<CheckedBundle>>,
     forget: Vec<BundleId>,
-    /// The weight that has been sent, and not yet answered for.
-    in_flight: usize,
+    /// Since the last slot ended. What it has yet to stage is not counted until then.
+    progress: Progress,
     /// The weight of the pending bundles that touch the ledger.
     backlog: Load,
     up_since_ms: Option<u64>,
@@ -128,19 +121,30 @@ impl Staging {
         self.tracked.get(id).is_some_and(|it| (it.on_the_way.trailing_zeros() as usize) < it.ledgers.len())
     }
 
-    /// Whether to take a new bundle of this `weight` for `ledger`.
-    pub(crate) fn has_room(&self, ledger: Name, weight: usize, now_ms: u64) -> bool {
-        let Some(outbox) = self.outboxes.get(&ledger) else { return true };
-        let Some(up_ms) = outbox.up_since_ms else {
-            return outbox.backlog.has_room(weight, MAX_BACKLOG)
-                && self.stranded().has_room(weight, MAX_STRANDED);
-        };
-        let mut ahead = outbox
-            .bundles
-            .front()
-            .into_iter()
-            .chain(outbox.heavy.front().filter(|_| <Load>::is_heavy(weight)));
-        ahead.all(|&(since_ms, ..)| now_ms < up_ms.max(since_ms) + MAX_DELAY_MS)
+    /// Whether the bundle goes past a backlog: it is new, and its sender has little pending.
+    pub(crate) fn is_prompt(&self, id: &BundleId, now_ms: u64) -> bool {
+        self.tracked.get(id).is_some_and(|it| it.lane == Lane::Light && now_ms < it.old_from_ms)
+    }
+
+    /// Whether there is space for a new bundle of this `weight`, if `ledger` is down. Neither that ledger nor the
+    /// `sender` may hold more than they leave free, so a stranger cannot fill a backlog for others.
+    pub(crate) fn has_room(&self, ledger: Name, weight: usize, sender: Holding) -> bool {
+        self.outboxes.get(&ledger).filter(|it| it.up_since_ms.is_none()).is_none_or(
+            |Outbox { backlog, .. }| {
+                let (own, all) = (backlog.total() + sender.counted() + weight, self.stranded());
+                leaves_enough(own, all.total() + weight, MAX_STRANDED)
+                    && !all.is_too_heavy(weight, MAX_STRANDED / 3)
+            },
+        )
+    }
+
+    /// What each ledger has done since the last time.
+    pub(crate) fn take_progress(&mut self) -> impl Iterator<Item = (Name, Progress)> {
+        self.outboxes.iter_mut().map(|(&ledger, outbox)| {
+            let Progress { finished, unstaged } = mem::take(&mut outbox.progress);
+            let queued = outbox.up_since_ms.map_or_else(Load::default, |_| outbox.lanes.load());
+            (ledger, Progress { finished, unstaged: unstaged + queued })
+        })
     }
 
     pub(crate) fn backlogs(&self) -> impl Iterator<Item = (Name, usize)> {
@@ -148,20 +152,27 @@ impl Staging {
     }
 
     /// Starts on bundles that are being saved, without waiting for the log.
-    pub(crate) fn add(&mut self, cx: &Context, bundles: &[Arc<CheckedBundle>]) {
+    pub(crate) fn add(&mut self, cx: &Context, bundles: &[Admitted]) {
         let now_ms = cx.host.uptime_ms();
-        for bundle in bundles {
+        for Admitted { bundle, sender } in bundles {
             if !self.tracked.contains_key(&bundle.id)
                 && !bundle.id.is_expired_at(cx.time_ms())
                 && cx.statuses().in_memory(&bundle.id) == Some(Status::Unknown)
             {
-                self.track(cx.network, bundle, now_ms, Way::Send);
+                self.track(cx.network, bundle, now_ms, Way::Send, *sender);
             }
         }
     }
 
     /// Counts a new bundle, and queues it unless too many like it wait for ledgers that are down.
-    fn track(&mut self, network: &Network, bundle: &Arc<CheckedBundle>, now_ms: u64, way: Way) {
+    fn track(
+        &mut self,
+        network: &Network,
+        bundle: &Arc<CheckedBundle>,
+        now_ms: u64,
+        way: Way,
+        sender: Option<Holding>,
+    ) {
         let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
         let (weight, mut is_stranded, mut is_screened) = (bundle.bundle.weight(), false, false);
         for &ledger in &ledgers {
@@ -175,6 +186,7 @@ impl Staging {
         {
             self.to_screen.entry(*ledger).or_default().push(bundle.id);
         }
+        let ordinary = if is_light(sender, weight) { Lane::Light } else { Lane::Bulk };
         self.tracked.insert(
             bundle.id,
             Tracked {
@@ -185,6 +197,8 @@ impl Staging {
                 recalled: 0,
                 renew_at_ms: 0,
                 lacking_since_ms: now_ms,
+                lane: if <Load>::is_heavy(weight) { Lane::Heavy } else { ordinary },
+                old_from_ms: now_ms + FRESH_SLOTS * network.slot_ms,
                 is_declined: false,
                 is_excused: false,
             },
@@ -192,76 +206,6 @@ impl Staging {
         if !is_stranded || self.stranded().total() <= Request::staged_share(network) / STRANDED_PART {
             self.enqueue(bundle, now_ms, way);
         }
-    }
-
-    /// The bundles that are to fail now if they surely fail on these ledgers. One is left out where a
-    /// bundle in the `queue` may bring what it spends: always if that is ahead of it, and otherwise if there is room.
-    pub(crate) fn take_to_screen(&mut self, queue: &BuilderState) -> BTreeMap<Name, Vec<BundleId>> {
-        let mut to_screen = mem::take(&mut self.to_screen);
-        (self.to_excuse, self.credited) = (0, None);
-        if to_screen.is_empty() {
-            return to_screen;
-        }
-        let mut first_turns = HashMap::new();
-        for (turn, bundle) in queue.free_from(0) {
-            for account in credited(&bundle.bundle) {
-                first_turns.entry(account).or_insert(turn);
-            }
-        }
-        for (&ledger, ids) in &mut to_screen {
-            ids.retain(|id| {
-                let Some((turn, bundle)) = queue.turn(id).zip(queue.pending(id)) else { return false };
-                let payers = payers(&bundle.bundle).filter(|account| account.0 == ledger);
-                let lender_turn = payers.filter_map(|account| first_turns.get(&account)).min();
-                let is_excused = lender_turn.is_some_and(|&it| it < turn || self.excused < MAX_EXCUSED);
-                if is_excused {
-                    self.excuse(id);
-                }
-                !is_excused
-            });
-        }
-        self.credited = Some(first_turns.into_keys().collect());
-        to_screen
-    }
-
-    fn excuse(&mut self, id: &BundleId) {
-        if let Some(tracked) = self.tracked.get_mut(id).filter(|it| !it.is_excused) {
-            tracked.is_excused = true;
-            self.excused += usize::from(tracked.weight);
-        }
-    }
-
-    /// Whether to refuse `bundle`, since it would have to be excused and too many are.
-    pub(crate) fn cannot_excuse(&self, bundle: &Bundle) -> bool {
-        self.excused + self.to_excuse >= MAX_EXCUSED && self.needs_excuse(bundle)
-    }
-
-    /// Counts a checked bundle in, unless it is to be refused for that reason.
-    pub(crate) fn admit(
-        &mut self,
-        queue: &BuilderState,
-        CheckedBundle { id, bundle, .. }: &CheckedBundle,
-    ) -> bool {
-        if self.credited.is_none() && self.outboxes.values().any(Outbox::is_screened) {
-            self.credited = Some(queue.free_from(0).flat_map(|(_, it)| credited(&it.bundle)).collect());
-        }
-        if self.needs_excuse(bundle) && !self.tracked.contains_key(id) {
-            if self.cannot_excuse(bundle) {
-                return false;
-            }
-            self.to_excuse += bundle.weight();
-        }
-        if let Some(accounts) = &mut self.credited {
-            accounts.extend(credited(bundle));
-        }
-        true
-    }
-
-    fn needs_excuse(&self, bundle: &Bundle) -> bool {
-        let Some(credited) = &self.credited else { return false };
-        let is_up = |ledger| self.outboxes.get(&ledger).is_some_and(|it| it.up_since_ms.is_some());
-        bundle.steps.iter().any(|step| self.outboxes.get(&step.ledger).is_some_and(Outbox::is_screened))
-            && payers(bundle).any(|account| is_up(account.0) && credited.contains(&account))
     }
 
     fn stranded(&self) -> Load {
@@ -282,7 +226,7 @@ impl Staging {
         for (bit, ledger) in tracked.ledgers.iter().enumerate().filter(|(bit, _)| skipped & (1 << bit) == 0) {
             let outbox = self.outboxes.get_mut(ledger).expect("a tracked bundle is counted");
             match way {
-                Way::Send | Way::Retry => outbox.push(now_ms, bundle.clone()),
+                Way::Send | Way::Retry => tracked.queue(outbox, bundle.clone(), now_ms),
                 Way::AskFirst => outbox.to_recall.push(bundle.clone()),
             }
             tracked.staged &= !(1 << bit);
@@ -304,7 +248,7 @@ impl Staging {
         can_land: bool,
     ) {
         match self.tracked.get(&bundle.id) {
-            None => self.track(network, bundle, now_ms, Way::AskFirst),
+            None => self.track(network, bundle, now_ms, Way::AskFirst, None),
             Some(tracked) if can_land && now_ms >= tracked.renew_at_ms => {
                 self.enqueue(bundle, now_ms, Way::Send)
             }
@@ -340,8 +284,7 @@ impl Staging {
             self.untrack(id, false);
         }
         for outbox in self.outboxes.values_mut() {
-            outbox.bundles.retain(|(_, id, _)| self.tracked.contains_key(id));
-            outbox.heavy.retain(|(_, id, _)| self.tracked.contains_key(id));
+            outbox.lanes.retain(|id| self.tracked.contains_key(id));
             outbox.to_recall.retain(|bundle| self.tracked.contains_key(&bundle.id));
         }
     }
@@ -357,9 +300,11 @@ impl Staging {
         let Entry::Occupied(tracked) = self.tracked.entry(id) else { return };
         let Tracked { ledgers, weight, is_excused, .. } = tracked.remove();
         self.excused -= if is_excused { weight.into() } else { 0 };
+        let share = usize::from(weight).div_ceil(ledgers.len());
         for ledger in ledgers {
             let outbox = self.outboxes.get_mut(&ledger).expect("a tracked bundle is counted");
             outbox.backlog.remove(weight.into());
+            outbox.progress.finished += share;
             if tell_ledgers && outbox.up_since_ms.is_some() {
                 outbox.forget.push(id);
             }
@@ -378,34 +323,32 @@ impl Staging {
                 let request = Request::Recall(bundles.iter().map(|bundle| bundle.id).collect());
                 ledgers.call(cx.host, ledger, request, Asked::Recall(bundles));
             }
-            while is_up
-                && outbox.in_flight < Request::MAX_STAGING_WEIGHT
-                && !(outbox.bundles.is_empty() && outbox.heavy.is_empty() && outbox.forget.is_empty())
-            {
-                let (ids, bundles, weight) = outbox.take_batch();
-                outbox.in_flight += weight;
+            outbox.lanes.advance(now_ms);
+            while is_up && outbox.lanes.has_room() {
+                let (shipment, bundles) = outbox.lanes.take(now_ms);
                 let forget = outbox.forget.split_off(outbox.forget.len().saturating_sub(Request::MAX_IDS));
-                ledgers.call(cx.host, ledger, Request::Stage { bundles, forget }, Asked::Stage(ids, weight));
+                if bundles.is_empty() && forget.is_empty() {
+                    break;
+                }
+                let bundles = bundles.iter().map(|bundle| bundle.to_signed()).collect();
+                ledgers.call(cx.host, ledger, Request::Stage { bundles, forget }, Asked::Stage(shipment));
             }
         }
     }
 
-    /// Returns how many of `ids` the ledger did not keep.
-    pub(crate) fn answered(
-        &mut self,
-        ledger: Name,
-        ids: &[BundleId],
-        weight: usize,
-        response: Response,
-    ) -> usize {
-        self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= weight;
+    pub(crate) fn answered(&mut self, ledger: Name, shipment: &Shipment, response: Response, now_ms: u64) {
+        let outbox = self.outboxes.get_mut(&ledger).expect("it was sent to");
+        outbox.lanes.answered(shipment, now_ms);
         let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
-        for (index, id) in ids.iter().enumerate() {
+        for (index, id) in shipment.ids.iter().enumerate() {
+            let is_kept = kept.get(index) == Some(&true);
             if let Some(tracked) = self.tracked.get_mut(id) {
-                tracked.arrived(ledger, kept.get(index) == Some(&true));
+                tracked.arrived(ledger, is_kept);
+            }
+            if !is_kept {
+                outbox.progress.unstaged.insert(1);
             }
         }
-        ids.len() - kept.iter().take(ids.len()).filter(|&&is_kept| is_kept).count()
     }
 
     /// Sends those of `bundles` that the ledger does not have.
@@ -421,47 +364,19 @@ impl Staging {
         for (index, bundle) in bundles.into_iter().enumerate() {
             match self.tracked.get_mut(&bundle.id) {
                 Some(tracked) if kept.get(index) == Some(&true) => tracked.arrived(ledger, true),
-                Some(_) => outbox.push(cx.host.uptime_ms(), bundle),
+                Some(tracked) => tracked.queue(outbox, bundle, cx.host.uptime_ms()),
                 None => {}
             }
         }
     }
 }
 
-/// The accounts from which `bundle` spends.
-fn payers(bundle: &Bundle) -> impl Iterator<Item = Account> {
-    bundle.steps.iter().filter(|step| step.payment == 0).map(|step| (step.ledger, step.from))
-}
-
-impl Outbox {
-    /// Whether its ledger is down with so large a backlog that new bundles for it are run on their other ledgers.
-    fn is_screened(&self) -> bool {
-        self.up_since_ms.is_none() && self.backlog.total() > UNSCREENED_BACKLOG
-    }
-
-    fn push(&mut self, now_ms: u64, bundle: Arc<CheckedBundle>) {
-        let queue =
-            if <Load>::is_heavy(bundle.bundle.weight()) { &mut self.heavy } else { &mut self.bundles };
-        queue.push_back((now_ms, bundle.id, bundle));
-    }
-
-    /// As many of its first bundles as one call takes, with their ids and their weight.
-    /// One heavy bundle goes ahead of the ordinary ones, so that those cannot keep it out for good.
-    fn take_batch(&mut self) -> (Vec<BundleId>, Vec<SignedBundle>, usize) {
-        let (mut ids, mut bundles, mut weight) = (Vec::new(), Vec::new(), 0);
-        let mut next = self.heavy.pop_front().or_else(|| self.bundles.pop_front());
-        while let Some((_, id, bundle)) = next {
-            weight += bundle.bundle.weight();
-            ids.push(id);
-            bundles.push(bundle.to_signed());
-            let queue = if self.bundles.is_empty() { &mut self.heavy } else { &mut self.bundles };
-            next = queue.pop_front_if(|(.., it)| weight + it.bundle.weight() <= Request::MAX_BATCH_WEIGHT);
-        }
-        (ids, bundles, weight)
-    }
-}
-
 impl Tracked {
+    fn queue(&self, outbox: &mut Outbox, bundle: Arc<CheckedBundle>, now_ms: u64) {
+        let is_old = now_ms >= self.old_from_ms && self.lane != Lane::Heavy;
+        outbox.lanes.push(if is_old { Lane::Backlog } else { self.lane }, self.old_from_ms, bundle);
+    }
+
     fn bit_of(&self, ledger: Name) -> u16 {
         1 << self.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers")
     }

@@ -35,8 +35,9 @@ fn the_backlogs_of_down_ledgers_take_only_a_part_of_a_healthy_ledgers_room() {
     for ledger in [hub, up] {
         staging.outboxes.entry(ledger).or_default().up_since_ms = Some(0);
     }
-    let sent_to_hub =
-        |staging: &Staging| staging.outboxes[&hub].bundles.len() + staging.outboxes[&hub].to_recall.len();
+    let sent_to_hub = |staging: &Staging| {
+        staging.outboxes[&hub].lanes.load().total() / 2 + staging.outboxes[&hub].to_recall.len()
+    };
 
     // Each bundle weighs 2.
     let share = Request::staged_share(&network) / 2;
@@ -61,10 +62,10 @@ fn heavy_bundle(network: &Network, ledgers: [Name; 2], salt: u64) -> Arc<Checked
 
 /// Saves copies of `bundle` under new ids for as long as `ledger` has room for them.
 fn fill(staging: &mut Staging, network: &Network, ledger: Name, bundle: &CheckedBundle) {
-    while staging.has_room(ledger, bundle.bundle.weight(), 0) {
+    while staging.has_room(ledger, bundle.bundle.weight(), Holding::default()) {
         let mut copy = bundle.clone();
         copy.id.0[24..].copy_from_slice(&(staging.tracked.len() as u64).to_be_bytes());
-        staging.track(network, &Arc::new(copy), 0, Way::Send);
+        staging.track(network, &Arc::new(copy), 0, Way::Send, None);
     }
 }
 
@@ -73,7 +74,7 @@ fn heavy_bundles_leave_room_for_ordinary_ones_in_the_backlog_of_a_down_ledger() 
     let (network, [hub, _, down, _], mut staging) = (network(), LEDGERS, Staging::default());
     staging.outboxes.entry(hub).or_default().up_since_ms = Some(0);
     fill(&mut staging, &network, down, &heavy_bundle(&network, [hub, down], 0));
-    assert!(staging.has_room(down, 4, 0));
+    assert!(staging.has_room(down, 4, Holding::default()));
 }
 
 #[test]
@@ -96,16 +97,50 @@ fn the_backlogs_of_six_down_ledgers_leave_room_in_the_builder_group() {
 }
 
 #[test]
-fn an_ordinary_bundle_does_not_wait_behind_heavy_ones_for_a_ledger_that_is_back() {
-    let (network, [hub, up, ..], mut staging) = (network(), LEDGERS, Staging::default());
-    for ledger in [hub, up] {
-        staging.outboxes.entry(ledger).or_default().up_since_ms = Some(0);
+fn a_stranger_who_fills_the_backlog_of_a_down_ledger_leaves_room_for_others() {
+    let (network, [hub, _, down, _], mut staging) = (network(), LEDGERS, Staging::default());
+    staging.outboxes.entry(hub).or_default().up_since_ms = Some(0);
+    let mut copy = CheckedBundle::clone(&bundle(&network, [hub, down], 0));
+    // From ever new connections.
+    let mut held = 0;
+    while staging.has_room(down, 2, Holding { flow: 0, party: held }) {
+        copy.id.0[24..28].copy_from_slice(&held.to_be_bytes());
+        staging.track(&network, &Arc::new(copy.clone()), 0, Way::Send, None);
+        held += 2;
     }
-    (1..1000)
-        .for_each(|salt| staging.track(&network, &heavy_bundle(&network, [hub, up], salt), 0, Way::Send));
-    assert_eq!([4, 16].map(|weight| staging.has_room(up, weight, 2000)), [true, false]);
+    assert!(held >= 199_000 && staging.has_room(down, 2, Holding { flow: 20_000, party: 40_000 }));
+}
 
+fn with_two_ledgers_up() -> Staging {
+    let mut staging = Staging::default();
+    LEDGERS[..2].iter().for_each(|&ledger| staging.outboxes.entry(ledger).or_default().up_since_ms = Some(0));
+    staging
+}
+
+#[test]
+fn an_ordinary_bundle_does_not_wait_behind_heavy_ones_for_a_ledger_that_is_back() {
+    let (network, [hub, up, ..], mut staging) = (network(), LEDGERS, with_two_ledgers_up());
+    for salt in 1..1000 {
+        staging.track(&network, &heavy_bundle(&network, [hub, up], salt), 0, Way::Send, None);
+    }
     let ordinary = bundle(&network, [hub, up], 0);
-    staging.track(&network, &ordinary, 2000, Way::Send);
-    assert!(staging.outboxes.get_mut(&up).unwrap().take_batch().0.contains(&ordinary.id));
+    staging.track(&network, &ordinary, 2000, Way::Send, None);
+    assert!(staging.outboxes.get_mut(&up).unwrap().lanes.take(2000).0.ids.contains(&ordinary.id));
+}
+
+#[test]
+fn a_new_bundle_waits_behind_little_of_a_backlog_or_of_a_busy_senders_burst() {
+    let (network, [hub, up, ..], mut staging) = (network(), LEDGERS, with_two_ledgers_up());
+    for salt in 0..10_000 {
+        staging.track(&network, &bundle(&network, [hub, up], salt), salt / 5000 * 3000, Way::Send, None);
+    }
+    let light = bundle(&network, [hub, up], 10_000);
+    staging.track(&network, &light, 3000, Way::Send, Some(Holding::default()));
+    assert_eq!([3000, 5000].map(|now_ms| staging.is_prompt(&light.id, now_ms)), [true, false]);
+
+    let lanes = &mut staging.outboxes.get_mut(&up).unwrap().lanes;
+    lanes.advance(3000);
+    let calls = [(); 4].map(|()| lanes.take(3000).0.ids);
+    assert_eq!(calls[0][0], light.id);
+    assert_eq!(calls.concat().len(), 1 + 5000 + 512, "the first 5,000 are a backlog by now");
 }

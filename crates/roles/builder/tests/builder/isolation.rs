@@ -1,7 +1,7 @@
 //! Bundles that one ledger keeps from landing must leave room for those that do not touch it.
 
 use sb_execution::{Range, View, kinds::Money};
-use sb_group::{Request, Response, Trouble};
+use sb_group::{Holding, Request, Response, Trouble};
 use sb_protocol::{Address, AsOf, Bundle, Name, Salt, SignedBundle, Step, Wallet};
 
 use crate::stage::{LEDGERS, Stage};
@@ -86,9 +86,7 @@ fn a_ledger_that_votes_late_on_links_of_6000_bundles_has_none_of_the_others_refu
     assert_eq!(refused_beside_a_late_voter(1), [0; 12]);
 }
 
-// Known issue: the busiest ledger of a link can have the others' bundles refused by voting late.
 #[test]
-#[should_panic(expected = "bundles of the other ledgers are refused")]
 fn the_busiest_ledger_of_a_link_has_none_of_the_others_refused_by_voting_late() {
     assert_eq!(refused_beside_a_late_voter(4200), [0; 12], "bundles of the other ledgers are refused");
 }
@@ -143,7 +141,7 @@ fn is_taken_after_a_flood(balance: u64, has_lender: bool) -> bool {
         // So each of the flood looks as if it were about to be paid for.
         lend_to(&mut stage, &Wallet::derive(0, "backlog", 0));
     }
-    save_backlog(&mut stage, [down, hub], 50_000);
+    save_backlog(&mut stage, [down, hub], 76_000);
     stage.wait_ms(2000);
     stage.save([down, hub]).is_ok()
 }
@@ -179,10 +177,20 @@ fn empty_keys_that_seem_to_pay_each_other_keep_only_so_much_of_a_backlog() {
 }
 
 /// Each of them is run alone, so the sender needs only the money for one.
-// Known issue: a stranger with a little money can fill the backlog of a ledger that is down.
+#[test]
+fn a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger() {
+    let ([down, hub, _], mut stage) = (LEDGERS, start_an_outage(3));
+    stage.sender = Some(Holding::default());
+    assert!(save_backlog(&mut stage, [down, hub], 40_000) < 40_000, "it has taken all that it can");
+    stage.wait_ms(2000);
+    stage.sender = Some(Holding::default());
+    assert!(stage.save_many([down, hub], 10_000).iter().all(Result::is_ok));
+}
+
+// Known issue: a stranger with a little money and many addresses can fill the backlog of a ledger that is down.
 #[test]
 #[should_panic(expected = "another sender's bundle is refused")]
-fn a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger() {
+fn a_key_with_a_little_money_and_many_addresses_does_not_fill_it_either() {
     assert!(is_taken_after_a_flood(3, false), "another sender's bundle is refused");
 }
 

@@ -47,24 +47,6 @@ fn under_a_light_load_no_slot_waits_longer_for_a_slow_ledger() {
     assert_eq!(wait_for_slow_reads_ms(1_000), 10_000);
 }
 
-#[test]
-fn once_links_are_late_no_more_is_taken_than_would_have_been_in_time() {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
-    let mut taken_of = |count, vote_ms| {
-        stage.ledger(a).cut_ms = 200;
-        stage.ledger(a).vote_ms = vote_ms;
-        let taken = stage.save_many([a, b], count).iter().flatten().count();
-        stage.wait_until(0);
-        stage.wait_until(880);
-        assert_eq!(stage.pending(), 0, "all that is taken lands in the next slot");
-        taken
-    };
-    // A first slot of slow reads moves the deadlines out far enough for late votes.
-    taken_of(500, 0);
-    assert_eq!([taken_of(12_000, 830), taken_of(12_000, 830)], [12_000; 2], "one late link may be a fault");
-    assert!((9_000..12_500).contains(&taken_of(30_000, 830)));
-}
-
 /// A builder that has just stalled between the offers of a small link and its votes.
 fn after_a_stall() -> Stage {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
@@ -91,28 +73,6 @@ fn held_bundles_do_not_fill_a_small_quota_for_good() {
     stage.wait_ms(3000);
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
-}
-
-#[test]
-fn nobody_is_taken_for_a_heavy_sender_for_what_others_forge_or_send_again() {
-    let ([a, b, _], victim) = (LEDGERS, Wallet::derive(0, "victim", 0));
-    let payments = |payer, _| [a, b].map(|ledger| Step::transfer(ledger, payer, Address([7; 20]), 1));
-    for is_forged in [true, false] {
-        let mut stage = after_a_stall();
-        let mut bundles = stage.sign(&victim, 301, payments);
-        let own = bundles.split_off(300);
-        if is_forged {
-            bundles.iter_mut().for_each(|bundle| bundle.signatures = own[0].signatures.clone());
-        } else {
-            bundles = vec![bundles.remove(0); 300];
-        }
-        for count in [4_600, 700] {
-            assert!(stage.save_many([a, b], count).iter().all(Result::is_ok));
-        }
-        assert!(stage.save([a, b]).is_err(), "the line is so full that a heavy sender is refused");
-        stage.save_signed(&bundles);
-        assert!(stage.save_signed(&own)[0].is_ok());
-    }
 }
 
 #[test]

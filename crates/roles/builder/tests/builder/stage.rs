@@ -7,7 +7,7 @@ use std::{
 
 use sb_builder::{Builder, BuilderConfig};
 use sb_execution::Rulebook;
-use sb_group::{Message, Request, Response, RoleState, SealCheck, WitnessMessage};
+use sb_group::{Holding, Message, Request, Response, RoleState, SealCheck, WitnessMessage};
 use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
@@ -69,6 +69,8 @@ pub(crate) struct Stage {
     /// What the gateway has been told of its calls to save.
     verdicts: Vec<Result<BundleId, Refusal>>,
     serial: u64,
+    /// If set, the gateway names this as what the sender has pending, and counts in what it sends.
+    pub(crate) sender: Option<Holding>,
 }
 
 impl Stage {
@@ -86,7 +88,8 @@ impl Stage {
         sb_replica::found(&*disk, &replica(&network)).unwrap();
         let builder = start_builder(&network, &disk, &mut machine);
         let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
-        let mut stage = Self { builder, machine, disk, network, ledgers, verdicts: Vec::new(), serial: 0 };
+        let mut stage =
+            Self { builder, machine, disk, network, ledgers, verdicts: Vec::new(), serial: 0, sender: None };
         stage.wait_ms(3500);
         stage
     }
@@ -253,13 +256,12 @@ impl Stage {
     pub(crate) fn save_signed(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
         for batch in bundles.chunks(Request::MAX_BATCH_WEIGHT / bundles[0].bundle.weight()) {
             self.serial += 1;
-            let request = Request::Save {
-                bundles: batch.to_vec(),
-                watch: false,
-                within_ms: Vec::new(),
-                senders: Vec::new(),
-            }
-            .into();
+            let senders = self.sender.map_or_else(Vec::new, |sender| vec![sender; batch.len()]);
+            let weight = (batch.len() * batch[0].bundle.weight()) as u32;
+            self.sender = self.sender.map(|it| Holding { flow: it.flow + weight, party: it.party + weight });
+            let request =
+                Request::Save { bundles: batch.to_vec(), watch: false, within_ms: Vec::new(), senders }
+                    .into();
             self.deliver(
                 NodeId::gateway(0),
                 &Message::Call { serial: self.serial, request, mark: None, shown: Vec::new() },

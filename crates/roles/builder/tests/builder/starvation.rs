@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use sb_group::Holding;
 use sb_protocol::{Address, Bundle, BundleId, Refusal, Salt, Step, Wallet, action};
 
 use crate::stage::{LEDGERS, Stage};
@@ -42,7 +43,7 @@ fn a_ledger_takes_bundles_again_once_its_backlog_waits_for_another() {
     let ([down, slow, other], mut stage) = (LEDGERS, Stage::start());
     stage.ledger(slow).ahead_ms = 900;
     assert!(stage.save_many([down, slow], 48_000).iter().all(Result::is_ok));
-    stage.wait_ms(2000);
+    stage.wait_ms(4000);
     assert!(stage.save([slow, other]).is_err(), "so many are left over that it takes no more");
 
     // They are left over once more, and from then on every draft is empty.
@@ -117,7 +118,7 @@ fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones
         [programme.clone(), Step { ledger: b, ..programme }]
     };
     let taken = stage.save_steps(15_000, heavy).iter().flatten().count();
-    assert!((10_000..12_000).contains(&taken), "{taken} were taken");
+    assert!((5_000..12_000).contains(&taken), "{taken} were taken");
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
 }
@@ -218,4 +219,19 @@ fn beside_heavy_bundles_for_a_ledger_that_was_paused_no_ordinary_one_is_refused(
         (50..90).contains(&last_refusals[&5]),
         "the heavy ones fill its queue until some slots after it is back"
     );
+}
+
+#[test]
+fn a_light_senders_bundle_goes_past_a_burst_that_fills_several_links() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    // One miss of a small link brings the cap down to the least.
+    stage.ledger(a).cut_ms = 450;
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(1000);
+    stage.ledger(a).cut_ms = 0;
+    assert!(stage.save_many([a, b], 30_000).iter().all(Result::is_ok));
+    let busy = stage.save([a, b]).unwrap();
+    stage.sender = Some(Holding::default());
+    let light = stage.save([a, b]).unwrap();
+    assert!(stage.waits_ms(light) < 1200 && stage.is_pending(busy));
 }

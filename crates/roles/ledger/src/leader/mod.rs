@@ -5,10 +5,10 @@ mod readers;
 mod slot;
 mod staging;
 
-use std::sync::Arc;
-
 use sb_execution::{Reading, Rulebook, failure_on};
-use sb_group::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Trouble, Verdicts};
+use sb_group::{
+    Admitted, Applicant, Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Rule, Trouble, Verdicts,
+};
 use sb_host::Point;
 use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, Hash, NodeId, Refusal, WaitingFor};
 use sb_replica::ProposalId;
@@ -62,8 +62,8 @@ impl Leader for LedgerLeader {
         }
     }
 
-    fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        self.admission.fits(bundle, cx.settings.policy.block_size().singles)
+    fn find_room(&mut self, cx: &Context, Applicant { bundle, .. }: Applicant) -> Result<(), Rule> {
+        self.admission.fits(bundle, cx.settings.policy.block_size().singles).then_some(()).ok_or(Rule::Space)
     }
 
     fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
@@ -75,14 +75,14 @@ impl Leader for LedgerLeader {
         if !cx.is_new(&single.id) || self.admission.has(&single.id) {
             return Ok(());
         }
-        if !self.has_room(cx, &single.bundle) {
+        if !self.admission.fits(&single.bundle, cx.settings.policy.block_size().singles) {
             return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
         }
         self.admission.take(single);
         Ok(())
     }
 
-    fn flush(&mut self, cx: &mut Context, _: &[Arc<CheckedBundle>]) {
+    fn flush(&mut self, cx: &mut Context, _: &[Admitted]) {
         self.admission.flush(self.slot.is_cutting());
         self.staging.flush(cx);
     }

@@ -1,110 +1,194 @@
-//! How much weight to take, so that what is taken lands in the next slot, and in good time.
+//! Which bundles a builder group takes: the rule of delay, for its whole line and for each ledger that is behind.
 //!
-//! One slow slot tells of a fault or a stall, and the line that it leaves soon drains. Only what
-//! goes on for slot after slot is overload.
+//! The line may be several links long, so a burst is queued. Light senders do not wait behind it, since a link
+//! has extra room for their bundles. So a line that is too long still takes as much of theirs as fits there.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
-use hashbrown::HashMap;
+use sb_group::{Applicant, Delay, Holding, forecast_ms};
 use sb_protocol::{Load, Name};
 
-/// A link of all the bundles taken in one slot should be decided within this much of the next.
-const DECIDED_BY_PERCENT: u64 = 80;
-const MIN_QUOTA: usize = 8192;
-const MAX_QUOTA: usize = 280_000;
-/// New bundles are refused for a ledger whose parts kept this much from landing in the last slot...
-const MAX_LEFT_OVER: usize = 48_000;
-/// ...or this much in each of the last [`STANDING_SLOTS`].
-const MAX_STANDING_LEFT_OVER: usize = 4096;
-const STANDING_SLOTS: usize = 3;
+/// A burst may wait for this many slots, beside the one in which it comes.
+const PATIENCE_SLOTS: u64 = 3;
+/// A connection with less weight than this pending is light.
+const LIGHT_SENDER_WEIGHT: u32 = 8192;
+/// A link has one part in this many more, for light senders.
+const LIGHT_PART: usize = 4;
+/// Less weight than this is never too much for a line, whatever its rate.
+const LEAST_LINE: usize = 4096;
 
+/// Whether a bundle of this `weight` from this `sender` may go past a backlog.
+pub(crate) fn is_light(sender: Option<Holding>, weight: usize) -> bool {
+    sender.is_some_and(|it| it.flow < LIGHT_SENDER_WEIGHT) && !<Load>::is_heavy(weight)
+}
+
+/// Whether a link or a candidate that has this `weight` and this `cap` is full for one more bundle.
+pub(crate) fn is_full(weight: usize, cap: usize, is_prompt: impl Fn() -> bool) -> bool {
+    weight >= cap && (weight >= cap + cap / LIGHT_PART || !is_prompt())
+}
+
+/// The whole line, as the slot sees it.
+#[derive(Clone, Copy)]
+pub(crate) struct LineState {
+    /// The weight that waits for a link.
+    pub(crate) in_line: usize,
+    /// The weight that one slot decides in time.
+    pub(crate) per_slot: usize,
+}
+
+/// The group's time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SlotTime {
+    pub(crate) slot: u64,
+    pub(crate) slot_ms: u64,
+    /// How far into that slot it is.
+    pub(crate) since_ms: u64,
+    pub(crate) uptime_ms: u64,
+}
+
+/// What one ledger has done with its bundles in a slot.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    /// The weight that has become final.
+    pub(crate) finished: usize,
+    /// The weight that it has yet to stage, or has declined to.
+    pub(crate) unstaged: Load,
+}
+
+#[derive(Default)]
 pub(crate) struct Admission {
-    /// How much may be in line for the next link.
-    quota: usize,
-    /// What has been taken in this slot.
+    line: Line,
+    ledgers: BTreeMap<Name, LedgerLine>,
+    /// Whether any of those is behind, which is rare.
+    is_any_behind: bool,
+    time: SlotTime,
+}
+
+#[derive(Default)]
+struct Line {
+    delay: Delay,
+    /// What has been taken in this slot, and how much of that from light senders.
     taken: Load,
-    /// If the last link was late, how much would have been in time.
-    would_have_fit: Option<usize>,
-    /// How much each ledger kept from landing, in this slot and in those before.
-    left_over: HashMap<Name, [Load; STANDING_SLOTS]>,
-    /// How many bundles each ledger has declined to stage in this slot, and so keeps from landing in the next.
-    declined: HashMap<Name, usize>,
+    taken_light: usize,
+}
+
+#[derive(Default)]
+struct LedgerLine {
+    line: Line,
+    /// The weight that it has kept from landing in this slot so far, and in the last.
+    left_over: Load,
+    was_left_over: Load,
+    /// The weight that became final in each of the last two slots.
+    finished: [usize; 2],
 }
 
 impl Admission {
-    pub(crate) fn new() -> Self {
-        Self {
-            quota: MAX_QUOTA,
-            taken: Load::default(),
-            would_have_fit: None,
-            left_over: HashMap::new(),
-            declined: HashMap::new(),
+    /// Whether [`Admission::end_slot`] is due.
+    pub(crate) fn is_new_slot(&self, time: SlotTime) -> bool {
+        self.time.slot != time.slot
+    }
+
+    /// Closes the counts of the last slot.
+    pub(crate) fn end_slot(&mut self, time: SlotTime, progress: impl Iterator<Item = (Name, Progress)>) {
+        self.line.end_slot();
+        for (name, Progress { finished, unstaged }) in progress {
+            let ledger = self.ledgers.entry(name).or_default();
+            ledger.line.end_slot();
+            ledger.finished = [finished, ledger.finished[0]];
+            let left_over = mem::take(&mut ledger.left_over);
+            ledger.was_left_over = if unstaged.total() > left_over.total() { unstaged } else { left_over };
+            // It has stood since that slot began.
+            ledger.line.delay.advance(time.uptime_ms.saturating_sub(time.slot_ms), ledger.is_behind());
         }
+        self.is_any_behind = self.ledgers.values().any(LedgerLine::is_behind);
     }
 
-    /// Takes a bundle of this `weight`, unless it is heavy and such bundles have had their share of this slot.
-    /// That is before they are checked, or a burst of them would make the line look full to ordinary ones.
-    pub(crate) fn take(&mut self, weight: usize) -> bool {
-        let is_taken = !self.taken.is_too_heavy(weight, self.quota);
-        if is_taken {
-            self.taken.insert(weight);
+    pub(crate) fn advance(&mut self, time: SlotTime, LineState { in_line, per_slot }: LineState) {
+        self.time = time;
+        let delay = &mut self.line.delay;
+        delay.advance(time.uptime_ms, delay.is_overloaded() || in_line > per_slot / 2);
+        for ledger in self.ledgers.values_mut().filter(|it| self.is_any_behind && it.is_behind()) {
+            ledger.line.delay.advance(time.uptime_ms, true);
         }
-        is_taken
-    }
-
-    /// With so much `in_line`, and a `cap` on the next link.
-    pub(crate) fn fullness_percent(&self, in_line: usize, cap: usize) -> u64 {
-        // Faults shrink the cap too, so some may be beyond it while nothing tells of overload.
-        let cap = if self.quota < MAX_QUOTA { cap } else { cap * 3 / 2 };
-        (in_line * 100 / self.quota.min(cap)) as u64
-    }
-
-    pub(crate) fn has_room(&self, ledger: Name, weight: usize) -> bool {
-        let slots = self.left_over.get(&ledger).copied().unwrap_or_default().map(|load| load.against(weight));
-        slots[0] < MAX_LEFT_OVER && slots.iter().any(|&left| left < MAX_STANDING_LEFT_OVER)
-    }
-
-    pub(crate) fn begin_slot(&mut self) {
-        self.taken = Load::default();
-        for slots in self.left_over.values_mut() {
-            slots.rotate_right(1);
-            slots[0] = Load::default();
-        }
-        mem::take(&mut self.declined)
-            .into_iter()
-            .for_each(|(ledger, count)| self.left_over(ledger, Load::ordinary(count)));
-    }
-
-    pub(crate) fn declined(&mut self, ledger: Name, bundles: usize) {
-        *self.declined.entry(ledger).or_default() += bundles;
     }
 
     /// `ledger` has kept these `parts` from landing in this slot.
     pub(crate) fn left_over(&mut self, ledger: Name, parts: Load) {
-        let [now, ..] = self.left_over.entry(ledger).or_default();
-        *now = *now + parts;
+        let left_over = &mut self.ledgers.entry(ledger).or_default().left_over;
+        *left_over = *left_over + parts;
     }
 
-    /// A slot was read in time, and has no link. Only links would otherwise raise the quota, and
-    /// bundles that cannot land yet may keep out all those that can.
-    pub(crate) fn had_nothing_to_link(&mut self) {
-        (self.quota, self.would_have_fit) = ((self.quota * 3 / 2).min(MAX_QUOTA), None);
+    /// The weight that waits because of `ledger`, though it is up.
+    pub(crate) fn waiting_for(&self, ledger: Name) -> usize {
+        let ledger = self.is_any_behind.then(|| self.ledgers.get(&ledger)).flatten();
+        ledger.filter(|it| it.is_behind()).map_or(0, |it| it.was_left_over.total() + it.line.taken.total())
     }
 
-    /// A link of this `weight` had all its votes when `percent` of its slot had passed, and so much
-    /// was `in_line` then.
-    pub(crate) fn decided(&mut self, weight: usize, percent: u64, in_line: usize) {
-        let would_fit = weight * DECIDED_BY_PERCENT as usize / percent.max(1) as usize;
-        let is_late = percent > DECIDED_BY_PERCENT;
-        let quota = match self.would_have_fit {
-            Some(before) if is_late => self.quota.min(would_fit.max(before)),
-            None if is_late => self.quota.min(2 * would_fit),
-            // While the line is long, only a link that large shows room for more.
-            _ if in_line >= self.quota / 2 => would_fit.clamp(self.quota, self.quota * 3 / 2),
-            _ => self.quota * 3 / 2,
-        };
-        self.quota = quota.clamp(MIN_QUOTA, MAX_QUOTA);
-        self.would_have_fit = is_late.then_some(would_fit);
+    /// Takes a bundle unless it would wait too long. That is before it is checked, so that no work is spent on it.
+    pub(crate) fn take(&mut self, applicant: Applicant, state: LineState) -> bool {
+        let Applicant { bundle, sender, saving } = applicant;
+        let (weight, time) = (bundle.weight(), self.time);
+        let is_light = is_light(sender, weight);
+        // Keys and connections are free, so heavy bundles together get only a share of each slot.
+        if self.line.taken.is_too_heavy(weight, state.per_slot) {
+            return false;
+        }
+        if !self.line.has_time(LineState { in_line: state.in_line + saving, ..state }, is_light, time) {
+            return false;
+        }
+        if self.is_any_behind {
+            let is_its = |name: Name| bundle.steps.iter().any(|step| step.ledger == name);
+            let behind = self.ledgers.iter_mut().filter(|(name, it)| it.is_behind() && is_its(**name));
+            let mut behind: Vec<_> = behind.collect();
+            if !behind.iter_mut().all(|(_, it)| it.has_time(weight, is_light, time)) {
+                return false;
+            }
+            behind.into_iter().for_each(|(&name, it)| it.line.take(bundle.weight_on(name), is_light));
+        }
+        self.line.take(weight, is_light);
+        true
+    }
+}
+
+impl Line {
+    fn end_slot(&mut self) {
+        (self.taken, self.taken_light) = (Load::default(), 0);
+    }
+
+    /// Counts a refusal if it has none.
+    fn has_time(
+        &mut self,
+        LineState { in_line, per_slot }: LineState,
+        is_light: bool,
+        time: SlotTime,
+    ) -> bool {
+        // The line shrinks by a link at once. Counting that as it is earned spreads the intake over the slot.
+        let earned = per_slot * time.since_ms as usize / time.slot_ms.max(1) as usize;
+        let wait_ms = forecast_ms(in_line.saturating_sub(earned + LEAST_LINE), per_slot, time.slot_ms);
+        let has_time = !self.delay.is_too_long(wait_ms, PATIENCE_SLOTS * time.slot_ms)
+            || (is_light && self.taken_light < (per_slot / LIGHT_PART).max(LEAST_LINE));
+        if !has_time {
+            self.delay.count(false);
+        }
+        has_time
+    }
+
+    fn take(&mut self, weight: usize, is_light: bool) {
+        self.delay.count(true);
+        self.taken.insert(weight);
+        self.taken_light += if is_light { weight } else { 0 };
+    }
+}
+
+impl LedgerLine {
+    fn is_behind(&self) -> bool {
+        self.was_left_over.total() >= LEAST_LINE
+    }
+
+    fn has_time(&mut self, weight: usize, is_light: bool, time: SlotTime) -> bool {
+        let in_line = (self.was_left_over + self.line.taken).against(weight);
+        let per_slot = self.finished[0].max(self.finished[1]);
+        self.line.has_time(LineState { in_line, per_slot }, is_light, time)
     }
 }
 

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::deferrals::{Account, credited};
 use crate::leader::{
     Context,
-    overload::{caps::Caps, held::Held},
+    overload::{admission::is_full, caps::Caps, held::Held},
     staging::Staging,
 };
 
@@ -102,6 +102,7 @@ impl Draft {
                 self.awaited.extend(credited(&bundle.bundle));
             }
             let places = places.filter(|_| !staging.is_overdue(&bundle.id, now_ms, cx.network.slot_ms));
+            let is_prompt = || staging.is_prompt(&bundle.id, now_ms);
             match (held.is_retried(&bundle.id), places) {
                 (true, Some(places)) => self.add(turn, bundle, &places),
                 (true, None) => {}
@@ -110,9 +111,9 @@ impl Draft {
                 {
                     self.passed_over += weight
                 }
-                // The link is full. None behind this one may get in either.
-                (false, Some(_)) if self.weight >= caps.link => {}
-                (false, Some(places)) if self.take_room(&bundle.bundle, &places) => {
+                // The link is full. Only prompt bundles behind this one may get in.
+                (false, Some(_)) if is_full(self.weight, caps.link, is_prompt) => {}
+                (false, Some(places)) if self.take_room(&bundle.bundle, &places, is_prompt) => {
                     self.add(turn, bundle, &places)
                 }
                 (false, _) => self.passed_over += weight,
@@ -162,11 +163,12 @@ impl Draft {
     }
 
     /// Counts the bundle against the caps, unless one of its ledgers' candidates is full.
-    fn take_room(&mut self, bundle: &Bundle, places: &[u16]) -> bool {
+    fn take_room(&mut self, bundle: &Bundle, places: &[u16], is_prompt: impl Fn() -> bool) -> bool {
         let places = || places.iter().map(|&place| usize::from(place));
-        let is_full =
-            |read_set: &ReadSet| read_set.load.against(bundle.weight_on(read_set.ledger)) >= read_set.cap;
-        if let Some(full) = places().find(|&at| is_full(&self.read_sets[at])) {
+        let has_no_room = |read_set: &ReadSet| {
+            is_full(read_set.load.against(bundle.weight_on(read_set.ledger)), read_set.cap, &is_prompt)
+        };
+        if let Some(full) = places().find(|&at| has_no_room(&self.read_sets[at])) {
             let ReadSet { left_over, ledger, .. } = &mut self.read_sets[full];
             left_over.insert(bundle.weight_on(*ledger));
             return false;

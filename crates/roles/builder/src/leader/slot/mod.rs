@@ -80,8 +80,6 @@ pub(crate) struct Slot {
     pub(crate) held: Held,
     pub(crate) deferrals: Deferrals,
     extension: DeadlineExtension,
-    /// Whether a ledger has missed this slot's link.
-    was_missed: bool,
     /// For how long the link waited for one last vote, of a ledger that had less to do than another.
     /// That is the ledger's slowness and not the link's size, so it must not shrink the links of the others.
     straggled_ms: u64,
@@ -111,10 +109,9 @@ impl Slot {
             held: Held::default(),
             deferrals: Deferrals::default(),
             extension: DeadlineExtension::default(),
-            was_missed: false,
             straggled_ms: 0,
             passed_over: 0,
-            admission: Admission::new(),
+            admission: Admission::default(),
             liveness: Liveness::new(cx),
             caps: Caps::default(),
             next: Draft::default(),
@@ -122,13 +119,13 @@ impl Slot {
         }
     }
 
-    /// How much of the next link is spoken for, with the weight that is still `saving`.
-    pub(crate) fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
-        self.admission.fullness_percent(self.in_line(cx) + saving, self.caps.link)
+    /// The weight that one slot decides in time.
+    pub(crate) fn per_slot(&self) -> usize {
+        self.caps.link
     }
 
     /// The weight in line for the next link.
-    fn in_line(&self, cx: &Context) -> usize {
+    pub(crate) fn in_line(&self, cx: &Context) -> usize {
         let is_forming = self.reading.is_some() || self.opening;
         let in_link = if is_forming { self.weight } else { cx.core().linked_weight() };
         cx.core().weight().saturating_sub(in_link + self.passed_over + self.held.weight())
@@ -139,18 +136,10 @@ impl Slot {
         self.next = Draft::default();
     }
 
-    pub(crate) fn missed(&mut self) {
-        self.was_missed = true;
-    }
-
     pub(crate) fn decided(&mut self, cx: &mut Context, slot: u64) {
         let decided_ms = cx.since_ms(slot);
         let percent = decided_ms.saturating_sub(mem::take(&mut self.straggled_ms)) * 100 / cx.network.slot_ms;
         self.caps.decided(self.weight, percent);
-        // A link that one ledger held up, or that another leader opened, says nothing of what fits.
-        if !mem::take(&mut self.was_missed) && !self.bundles.is_empty() {
-            self.admission.decided(self.weight, percent, self.in_line(cx));
-        }
         if self.next.read_sets.iter().any(|read_set| read_set.left_over.total() > 0) {
             // The votes have raised the ledgers' caps.
             self.next = Draft::default();
@@ -243,7 +232,6 @@ impl Slot {
         let may_begin = cx.core().may_open() && since_ms < read_ms.min(timing.grace_ms).max(last_moment_ms);
         if may_begin && (is_drafted || since_ms >= last_moment_ms) {
             let draft = mem::take(&mut self.next);
-            self.admission.begin_slot();
             draft
                 .read_sets
                 .iter()
@@ -360,9 +348,6 @@ impl Slot {
         } else {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
             self.caps.decided(self.weight, cx.since_ms(slot) * 100 / cx.network.slot_ms);
-            if read_ms < self.timing.read_ms {
-                self.admission.had_nothing_to_link();
-            }
         }
         if cx.network.has_time_to_confirm_bases() {
             self.failures.fail(cx, ledgers, failed);

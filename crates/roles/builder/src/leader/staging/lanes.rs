@@ -1,0 +1,104 @@
+//! The bundles that wait to be sent to one ledger, in lanes that share each call equally.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use sb_group::{Request, Window, WindowSize};
+use sb_protocol::{BundleId, CheckedBundle, Load};
+
+/// A ledger checks what it is sent in order, so it gets only this much of a backlog at a time.
+const BACKLOG_WINDOW: WindowSize = WindowSize { queue_ms: 100, least: 1024 };
+
+/// No bundle waits behind those of another lane.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// New bundles of senders who have little pending.
+    Light,
+    /// Other senders' new bundles.
+    Bulk,
+    Heavy,
+    /// Bundles that have waited for slots already, as after an outage.
+    Backlog,
+}
+
+/// A bundle, with the uptime from which it is part of the backlog.
+type Queued = (u64, Arc<CheckedBundle>);
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    lanes: [VecDeque<Queued>; 4],
+    /// The weight in all of them.
+    load: Load,
+    /// The weight that has been sent, and not yet answered for.
+    in_flight: usize,
+    backlog_window: Window,
+}
+
+/// What one call to stage has carried.
+pub(crate) struct Shipment {
+    pub(super) ids: Vec<BundleId>,
+    weight: usize,
+    backlog_weight: usize,
+    sent_ms: u64,
+    had_no_queue: bool,
+}
+
+impl Lanes {
+    pub(super) fn load(&self) -> Load {
+        self.load
+    }
+
+    pub(super) fn push(&mut self, lane: Lane, old_from_ms: u64, bundle: Arc<CheckedBundle>) {
+        self.load.insert(bundle.bundle.weight());
+        self.lanes[lane as usize].push_back((old_from_ms, bundle));
+    }
+
+    pub(super) fn retain(&mut self, is_wanted: impl Fn(&BundleId) -> bool) {
+        self.lanes.iter_mut().for_each(|lane| lane.retain(|(_, bundle)| is_wanted(&bundle.id)));
+        self.load = self.lanes.iter().flatten().map(|(_, it)| it.bundle.weight()).collect();
+    }
+
+    /// Moves what has grown old to the backlog.
+    pub(super) fn advance(&mut self, now_ms: u64) {
+        self.backlog_window.advance(now_ms);
+        let [light, bulk, _, backlog] = &mut self.lanes;
+        for lane in [light, bulk] {
+            backlog.extend(std::iter::from_fn(|| lane.pop_front_if(|&mut (from_ms, _)| from_ms <= now_ms)));
+        }
+    }
+
+    /// Whether the ledger may be sent another call.
+    pub(super) fn has_room(&self) -> bool {
+        self.in_flight < Request::MAX_STAGING_WEIGHT
+    }
+
+    /// As many as one call takes, which may be none.
+    pub(super) fn take(&mut self, now_ms: u64) -> (Shipment, Vec<Arc<CheckedBundle>>) {
+        let (mut taken, mut weight, mut bundles) = ([0; 4], 0, Vec::new());
+        let backlog = Lane::Backlog as usize;
+        loop {
+            let may_give = |&lane: &usize| {
+                !self.lanes[lane].is_empty()
+                    && (lane != backlog || self.backlog_window.has_room(BACKLOG_WINDOW))
+            };
+            let Some(lane) = (0..taken.len()).filter(may_give).min_by_key(|&lane| taken[lane]) else { break };
+            let more = self.lanes[lane][0].1.bundle.weight();
+            if weight + more > Request::MAX_BATCH_WEIGHT {
+                break;
+            }
+            bundles.extend(self.lanes[lane].pop_front().map(|(_, bundle)| bundle));
+            self.load.remove(more);
+            self.backlog_window.add(if lane == backlog { more } else { 0 });
+            (taken[lane], weight) = (taken[lane] + more, weight + more);
+        }
+        let had_no_queue = self.in_flight + weight <= 2 * BACKLOG_WINDOW.least;
+        self.in_flight += weight;
+        let ids = bundles.iter().map(|bundle| bundle.id).collect();
+        (Shipment { ids, weight, backlog_weight: taken[backlog], sent_ms: now_ms, had_no_queue }, bundles)
+    }
+
+    pub(super) fn answered(&mut self, shipment: &Shipment, now_ms: u64) {
+        self.in_flight -= shipment.weight;
+        self.backlog_window.remove(shipment.backlog_weight, shipment.backlog_weight);
+        self.backlog_window.time(now_ms - shipment.sent_ms, shipment.had_no_queue);
+    }
+}
