@@ -126,7 +126,7 @@ impl Leader for LedgerLeader {
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }
-            LedgerEvent::Held => return cx.host.reach(Point::AfterHold),
+            LedgerEvent::Held => return self.slot.was_held(cx, proposal_id),
             LedgerEvent::Other => return,
             LedgerEvent::Sealed => self.slot.was_sealed(cx),
             // What was logged may not be what was sent, so this is no verdict on the caller.

@@ -168,7 +168,6 @@ fn a_credit_lasts_from_batch_to_batch_and_is_lent_once_whenever_the_power_is_cut
         offering.read(&mut net);
         for place in 0..2 {
             offering.offer(&mut net, place..place + 1, false);
-            net.wait_ms(20);
             if is_restarted {
                 net.restart(CASH);
             }

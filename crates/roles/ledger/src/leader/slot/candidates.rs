@@ -38,6 +38,8 @@ impl Offer {
 pub(super) enum Taken {
     /// The candidate has so many places, and may get more.
     Covers(u32),
+    /// The same, and this offer has brought the last of them.
+    Queued(u32),
     AwaitsSeal,
 }
 
@@ -122,12 +124,17 @@ impl Candidates {
         candidate.progress.has_ended = offer.last;
         // A candidate with no parts gets a vote too, so it needs a batch.
         let is_empty_candidate = offer.last && candidate.covers == 0;
-        if offer.end() > candidate.covers || is_empty_candidate {
+        let is_new = offer.end() > candidate.covers || is_empty_candidate;
+        if is_new {
             offer.parts.drain(..known as usize);
             (offer.first, candidate.covers) = (candidate.covers, candidate.covers + offer.parts.len() as u32);
             candidate.queued.push(offer);
         }
-        if candidate.progress.has_ended { Taken::AwaitsSeal } else { Taken::Covers(candidate.covers) }
+        match (candidate.progress.has_ended, is_new) {
+            (true, _) => Taken::AwaitsSeal,
+            (false, true) => Taken::Queued(candidate.covers),
+            (false, false) => Taken::Covers(candidate.covers),
+        }
     }
 
     /// The batches to hold now, while the block waits for more. It `expects` offers from some groups that have made none.

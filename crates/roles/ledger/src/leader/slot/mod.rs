@@ -19,6 +19,7 @@ use sb_execution::{Key, Reading};
 use sb_group::{Call, Response};
 use sb_host::Point;
 use sb_protocol::{Base, Name, NodeId, sabotage::Bug};
+use sb_replica::ProposalId;
 
 pub(super) use self::candidates::Offer;
 use self::{
@@ -27,7 +28,7 @@ use self::{
     grace::Grace,
 };
 use super::Context;
-use crate::LedgerCommand;
+use crate::{Batch, LedgerCommand};
 
 /// The most reads of one builder group that wait for a cut. They may be attempts at the same call, and
 /// the first answer to any of them ends it.
@@ -58,12 +59,21 @@ struct Voter {
     end: u32,
 }
 
+/// An offer whose batch is new. Its builder times its next batches by the answer, so that waits until this one has run.
+struct Holder {
+    voter: Voter,
+    covers: u32,
+    /// The entry that holds it, from the end of the turn in which it came.
+    entry: Option<ProposalId>,
+}
+
 pub(super) struct Slot {
     phase: Phase,
     cadence: Cadence,
     grace: Grace,
     /// The reads of a base that is yet to be cut, by builder group.
     early_reads: BTreeMap<Name, VecDeque<Read>>,
+    holders: Vec<Holder>,
     voters: Vec<Voter>,
 }
 
@@ -84,6 +94,7 @@ impl Slot {
             cadence: Cadence::new(cx),
             grace: Grace::new(cx),
             early_reads: BTreeMap::new(),
+            holders: Vec::new(),
             voters: Vec::new(),
         }
     }
@@ -164,6 +175,7 @@ impl Slot {
         };
         match taken {
             Taken::Covers(covers) => cx.answer(call, Response::Held { covers }),
+            Taken::Queued(covers) => self.holders.push(Holder { voter, covers, entry: None }),
             Taken::AwaitsSeal => self.voters.push(voter),
         }
     }
@@ -176,6 +188,27 @@ impl Slot {
         for read in mem::take(&mut self.early_reads).into_values().flatten() {
             self.show_base(cx, read);
         }
+    }
+
+    pub(super) fn was_held(&mut self, cx: &mut Context, entry: Option<ProposalId>) {
+        cx.host.reach(Point::AfterHold);
+        self.answer_holders(cx, entry);
+    }
+
+    fn answer_holders(&mut self, cx: &mut Context, entry: Option<ProposalId>) {
+        for Holder { voter, covers, .. } in self.holders.extract_if(.., |it| it.entry == entry) {
+            cx.answer(voter.call, Response::Held { covers });
+        }
+    }
+
+    fn hold(&mut self, cx: &mut Context, height: u64, batches: Vec<Batch>) {
+        if let Some(group) = batches.last().map(|batch| batch.group) {
+            let entry = cx.propose(LedgerCommand::Hold { height, batches });
+            let holders = self.holders.iter_mut().filter(|it| it.voter.call.from.group == group);
+            holders.for_each(|holder| holder.entry = holder.entry.or(entry));
+        }
+        // The others' batches wait for their turn, which may not come before the seal.
+        self.answer_holders(cx, None);
     }
 
     pub(super) fn was_sealed(&mut self, cx: &mut Context) {
@@ -203,13 +236,12 @@ impl Slot {
                 let timing = cx.network.timing();
                 let batches =
                     candidates.ready(cx, |group| self.grace.expects(group, slot, start_ms, &timing));
-                if !batches.is_empty() {
-                    cx.propose(LedgerCommand::Hold { height, batches });
-                }
+                self.hold(cx, height, batches);
                 return due_ms as u64;
             }
             let batches = candidates.rest(cx);
             cx.propose(LedgerCommand::Seal { height, batches });
+            self.voters.extend(self.holders.drain(..).map(|holder| holder.voter));
             self.grace.forget(|it| it == slot);
             self.phase = Phase::Closed { height };
         }
