@@ -37,6 +37,12 @@ pub struct NodeConfig {
     /// Lets our own vector code check users' signatures, if the processor can run it.
     #[serde(default)]
     pub vector_signatures: bool,
+    // Gain: bundles wait no longer in the slot in which the load steps up. Off because a failover then has less of the
+    // slot left, and headers, singles' receipts and reads of held keys come that much later under any load. Turn it on
+    // shortly before a sale whose start you know. Journal: journal/the-new-slot.md.
+    /// How far into a slot a builder takes bundles for that slot at least. With 0 that follows the load alone.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub min_close_ms: u64,
     /// The interfaces on which it listens. The ports are in the network file.
     #[serde(default)]
     pub listen: Listen,
@@ -51,6 +57,10 @@ pub struct NodeConfig {
     // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
     /// Makes it a lab node, which starts with these fault switches and lets an operator set others.
     pub lab: Option<Switches>,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 fn default_data() -> PathBuf {

@@ -160,6 +160,7 @@ impl OperatorFolder {
             genesis: is_replica.then(|| shared.join(GENESIS)),
             data: DATA.into(),
             vector_signatures: false,
+            min_close_ms: 0,
             listen: Listen::default(),
             policy: toml::Table::new(),
             rpc: RpcConfig::default(),

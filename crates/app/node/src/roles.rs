@@ -87,7 +87,8 @@ impl Node {
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (replica, key) = (self.replica_config()?, self.group_key(key)?);
         let seal_check = self.file.seal_check_for(self.config.id.group);
-        let config = BuilderConfig { replica, file: self.configuration(), seal_check, key, rulebook };
+        let (file, min_close_ms) = (self.configuration(), self.config.min_close_ms);
+        let config = BuilderConfig { replica, file, seal_check, key, rulebook, min_close_ms };
         self.run(|host, _| Ok(sb_builder::start(config, self.disk(), host)?))
     }
 

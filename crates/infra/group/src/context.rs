@@ -40,6 +40,11 @@ pub trait Leader: Sized {
     /// The moment to write to the log whatever has gathered: these `bundles` are being saved.
     fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Admitted]);
 
+    /// How long it is until the next moment by which what has gathered should be in the log.
+    fn until_due_ms(&self, cx: &Context<Self>) -> u64 {
+        cx.until_next_slot_ms()
+    }
+
     /// Whether the role itself has gathered something for [`Leader::flush`].
     fn has_gathered(&self) -> bool;
 

@@ -300,6 +300,7 @@ impl<L: Leader> Leadership<L> {
         if let Some(event) = applied.event {
             self.role.applied(cx, event, proposal_id);
         }
+        cx.resources.responder.notify(cx.replica.applied_index(), &applied.told);
         cx.resources.responder.notify(cx.replica.applied_index(), &applied.outcomes);
         for (id, status) in &applied.outcomes {
             tracing::debug!(target: BUNDLE_LOG, %id, ?status, "final");
@@ -383,7 +384,9 @@ impl<L: Leader> Leadership<L> {
     ) {
         let mut known = Vec::with_capacity(ids.len());
         for id in &ids {
-            if cx.core().pending(id).is_some() {
+            if let Some(status) = cx.core().told(id) {
+                known.push(Some(status));
+            } else if cx.core().pending(id).is_some() {
                 known.push(Some(Status::Pending(self.role.waiting_for(cx, id))));
                 if watch {
                     cx.resources.responder.watch(call.from, *id);
@@ -470,10 +473,9 @@ impl<L: Leader> Leadership<L> {
         if self.gathered.calls.is_empty() && !self.role.has_gathered() {
             return u64::MAX;
         }
-        let slot_ms = cx.network.slot_ms;
-        // What must still cross the network before the slot ends has to start that much earlier.
-        let until_slot_ms = (slot_ms - cx.slot_time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
-        let due_ms = self.flushed_ms + gather_ms(cx.network, until_slot_ms);
+        // What must still cross the network before it is due has to start that much earlier.
+        let until_due_ms = self.role.until_due_ms(cx).saturating_sub(3 * cx.network.delay_ms);
+        let due_ms = self.flushed_ms + gather_ms(cx.network, until_due_ms);
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
             return due_ms;

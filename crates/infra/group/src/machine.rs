@@ -40,8 +40,13 @@ pub trait RoleState: Sized + Send + 'static {
         Ok(())
     }
 
-    /// The bundle `id`, if it was saved and is not final.
+    /// The bundle `id`, if it was saved and its final status is not stored.
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
+
+    /// The final status of such a bundle, if it has been [told](Change::tell) already.
+    fn told(&self, _id: &BundleId) -> Option<Status> {
+        None
+    }
 
     /// Takes a bundle that is new and has not expired.
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change);
@@ -123,6 +128,7 @@ pub struct Change<'a> {
     digest: &'a mut u32,
     bounds: TimeBounds,
     outcomes: Vec<(BundleId, Status)>,
+    told: Vec<(BundleId, Status)>,
 }
 
 impl<'a> Change<'a> {
@@ -138,6 +144,12 @@ impl<'a> Change<'a> {
         if self.statuses.is_retired(&id) {
             self.keep_status(id);
         }
+    }
+
+    /// Tells a pending bundle's final status, which a later command will [store](Self::finish).
+    /// Until then [`RoleState::told`] must give it.
+    pub fn tell(&mut self, id: BundleId, status: Status) {
+        self.told.push((id, status));
     }
 
     /// Counts the retention of the final status of `id` from now, since it could not be told before.
@@ -200,8 +212,10 @@ impl<'a> Change<'a> {
 
 /// What applying a command tells the leader.
 pub struct Applied<E> {
-    /// The bundles that became final.
+    /// The bundles whose final statuses were stored.
     pub outcomes: Vec<(BundleId, Status)>,
+    /// Those that became final, and will be among the `outcomes` of a later command.
+    pub told: Vec<(BundleId, Status)>,
     /// For one of the role's own commands, the role's event.
     pub event: Option<E>,
     /// Whether this is the quiet moment of the slot, at which to checkpoint.
@@ -285,10 +299,11 @@ impl<C: RoleState> GroupMachine<C> {
             self.witness.extend(std::mem::take(marks));
         }
         let Self { core, statuses, running, digest, .. } = self;
-        let (bounds, outcomes) = Default::default();
+        let (bounds, outcomes, told) = Default::default();
         let configuration = self.configuration.clone();
         let network = configuration.as_ref().map(|it| &*it.network);
-        let mut change = Change { time_ms, store, network, statuses, running, digest, bounds, outcomes };
+        let mut change =
+            Change { time_ms, store, network, statuses, running, digest, bounds, outcomes, told };
         let (mut event, mut tidied) = (None, false);
         match command {
             Command::Save(bundles) => {
@@ -347,7 +362,7 @@ impl<C: RoleState> GroupMachine<C> {
                 event = Some(core.apply(&mut change, command))
             }
         }
-        Applied { outcomes: change.outcomes, event, tidied }
+        Applied { outcomes: change.outcomes, told: change.told, event, tidied }
     }
 }
 

@@ -551,10 +551,11 @@ impl<L: Leader> Server<L> {
         let state = self.replica.machine().filter(|_| has_all && self.replica.standing() == Standing::Good);
         let Some(((machine, _), network)) = state.zip(self.network()) else { return };
         let own = ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| network.home(id) == Some(self.group));
-        let outcomes: Vec<_> = own
-            .filter(|id| machine.core.pending(id).is_none())
-            .filter_map(|&id| Some((id, machine.statuses.in_memory(&id).filter(|it| it.is_ending())?)))
-            .collect();
+        let ending = |id| match machine.core.pending(id) {
+            Some(_) => machine.core.told(id),
+            None => machine.statuses.in_memory(id).filter(|it| it.is_ending()),
+        };
+        let outcomes: Vec<_> = own.filter_map(|id| Some((*id, ending(id)?))).collect();
         if !outcomes.is_empty() && self.unconfirmed_polls.len() < MAX_UNCONFIRMED_POLLS {
             let index = self.replica.applied_index();
             self.unconfirmed_polls.push_back(UnconfirmedPoll { index, gateway, outcomes });

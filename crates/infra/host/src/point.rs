@@ -32,6 +32,8 @@ points! {
     AfterRead = "after_read",
     /// A builder's link is in its log, and none of it has been offered.
     AfterOpen = "after_open",
+    /// A later batch of a builder's link is in its log, and has not been offered.
+    AfterBatch = "after_batch",
     /// A builder has handed out half of a link's candidates.
     MidOffer = "mid_offer",
     /// A ledger's leader has applied a batch, and its block is not yet sealed.
@@ -40,6 +42,10 @@ points! {
     AfterSeal = "after_seal",
     /// A ledger has sent its vote.
     AfterVote = "after_vote",
+    /// A builder has had a vote that covers less than its candidate.
+    ShortVote = "short_vote",
+    /// A builder has told the outcomes of a link, and has yet to log their bookkeeping.
+    AfterTell = "after_tell",
     /// A builder's link is wholly decided, and its last certificates have not been sent.
     AfterDecide = "after_decide",
     /// A ledger has applied a certificate.

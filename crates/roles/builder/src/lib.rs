@@ -3,18 +3,18 @@
 //! | step | when | what the log gets |
 //! | --- | --- | --- |
 //! | save | as bundles come. They are *staged* at once: sent ahead to their ledgers | the bundles |
-//! | read | at the slot's start: each ledger's keys, at its base | |
-//! | simulate | when the ledgers have answered, or time is up | the bundles that surely fail |
-//! | open | straight after | the link |
-//! | offer | once the link is in the log | |
-//! | decide | as each vote comes, and at the deadline for those that do not | the vote. Applying it decides every bundle that it completes or vetoes |
+//! | read | as each batch begins, the first at the slot's start: the ledgers' keys that are new, at their bases | |
+//! | simulate | when the ledgers have answered, or time is up | the batch, and of the first the bundles that surely fail |
+//! | offer | once the batch is confirmed. The last one asks for the votes | |
+//! | decide | when the votes have come, and at the deadline for those that do not | the votes. Applying them decides every bundle that they complete or veto |
+//! | book | once the outcomes have been told | the word to store their statuses, and sign the certificates |
 //!
 //! Certificates are made from the log whenever a ledger lacks one. [`BuilderState`] is the replicated
 //! state; [`BuilderLeader`] drives the slot, and a new one simply carries on from the log.
 //!
 //! # What is persisted
 //!
-//! Decided links, in a record log; and in each checkpoint's head the pending bundles, the open link,
+//! Decided links, in a record log; and in each checkpoint's head the pending bundles, the open link with what is unbooked of it,
 //! the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
 
 mod leader;
@@ -23,7 +23,7 @@ mod state;
 
 use std::sync::Arc;
 
-pub use leader::BuilderLeader;
+pub use leader::{BuilderLeader, BuilderSettings};
 pub use link::{CheckedVote, Link, Offer};
 use sb_execution::Rulebook;
 use sb_group::{Configuration, SealCheck, Server, ServerConfig};
@@ -47,16 +47,23 @@ pub struct BuilderConfig {
     pub key: GroupKey,
     /// The rules of every kind of ledger.
     pub rulebook: Rulebook,
+    /// How far into a slot a link takes bundles at least. With 0 that follows the load alone.
+    pub min_close_ms: u64,
 }
 
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
-    let BuilderConfig { replica, file, seal_check, key, rulebook } = config;
+    let BuilderConfig { replica, file, seal_check, key, rulebook, min_close_ms } = config;
     let setup = BuilderSetup {
         network: file.network.name,
         group: replica.id.group,
         key: key.clone(),
         rulebook: rulebook.clone(),
     };
-    Server::new(host, disk, ServerConfig { replica, file, seal_check, key }, (setup, rulebook))
+    Server::new(
+        host,
+        disk,
+        ServerConfig { replica, file, seal_check, key },
+        (setup, BuilderSettings { rulebook, min_close_ms }),
+    )
 }

@@ -1,11 +1,14 @@
 //! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it,
 //! and every bundle that they say it comes after is committed.
+//!
+//! A link grows by batches until the first word of any ledger is recorded. It does not keep their bounds: a ledger
+//! takes its candidate in any pieces, and its vote says how many places it covers.
 
-use std::{collections::BTreeMap, mem, sync::OnceLock};
+use std::{collections::BTreeMap, mem, ops::Range, sync::OnceLock};
 
 use sb_protocol::{
-    Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, Hash,
-    LinkAt, Name, Network, Share, Tree, Veto, Vote, root, sabotage::Bug,
+    Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, GrowingRoot,
+    Hash, LinkAt, Name, Network, Share, Tree, Veto, Vote, root, sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,12 +36,16 @@ impl Fate {
 /// A vote that passed [`Link::check_vote`]. A ledger refuses a whole certificate for one bad vote, so no
 /// other may count. Each replica checks it again.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CheckedVote(pub(crate) Vote);
+pub struct CheckedVote {
+    pub(crate) vote: Vote,
+    /// How many places of the candidate the ledger has sealed. The parts in the others are missed.
+    pub(crate) covers: u32,
+}
 
 impl CheckedVote {
     /// The parts that it left out, by their place in the candidate.
     pub(crate) fn vetoes(&self) -> &[(u32, Veto)] {
-        &self.0.vetoes
+        &self.vote.vetoes
     }
 }
 
@@ -87,6 +94,17 @@ pub(crate) struct Candidate {
     /// Made for the first receipt, when no more will be decided.
     #[serde(skip)]
     commits: OnceLock<Commits>,
+    #[serde(skip)]
+    usual_shares: UsualShares,
+}
+
+/// The shares of a vote that accepts every part, hashed as the batches come, so that checking it walks no bundle.
+#[derive(Debug, Clone, Default)]
+struct UsualShares {
+    /// How many parts they are of. That is fewer than all in a link that was read from a checkpoint.
+    parts: usize,
+    /// By the peer's place in [`Link::candidates`].
+    roots: BTreeMap<u16, GrowingRoot>,
 }
 
 impl Candidate {
@@ -103,7 +121,7 @@ struct Commits {
     void: Hash,
 }
 
-/// One ledger's candidate, as it is to be sent.
+/// Some places of one ledger's candidate, as they are to be sent.
 pub struct Offer {
     /// The ledger.
     pub ledger: Name,
@@ -111,7 +129,7 @@ pub struct Offer {
     pub base: Base,
     /// In the link's order.
     pub parts: Vec<BundleId>,
-    /// How many of them, at the end, are chained.
+    /// How many of them, at the end, may spend what earlier parts credit.
     pub chained: u32,
 }
 
@@ -124,7 +142,7 @@ pub struct Link {
     /// The slot of all its bases.
     pub slot: u64,
     bundles: Vec<Linked>,
-    /// The place of the first bundle that may spend what those before it credit.
+    /// From this place on, a bundle may spend what those before it credit. It is the link's size if none does.
     pub(crate) first_chained: u32,
     /// For each undecided bundle that does so, the bundles that its votes so far say it comes after.
     after: BTreeMap<u32, Vec<u32>>,
@@ -133,14 +151,26 @@ pub struct Link {
 }
 
 impl Link {
-    /// Links `bundles`, which were simulated on `bases`, and are chained from `first_chained` on.
-    pub(crate) fn new<'a>(
-        (group, number, slot): (Name, u64, u64),
-        bases: BTreeMap<Name, Base>,
-        bundles: impl Iterator<Item = &'a CheckedBundle>,
-        first_chained: u32,
-    ) -> Self {
-        let candidate = |(ledger, base)| Candidate {
+    /// A link with no bundles yet.
+    pub(crate) fn new(group: Name, number: u64, slot: u64) -> Self {
+        let (bundles, after, candidates) = Default::default();
+        Self { group, number, slot, bundles, first_chained: 0, after, candidates }
+    }
+
+    /// Whether it may take another batch. Nothing of it is decided until it may not.
+    pub(crate) fn may_grow(&self) -> bool {
+        self.candidates.iter().all(Candidate::is_awaited)
+    }
+
+    /// Gives `ledger` a candidate on `base`, and says whether it had none.
+    pub(crate) fn join(&mut self, ledger: Name, base: Base) -> bool {
+        let Err(place) = self.candidates.binary_search_by_key(&ledger, |it| it.ledger) else { return false };
+        let moved = |own: u16| own + u16::from(usize::from(own) >= place);
+        self.bundles.iter_mut().flat_map(|it| &mut it.ledgers).for_each(|own| *own = moved(*own));
+        for UsualShares { roots, .. } in self.candidates.iter_mut().map(|it| &mut it.usual_shares) {
+            *roots = mem::take(roots).into_iter().map(|(peer, root)| (moved(peer), root)).collect();
+        }
+        let candidate = Candidate {
             ledger,
             base,
             ancestry: Ancestry::default(),
@@ -150,27 +180,38 @@ impl Link {
             signature: None,
             tree: OnceLock::new(),
             commits: OnceLock::new(),
+            usual_shares: UsualShares::default(),
         };
-        let mut link = Self {
-            group,
-            number,
-            slot,
-            bundles: Vec::new(),
-            first_chained,
-            after: BTreeMap::new(),
-            candidates: bases.into_iter().map(candidate).collect(),
-        };
-        for (index, bundle) in (0..).zip(bundles) {
-            let mut ledgers = SmallVec::new();
-            for ledger in bundle.bundle.ledgers() {
-                let place = link.place_of(ledger).expect("a base for each ledger of the link");
-                link.candidates[place].parts.push(index);
-                link.candidates[place].undecided += 1;
-                ledgers.push(place as u16);
+        self.candidates.insert(place, candidate);
+        true
+    }
+
+    /// Adds a bundle whose ledgers have all [joined](Self::join), and returns its place.
+    pub(crate) fn push(&mut self, bundle: &CheckedBundle, is_chained: bool) -> u32 {
+        let (id, index) = (bundle.id, self.bundles.len() as u32);
+        let place_of = |ledger| self.place_of(ledger).expect("a base for each ledger of the link") as u16;
+        let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().map(place_of).collect();
+        for &place in &ledgers {
+            let Candidate { parts, undecided, usual_shares, .. } = &mut self.candidates[usize::from(place)];
+            if usual_shares.parts == parts.len() {
+                usual_shares.parts += 1;
+                let peers = ledgers.iter().filter(|&&peer| peer != place);
+                peers.for_each(|&peer| usual_shares.roots.entry(peer).or_default().push(&id.0));
             }
-            link.bundles.push(Linked { id: bundle.id, ledgers, accepted: 0, decision: Decision::Open });
+            parts.push(index);
+            *undecided += 1;
         }
-        link
+        self.first_chained += u32::from(!is_chained && self.first_chained == index);
+        self.bundles.push(Linked { id, ledgers, accepted: 0, decision: Decision::Open });
+        index
+    }
+
+    /// All that offers are made of, from the bundle at the place `first` on.
+    pub(crate) fn offered_from(&self, first: usize) -> impl Serialize {
+        let candidates = self.candidates.iter().map(|Candidate { ledger, base, parts, .. }| {
+            (ledger, base, &parts[parts.partition_point(|&at| (at as usize) < first)..])
+        });
+        (self.number, self.first_chained, &self.bundles[first..], Vec::from_iter(candidates))
     }
 
     fn place_of(&self, ledger: Name) -> Option<usize> {
@@ -201,41 +242,84 @@ impl Link {
         self.candidates.iter().all(|candidate| candidate.undecided == 0)
     }
 
-    /// The ledgers that still have undecided parts.
-    pub(crate) fn undecided_ledgers(&self) -> impl Iterator<Item = Name> {
-        self.candidates.iter().filter(|candidate| candidate.undecided > 0).map(|candidate| candidate.ledger)
+    /// The id of the bundle at this place.
+    pub(crate) fn id(&self, index: u32) -> BundleId {
+        self.bundles[index as usize].id
     }
 
-    /// The candidates whose votes could still decide something.
+    /// Whether the bundle at this place is `id`, and is committed.
+    pub(crate) fn has_committed(&self, index: u32, id: &BundleId) -> bool {
+        self.bundles.get(index as usize).is_some_and(|it| it.decision == Decision::Committed && it.id == *id)
+    }
+
+    /// The bundles of the candidate of `ledger`, as places in the link.
+    pub(crate) fn parts_of(&self, ledger: Name) -> &[u32] {
+        self.place_of(ledger).map_or(&[], |place| &self.candidates[place].parts)
+    }
+
+    /// What the candidate of `ledger` was simulated on.
+    pub(crate) fn base_of(&self, ledger: Name) -> Option<Base> {
+        self.place_of(ledger).map(|place| self.candidates[place].base)
+    }
+
+    /// The ledgers whose parts are all decided, and whose certificates are yet to be signed.
+    pub(crate) fn uncertified_ledgers(&self) -> Vec<Name> {
+        let is_due = |it: &&Candidate| it.undecided == 0 && it.signature.is_none() && !it.parts.is_empty();
+        self.candidates.iter().filter(is_due).map(|it| it.ledger).collect()
+    }
+
+    /// The ledgers whose votes could still decide something.
+    pub(crate) fn awaited_ledgers(&self) -> impl Iterator<Item = Name> {
+        self.candidates.iter().filter(|it| it.is_awaited() && it.undecided > 0).map(|it| it.ledger)
+    }
+
+    /// The whole candidates of those ledgers.
     pub fn offers(&self) -> impl Iterator<Item = Offer> {
-        let awaited = self.candidates.iter().filter(|it| it.is_awaited() && it.undecided > 0);
-        awaited.map(|Candidate { ledger, base, parts, .. }| Offer {
-            ledger: *ledger,
-            base: *base,
-            parts: parts.iter().map(|&at| self.bundles[at as usize].id).collect(),
-            chained: (parts.len() - parts.partition_point(|&at| at < self.first_chained)) as u32,
-        })
+        let whole = |ledger| 0..self.parts_of(ledger).len();
+        self.awaited_ledgers().filter_map(move |ledger| self.offer(ledger, whole(ledger), self.first_chained))
     }
 
-    /// The vote, if `ledger` signed it, its vetoes are of parts of its candidate, its shares list all the rest,
-    /// and it has only chained parts come after others, each after earlier ones.
-    pub fn check_vote(&self, network: &Network, ledger: Name, vote: Vote) -> Option<CheckedVote> {
+    /// These `places` of the candidate of `ledger`. They count as chained from the link's place `chained_from` on.
+    pub fn offer(&self, ledger: Name, places: Range<usize>, chained_from: u32) -> Option<Offer> {
+        let Candidate { base, parts, .. } = &self.candidates[self.place_of(ledger)?];
+        let parts = parts.get(places)?;
+        let chained = (parts.len() - parts.partition_point(|&at| at < chained_from)) as u32;
+        Some(Offer { ledger, base: *base, parts: parts.iter().map(|&at| self.id(at)).collect(), chained })
+    }
+
+    /// The vote, if `ledger` signed it, its vetoes are of the parts that it `covers`, its shares list all the rest of
+    /// those, and it has only chained parts come after others, each after earlier ones.
+    pub fn check_vote(
+        &self,
+        network: &Network,
+        ledger: Name,
+        vote: Vote,
+        covers: u32,
+    ) -> Option<CheckedVote> {
         let place = self.place_of(ledger)?;
-        let parts = &self.candidates[place].parts;
+        let parts = self.candidates[place].parts.get(..covers as usize)?;
         let is_chained = |part: u32| parts.get(part as usize).is_some_and(|&at| at >= self.first_chained);
-        let is_genuine = self.shares_after(place, &vote.vetoes)? == vote.shares
+        let is_genuine = self.shares_after(place, parts, &vote.vetoes)? == vote.shares
             && vote.checksum == vote.true_checksum()
             && vote.after.len() <= Vote::MAX_AFTER_PER_PART * parts.len()
             && vote.after.iter().all(|&(part, earlier)| is_chained(part) && earlier < part)
             && (vote.is_signed_by(network, ledger, self.at(ledger)?) || Bug::LogForgedVote.is_planted());
-        is_genuine.then_some(CheckedVote(vote))
+        is_genuine.then_some(CheckedVote { vote, covers })
     }
 
-    /// The shares of the voter at `place`, unless its `vetoes` are out of order or out of range.
-    fn shares_after(&self, place: usize, vetoes: &[(u32, Veto)]) -> Option<Vec<Share>> {
+    /// The shares of the voter at `place` on its first `parts`, unless its `vetoes` are out of order or out of range.
+    fn shares_after(&self, place: usize, parts: &[u32], vetoes: &[(u32, Veto)]) -> Option<Vec<Share>> {
+        let usual = &self.candidates[place].usual_shares;
+        if vetoes.is_empty() && usual.parts == parts.len() {
+            let share = |(&peer, root): (&u16, &GrowingRoot)| Share {
+                peer: self.candidates[usize::from(peer)].ledger,
+                accepted: root.root(),
+            };
+            return Some(usual.roots.iter().map(share).collect());
+        }
         let mut vetoes = vetoes.iter().peekable();
         let mut shared = vec![Vec::new(); self.candidates.len()];
-        for (part, &index) in (0..).zip(&self.candidates[place].parts) {
+        for (part, &index) in (0..).zip(parts) {
             if vetoes.next_if(|&&(vetoed, _)| vetoed == part).is_none() {
                 let Linked { id, ledgers, .. } = &self.bundles[index as usize];
                 let peers = ledgers.iter().map(|&peer| usize::from(peer)).filter(|&peer| peer != place);
@@ -248,24 +332,25 @@ impl Link {
     }
 
     /// Takes the first word from `ledger`: its vote, or `None` if it sealed without this link.
-    /// Returns the bundles that this decides.
-    pub(crate) fn record(&mut self, ledger: Name, mut vote: Option<CheckedVote>) -> Vec<(BundleId, Fate)> {
+    /// Returns the bundles that this decides, by their places.
+    pub(crate) fn record(&mut self, ledger: Name, mut vote: Option<CheckedVote>) -> Vec<(u32, Fate)> {
         let mut fates = Vec::new();
         let awaited = |&place: &usize| self.candidates[place].is_awaited();
         let Some(place) = self.place_of(ledger).filter(awaited) else { return fates };
-        let after = vote.iter_mut().flat_map(|vote| mem::take(&mut vote.0.after));
+        let after = vote.iter_mut().flat_map(|vote| mem::take(&mut vote.vote.after));
         for (part, earlier) in after.filter(|_| !Bug::CommitWithoutCredit.is_planted()) {
             let parts = &self.candidates[place].parts;
             self.after.entry(parts[part as usize]).or_default().push(parts[earlier as usize]);
         }
         let mut vetoes = vote.iter().flat_map(CheckedVote::vetoes).peekable();
+        let covers = vote.as_ref().map_or(0, |it| it.covers as usize);
         for part in 0..self.candidates[place].parts.len() {
             let index = self.candidates[place].parts[part] as usize;
             let bundle = &mut self.bundles[index];
             let fate = match vetoes.next_if(|&&(vetoed, _)| vetoed as usize == part) {
                 Some(_) if Bug::InclusionOnly.is_planted() => Some(Fate::Committed),
                 Some(&(_, veto)) => Some(Fate::Vetoed(ledger, veto)),
-                None if vote.is_none() => Some(Fate::Missed),
+                None if part >= covers => Some(Fate::Missed),
                 None => {
                     bundle.accepted |= bundle.bit_of(place);
                     (bundle.has_all_votes() && !self.after.contains_key(&(index as u32)))
@@ -274,13 +359,13 @@ impl Link {
             };
             fates.extend(fate.and_then(|fate| self.decide(index, fate)));
         }
-        self.candidates[place].ballot = vote.map_or(Ballot::Missed, |vote| Ballot::Voted(vote.0));
+        self.candidates[place].ballot = vote.map_or(Ballot::Missed, |vote| Ballot::Voted(vote.vote));
         self.decide_chained(&mut fates);
         fates
     }
 
     /// Each comes only after earlier ones, so one pass in the link's order decides all that can be.
-    fn decide_chained(&mut self, fates: &mut Vec<(BundleId, Fate)>) {
+    fn decide_chained(&mut self, fates: &mut Vec<(u32, Fate)>) {
         let mut after = mem::take(&mut self.after);
         after.retain(|&index, earlier| {
             let any_is = |decision| earlier.iter().any(|&at| self.bundles[at as usize].decision == decision);
@@ -296,18 +381,18 @@ impl Link {
     }
 
     /// Voids all that is undecided.
-    pub(crate) fn close(&mut self) -> Vec<(BundleId, Fate)> {
+    pub(crate) fn close(&mut self) -> Vec<(u32, Fate)> {
         self.after.clear();
         let fate = |bundle: &Linked| if bundle.has_all_votes() { Fate::LenderVoid } else { Fate::Missed };
         (0..self.bundles.len()).filter_map(|index| self.decide(index, fate(&self.bundles[index]))).collect()
     }
 
     /// Rule 4: the first decision stands.
-    fn decide(&mut self, index: usize, fate: Fate) -> Option<(BundleId, Fate)> {
+    fn decide(&mut self, index: usize, fate: Fate) -> Option<(u32, Fate)> {
         let bundle = Some(&mut self.bundles[index]).filter(|bundle| bundle.decision == Decision::Open)?;
         bundle.decision = if fate == Fate::Committed { Decision::Committed } else { Decision::Void };
         bundle.ledgers.iter().for_each(|&place| self.candidates[usize::from(place)].undecided -= 1);
-        Some((bundle.id, fate))
+        Some((index as u32, fate))
     }
 
     /// How many parts of `ledger` are decided.
@@ -318,7 +403,13 @@ impl Link {
 
     /// Signs the certificate of `ledger`, whose parts are all decided, and keeps the signature.
     pub(crate) fn certify(&mut self, network: Name, key: &GroupKey, ledger: Name) -> Option<GroupSignature> {
-        let (place, signature) = (self.place_of(ledger)?, self.sign(network, key, ledger)?.signature);
+        let place = self.place_of(ledger)?;
+        let root_of = |decision| {
+            let bundles = self.candidates[place].parts.iter().map(|&at| &self.bundles[at as usize]);
+            root(bundles.filter(|it| it.decision == decision).map(|it| &it.id))
+        };
+        let [committed, void] = [Decision::Committed, Decision::Void].map(root_of);
+        let signature = key.sign(&self.at_place(place).decision_digest(network, ledger, &committed, &void));
         Some(*self.candidates[place].signature.insert(signature))
     }
 

@@ -119,14 +119,19 @@ impl Role for Builder {
                     unreachable!("builders are sent only votes")
                 };
                 let check = |(vote, link): (_, &Link)| {
-                    link.check_vote(&self.scenario.network, ledger, vote)
-                        .expect("these ledgers vote honestly")
+                    let whole = link.offers().find(|it| it.ledger == ledger)?.parts.len() as u32;
+                    let vote = link.check_vote(&self.scenario.network, ledger, vote, whole);
+                    Some(vote.expect("these ledgers vote honestly"))
                 };
                 let number = self.number_in(slot);
                 let vote = vote.and_then(|(voted_on, vote)| (voted_on == number).then_some(vote));
-                let vote =
-                    vote.zip(self.log.core().recent(number).filter(|link| !link.is_decided())).map(check);
-                (own(BuilderCommand::Vote { number, ledger, vote }), Some(slot))
+                let vote = vote
+                    .zip(self.log.core().recent(number).filter(|link| !link.is_decided()))
+                    .and_then(check);
+                (
+                    own(BuilderCommand::Votes { number, votes: vec![(ledger, vote)], tells_first: false }),
+                    Some(slot),
+                )
             }
             &Move::Fail { bundle } => {
                 let cancel = Command::Cancel(self.scenario.sent[bundle].id);

@@ -256,6 +256,7 @@ fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: b
         tracing::warn!("{} needs the certificate and key that its `[rpc.tls]` names", config.id);
     }
     (config.policy, config.rpc, config.vector_signatures) = (old.policy, old.rpc, old.vector_signatures);
+    config.min_close_ms = old.min_close_ms;
     if has_same_address {
         config.listen = old.listen;
     }

@@ -122,6 +122,11 @@ impl<L: Leader> Context<'_, L> {
         self.slot_time_ms() / self.network.slot_ms
     }
 
+    /// How much of the present slot is left.
+    pub fn until_next_slot_ms(&self) -> u64 {
+        self.network.slot_ms - self.slot_time_ms() % self.network.slot_ms
+    }
+
     /// When `slot` begins.
     pub fn start_ms(&self, slot: u64) -> u64 {
         slot.saturating_mul(self.network.slot_ms)

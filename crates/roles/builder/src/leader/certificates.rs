@@ -63,11 +63,11 @@ impl Certificates {
         self.owed.entry(ledger).or_insert(Owed { answered_ms: Some(0), ..Owed::default() })
     }
 
-    pub(crate) fn note_pulse(&mut self, cx: &Context, ledgers: &Ledgers, ledger: Name) {
+    /// The open link `is_on_time` if its last certificates should come soon.
+    pub(crate) fn note_pulse(&mut self, cx: &Context, ledgers: &Ledgers, ledger: Name, is_on_time: bool) {
         let open = ledgers.pulse(ledger).into_iter().flat_map(|pulse| &pulse.open);
         // An instalment costs as much as the whole certificate, so it is only for when a voter is late.
-        let is_early = |link: &&Link| cx.since_ms(link.slot) < cx.network.timing().grace_ms;
-        let voting = cx.core().undecided().filter(is_early).map(|link| link.number);
+        let voting = cx.core().undecided().filter(|_| is_on_time).map(|link| link.number);
         let lacking = open.filter(|link| link.group == cx.group && Some(link.number) != voting);
         let is_recent =
             |at: &LinkAt| cx.core().recent(at.number).is_some_and(|link| link.at(ledger) == Some(*at));
@@ -131,6 +131,12 @@ impl Certificates {
             Request::CommitProof(id) if !cx.is_home(&id) => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
+            Request::CommitProof(id) if cx.core().told(&id).is_some() => self.waiting.push((call, request)),
+            Request::Certificate { number, .. }
+                if cx.core().undecided().is_some_and(|it| it.number == number && it.is_decided()) =>
+            {
+                self.waiting.push((call, request));
+            }
             Request::CommitProof(id) if cx.core().pending(&id).is_some() => {
                 cx.answer(call, Response::Trouble(Trouble::NotFound));
             }
@@ -147,7 +153,7 @@ impl Certificates {
         }
     }
 
-    /// The open link has been decided.
+    /// The open link has been decided and booked.
     pub(crate) fn serve_waiting(&mut self, cx: &mut Context) {
         self.waiting.drain(..).for_each(|(call, request)| answer(cx, call, &request));
     }

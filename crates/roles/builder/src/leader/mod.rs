@@ -19,7 +19,7 @@ use sb_replica::ProposalId;
 use self::{
     certificates::Certificates,
     overload::admission::{LineState, SlotTime},
-    slot::{Slot, clock::SlotClock, simulation::Recheck},
+    slot::{Slot, World, clock::SlotClock, recheck::Recheck},
     staging::{Shipment, Staging},
 };
 use crate::{BuilderCommand, BuilderEvent, BuilderState, FailedPart};
@@ -35,15 +35,23 @@ pub(crate) enum Asked {
     Stage(Shipment),
     /// Whether it has these already.
     Recall(Vec<Arc<CheckedBundle>>),
-    /// For the keys of the read set at this place in the draft.
-    Read(usize),
-    Offer,
+    Read,
+    /// To take a batch of the link with this number.
+    Offer {
+        number: u64,
+    },
     Pass,
     Settle,
     OpenLinks,
     Judge(Recheck),
     /// Whether these parts fail by its own rules.
     Rerun(Vec<FailedPart>),
+}
+
+/// What an operator has set on one of a builder group's nodes.
+pub struct BuilderSettings {
+    pub(crate) rulebook: Rulebook,
+    pub(crate) min_close_ms: u64,
 }
 
 /// A builder group's leader.
@@ -58,7 +66,7 @@ pub struct BuilderLeader {
 
 impl Leader for BuilderLeader {
     type RoleState = BuilderState;
-    type Settings = Rulebook;
+    type Settings = BuilderSettings;
 
     fn new(cx: &mut Context) -> Self {
         let id = cx.id();
@@ -99,7 +107,7 @@ impl Leader for BuilderLeader {
     }
 
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
-        cx.settings.check(cx.network, &bundle.bundle)?;
+        cx.settings.rulebook.check(cx.network, &bundle.bundle)?;
         let overloaded = Refusal::Overloaded { retry_after_ms: cx.network.slot_ms };
         self.staging.admit(cx.core(), bundle).then_some(()).ok_or(overloaded)
     }
@@ -108,6 +116,10 @@ impl Leader for BuilderLeader {
         self.follow_network(cx);
         self.staging.add(cx, bundles);
         self.staging.send(cx, &mut self.ledgers);
+    }
+
+    fn until_due_ms(&self, cx: &Context) -> u64 {
+        self.slot.until_due_ms(cx)
     }
 
     fn has_gathered(&self) -> bool {
@@ -122,9 +134,7 @@ impl Leader for BuilderLeader {
         self.ledgers.receive(cx.host, from, message);
         while let Some(event) = self.ledgers.next_event() {
             match event {
-                CallEvent::Answer { group, tag, request, response, .. } => {
-                    self.answered(cx, group, tag, &request, response)
-                }
+                CallEvent::Answer { group, tag, response, .. } => self.answered(cx, group, tag, response),
                 CallEvent::Pulse(ledger) => self.note_pulse(cx, ledger),
                 CallEvent::Outcomes { .. } | CallEvent::WatchesLost(_) | CallEvent::CallsLost(_) => {}
             }
@@ -133,15 +143,13 @@ impl Leader for BuilderLeader {
 
     fn applied(&mut self, cx: &mut Context, event: BuilderEvent, _: Option<ProposalId>) {
         self.ledgers.set_mark(cx.mark());
+        let world = &mut World { cx, ledgers: &mut self.ledgers, staging: &mut self.staging };
         match event {
-            BuilderEvent::Opened => self.slot.opened(cx, &mut self.ledgers),
-            BuilderEvent::Decided { slot, ledgers, any_missed, any_kept_turn } => {
-                if any_missed || any_kept_turn {
-                    self.slot.draft_anew();
-                }
+            BuilderEvent::Batched => self.slot.batched(world),
+            BuilderEvent::Decided { ledgers, any_missed, any_kept_turn } => {
+                self.slot.decided(world, any_missed, any_kept_turn);
                 self.certificates.want(ledgers);
                 if cx.core().undecided().is_none() {
-                    self.slot.decided(cx, slot);
                     self.certificates.serve_waiting(cx);
                 }
             }
@@ -166,12 +174,13 @@ impl Leader for BuilderLeader {
         let confirmed = cx.confirmed_index();
         self.ledgers.confirm(cx.host, confirmed);
         cx.shift_slots(self.slot_clock.shift_ms(cx));
-        let round_ms = self.slot.advance(cx, &mut self.ledgers, &mut self.staging);
+        let slot_ms =
+            self.slot.advance(&mut World { cx, ledgers: &mut self.ledgers, staging: &mut self.staging });
         self.staging.sweep(cx);
         self.advance_admission(cx);
         self.certificates.advance(cx, &mut self.ledgers);
         self.staging.send(cx, &mut self.ledgers);
-        round_ms.min(self.ledgers.advance(cx.host))
+        slot_ms.min(self.ledgers.advance(cx.host))
     }
 
     fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {
@@ -213,7 +222,7 @@ impl Leader for BuilderLeader {
 
 impl BuilderLeader {
     fn line(&self, cx: &Context) -> LineState {
-        LineState { in_line: self.slot.in_line(cx), per_slot: self.slot.per_slot() }
+        LineState { in_line: self.slot.in_line(cx), per_slot: self.slot.size.per_slot() }
     }
 
     fn advance_admission(&mut self, cx: &Context) {
@@ -238,40 +247,23 @@ impl BuilderLeader {
             self.slot.liveness.hear(cx, leader);
             self.slot_clock.hear(cx, ledger, pulse.time_ms, self.ledgers.least_delay_ms(ledger));
         }
-        self.certificates.note_pulse(cx, &self.ledgers, ledger);
+        self.certificates.note_pulse(cx, &self.ledgers, ledger, self.slot.is_on_time(cx));
     }
 
-    fn answered(
-        &mut self,
-        cx: &mut Context,
-        ledger: Name,
-        asked: Asked,
-        request: &Request,
-        response: Response,
-    ) {
-        match (asked, request) {
-            (Asked::Stage(shipment), _) => {
-                self.staging.answered(ledger, &shipment, response, cx.host.uptime_ms())
-            }
-            (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
-            (Asked::Read(place), _) => self.slot.was_read(cx, (ledger, place), response),
-            (Asked::Offer, &Request::Offer { number, base, ref parts, .. }) => {
-                self.slot.voted(
-                    cx,
-                    &mut self.ledgers,
-                    &mut self.staging,
-                    (ledger, number, base, parts),
-                    response,
-                );
-            }
-            (Asked::Judge(doubtful), _) => {
-                let parts = doubtful.judge(cx, ledger, response);
+    fn answered(&mut self, cx: &mut Context, ledger: Name, asked: Asked, response: Response) {
+        match asked {
+            Asked::Stage(shipment) => self.staging.answered(ledger, &shipment, response, cx.host.uptime_ms()),
+            Asked::Recall(bundles) => self.staging.recalled(cx, ledger, bundles, response),
+            Asked::Read => self.slot.was_read(cx, ledger, response),
+            Asked::Offer { number } => self.slot.offer_answered(cx, ledger, number, response),
+            Asked::Pass => {}
+            Asked::Judge(recheck) => {
+                let parts = recheck.judge(cx, ledger, response);
                 self.slot.failures.fail(cx, &mut self.ledgers, parts);
             }
-            (Asked::Rerun(parts), _) => self.slot.failures.reran(cx, ledger, parts, response),
-            (Asked::Settle, _) => self.certificates.answered(cx, ledger),
-            (Asked::OpenLinks, _) => certificates::released(cx, ledger, response),
-            _ => {}
+            Asked::Rerun(parts) => self.slot.failures.reran(cx, ledger, parts, response),
+            Asked::Settle => self.certificates.answered(cx, ledger),
+            Asked::OpenLinks => certificates::released(cx, ledger, response),
         }
     }
 }

@@ -7,13 +7,13 @@ use std::{
 
 use sb_execution::View;
 use sb_group::OpenLinks;
-use sb_protocol::{Base, BundleId, Failure, LinkAt, Name};
+use sb_protocol::{Base, BundleId, Failure, LinkAt, Name, Vote};
 use sb_replica::probe::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckedVote, FailedPart, Link};
 
-/// The next link, as its leader has simulated it.
+/// One batch of a link, as its leader has simulated it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Opening {
     /// The slot of its bases.
@@ -34,8 +34,8 @@ pub struct Opening {
 #[rustfmt::skip]
 pub enum BuilderCommand {
     Open8 { epoch: u64, opening: Opening },
-    Vote8 { number: u64, ledger: Name, session: u64, vote: Option<CheckedVote> },
-    /// Voids what is undecided in the link with this `number`.
+    Vote8 { number: u64, ledger: Name, session: u64, vote: Option<Vote> },
+    /// Voids what is undecided in the link with this `number`, and books it.
     Close { number: u64 },
     Fail8(Vec<(BundleId, Name, Vec<View>, Failure)>),
     Release8(Vec<(Name, u64)>),
@@ -56,10 +56,15 @@ pub enum BuilderCommand {
     Forgotten8(Vec<BundleId>),
     /// The entries of format 8 end here.
     Upgrade,
-    /// Opens the next link.
+    /// Opens the next link with its first batch.
     Open(Opening),
-    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
-    Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
+    /// Adds a `batch` to the link with this `number`, unless some ledger's word on that has been recorded.
+    Extend { number: u64, batch: Opening },
+    /// Records these ledgers' `votes` on the link with this `number`, or that they gave no good ones. If it `tells_first`,
+    /// the bundles that this commits are final and are told, and the rest of the work is left to `Book`.
+    Votes { number: u64, votes: Vec<(Name, Option<CheckedVote>)>, tells_first: bool },
+    /// Stores the statuses that have been told of the link with this `number`, and signs the certificates that are due.
+    Book { number: u64 },
     /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
     Fail(Vec<FailedPart>),
 }

@@ -17,8 +17,8 @@ use sb_protocol::{
 use sb_replica::probe::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{Aside, BuilderCommand, BuilderSetup, BuilderState, Head, Kept, Pending};
-use crate::{FailedPart, Link, link::Fate};
+use super::{Aside, Booking, BuilderCommand, BuilderSetup, BuilderState, Head, Kept, Pending};
+use crate::{CheckedVote, FailedPart, Link, link::Fate};
 
 /// A link's number had its group's epoch above so many bits.
 const COUNTER_BITS: u32 = 40;
@@ -93,7 +93,8 @@ pub(super) fn head(bytes: &[u8]) -> Result<Head, wire::Undecodable> {
     let Inquiry8 { epoch, last_lost_expiry_s, unconfirmed_links, .. } = old.inquiry;
     let old_losses = OldLosses { last_link: epoch << COUNTER_BITS, last_lost_expiry_s, unconfirmed_links };
     let Head8 { line, next_turn, open, last, kept, aside, .. } = old;
-    Ok(Head { line, next_turn, open, last, kept, aside, old_losses, replay: Some(replay) })
+    let (unbooked, replay) = (BTreeMap::new(), Some(replay));
+    Ok(Head { line, next_turn, open, unbooked, last, kept, aside, old_losses, replay })
 }
 
 /// Refuses a log that [`Replay`] cannot apply, or that ends with doubts which only the old release can lift.
@@ -352,7 +353,9 @@ impl BuilderState {
                 if let Some((replay, link)) = self.head.replay.as_mut().zip(self.head.open.get_mut(&number)) {
                     replay.note_voter(link, ledger, session);
                 }
-                self.record_vote(change, number, ledger, vote);
+                let covers = self.head.open.get(&number).map_or(0, |link| link.parts_of(ledger).len() as u32);
+                let votes = vec![(ledger, vote.map(|vote| CheckedVote { vote, covers }))];
+                self.record_votes(change, number, votes, Booking::Now);
             }
             BuilderCommand::Fail8(parts) => {
                 for (id, ledger, views, failure) in parts {
@@ -365,7 +368,7 @@ impl BuilderState {
                 self.with_replay(|it, state| it.settled(state, &ledgers, first));
             }
             BuilderCommand::Resume8 { ledgers, .. } => {
-                self.decide(change, self.last_number(), Link::close);
+                self.decide(change, self.last_number(), Booking::Now, Link::close);
                 self.with_replay(|it, state| it.resume(state.last_number(), ledgers));
             }
             BuilderCommand::Clear8(ledger) => self.with_replay(|it, _| it.clear(ledger)),

@@ -1,5 +1,6 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
+mod decisions;
 mod failures;
 mod format;
 mod migrate;
@@ -15,17 +16,18 @@ pub(crate) use migrate::Ancestry;
 use sb_execution::Rulebook;
 use sb_group::{Cache, Change, Deadline, FIRST_FREE_STREAM, Format8, RoleState, Unfinished};
 use sb_protocol::{
-    BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
-    sabotage::Bug, wire,
+    BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, sabotage::Bug,
+    wire,
 };
 use sb_store::{Found, RecordLog, RecordLogReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
 use self::{
+    decisions::Booking,
     migrate::{OldLosses, Replay},
     retention::{Aside, Kept},
 };
-use crate::{CheckedVote, Link, link::Fate};
+use crate::Link;
 
 /// A bundle whose lenders were void so often is not chained again. Otherwise a ledger that it does not touch
 /// could keep it from its outcome for good.
@@ -48,11 +50,11 @@ pub struct BuilderSetup {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum BuilderEvent {
-    /// The command to open a link was applied.
-    Opened,
-    /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
+    /// The command to open a link, or to extend it, was applied.
+    Batched,
+    /// Bundles of the open link were decided or booked. These `ledgers` now have their last certificates.
     /// With `any_missed`, a ledger has missed some. With `any_kept_turn`, some are void and back in their old turns.
-    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool, any_kept_turn: bool },
+    Decided { ledgers: Vec<(Name, LinkAt)>, any_missed: bool, any_kept_turn: bool },
     /// The command to certify for `ledger` has made this `certificate`, if any.
     Certified { ledger: Name, certificate: Option<Box<Certificate>> },
     /// Nothing that the leader waits for.
@@ -63,7 +65,7 @@ pub enum BuilderEvent {
 struct Pending {
     bundle: Arc<CheckedBundle>,
     deadline: Deadline,
-    /// Rule 4: while it is undecided in a link, nothing else may happen to it.
+    /// Rule 4: while it is undecided or unbooked in a link, nothing else may happen to it.
     linked: bool,
     /// Whether a ledger has missed a link with it since it took this turn.
     was_missed: bool,
@@ -71,6 +73,9 @@ struct Pending {
     times_put_off: u8,
     /// In how many links it was void because a bundle that it came after was.
     void_lenders: u8,
+    /// Its place in the link, while it is `linked`.
+    #[serde(skip)]
+    place: u32,
 }
 
 /// The state that checkpoints hold whole.
@@ -79,8 +84,10 @@ struct Head {
     /// By turn: the order of arrival, but that a second miss, or as many *not now* as there are builder groups, sends a bundle to the back.
     line: BTreeMap<u64, Pending>,
     next_turn: u64,
-    /// The links that are not wholly decided, by number. Rule 4 allows one.
+    /// The links that are not wholly decided and booked, by number. Rule 4 allows one.
     open: BTreeMap<u64, Link>,
+    /// For those that await a [`BuilderCommand::Book`], the places of the bundles that have been told and are still in line.
+    unbooked: BTreeMap<u64, Vec<u32>>,
     /// The number and the slot of the last link.
     last: (u64, u64),
     kept: BTreeMap<Name, Kept>,
@@ -110,10 +117,17 @@ impl RoleState for BuilderState {
     type Event = BuilderEvent;
 
     fn open(setup: &BuilderSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
-        let head: Head = head.map_or_else(Head::default, |head| {
+        let mut head: Head = head.map_or_else(Head::default, |head| {
             wire::decode_tagged(head, migrate::head).expect("a checked head")
         });
-        let turns = head.line.iter().map(|(&turn, pending)| (pending.bundle.id, turn)).collect();
+        let turns: HashMap<_, _> =
+            head.line.iter().map(|(&turn, pending)| (pending.bundle.id, turn)).collect();
+        for link in head.open.values() {
+            for place in 0..link.size() as u32 {
+                let pending = turns.get(&link.id(place)).and_then(|turn| head.line.get_mut(turn));
+                pending.into_iter().for_each(|it| it.place = place);
+            }
+        }
         let weight = head.line.values().map(Pending::weight).sum();
         let linked_weight = head.line.values().map(Pending::linked_weight).sum();
         let decided = RecordLog::open(store, StreamId(FIRST_FREE_STREAM))?;
@@ -137,6 +151,12 @@ impl RoleState for BuilderState {
         self.bundle(id).map(Arc::as_ref)
     }
 
+    fn told(&self, id: &BundleId) -> Option<Status> {
+        let link = self.head.unbooked.keys().next_back().map(|number| &self.head.open[number])?;
+        let place = self.head.line[self.turns.get(id)?].place;
+        link.has_committed(place, id).then_some(Status::Applied { at: link.number })
+    }
+
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
         let deadline = change.deadline(&bundle.id);
         self.push(Pending {
@@ -146,6 +166,7 @@ impl RoleState for BuilderState {
             was_missed: false,
             times_put_off: 0,
             void_lenders: 0,
+            place: 0,
         });
     }
 
@@ -183,15 +204,30 @@ impl RoleState for BuilderState {
 
     fn apply(&mut self, change: &mut Change, command: BuilderCommand) -> BuilderEvent {
         match command {
-            BuilderCommand::Open(opening) => {
-                self.open_link(change, opening);
-                change.compare(&self.undecided());
-                return BuilderEvent::Opened;
+            BuilderCommand::Open(batch) => {
+                self.open_link(change, batch);
+                change.compare(&self.undecided().map(|link| link.offered_from(0)));
+                return BuilderEvent::Batched;
             }
-            BuilderCommand::Vote { number, ledger, vote } => {
-                return self.record_vote(change, number, ledger, vote);
+            BuilderCommand::Extend { number, batch } => {
+                let grows = |link: &Link| link.may_grow() && link.slot == batch.slot;
+                if let Some(size) = self.head.open.get(&number).filter(|it| grows(it)).map(Link::size) {
+                    let link = self.head.open.remove(&number).expect("it is open");
+                    self.extend(change, link, batch);
+                    change.compare(&self.head.open[&number].offered_from(size));
+                }
+                return BuilderEvent::Batched;
             }
-            BuilderCommand::Close { number } => return self.decide(change, number, Link::close),
+            BuilderCommand::Votes { number, votes, tells_first } => {
+                let booking = if tells_first { Booking::Later } else { Booking::Now };
+                return self.record_votes(change, number, votes, booking);
+            }
+            BuilderCommand::Book { number } => {
+                return self.decide(change, number, Booking::Now, |_| Vec::new());
+            }
+            BuilderCommand::Close { number } => {
+                return self.decide(change, number, Booking::Now, Link::close);
+            }
             BuilderCommand::Fail(parts) => {
                 parts.into_iter().for_each(|part| self.fail_if_intact(change, part))
             }
@@ -243,80 +279,30 @@ impl BuilderState {
         self.head.replay.iter_mut().for_each(Replay::note_failure);
     }
 
-    /// Marks the bundles with these `turns` as linked. One that was cancelled since the simulation is left
+    fn open_link(&mut self, change: &Change, batch: Opening) {
+        let is_free = |turn| self.head.line.get(turn).is_some_and(Pending::is_free);
+        if self.may_open() && batch.turns.iter().chain(&batch.chained).any(is_free) {
+            let number = self.head.last.0.max(self.head.old_losses.last_link) + 1;
+            self.head.last = (number, batch.slot);
+            self.extend(change, Link::new(self.setup.group, number, batch.slot), batch);
+        }
+    }
+
+    /// Adds a batch to `link`, and keeps that as open. A bundle that was cancelled since the simulation is left
     /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
-    fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
-        let mut bundles = Vec::with_capacity(turns.len());
-        for turn in turns {
-            if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free()) {
-                self.linked_weight += pending.weight() - pending.linked_weight();
-                pending.linked = true;
-                bundles.push(pending.bundle.clone());
+    fn extend(&mut self, change: &Change, mut link: Link, Opening { turns, chained, bases, .. }: Opening) {
+        for (ledger, base) in bases {
+            if link.join(ledger, base) {
+                self.keep_for(change, ledger, LinkAt::on(&base, self.setup.group, link.number));
             }
         }
-        bundles
-    }
-
-    fn open_link(&mut self, change: &Change, Opening { slot, turns, chained, bases }: Opening) {
-        if !self.may_open() {
-            return;
+        for (at, turn) in turns.iter().chain(&chained).enumerate() {
+            if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free()) {
+                self.linked_weight += pending.weight() - pending.linked_weight();
+                (pending.linked, pending.place) = (true, link.push(&pending.bundle, at >= turns.len()));
+            }
         }
-        let [plain, chained] = [turns, chained].map(|turns| self.link(&turns));
-        if plain.len() + chained.len() > 0 {
-            let number = self.head.last.0.max(self.head.old_losses.last_link) + 1;
-            let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
-            let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
-            self.keep_for_its_ledgers(change, &link);
-            self.head.open.insert(number, link);
-            self.head.last = (number, slot);
-        }
-    }
-
-    fn record_vote(
-        &mut self,
-        change: &mut Change,
-        number: u64,
-        ledger: Name,
-        vote: Option<CheckedVote>,
-    ) -> BuilderEvent {
-        let network = change.network();
-        self.decide(change, number, |link| {
-            link.record(ledger, vote.and_then(|vote| link.check_vote(network, ledger, vote.0)))
-        })
-    }
-
-    fn decide(
-        &mut self,
-        change: &mut Change,
-        number: u64,
-        decide: impl FnOnce(&mut Link) -> Vec<(BundleId, Fate)>,
-    ) -> BuilderEvent {
-        let Some(mut link) = self.head.open.remove(&number) else { return BuilderEvent::Other };
-        let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
-        let (mut any_missed, mut any_kept_turn) = (false, false);
-        let fates = decide(&mut link);
-        change.compare(&fates);
-        for &(id, fate) in &fates {
-            any_missed |= fate.is_missed();
-            let turn = self.turn(&id);
-            self.meet_fate(change, number, id, fate);
-            any_kept_turn |= self.turn(&id) == turn;
-        }
-        let undecided: Vec<_> = link.undecided_ledgers().collect();
-        ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
-        for &ledger in &ledgers {
-            change.compare(&link.certify(self.setup.network, &self.setup.key, ledger));
-        }
-        let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
-        let slot = link.slot;
-        if link.is_decided() {
-            self.shelve(change, &link);
-            self.last_decided = Some(Arc::new(link));
-        } else {
-            self.head.open.insert(number, link);
-        }
-        self.replay_fates(number, &fates);
-        BuilderEvent::Decided { slot, ledgers, any_missed, any_kept_turn }
+        self.head.open.insert(link.number, link);
     }
 
     fn certify(&self, store: &Store, ledger: Name, at: LinkAt) -> Option<Certificate> {
@@ -331,38 +317,6 @@ impl BuilderState {
             self.decided.reader(store).is_pruned(at.number) && !self.head.aside.contains_key(&at.number);
         let is_lost = is_pruned || self.head.old_losses.may_include_link(at.number);
         is_lost.then(|| Certificate::of_lost_link(network, key, at, ledger))
-    }
-
-    fn meet_fate(&mut self, change: &mut Change, number: u64, id: BundleId, fate: Fate) {
-        let Some(turn) = self.turns.get(&id) else {
-            return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
-        };
-        // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
-        let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
-        pending.void_lenders = pending.void_lenders.saturating_add((fate == Fate::LenderVoid).into());
-        let is_missed = fate.is_missed();
-        // Another group's parts may have been in its way, so it keeps the turn until its group has been first in a block.
-        let is_put_off = matches!(fate, Fate::Vetoed(_, Veto::NotNow));
-        pending.times_put_off = pending.times_put_off.saturating_add(is_put_off.into());
-        if is_missed && !pending.was_missed
-            || is_put_off && usize::from(pending.times_put_off) < change.network().builders.len()
-        {
-            self.linked_weight -= pending.linked_weight();
-            (pending.linked, pending.was_missed) = (false, pending.was_missed || is_missed);
-            return;
-        }
-        let pending = self.take(&id).expect("it is pending");
-        match fate {
-            Fate::Vetoed(ledger, veto) if veto != Veto::NotNow && self.may_fail(&pending.bundle) => {
-                let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
-                let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
-                self.end_unapplied(change, pending, Failure::at(step, ledger, reason));
-            }
-            Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
-                self.push(Pending { linked: false, was_missed: false, times_put_off: 0, ..pending })
-            }
-            Fate::Committed => change.finish(id, Status::Applied { at: number }),
-        }
     }
 
     /// How many bundles are pending.
@@ -416,7 +370,7 @@ impl BuilderState {
         self.head.open.is_empty() || Bug::LinkOpenBundle.is_planted()
     }
 
-    /// The link that is not wholly decided.
+    /// The link that is not wholly decided and booked.
     pub fn undecided(&self) -> Option<&Link> {
         self.head.open.values().next_back()
     }

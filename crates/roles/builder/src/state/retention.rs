@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_group::{Change, OpenLinks, Request};
-use sb_protocol::{Name, wire};
+use sb_protocol::{LinkAt, Name, wire};
 use sb_store::{Found, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -63,16 +63,14 @@ impl Kept {
 }
 
 impl BuilderState {
-    pub(super) fn keep_for_its_ledgers(&mut self, change: &Change, link: &Link) {
+    /// Keeps the open link for a ledger that has just joined it.
+    pub(super) fn keep_for(&mut self, change: &Change, ledger: Name, at: LinkAt) {
         let most = if change.has_retention() { MAX_RUNS } else { 1 };
-        for (ledger, at) in link.ledgers() {
-            let Kept(runs) = self.head.kept.entry(ledger).or_default();
-            let (is_full, new) =
-                (runs.len() >= most, Run { last: at.number, height: at.height, checksum: None });
-            match runs.values_mut().next_back().filter(|_| is_full) {
-                Some(run) => *run = Run { height: run.height.max(at.height), ..new },
-                None => drop(runs.insert(at.number, new)),
-            }
+        let Kept(runs) = self.head.kept.entry(ledger).or_default();
+        let (is_full, new) = (runs.len() >= most, Run { last: at.number, height: at.height, checksum: None });
+        match runs.values_mut().next_back().filter(|_| is_full) {
+            Some(run) => *run = Run { height: run.height.max(at.height), ..new },
+            None => drop(runs.insert(at.number, new)),
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use sb_builder::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, Link, Opening};
 use sb_execution::{Footprint, Range, Reading, Rulebook, View, kinds::Money};
-use sb_group::{Command, GroupMachine, OpenLinks, Response, SealCheck, Tidy};
+use sb_group::{Command, GroupMachine, OpenLinks, Response, RoleState, SealCheck, Tidy};
 use sb_host::MemoryDisk;
 use sb_protocol::{
     Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network,
@@ -80,7 +80,8 @@ impl Replica {
     fn vote(&self, ledger: Name, peer: Name) -> BuilderCommand {
         let shares = vec![Share { peer, accepted: root([self.id]) }];
         let vote = Vote::sign(&key(), (NETWORK, ledger, self.link().at(ledger).unwrap()), Vec::new(), shares);
-        BuilderCommand::Vote { number: 1, ledger, vote: self.link().check_vote(&network(), ledger, vote) }
+        let votes = vec![(ledger, self.link().check_vote(&network(), ledger, vote, 1))];
+        BuilderCommand::Votes { number: 1, votes, tells_first: false }
     }
 
     fn with_committed_link() -> Self {
@@ -137,8 +138,8 @@ fn no_wrong_byte_in_a_checked_vote_fails_a_bundle_that_was_only_put_off() {
     let sound = Replica::with_open_link();
     let signer = (NETWORK, B, sound.link().at(B).unwrap());
     let vote = Vote::sign(&key(), signer, vec![(0, Veto::NotNow)], Vec::new());
-    let vote = Some(sound.link().check_vote(&network(), B, vote).unwrap());
-    for command in garbled(&BuilderCommand::Vote { number: 1, ledger: B, vote }) {
+    let vote = Some(sound.link().check_vote(&network(), B, vote, 1).unwrap());
+    for command in garbled(&BuilderCommand::Votes { number: 1, votes: vec![(B, vote)], tells_first: false }) {
         let mut replica = Replica::with_open_link();
         replica.log(command);
         assert_eq!(
@@ -302,4 +303,49 @@ fn a_link_from_before_the_retention_can_be_shown_though_it_is_not_released_for_o
     };
     assert_eq!(shown_25_hours_after(B), Some(proof), "nothing shows that it was committed");
     assert_eq!(shown_25_hours_after(A), None, "it is pruned once both have settled it");
+}
+
+fn telling_first(command: BuilderCommand) -> BuilderCommand {
+    let BuilderCommand::Votes { number, votes, .. } = command else { panic!("{command:?}") };
+    BuilderCommand::Votes { number, votes, tells_first: true }
+}
+
+#[test]
+fn a_commit_that_was_told_first_is_final_though_the_replica_restarts_before_it_is_booked() {
+    let mut replica = Replica::with_open_link();
+    let (id, applied) = (replica.id, Status::Applied { at: 1 });
+    replica.log(telling_first(replica.vote(A, B)));
+    assert_eq!(replica.machine.core.told(&id), None);
+    let last = Command::Own(telling_first(replica.vote(B, A)));
+    assert_eq!(replica.machine.run(&mut replica.store, 0, last).told, [(id, applied)]);
+
+    let (head, rulebook) = (replica.machine.head()(), Rulebook::standard());
+    let setup = BuilderSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook };
+    replica.machine =
+        GroupMachine::restore(&(setup, SealCheck::accept_all()), &mut replica.store, &head).unwrap();
+    replica.machine.run(&mut replica.store, 0, Command::Cancel(id));
+    assert_eq!(replica.machine.core.told(&id), Some(applied));
+    assert!(!replica.machine.core.may_open() && replica.link().certificate(A).is_none());
+
+    replica.log(BuilderCommand::Book { number: 1 });
+    assert_eq!((replica.machine.statuses.in_memory(&id), replica.machine.core.len()), (Some(applied), 0));
+    assert_eq!(replica.link().certificate(A), Replica::with_committed_link().link().certificate(A));
+}
+
+/// A ledger would refuse for good a certificate that lacks one of the places that it holds.
+#[test]
+fn a_link_takes_a_batch_only_until_some_ledgers_word_is_recorded() {
+    for has_vote in [false, true] {
+        let mut replica = Replica::with_open_link();
+        let mut later = replica.machine.core.pending(&replica.id).unwrap().clone();
+        later.id.0[31] ^= 1;
+        let id = later.id;
+        replica.machine.run(&mut replica.store, 0, Command::Save(vec![later.into()]));
+        if has_vote {
+            replica.log(replica.vote(A, B));
+        }
+        let batch = Opening { slot: 0, turns: vec![1], chained: Vec::new(), bases: Default::default() };
+        replica.log(BuilderCommand::Extend { number: 1, batch });
+        assert_eq!(replica.machine.core.is_linked(&id), !has_vote);
+    }
 }

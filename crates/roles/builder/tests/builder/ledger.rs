@@ -41,6 +41,14 @@ pub(crate) struct Ledger {
     /// How many times each pong lists the calls that it is working on as forgotten.
     pub(crate) forgets: usize,
     pub(crate) staged: BTreeMap<BundleId, Bundle>,
+    /// How long it takes to run a batch that is not the last.
+    pub(crate) hold_ms: u64,
+    /// The reads and offers that it has answered, each with how far into a slot it came.
+    pub(crate) asked: Vec<(u64, Request)>,
+    /// The last slot that was read, and the close that was announced for it.
+    close: (u64, u64),
+    /// The number of the last link that was offered, and the places of its candidate that it holds.
+    held: (u64, Vec<BundleId>),
     /// The last slot whose grace has run out.
     sealed_slot: u64,
     /// The height of that slot's block.
@@ -65,6 +73,10 @@ impl Ledger {
             pulse_lie: Box::new(|_| {}),
             forgets: 0,
             staged: BTreeMap::new(),
+            hold_ms: 0,
+            asked: Vec::new(),
+            close: (0, 0),
+            held: (0, Vec::new()),
             sealed_slot: 0,
             // No two ledgers are at one height.
             height: 1000 * u64::from(group.as_bytes()[0]),
@@ -109,12 +121,16 @@ impl Ledger {
     /// The answers that are due.
     pub(crate) fn advance(&mut self, network: &Network, wall_ms: u64) -> Vec<Message> {
         let (time_ms, mut answers) = (wall_ms.saturating_add_signed(self.ahead_ms), Vec::new());
-        let sealed_slot = (time_ms - network.timing().overtime_ms) / network.slot_ms;
+        let slot = time_ms / network.slot_ms;
+        let sealed_slot = slot - u64::from(time_ms < self.seal_ms(network, slot));
         self.height += u64::from(sealed_slot > self.sealed_slot);
         self.sealed_slot = sealed_slot;
         for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
             match self.respond(network, (came_ms, time_ms), &request) {
                 Some(mut response) => {
+                    if matches!(request, Request::Read { .. } | Request::Offer { .. }) {
+                        self.asked.push((came_ms % network.slot_ms, request.clone()));
+                    }
                     (self.lie)(&request, &mut response);
                     if let Request::Read { keys, .. } | Request::Look { keys, .. } = &request
                         && let Response::Base { views, checksums, .. }
@@ -130,6 +146,12 @@ impl Ledger {
         answers
     }
 
+    /// The time at which it stops waiting for candidates in `slot`.
+    fn seal_ms(&self, network: &Network, slot: u64) -> u64 {
+        let close_ms = if self.close.0 == slot { self.close.1 } else { 0 };
+        slot * network.slot_ms + network.timing_with(close_ms).overtime_ms
+    }
+
     fn respond(
         &mut self,
         network: &Network,
@@ -137,7 +159,11 @@ impl Ledger {
         request: &Request,
     ) -> Option<Response> {
         let start_ms = |slot: u64| slot * network.slot_ms;
-        let is_sealed = |slot: u64| came_ms >= start_ms(slot) + network.timing().overtime_ms;
+        if let Request::Read { slot, close_ms, .. } = *request
+            && came_ms < self.seal_ms(network, slot)
+        {
+            self.close = (slot, close_ms);
+        }
         Some(match *request {
             Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
             Request::Stage { ref bundles, .. } => {
@@ -149,14 +175,11 @@ impl Ledger {
             Request::Read { slot, .. } if time_ms < start_ms(slot) + self.cut_ms => {
                 return None;
             }
-            Request::Offer { base, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {
+            Request::Offer { base, last: true, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {
                 return None;
             }
-            Request::Read { slot, .. } | Request::Offer { base: Base { slot, .. }, .. }
-                if is_sealed(slot) =>
-            {
-                Response::Missed
-            }
+            Request::Offer { last: false, .. } if time_ms < came_ms + self.hold_ms => return None,
+            Request::Read { slot, .. } if came_ms >= self.seal_ms(network, slot) => Response::Missed,
             Request::Read { slot, ref keys, .. } => {
                 let height = self.height + u64::from(slot > self.sealed_slot);
                 Response::Base {
@@ -165,21 +188,19 @@ impl Ledger {
                     checksums: Default::default(),
                 }
             }
-            Request::Offer { number, base, ref parts, .. } if self.is_full => {
-                let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
-                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
-                Response::Vote {
-                    vote: Vote::sign(&key(), signer, vetoes, Vec::new()),
-                    covers: parts.len() as u32,
+            Request::Offer { number, base, first, ref parts, last, .. } => {
+                let is_sealed = came_ms >= self.seal_ms(network, base.slot);
+                if self.held.0 != number && is_sealed {
+                    return Some(Response::Missed);
+                } else if self.held.0 != number {
+                    self.held = (number, Vec::new());
                 }
-            }
-            Request::Offer { number, base, ref parts, .. } => {
-                let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
-                let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
-                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
-                Response::Vote {
-                    vote: Vote::sign(&key(), signer, vetoes, self.shares(parts)),
-                    covers: parts.len() as u32,
+                let known = self.held.1.len().checked_sub(first as usize).filter(|_| !is_sealed);
+                self.held.1.extend(known.into_iter().flat_map(|known| parts.iter().skip(known)));
+                if is_sealed || last && known.is_some() {
+                    self.vote(network, LinkAt::on(&base, BUILDER.group, number))
+                } else {
+                    Response::Held { covers: self.held.1.len() as u32 }
                 }
             }
             Request::Recall(ref ids) => {
@@ -201,6 +222,24 @@ impl Ledger {
             }
             _ => Response::Done,
         })
+    }
+
+    /// Its vote on all that it holds.
+    fn vote(&self, network: &Network, link: LinkAt) -> Response {
+        let (signer, parts) = ((network.name, self.id.group, link), &self.held.1);
+        let vote = if self.is_full {
+            let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
+            Vote::sign(&key(), signer, vetoes, Vec::new())
+        } else {
+            let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
+            Vote::sign(
+                &key(),
+                signer,
+                unstaged.map(|(index, _)| (index, Veto::NotNow)).collect(),
+                self.shares(parts),
+            )
+        };
+        Response::Vote { vote, covers: parts.len() as u32 }
     }
 
     /// Anyone may create, and has plenty of money. While a link `is_open`, it relies on every other cell.

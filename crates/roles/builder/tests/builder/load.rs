@@ -50,7 +50,7 @@ fn under_a_light_load_no_slot_waits_longer_for_a_slow_ledger() {
 /// A builder that has just stalled between the offers of a small link and its votes.
 fn after_a_stall() -> Stage {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
-    stage.ledger(a).vote_ms = 100;
+    (stage.ledger(a).vote_ms, stage.ledger(b).vote_ms) = (100, 100);
     stage.save([a, b]).unwrap();
     stage.wait_until(50);
     stage.wait_busily_ms(800, 800);

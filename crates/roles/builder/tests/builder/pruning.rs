@@ -281,9 +281,8 @@ fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_
     let ([a, b, c], mut stage) = (LEDGERS, with_short_retention());
     stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
     stage.ledger(c).lie = Box::new(move |request, response| {
-        if let (Request::Offer { number, base, parts, .. }, Response::Vote { vote, .. }) = (request, response)
-        {
-            let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::NotNow)).collect();
+        if let (Request::Offer { number, base, .. }, Response::Vote { vote, covers }) = (request, response) {
+            let vetoes = (0..*covers).map(|index| (index, Veto::NotNow)).collect();
             *vote = Vote::sign(
                 &key(),
                 (NETWORK, c, LinkAt::on(base, BUILDER.group, *number)),

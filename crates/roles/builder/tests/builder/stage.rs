@@ -71,6 +71,7 @@ pub(crate) struct Stage {
     serial: u64,
     /// If set, the gateway names this as what the sender has pending, and counts in what it sends.
     pub(crate) sender: Option<Holding>,
+    min_close_ms: u64,
 }
 
 impl Stage {
@@ -83,13 +84,31 @@ impl Stage {
     pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
         let mut network = network();
         adjust(&mut network);
+        Self::start_on(network, 0)
+    }
+
+    /// One whose links take bundles until `min_close_ms` into their slots.
+    pub(crate) fn start_with_close(min_close_ms: u64) -> Self {
+        Self::start_on(network(), min_close_ms)
+    }
+
+    fn start_on(network: Network, min_close_ms: u64) -> Self {
         let (network, disk, mut machine) =
             (Arc::new(network), Arc::new(MemoryDisk::new()), Machine::default());
         sb_replica::found(&*disk, &replica(&network)).unwrap();
-        let builder = start_builder(&network, &disk, &mut machine);
+        let builder = start_builder(&network, &disk, &mut machine, min_close_ms);
         let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
-        let mut stage =
-            Self { builder, machine, disk, network, ledgers, verdicts: Vec::new(), serial: 0, sender: None };
+        let mut stage = Self {
+            builder,
+            machine,
+            disk,
+            network,
+            ledgers,
+            verdicts: Vec::new(),
+            serial: 0,
+            sender: None,
+            min_close_ms,
+        };
         stage.wait_ms(3500);
         stage
     }
@@ -131,7 +150,7 @@ impl Stage {
 
     /// Puts a leader in the builder's place that has only the log.
     pub(crate) fn replace_builder(&mut self) {
-        self.builder = start_builder(&self.network, &self.disk, &mut self.machine);
+        self.builder = start_builder(&self.network, &self.disk, &mut self.machine, self.min_close_ms);
         while !self.builder.is_leading() {
             self.wait_ms(TICK_MS);
         }
@@ -365,7 +384,12 @@ fn replica(network: &Network) -> ReplicaConfig {
     ReplicaConfig::new(BUILDER, vec![0], network.name)
 }
 
-fn start_builder(network: &Arc<Network>, disk: &Arc<MemoryDisk>, machine: &mut Machine) -> Builder {
+fn start_builder(
+    network: &Arc<Network>,
+    disk: &Arc<MemoryDisk>,
+    machine: &mut Machine,
+    min_close_ms: u64,
+) -> Builder {
     let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
     sb_builder::start(
         BuilderConfig {
@@ -374,6 +398,7 @@ fn start_builder(network: &Arc<Network>, disk: &Arc<MemoryDisk>, machine: &mut M
             seal_check: SealCheck::accept_all(),
             key: key(),
             rulebook,
+            min_close_ms,
         },
         disk.clone(),
         machine,

@@ -225,7 +225,14 @@ fn start_replica(world: &mut World, file: Configuration, replica: ReplicaConfig,
     if id.group == BUILDER {
         world.start(id, |host| {
             sb_builder::start(
-                BuilderConfig { replica, file, seal_check: SealCheck::accept_all(), key, rulebook },
+                BuilderConfig {
+                    replica,
+                    file,
+                    seal_check: SealCheck::accept_all(),
+                    key,
+                    rulebook,
+                    min_close_ms: 0,
+                },
                 disk,
                 host,
             )

@@ -43,6 +43,8 @@ pub struct Site {
     // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Whether its nodes may check users' signatures with the vector code, from this start until the next.
     pub vector_signatures: bool,
+    /// Its builders' `min_close_ms`, from this start until the next.
+    pub min_close_ms: u64,
     /// How long its messages take, from this start until the next.
     pub delays: Delays,
 }
@@ -56,6 +58,7 @@ impl Site {
             rpc_port: None,
             controls_port: None,
             vector_signatures: false,
+            min_close_ms: 0,
             delays: Delays::default(),
         }
     }
@@ -191,6 +194,7 @@ impl LocalNetwork {
         NodeConfig::edit(&self.host_of(id).config_file(id), |config| {
             config.rpc.controls_port = self.site.controls_port.filter(|_| id.is_gateway());
             config.vector_signatures = self.site.vector_signatures;
+            config.min_close_ms = self.site.min_close_ms;
         })?;
         self.save_switches(id, Switches::default())?;
         self.restart(id)

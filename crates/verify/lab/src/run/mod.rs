@@ -118,6 +118,7 @@ impl Run<'_> {
         let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
         let site = Site {
             vector_signatures: shape.vector_signatures,
+            min_close_ms: shape.min_close_ms,
             delays: shape.delays(),
             ..Site::new(self.workspace.network(), &options.binary)
         };

@@ -46,6 +46,8 @@ pub struct Shape {
     // chosen it. Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Whether nodes may check users' signatures with our own vector code.
     pub vector_signatures: bool,
+    /// The builders' `min_close_ms`.
+    pub min_close_ms: u64,
     /// The accounts on all ledgers together.
     pub accounts: u64,
     /// Those who hold keys, and an account on every ledger.
@@ -74,6 +76,7 @@ impl Default for Shape {
             regions: 1,
             region_delay_ms: 0,
             vector_signatures: false,
+            min_close_ms: 0,
             accounts: 1_000_000,
             users: 10_000,
             balance: 1_000_000,

@@ -1,19 +1,24 @@
-//! The bundles for the next slot, and the keys to ask each ledger for.
+//! The bundles for one slot's link, and what to ask each ledger about.
 //!
-//! It is drawn up little by little as bundles arrive, so that next to nothing is left to do when the
-//! slot begins, and so that no backlog ever keeps the leader from its followers for long.
+//! It is drawn up little by little as bundles arrive, so that next to nothing is left to do when a
+//! batch begins, and so that no backlog ever keeps the leader from its followers for long. It goes on growing until
+//! the link's close, so its caps count over all batches.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::{HashMap, HashSet};
-use sb_execution::{Footprint, PartKeys, Rules};
+use sb_execution::PartKeys;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Name, Network};
 use smallvec::SmallVec;
 
-use super::deferrals::{Account, credited};
+use super::{
+    copy::LedgerCopy,
+    deferrals::{Account, credited},
+    size::LinkSize,
+};
 use crate::leader::{
     Context,
-    overload::{admission::is_full, caps::Caps, held::Held},
+    overload::{admission::is_full, held::Held},
     staging::Staging,
 };
 
@@ -23,10 +28,10 @@ const MAX_AGE_MS: u64 = 4000;
 const MAX_STUCK_WEIGHT: usize = 8192;
 
 /// One ledger's side of a draft.
-pub(crate) struct ReadSet {
-    pub(crate) ledger: Name,
-    pub(crate) rules: Arc<dyn Rules>,
-    pub(crate) footprint: Footprint,
+pub(crate) struct Lane {
+    pub(crate) copy: LedgerCopy,
+    /// Whether the link has a part on it.
+    pub(crate) is_used: bool,
     /// The weight of its parts, but for those that are tried again.
     pub(crate) load: Load,
     cap: usize,
@@ -40,14 +45,28 @@ pub(crate) struct Drafted {
     pub(crate) turn: u64,
     pub(crate) id: BundleId,
     pub(crate) bundle: Arc<CheckedBundle>,
-    /// Each with its place in [`Draft::read_sets`].
+    /// Each with its place in [`Draft::lanes`].
     pub(crate) parts: SmallVec<[(u16, PartKeys); 4]>,
+}
+
+impl Drafted {
+    /// Whether all its parts can be run.
+    pub(crate) fn is_known(&self, lanes: &[Lane]) -> bool {
+        self.parts.iter().all(|&(lane, part)| lanes[usize::from(lane)].copy.knows(part))
+    }
+}
+
+/// What says which bundles a draft takes.
+pub(crate) struct Limits<'a> {
+    pub(crate) is_up: &'a dyn Fn(Name) -> bool,
+    pub(crate) size: &'a LinkSize,
+    pub(crate) held: &'a Held,
 }
 
 #[derive(Default)]
 pub(crate) struct Draft {
     pub(crate) bundles: Vec<Drafted>,
-    pub(crate) read_sets: Vec<ReadSet>,
+    pub(crate) lanes: Vec<Lane>,
     /// The weight of its bundles, but for those that are tried again: they have a bound of their own.
     pub(crate) weight: usize,
     /// The weight that was left out because a ledger was down or its candidate full, or for its expiry.
@@ -63,15 +82,8 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    /// Looks at more bundles of the line, of about `most` weight, and says whether that was all of them.
-    pub(crate) fn extend(
-        &mut self,
-        cx: &Context,
-        (is_up, caps, held): (&dyn Fn(Name) -> bool, &Caps, &Held),
-        staging: &mut Staging,
-        most: usize,
-    ) -> bool {
-        let now_ms = cx.host.uptime_ms();
+    /// Begins anew if it is out of date. That is only for a draft whose slot has not begun.
+    pub(crate) fn renew(&mut self, now_ms: u64, is_up: &dyn Fn(Name) -> bool) {
         // The bundles of a ledger that is back are ahead in line of those drafted since.
         if self.down.iter().any(|&ledger| is_up(ledger))
             || self.begun_ms.is_some_and(|it| now_ms > it + MAX_AGE_MS)
@@ -79,6 +91,17 @@ impl Draft {
             *self = Self::default();
         }
         self.begun_ms.get_or_insert(now_ms);
+    }
+
+    /// Looks at more bundles of the line, of about `most` weight, and says whether that was all of them.
+    pub(crate) fn extend(
+        &mut self,
+        cx: &Context,
+        limits: &Limits,
+        staging: &mut Staging,
+        most: usize,
+    ) -> bool {
+        let (now_ms, held, cap) = (cx.host.uptime_ms(), limits.held, limits.size.per_slot());
         // After a step of the time, bundles stay pending that no ledger would take. They must take no room.
         let start_s = cx.start_ms(cx.slot()).div_ceil(1000);
         let expiries_s = start_s..=cx.latest_expiry_s() + u64::from(Network::LONGEST_LIFETIME_S);
@@ -94,9 +117,9 @@ impl Draft {
                 self.passed_over += weight;
                 continue;
             }
-            let read_set_of = |ledger| self.read_set_of(cx, is_up, caps, ledger);
+            let lane_of = |ledger| self.lane_of(cx, limits, ledger);
             let places: Option<SmallVec<[u16; 4]>> =
-                bundle.bundle.ledgers().into_iter().map(read_set_of).collect();
+                bundle.bundle.ledgers().into_iter().map(lane_of).collect();
             staging.keep(cx.network, bundle, now_ms, places.is_some());
             if places.is_none() {
                 self.awaited.extend(credited(&bundle.bundle));
@@ -112,8 +135,9 @@ impl Draft {
                     self.passed_over += weight
                 }
                 // The link is full. Only prompt bundles behind this one may get in.
-                (false, Some(_)) if is_full(self.weight, caps.link, is_prompt) => {}
+                (false, Some(_)) if is_full(self.weight, cap, is_prompt) => {}
                 (false, Some(places)) if self.take_room(&bundle.bundle, &places, is_prompt) => {
+                    self.weight += weight;
                     self.add(turn, bundle, &places)
                 }
                 (false, _) => self.passed_over += weight,
@@ -122,29 +146,26 @@ impl Draft {
         true
     }
 
-    /// The place of the ledger's read set, unless the ledger is down.
-    fn read_set_of(
-        &mut self,
-        cx: &Context,
-        is_up: &dyn Fn(Name) -> bool,
-        caps: &Caps,
-        ledger: Name,
-    ) -> Option<u16> {
+    /// The first turn that it has not looked at.
+    pub(crate) fn next_turn(&self) -> u64 {
+        self.next_turn
+    }
+
+    /// The place of the ledger's lane, which is made if need be, unless the ledger is down.
+    pub(crate) fn lane_of(&mut self, cx: &Context, limits: &Limits, ledger: Name) -> Option<u16> {
         if let Some(&place) = self.places.get(&ledger) {
             return Some(place);
         }
-        if self.down.contains(&ledger) || !is_up(ledger) {
+        if self.down.contains(&ledger) || !(limits.is_up)(ledger) {
             self.down.insert(ledger);
             return None;
         }
-        let (rules, place) = (cx.settings.of(cx.network, ledger)?.clone(), self.read_sets.len() as u16);
-        let (footprint, cap) = (Footprint::default(), caps.of(ledger));
-        self.read_sets.push(ReadSet {
-            ledger,
-            rules,
-            footprint,
+        let (rules, place) = (cx.settings.rulebook.of(cx.network, ledger)?.clone(), self.lanes.len() as u16);
+        self.lanes.push(Lane {
+            copy: LedgerCopy::new(ledger, rules),
+            is_used: false,
             load: Load::default(),
-            cap,
+            cap: limits.size.per_slot_on(ledger),
             left_over: Load::default(),
             stuck: 0,
         });
@@ -152,41 +173,40 @@ impl Draft {
         Some(place)
     }
 
-    /// Counts a bundle that is stuck on `ledger`, which has a read set, and says whether it is within their bound.
-    fn take_stuck(&mut self, ledger: Name, weight: usize) -> bool {
-        let read_set = &mut self.read_sets[usize::from(self.places[&ledger])];
-        read_set.stuck += weight;
-        if read_set.stuck > MAX_STUCK_WEIGHT {
-            read_set.left_over.insert(weight);
-        }
-        read_set.stuck <= MAX_STUCK_WEIGHT
+    /// The ledger's lane, if it has one.
+    pub(crate) fn lane(&mut self, ledger: Name) -> Option<&mut Lane> {
+        Some(&mut self.lanes[usize::from(*self.places.get(&ledger)?)])
     }
 
-    /// Counts the bundle against the caps, unless one of its ledgers' candidates is full.
+    /// Counts a bundle that is stuck on `ledger`, which has a lane, and says whether it is within their bound.
+    fn take_stuck(&mut self, ledger: Name, weight: usize) -> bool {
+        let lane = self.lane(ledger).expect("one of the bundle's ledgers");
+        lane.stuck += weight;
+        if lane.stuck > MAX_STUCK_WEIGHT {
+            lane.left_over.insert(weight);
+        }
+        lane.stuck <= MAX_STUCK_WEIGHT
+    }
+
+    /// Counts the bundle against its ledgers' caps, unless one of their candidates is full.
     fn take_room(&mut self, bundle: &Bundle, places: &[u16], is_prompt: impl Fn() -> bool) -> bool {
-        let places = || places.iter().map(|&place| usize::from(place));
-        let has_no_room = |read_set: &ReadSet| {
-            is_full(read_set.load.against(bundle.weight_on(read_set.ledger)), read_set.cap, &is_prompt)
+        let weigh =
+            |&place: &u16| (usize::from(place), bundle.weight_on(self.lanes[usize::from(place)].copy.ledger));
+        let parts: SmallVec<[_; 4]> = places.iter().map(weigh).collect();
+        let has_no_room = |&&(at, weight): &&(usize, usize)| {
+            is_full(self.lanes[at].load.against(weight), self.lanes[at].cap, &is_prompt)
         };
-        if let Some(full) = places().find(|&at| has_no_room(&self.read_sets[at])) {
-            let ReadSet { left_over, ledger, .. } = &mut self.read_sets[full];
-            left_over.insert(bundle.weight_on(*ledger));
+        if let Some(&(full, weight)) = parts.iter().find(has_no_room) {
+            self.lanes[full].left_over.insert(weight);
             return false;
         }
-        for at in places() {
-            let ReadSet { load, ledger, .. } = &mut self.read_sets[at];
-            load.insert(bundle.weight_on(*ledger));
-        }
-        self.weight += bundle.weight();
+        parts.into_iter().for_each(|(at, weight)| self.lanes[at].load.insert(weight));
         true
     }
 
     fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>, places: &[u16]) {
-        let parts = places.iter().map(|&place| {
-            let read_set = &mut self.read_sets[usize::from(place)];
-            (place, read_set.footprint.add(&*read_set.rules, &bundle.bundle, read_set.ledger))
-        });
-        let parts = parts.collect();
+        let add = |&place: &u16| (place, self.lanes[usize::from(place)].copy.add(&bundle.bundle));
+        let parts = places.iter().map(add).collect();
         self.bundles.push(Drafted { turn, id: bundle.id, bundle: bundle.clone(), parts });
     }
 }

@@ -9,12 +9,6 @@ use sb_protocol::{Name, NodeId};
 
 use crate::leader::{Context, Ledgers};
 
-/// A ledger that has been silent for less than this may have a new leader at any moment.
-const ELECTION_MS: u64 = 600;
-/// A leader counts as new for this long.
-const NEW_MS: u64 = 200;
-/// How long a new builder leader waits to hear from most ledgers.
-const FIRST_PONGS_MS: u64 = 100;
 /// For how many slots after its last miss a ledger that keeps missing has its bundles run last.
 const DOUBTED_SLOTS: u64 = 4;
 
@@ -77,14 +71,14 @@ impl Liveness {
     /// The uptime until which a new leader knows too little of the ledgers to begin a slot.
     pub(crate) fn blind_until_ms(&self, cx: &Context) -> u64 {
         let has_heard_most = 2 * self.heard.len() > cx.network.ledgers.len();
-        if has_heard_most { 0 } else { self.since_ms + FIRST_PONGS_MS + 2 * cx.network.delay_ms }
+        if has_heard_most { 0 } else { self.since_ms + cx.network.timing().first_pongs_ms }
     }
 
     /// Whether the ledger is up, or may be electing.
     pub(crate) fn expects(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
         let heard_ms = self.heard.get(&ledger).map_or(self.since_ms, |&(_, heard_ms)| heard_ms);
         ledgers.leader(cx.host, ledger).is_some()
-            || cx.host.uptime_ms() < heard_ms + ELECTION_MS + 6 * cx.network.delay_ms
+            || cx.host.uptime_ms() < heard_ms + cx.network.timing().election_ms
     }
 
     /// Whether to wait for its answer to a read beyond the usual time.
@@ -94,6 +88,6 @@ impl Liveness {
 
     /// Whether this leader, or some ledger's, is new.
     pub(crate) fn has_just_met(&self, cx: &Context) -> bool {
-        cx.host.uptime_ms() < self.met_ms + NEW_MS + 4 * cx.network.delay_ms
+        cx.host.uptime_ms() < self.met_ms + cx.network.timing().new_leader_ms
     }
 }

@@ -1,245 +1,233 @@
-//! Runs bundles on what their ledgers have reported, across all of them at once.
+//! Runs a slot's bundles, batch by batch, on what their ledgers have reported, across all of them at once.
+//!
+//! Only a bundle of the first batch can fail here. A later one may have been sent after its values were read, or after
+//! a single that brings what it lacks at the next cut. It waits for that cut.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::mem;
 
-use sb_execution::{Chained, Effects, Footprint, PartKeys, Reading, Rules, Scratch, Verdict};
-use sb_group::{Request, Response, RoleState};
-use sb_host::Point;
-use sb_protocol::{Base, BundleId, Failure, Name, Reason, sabotage::Bug};
+use sb_execution::{Chained, Effects, PartKeys, Verdict};
+use sb_protocol::{BundleId, Failure, Reason, sabotage::Bug};
 use smallvec::SmallVec;
 
-use super::{deferrals::Short, draft::Drafted};
-use crate::{
-    FailedPart,
-    leader::{Context, overload::held::Blocked},
+use super::{
+    deferrals::Short,
+    draft::{Draft, Drafted, Lane},
 };
+use crate::{FailedPart, leader::overload::held::Blocked};
 
-/// One ledger's base, as far as the slot's bundles touch it.
-pub(crate) struct LedgerCopy {
-    pub(crate) ledger: Name,
-    pub(crate) rules: Arc<dyn Rules>,
-    pub(crate) base: Base,
-    pub(crate) state: Scratch,
-    /// The same, without the holds of this slot's bundles.
-    pub(crate) shown: Reading,
-}
-
-/// What became of one slot's bundles.
-#[derive(Default)]
-pub(crate) struct Simulated<'a> {
-    /// The turns of those that surely succeed.
-    pub(crate) linked: Vec<u64>,
-    /// The turns of those that succeed if earlier ones land, in the order in which they do.
-    pub(crate) chained: Vec<u64>,
-    /// The bases of the ledgers that those touch.
-    pub(crate) bases: BTreeMap<Name, Base>,
-    /// Those that surely fail.
-    pub(crate) failed: Vec<FailedPart>,
-    /// Those that depend on another, and could not be chained.
-    pub(crate) blocked: Vec<Blocked>,
-    /// Those of the last two kinds that a credit could help.
-    pub(crate) short: Vec<Short<'a>>,
-}
-
-/// Trying bundles again may take this many times the runs of the first pass.
+/// Trying bundles again may take this many times the runs of a batch's first pass.
 const RETRY_FACTOR: usize = 2;
+/// A batch tries again at least so many of those that earlier ones have left waiting, and otherwise as many as it has itself.
+const MIN_RETRIED: usize = 1024;
 
-/// Runs `bundles` in order, on a copy for each read set of their draft whose ledger answered. Each that
-/// is linked counts as open for those after it. One that `may_link` denies stays as it is.
-///
-/// Those that did not fit are then tried again at the link's end, as if its credits land, for as long as
-/// that lets more of them in. What is left fails if its first try did, and is otherwise blocked where it last stopped.
-pub(crate) fn simulate<'a>(
-    bundles: &'a [Drafted],
-    copies: &mut [Option<LedgerCopy>],
-    may_link: impl Fn(&BundleId) -> bool,
-    may_chain: impl Fn(&BundleId) -> bool,
-) -> Simulated<'a> {
-    let mut simulation =
-        Simulation { is_used: vec![false; copies.len()], copies, result: Simulated::default() };
-    let mut waiting: Vec<_> = bundles.iter().filter_map(|it| simulation.run(it, &may_link)).collect();
-    let mut runs_left = RETRY_FACTOR * bundles.len();
-    while let Some(left) = runs_left.checked_sub(waiting.len()) {
-        let before = waiting.len();
-        waiting.retain_mut(|it| !simulation.chain(it, |id| may_link(id) && may_chain(id)));
-        runs_left = left;
-        if waiting.len() == before {
-            break;
-        }
-    }
-    let Simulation { copies, is_used, result } = simulation;
-    let mut result: Simulated<'a> = result;
-    for Waiting {
-        drafted: Drafted { id, bundle, parts, .. },
-        stopped_at: (place, _),
-        first_try,
-        is_untried,
-    } in waiting
-    {
-        let lacks =
-            |failure: &Failure| matches!(failure.reason, Reason::InsufficientFunds | Reason::NotOwned);
-        let step = match &first_try {
-            Ok(step) => Some(*step),
-            Err(FailedPart { failure, .. }) => failure.step.filter(|_| lacks(failure)),
-        };
-        if let Some(step) = step {
-            let (bundle, step) = (&bundle.bundle, &bundle.bundle.steps[usize::from(step) - 1]);
-            let is_stranded = parts.iter().any(|&(place, _)| copies[usize::from(place)].is_none());
-            result.short.push(Short {
-                id: *id,
-                bundle,
-                account: (step.ledger, step.from),
-                is_untried,
-                is_stranded,
-            });
-        }
-        match first_try {
-            Err(part) => result.failed.push(part),
-            Ok(step) => result.blocked.push(Blocked {
-                id: *id,
-                weight: bundle.bundle.weight(),
-                ledger: copies[usize::from(place)].as_ref().expect("it answered").ledger,
-                signer: bundle.bundle.steps[usize::from(step) - 1].from,
-            }),
-        }
-    }
-    let used = copies.iter().zip(is_used).filter_map(|(copy, is_used)| copy.as_ref().filter(|_| is_used));
-    Simulated { bases: used.map(|copy| (copy.ledger, copy.base)).collect(), ..result }
+/// What the leader knows of bundles beyond their steps.
+pub(crate) trait Permits {
+    /// If not, the bundle stays as it is until the next batch.
+    fn may_link(&self, id: &BundleId) -> bool;
+    fn may_chain(&self, id: &BundleId) -> bool;
+    /// Whether the ledger of this lane is likely to make its bundles void, so that they must not hold what others want.
+    fn doubts(&self, lane: &Lane) -> bool;
 }
 
-struct Simulation<'a> {
-    copies: &'a mut [Option<LedgerCopy>],
-    /// Whether the link has a part on each of those.
-    is_used: Vec<bool>,
-    result: Simulated<'static>,
+/// The turns of one batch's bundles.
+#[derive(Default)]
+pub(crate) struct Linked {
+    /// Of those that surely succeed.
+    pub(crate) plain: Vec<u64>,
+    /// Of those that succeed if earlier ones land, in the order in which they do.
+    pub(crate) chained: Vec<u64>,
 }
 
-/// A bundle that rule 2 does not admit.
-struct Waiting<'a> {
-    drafted: &'a Drafted,
-    /// The part that stopped it at its last try.
-    stopped_at: (u16, PartKeys),
+/// Bundles are named by their places in [`Draft::bundles`].
+#[derive(Default)]
+pub(crate) struct Simulation {
+    /// How many bundles have been in a batch, and how many in the first.
+    tried: usize,
+    in_first_batch: Option<usize>,
+    /// Those that nothing stopped, but that were not staged or not read in time.
+    unready: Vec<usize>,
+    /// Those that rule 2 does not admit, in line.
+    waiting: Vec<Waiting>,
+}
+
+struct Waiting {
+    at: usize,
+    /// The part that stopped it at its first try, and the one at its last.
+    first_stop: (u16, PartKeys),
+    last_stop: (u16, PartKeys),
     /// The step that depends on an open part, or how it fails on the base.
-    first_try: Result<u8, FailedPart>,
+    first_try: Result<u8, Failure>,
     /// Whether only the silence of a ledger kept it from being chained.
     is_untried: bool,
 }
 
-impl Simulation<'_> {
-    /// Links the bundle, if rule 2 allows.
-    fn run<'a>(&mut self, drafted: &'a Drafted, may_link: impl Fn(&BundleId) -> bool) -> Option<Waiting<'a>> {
-        let Drafted { turn, id, bundle, parts } = drafted;
-        let (mut admitted, mut waiting) = (SmallVec::<[Effects; 4]>::new(), None);
-        for &(place, keys) in parts {
-            let Some(copy) = &self.copies[usize::from(place)] else { continue };
-            let stop =
-                |first_try| Waiting { drafted, stopped_at: (place, keys), first_try, is_untried: false };
-            match copy.state.run(&*copy.rules, &bundle.bundle, copy.ledger, keys) {
-                _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
-                Verdict::Yes(effects) => admitted.push(effects),
-                Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
-                Verdict::No(failure) => {
-                    let (ledger, reading) = (copy.ledger, copy.state.share_of(&copy.shown, keys));
-                    return Some(stop(Err(FailedPart { id: *id, ledger, reading, failure })));
-                }
-            }
-        }
-        if admitted.len() == parts.len() && may_link(id) {
-            for (&(place, keys), effects) in parts.iter().zip(&admitted) {
-                self.use_copy(place).hold(keys, effects);
-            }
-            self.result.linked.push(*turn);
-        }
-        waiting
+impl Simulation {
+    /// How many of the draft's bundles have been in a batch.
+    pub(crate) fn tried(&self) -> usize {
+        self.tried
     }
 
-    /// Links the bundle after the others, if it succeeds once they have landed.
-    fn chain(&mut self, waiting: &mut Waiting, may_link: impl Fn(&BundleId) -> bool) -> bool {
-        let Drafted { turn, id, bundle, parts } = waiting.drafted;
-        // The losers of a sale may be most of the slot, and this is much quicker than running them.
-        let (place, keys) = waiting.stopped_at;
-        if !self.copies[usize::from(place)].as_ref().is_some_and(|copy| copy.state.has_credit(keys)) {
-            return false;
+    /// Runs the draft's bundles up to `end`, in order. Each that is linked counts as open for those after it.
+    ///
+    /// Those that did not fit are then tried again at the batch's end, as if the link's credits land, for as long as
+    /// that lets more of them in.
+    pub(crate) fn run_batch(&mut self, draft: &mut Draft, end: usize, permits: &impl Permits) -> Linked {
+        let Draft { bundles, lanes, .. } = draft;
+        let is_first = self.in_first_batch.is_none();
+        self.in_first_batch.get_or_insert(end);
+        let mut batch = mem::take(&mut self.unready);
+        batch.extend(mem::replace(&mut self.tried, end)..end);
+        let doubted: Vec<_> = lanes.iter().map(|lane| permits.doubts(lane)).collect();
+        if doubted.contains(&true) {
+            batch.sort_by_key(|&at| bundles[at].parts.iter().any(|&(lane, _)| doubted[usize::from(lane)]));
         }
-        let mut admitted = SmallVec::<[Chained; 4]>::new();
-        for &(place, keys) in parts {
-            let Some(copy) = &self.copies[usize::from(place)] else { continue };
-            let Some(chained) = copy.state.run_chained(&*copy.rules, &bundle.bundle, copy.ledger, keys)
-            else {
-                waiting.stopped_at = (place, keys);
+
+        let mut linked = Linked::default();
+        let resting = self.waiting.split_off(self.waiting.len().min(batch.len().max(MIN_RETRIED)));
+        let carried = self.waiting.len();
+        for &at in &batch {
+            let drafted = &bundles[at];
+            // In the first batch, one ledger's answer is enough to fail a bundle.
+            let tried =
+                if is_first || drafted.is_known(lanes) { try_plain(drafted, at, lanes) } else { Ok(None) };
+            match tried {
+                Ok(Some(effects)) if permits.may_link(&drafted.id) => {
+                    for (&(lane, part), effects) in drafted.parts.iter().zip(&effects) {
+                        use_lane(lanes, lane).copy.hold(part, effects);
+                    }
+                    linked.plain.push(drafted.turn);
+                }
+                Ok(_) => self.unready.push(at),
+                Err(waiting) => self.waiting.push(waiting),
+            }
+        }
+
+        let mut runs_left = RETRY_FACTOR * (batch.len() + carried);
+        while let Some(left) = runs_left.checked_sub(self.waiting.len()) {
+            let before = self.waiting.len();
+            self.waiting.retain_mut(|waiting| {
+                let drafted = &bundles[waiting.at];
+                let is_chained = chain(drafted, waiting, lanes, permits);
+                linked.chained.extend(is_chained.then_some(drafted.turn));
+                !is_chained
+            });
+            runs_left = left;
+            if self.waiting.len() == before {
+                break;
+            }
+        }
+        if let Some(first) = resting.first() {
+            let place = self.waiting.partition_point(|it| it.at < first.at);
+            self.waiting.splice(place..place, resting);
+        }
+        linked
+    }
+
+    /// Those that are waiting, and that a credit could help.
+    pub(crate) fn short<'a>(&self, Draft { bundles, lanes, .. }: &'a Draft) -> Vec<Short<'a>> {
+        let lacks = |it: &Failure| matches!(it.reason, Reason::InsufficientFunds | Reason::NotOwned);
+        let short = |&Waiting { at, first_try, is_untried, .. }: &Waiting| {
+            let step = first_try.map_or_else(|failure| failure.step.filter(|_| lacks(&failure)), Some)?;
+            let drafted = &bundles[at];
+            let (id, bundle, is_stranded) = (drafted.id, &drafted.bundle.bundle, !drafted.is_known(lanes));
+            let step = &bundle.steps[usize::from(step) - 1];
+            Some(Short { id, bundle, account: (step.ledger, step.from), is_untried, is_stranded })
+        };
+        self.waiting.iter().filter_map(short).collect()
+    }
+
+    /// Takes out those that surely fail on the base. Call it straight after the first batch.
+    pub(crate) fn take_failed(&mut self, Draft { bundles, lanes, .. }: &Draft) -> Vec<FailedPart> {
+        assert_eq!(self.in_first_batch, Some(self.tried), "only the first batch fails bundles");
+        let mut failed = Vec::new();
+        self.waiting.retain(|&Waiting { at, first_stop: (lane, part), first_try, .. }| {
+            let Err(failure) = first_try else { return true };
+            let copy = &lanes[usize::from(lane)].copy;
+            failed.push(FailedPart {
+                id: bundles[at].id,
+                ledger: copy.ledger,
+                reading: copy.evidence(part),
+                failure,
+            });
+            false
+        });
+        failed
+    }
+
+    /// Those that depend on another and could not be chained, each where it last stopped.
+    pub(crate) fn blocked(&self, Draft { bundles, lanes, .. }: &Draft) -> Vec<Blocked> {
+        let blocked = |&Waiting { at, last_stop: (lane, _), first_try, .. }: &Waiting| {
+            let (Drafted { id, bundle, .. }, step) = (&bundles[at], first_try.ok()?);
+            Some(Blocked {
+                id: *id,
+                weight: bundle.bundle.weight(),
+                ledger: lanes[usize::from(lane)].copy.ledger,
+                signer: bundle.bundle.steps[usize::from(step) - 1].from,
+            })
+        };
+        self.waiting.iter().filter_map(blocked).collect()
+    }
+}
+
+/// The effects of the bundle at the place `at`, if rule 2 admits all its parts. `None` if it admits all that are known.
+fn try_plain(
+    drafted: &Drafted,
+    at: usize,
+    lanes: &[Lane],
+) -> Result<Option<SmallVec<[Effects; 4]>>, Waiting> {
+    let (mut admitted, mut waiting) = (SmallVec::new(), None);
+    for &(lane, part) in &drafted.parts {
+        let copy = &lanes[usize::from(lane)].copy;
+        if !copy.knows(part) {
+            continue;
+        }
+        let stop = |first_try| Waiting {
+            at,
+            first_stop: (lane, part),
+            last_stop: (lane, part),
+            first_try,
+            is_untried: false,
+        };
+        match copy.run(&drafted.bundle.bundle, part) {
+            _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
+            Verdict::Yes(effects) => admitted.push(effects),
+            Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
+            Verdict::No(failure) => return Err(stop(Err(failure))),
+        }
+    }
+    waiting.map_or(Ok((admitted.len() == drafted.parts.len()).then_some(admitted)), Err)
+}
+
+/// Links the bundle after the others, if it succeeds once they have landed.
+fn chain(drafted: &Drafted, waiting: &mut Waiting, lanes: &mut [Lane], permits: &impl Permits) -> bool {
+    // The losers of a sale may be most of the slot.
+    let (lane, part) = waiting.last_stop;
+    if !lanes[usize::from(lane)].copy.may_lend_to(part) {
+        return false;
+    }
+    let mut admitted = SmallVec::<[Chained; 4]>::new();
+    for &(lane, part) in &drafted.parts {
+        let copy = &lanes[usize::from(lane)].copy;
+        if copy.knows(part) {
+            let Some(chained) = copy.run_chained(&drafted.bundle.bundle, part) else {
+                waiting.last_stop = (lane, part);
                 return false;
             };
             admitted.push(chained);
         }
-        waiting.is_untried = admitted.len() < parts.len();
-        if waiting.is_untried || !may_link(id) {
-            return false;
-        }
-        for (&(place, keys), chained) in parts.iter().zip(&admitted) {
-            self.use_copy(place).hold_chained(keys, chained);
-        }
-        self.result.chained.push(*turn);
-        true
     }
-
-    fn use_copy(&mut self, place: u16) -> &mut Scratch {
-        self.is_used[usize::from(place)] = true;
-        &mut self.copies[usize::from(place)].as_mut().expect("it answered").state
+    waiting.is_untried = admitted.len() < drafted.parts.len();
+    if waiting.is_untried || !permits.may_link(&drafted.id) || !permits.may_chain(&drafted.id) {
+        return false;
     }
+    for (&(lane, part), chained) in drafted.parts.iter().zip(&admitted) {
+        use_lane(lanes, lane).copy.hold_chained(part, chained);
+    }
+    true
 }
 
-/// When to look at a ledger, and so what to fail a bundle for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Moment {
-    /// Once the link is settled, for those that then surely fail. So the losers of the last seats hear
-    /// in the same slot as the winners.
-    Settled,
-    /// While the link is open, and also for those that depend on an open part. They fail as `held`.
-    Open,
-    /// At once, for those that surely fail on a base which no majority has confirmed. This answer waits for one.
-    Now,
-}
-
-/// Bundles that did not get into a link because of one ledger, to be judged by a state that really was.
-pub(crate) struct Recheck {
-    moment: Moment,
-    rules: Arc<dyn Rules>,
-    footprint: Footprint,
-    parts: Vec<(BundleId, PartKeys)>,
-}
-
-impl Recheck {
-    /// Those of `ids` that are still pending, if any are.
-    pub(crate) fn new(cx: &Context, ledger: Name, ids: Vec<BundleId>, moment: Moment) -> Option<Self> {
-        let (rules, mut footprint) = (cx.settings.of(cx.network, ledger)?.clone(), Footprint::default());
-        let add = |id| Some((id, footprint.add(&*rules, &cx.core().pending(&id)?.bundle, ledger)));
-        let parts: Vec<_> = ids.into_iter().filter_map(add).collect();
-        (!parts.is_empty()).then_some(Self { moment, rules, footprint, parts })
-    }
-
-    pub(crate) fn request(&self) -> Request {
-        Request::Look { keys: self.footprint.keys().to_vec(), patient: self.moment == Moment::Settled }
-    }
-
-    /// Those that are to fail on what `ledger` has shown.
-    pub(crate) fn judge(self, cx: &mut Context, ledger: Name, response: Response) -> Vec<FailedPart> {
-        let Response::Seen { views, checksums, .. } = response else { return Vec::new() };
-        let Some(state) = self.footprint.fill(views.clone()) else { return Vec::new() };
-        let shown = Reading { views, checksums };
-        let stopped = |(id, keys)| {
-            let failure = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
-                Verdict::No(failure) => failure,
-                Verdict::Depends(step) if self.moment == Moment::Open => {
-                    Failure::at(step, ledger, Reason::Held)
-                }
-                _ => return None,
-            };
-            Some(FailedPart { id, ledger, reading: state.share_of(&shown, keys), failure })
-        };
-        let parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
-        if !parts.is_empty() {
-            cx.host.reach(Point::JudgedAfterLink);
-        }
-        parts
-    }
+fn use_lane(lanes: &mut [Lane], lane: u16) -> &mut Lane {
+    let lane = &mut lanes[usize::from(lane)];
+    lane.is_used = true;
+    lane
 }

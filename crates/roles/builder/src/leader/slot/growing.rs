@@ -1,0 +1,394 @@
+//! The phases in which a link grows: each batch is read, simulated and logged, and the next is gathered.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use sb_group::Response;
+use sb_host::Point;
+use sb_protocol::{BundleId, Name};
+
+use super::{
+    Phase, Slot, Step, World,
+    deferrals::credited,
+    draft::{Draft, Drafted, Lane, Limits},
+    liveness::Liveness,
+    offers::Offers,
+    recheck::Moment,
+    schedule::{Next, Progress, Schedule},
+    simulation::{Linked, Permits, Simulation},
+    voting::{Origin, Voting},
+};
+use crate::{
+    BuilderCommand, Opening,
+    leader::{Asked, Context, staging::Staging},
+};
+
+/// A slot whose link may take more batches.
+pub(super) struct Growing {
+    schedule: Schedule,
+    origin: Origin,
+    simulation: Simulation,
+    /// Once a batch is in the log.
+    offers: Option<Offers>,
+    /// The ledgers that have been read, and so still expect a word.
+    asked: BTreeSet<Name>,
+    /// The uptime since which neither the builder nor a ledger has had work for the link.
+    idle_since_ms: Option<u64>,
+}
+
+/// A batch whose reads are out.
+pub(super) struct Reads {
+    /// It has the draft's bundles up to this place.
+    end: usize,
+    awaited: BTreeSet<Name>,
+    kind: Kind,
+}
+
+enum Kind {
+    /// After a change of leader, the staging that it held up is awaited too. So many bundles are past that.
+    First { staged_through: Option<usize> },
+    /// It waits until this uptime at most, so that no late ledger holds up the others.
+    Later { until_ms: u64, is_last: bool },
+}
+
+/// A batch that is on its way through the log.
+pub(super) struct Logged {
+    chained: usize,
+    pub(super) is_last: bool,
+}
+
+impl Growing {
+    /// The number of its link, once that is open.
+    pub(super) fn number(&self) -> Option<u64> {
+        self.offers.as_ref().map(|it| it.number)
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        self.origin.draft.weight
+    }
+
+    pub(super) fn until_close_ms(&self, cx: &Context) -> Option<u64> {
+        Some(self.schedule.close_ms?.saturating_sub(cx.since_ms(self.schedule.slot)))
+    }
+
+    pub(super) fn send_offers(&mut self, world: &mut World) {
+        self.offers.iter_mut().for_each(|offers| offers.send(world.cx, world.ledgers));
+    }
+
+    /// A ledger may seal before the close. Its word is then kept until the last batch is logged, so that it ends only its own part.
+    pub(super) fn hear(&mut self, cx: &Context, ledger: Name, response: Response) {
+        let offers = self.offers.as_mut().expect("its link is open");
+        if offers.hear(cx, ledger, response) {
+            self.origin.draft.lane(ledger).into_iter().for_each(|lane| lane.copy.end());
+        }
+        self.origin.note_bulk(cx, offers);
+    }
+
+    /// Sends the ledger of the lane at `place` its question for the batch that begins now, if there is one.
+    fn ask(&mut self, world: &mut World, slot: &mut Slot, place: usize) -> Option<Name> {
+        let copy = &mut self.origin.draft.lanes[place].copy;
+        let request = copy.ask(self.schedule.slot, self.schedule.announced_ms)?;
+        slot.calls.push(world.ledgers.call(world.cx.host, copy.ledger, request, Asked::Read));
+        self.asked.insert(copy.ledger);
+        Some(copy.ledger)
+    }
+}
+
+struct Leave<'a, 'b> {
+    cx: &'a Context<'b>,
+    staging: &'a Staging,
+    liveness: &'a Liveness,
+    start_ms: u64,
+    now_ms: u64,
+}
+
+impl Permits for Leave<'_, '_> {
+    fn may_link(&self, id: &BundleId) -> bool {
+        !id.is_expired_at(self.start_ms) && self.staging.is_staged(id, self.now_ms)
+    }
+
+    fn may_chain(&self, id: &BundleId) -> bool {
+        self.cx.core().may_chain(id)
+    }
+
+    fn doubts(&self, lane: &Lane) -> bool {
+        lane.copy.is_live() && self.liveness.keeps_missing(self.cx, lane.copy.ledger)
+    }
+}
+
+impl Slot {
+    /// Begins the first batch. The ledgers that can have no part in the link are told not to wait.
+    pub(super) fn begin(&mut self, world: &mut World, mut draft: Draft) -> Phase {
+        draft.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
+        let (World { cx, ledgers, .. }, weight) = (&*world, draft.weight + self.held.weight());
+        let up =
+            draft.lanes.iter().map(|it| it.copy.ledger).filter(|&it| ledgers.leader(cx.host, it).is_some());
+        let singles = up.filter_map(|ledger| Some(ledgers.pulse(ledger)?.pending)).max().unwrap_or(0);
+        let one_batch = Schedule::of_one_batch(cx.network, self.slot, self.size.time_ms(weight, singles));
+        let schedule = self.close.schedule(one_batch, cx.network, weight, cx.settings.min_close_ms);
+        self.timing = schedule.timing;
+        let has_batches = schedule.close_ms.is_some();
+        if has_batches {
+            // Any ledger may get a part in a later batch, so each must hear of the close.
+            let limits =
+                Limits { is_up: &|it| self.is_up(cx, ledgers, it), size: &self.size, held: &self.held };
+            cx.network.ledgers.iter().for_each(|ledger| _ = draft.lane_of(cx, &limits, ledger.name));
+        }
+
+        let (end, mut awaited) = (draft.bundles.len(), BTreeSet::new());
+        let mut growing = Growing {
+            schedule,
+            origin: Origin::new(draft, self.slot),
+            simulation: Simulation::default(),
+            offers: None,
+            asked: BTreeSet::new(),
+            idle_since_ms: None,
+        };
+        for place in 0..growing.origin.draft.lanes.len() {
+            let copy = &mut growing.origin.draft.lanes[place].copy;
+            let has_parts = copy.has_parts();
+            if (has_parts || has_batches) && self.liveness.expects(world.cx, world.ledgers, copy.ledger) {
+                awaited.extend(growing.ask(world, self, place).filter(|_| has_parts));
+            } else {
+                copy.end();
+            }
+        }
+        for ledger in world.cx.network.ledgers.iter().filter(|it| !growing.asked.contains(&it.name)) {
+            self.pass(world, ledger.name);
+        }
+        Phase::Reading(growing.into(), Reads { end, awaited, kind: Kind::First { staged_through: None } })
+    }
+
+    /// Takes the answer of `ledger` to a read. One that comes too late for its batch serves the next.
+    pub(crate) fn was_read(&mut self, cx: &Context, ledger: Name, response: Response) {
+        let (since_ms, timing) = (cx.since_ms(self.slot), self.timing);
+        if matches!(response, Response::Base { .. }) && since_ms < timing.last_read_ms {
+            self.liveness.read_in_time(ledger);
+        }
+        let (growing, holds_up_first) = match &mut self.phase {
+            Phase::Reading(growing, Reads { awaited, kind, .. }) => {
+                (growing, awaited.remove(&ledger) && matches!(kind, Kind::First { .. }))
+            }
+            Phase::Logging(growing, _) | Phase::Gathering(growing) => (growing, false),
+            Phase::Idle | Phase::Voting(_) => return,
+        };
+        let Origin { draft, late_readers, .. } = &mut growing.origin;
+        let lane = draft.lane(ledger).expect("it was asked in this slot");
+        late_readers.extend((holds_up_first && since_ms > timing.read_ms).then_some(ledger));
+        if !lane.copy.hear(growing.schedule.slot, response) && holds_up_first {
+            // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
+            self.size.ledger_missed(ledger, lane.load.total());
+            self.admission.left_over(ledger, lane.load);
+        }
+    }
+
+    pub(super) fn await_reads(
+        &mut self,
+        world: &mut World,
+        mut growing: Box<Growing>,
+        mut reads: Reads,
+    ) -> Step {
+        growing.send_offers(world);
+        let until_ms = match &mut reads.kind {
+            Kind::First { staged_through } => {
+                self.await_first_ms(world, &growing, &reads.awaited, staged_through)
+            }
+            &mut Kind::Later { until_ms, .. } => Some(until_ms).filter(|_| !reads.awaited.is_empty()),
+        };
+        match until_ms.filter(|&until_ms| world.cx.host.uptime_ms() < until_ms) {
+            Some(until_ms) => (Phase::Reading(growing, reads), until_ms),
+            None => self.simulate(world, growing, reads),
+        }
+    }
+
+    /// The uptime until which the first batch goes on waiting, if it lacks anything.
+    fn await_first_ms(
+        &self,
+        World { cx, ledgers, staging }: &World,
+        Growing { schedule: Schedule { slot, timing, .. }, origin: Origin { draft, .. }, .. }: &Growing,
+        awaited: &BTreeSet<Name>,
+        staged_through: &mut Option<usize>,
+    ) -> Option<u64> {
+        if self.liveness.has_just_met(cx) {
+            staged_through.get_or_insert(0);
+        }
+        if awaited.is_empty() {
+            let through = staged_through.as_mut()?;
+            let is_awaited = |it: &Drafted| it.is_known(&draft.lanes) && staging.is_on_its_way(&it.id);
+            *through += draft.bundles[*through..].iter().position(is_awaited)?;
+        }
+        let has_hope =
+            || awaited.is_empty() || awaited.iter().any(|&it| self.liveness.has_hope_for(cx, ledgers, it));
+        Some(cx.uptime_at(*slot, timing.reads_end_ms(cx.since_ms(*slot) >= timing.read_ms && has_hope())))
+    }
+
+    /// Simulates a batch whose reads are over, and logs what it links.
+    fn simulate(&mut self, world: &mut World, mut growing: Box<Growing>, reads: Reads) -> Step {
+        let Growing { schedule, origin: Origin { draft, progress, .. }, simulation, offers, .. } =
+            &mut *growing;
+        let (cx, slot) = (&*world.cx, schedule.slot);
+        let (read_ms, start_ms, now_ms) = (cx.since_ms(slot), cx.start_ms(slot), cx.host.uptime_ms());
+        let leave = Leave { cx, staging: world.staging, liveness: &self.liveness, start_ms, now_ms };
+        let Linked { plain, chained } = simulation.run_batch(draft, reads.end, &leave);
+        let is_last = matches!(reads.kind, Kind::Later { is_last: true, .. })
+            || draft.weight >= self.size.per_slot() && simulation.tried() == draft.bundles.len()
+            || matches!(schedule.next(progress.closed_ms, cx.since_ms(slot), true), Next::Close);
+
+        let logged = (plain.len() + chained.len() > 0).then_some(Logged { chained: chained.len(), is_last });
+        if logged.is_some() {
+            chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
+            let used = draft.lanes.iter().filter(|lane| lane.is_used).map(|lane| &lane.copy);
+            let bases = used.map(|copy| (copy.ledger, copy.base().expect("it has answered"))).collect();
+            let batch = Opening { slot, turns: plain, chained, bases };
+            world.cx.propose(match offers {
+                Some(offers) => BuilderCommand::Extend { number: offers.number, batch },
+                None => BuilderCommand::Open(batch),
+            });
+        }
+        if matches!(reads.kind, Kind::First { .. }) {
+            self.end_first_batch(world, &mut growing, &reads.awaited, read_ms);
+        }
+        if is_last {
+            self.end_batches(world, &mut growing);
+        }
+        match logged {
+            Some(logged) => (Phase::Logging(growing, logged), u64::MAX),
+            None if is_last => self.close(world, growing),
+            None => (Phase::Gathering(growing), 0),
+        }
+    }
+
+    /// Notes which ledgers were too `late` for the first batch, and fails its bundles that surely fail.
+    fn end_first_batch(
+        &mut self,
+        world: &mut World,
+        growing: &mut Growing,
+        late: &BTreeSet<Name>,
+        read_ms: u64,
+    ) {
+        let Growing { schedule, origin, simulation, .. } = growing;
+        let draft = &mut origin.draft;
+        for &ledger in late {
+            let load = draft.lane(ledger).expect("it was asked").load;
+            self.size.ledger_missed(ledger, load.total());
+            self.liveness.left_out(ledger);
+            self.admission.left_over(ledger, load);
+        }
+        self.size.note_reads(read_ms);
+        if !draft.bundles.is_empty() {
+            let simulated_ms = world.cx.since_ms(schedule.slot);
+            world.cx.host.observe("read_ms", read_ms);
+            world.cx.host.observe("simulated_ms", simulated_ms);
+        }
+
+        let mut awaited_credits = mem::take(&mut draft.awaited);
+        let short = simulation.short(draft);
+        if !short.is_empty() && draft.lanes.iter().any(|lane| lane.copy.has_parts() && !lane.copy.is_live()) {
+            let unread = draft.bundles.iter().filter(|it| !it.is_known(&draft.lanes));
+            awaited_credits.extend(unread.flat_map(|it| credited(&it.bundle.bundle)));
+        }
+        self.deferrals.grant(&short, &awaited_credits);
+        let mut failed = simulation.take_failed(draft);
+        failed.retain(|part| !self.deferrals.has(&part.id));
+        if world.cx.network.has_time_to_confirm_bases() {
+            self.failures.fail(world.cx, world.ledgers, failed);
+        } else {
+            let mut by_ledger = BTreeMap::<_, Vec<_>>::new();
+            failed.into_iter().for_each(|part| by_ledger.entry(part.ledger).or_default().push(part.id));
+            by_ledger.into_iter().for_each(|(ledger, ids)| self.judge(world, ledger, ids, Moment::Now));
+        }
+        for (ledger, ids) in world.staging.take_to_screen(world.cx.core()) {
+            self.judge(world, ledger, ids, Moment::Settled);
+        }
+    }
+
+    /// Once the last batch has been simulated: notes what is left waiting, and lets go of the ledgers that have no part.
+    fn end_batches(&mut self, world: &mut World, Growing { origin, simulation, asked, .. }: &mut Growing) {
+        self.held.replace(&simulation.blocked(&origin.draft));
+        for lane in origin.draft.lanes.iter().filter(|it| !it.is_used && asked.remove(&it.copy.ledger)) {
+            let ledger = lane.copy.ledger;
+            self.pass(world, ledger);
+            if let Some(base) = lane.copy.base().filter(|_| lane.copy.is_live()) {
+                // Its cap may be full of bundles that wait for another ledger. That normally grows on a vote, and it gets no offer.
+                self.size.ledger_worked(ledger, 0, 0);
+                self.fail_if_held(world, ledger, base);
+            }
+        }
+    }
+
+    /// The batch that was on its way through the log has been applied.
+    pub(crate) fn batched(&mut self, world: &mut World) {
+        let Phase::Logging(mut growing, Logged { chained, is_last }) = mem::take(&mut self.phase) else {
+            unreachable!("a leader applies only its own batches, one at a time");
+        };
+        let (cx, slot) = (&mut *world.cx, growing.schedule.slot);
+        let (index, since_ms) = (cx.applied_index(), cx.since_ms(slot));
+        // All its bundles may have been cancelled.
+        match (cx.core().undecided().filter(|link| link.slot == slot), &mut growing.offers) {
+            (None, _) => {}
+            (Some(link), Some(offers)) => {
+                offers.add_batch(link, index, chained);
+                cx.host.reach(Point::AfterBatch);
+            }
+            (Some(link), None) => {
+                growing.offers = Some(Offers::new(link, index));
+                cx.host.observe("opened_ms", since_ms);
+                cx.host.reach(Point::AfterOpen);
+            }
+        }
+        let phase = if is_last { self.close(world, growing).0 } else { Phase::Gathering(growing) };
+        self.enter(world.cx, phase);
+    }
+
+    /// Drafts what has come since the last batch, and begins the next when it is due.
+    pub(super) fn gather(&mut self, world: &mut World, mut growing: Box<Growing>) -> Step {
+        growing.send_offers(world);
+        let Growing { schedule, origin, offers, idle_since_ms, .. } = &mut *growing;
+        let (slot, now_ms, since_ms) =
+            (schedule.slot, world.cx.host.uptime_ms(), world.cx.since_ms(schedule.slot));
+        let open = offers.as_ref().zip(world.cx.core().undecided());
+        if open.is_none_or(|(offers, link)| offers.is_all_held(link)) {
+            idle_since_ms.get_or_insert(now_ms);
+        }
+        let is_bulk_held = open.is_none_or(|(offers, link)| offers.is_bulk_held(link));
+        let Next::Batch { at_ms, is_last } = schedule.next(origin.progress.closed_ms, since_ms, is_bulk_held)
+        else {
+            self.end_batches(world, &mut growing);
+            return self.close(world, growing);
+        };
+        let is_drafted = self.draft(world, &mut origin.draft, since_ms >= at_ms);
+        if since_ms < at_ms {
+            return (Phase::Gathering(growing), if is_drafted { world.cx.uptime_at(slot, at_ms) } else { 0 });
+        }
+
+        origin.idle_ms += idle_since_ms.take().map_or(0, |from_ms| now_ms - from_ms);
+        origin.progress = Progress { closed_ms: since_ms, ..origin.progress };
+        // A batch that is not the last has longer: it holds up no notice.
+        let left_ms = schedule.close_ms.map_or(0, |close_ms| close_ms.saturating_sub(since_ms));
+        let until_ms = now_ms + (left_ms / 2).max(schedule.timing.batch_ms * 3 / 2);
+        let (end, lanes) = (origin.draft.bundles.len(), origin.draft.lanes.len());
+        let awaited = (0..lanes).filter_map(|place| growing.ask(world, self, place)).collect();
+        (Phase::Reading(growing, Reads { end, awaited, kind: Kind::Later { until_ms, is_last } }), 0)
+    }
+
+    /// The link takes no more batches, and all that it has is in the log.
+    pub(super) fn close(&mut self, world: &mut World, growing: Box<Growing>) -> Step {
+        let Growing { schedule, origin, offers, asked, .. } = *growing;
+        let link = offers.as_ref().and(world.cx.core().undecided());
+        let has_no_part = |ledger: &Name| link.is_none_or(|link| link.parts_of(*ledger).is_empty());
+        for ledger in Vec::from_iter(asked.into_iter().filter(has_no_part)) {
+            self.pass(world, ledger);
+        }
+        let Some(offers) = offers else {
+            // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
+            let busy_ms = world.cx.since_ms(schedule.slot).saturating_sub(origin.idle_ms);
+            self.size.link_worked(origin.draft.weight, busy_ms * 100 / world.cx.network.slot_ms);
+            self.close.follow(world.cx.network, 0, Progress::default());
+            return (Phase::Idle, 0);
+        };
+        world.cx.host.observe("closed_ms", origin.progress.closed_ms);
+        (Phase::Voting(Voting::new(schedule, offers, origin).into()), 0)
+    }
+}

@@ -1,0 +1,137 @@
+//! What votes do to the bundles of the open link.
+//!
+//! A commit is final, and may be told, with the entry that completes its votes. *Booking* it is the rest: its status is
+//! stored, it leaves the line, and certificates are signed. That costs ten times as much, and a follower confirms an
+//! entry only once it has applied all of it. So a large link is booked by a later entry.
+
+use std::sync::Arc;
+
+use sb_group::Change;
+use sb_protocol::{BundleId, Failure, Name, Reason, Status, Veto, sabotage::Bug};
+
+use super::{BuilderEvent, BuilderState, Pending};
+use crate::{CheckedVote, Link, link::Fate};
+
+/// When the commits of an entry are booked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Booking {
+    /// And all that were left for later.
+    Now,
+    Later,
+}
+
+impl BuilderState {
+    /// The leader's own check of the votes is not enough: it may be faulty.
+    pub(super) fn record_votes(
+        &mut self,
+        change: &mut Change,
+        number: u64,
+        votes: Vec<(Name, Option<CheckedVote>)>,
+        booking: Booking,
+    ) -> BuilderEvent {
+        let (network, are_several) = (change.network(), votes.len() > 1);
+        self.decide(change, number, booking, |link| {
+            let mut fates = Vec::new();
+            for (ledger, vote) in votes {
+                let vote = vote.and_then(|it| link.check_vote(network, ledger, it.vote, it.covers));
+                fates.append(&mut link.record(ledger, vote));
+            }
+            if are_several {
+                // The commits that have waited longest are told first.
+                fates.sort_by_key(|&(place, fate)| (fate == Fate::Committed).then_some(place));
+            }
+            fates
+        })
+    }
+
+    /// Meets the fates that `decide` gives to the bundles at some places of the open link with this `number`.
+    pub(super) fn decide(
+        &mut self,
+        change: &mut Change,
+        number: u64,
+        booking: Booking,
+        decide: impl FnOnce(&mut Link) -> Vec<(u32, Fate)>,
+    ) -> BuilderEvent {
+        let Some(mut link) = self.head.open.remove(&number) else { return BuilderEvent::Other };
+        let mut unbooked = self.head.unbooked.remove(&number).unwrap_or_default();
+        if booking == Booking::Now {
+            unbooked
+                .drain(..)
+                .for_each(|place| self.meet_fate(change, number, link.id(place), Fate::Committed));
+        }
+        let (mut any_missed, mut any_kept_turn) = (false, false);
+        let decided = decide(&mut link);
+        let fates: Vec<_> = decided.iter().map(|&(place, fate)| (link.id(place), fate)).collect();
+        change.compare(&fates);
+        for (&(id, fate), (place, _)) in fates.iter().zip(decided) {
+            match fate {
+                Fate::Committed if booking == Booking::Later => {
+                    unbooked.push(place);
+                    change.tell(id, Status::Applied { at: number });
+                }
+                Fate::Committed => self.meet_fate(change, number, id, fate),
+                _ => {
+                    let turn = self.turn(&id);
+                    self.meet_fate(change, number, id, fate);
+                    any_missed |= fate.is_missed();
+                    any_kept_turn |= self.turn(&id) == turn;
+                }
+            }
+        }
+        if booking == Booking::Later {
+            self.head.unbooked.insert(number, unbooked);
+            self.head.open.insert(number, link);
+            return BuilderEvent::Decided { ledgers: Vec::new(), any_missed, any_kept_turn };
+        }
+        let ledgers = link.uncertified_ledgers();
+        for &ledger in &ledgers {
+            change.compare(&link.certify(self.setup.network, &self.setup.key, ledger));
+        }
+        let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
+        if link.is_decided() {
+            self.shelve(change, &link);
+            self.last_decided = Some(Arc::new(link));
+        } else {
+            self.head.open.insert(number, link);
+        }
+        self.replay_fates(number, &fates);
+        BuilderEvent::Decided { ledgers, any_missed, any_kept_turn }
+    }
+
+    /// Whether the open link awaits a [`BuilderCommand::Book`](super::BuilderCommand::Book).
+    pub fn has_unbooked(&self) -> bool {
+        !self.head.unbooked.is_empty()
+    }
+
+    fn meet_fate(&mut self, change: &mut Change, number: u64, id: BundleId, fate: Fate) {
+        if fate == Fate::Committed && self.take(&id).is_some() {
+            return change.finish(id, Status::Applied { at: number });
+        }
+        let Some(turn) = self.turns.get(&id) else {
+            return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
+        };
+        // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
+        let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
+        pending.void_lenders = pending.void_lenders.saturating_add((fate == Fate::LenderVoid).into());
+        let is_missed = fate.is_missed();
+        // Another group's parts may have been in its way, so it keeps the turn until its group has been first in a block.
+        let is_put_off = matches!(fate, Fate::Vetoed(_, Veto::NotNow));
+        pending.times_put_off = pending.times_put_off.saturating_add(is_put_off.into());
+        if is_missed && !pending.was_missed
+            || is_put_off && usize::from(pending.times_put_off) < change.network().builders.len()
+        {
+            self.linked_weight -= pending.linked_weight();
+            (pending.linked, pending.was_missed) = (false, pending.was_missed || is_missed);
+            return;
+        }
+        let pending = self.take(&id).expect("it is pending");
+        match fate {
+            Fate::Vetoed(ledger, veto) if veto != Veto::NotNow && self.may_fail(&pending.bundle) => {
+                let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
+                let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
+                self.end_unapplied(change, pending, Failure::at(step, ledger, reason));
+            }
+            _ => self.push(Pending { linked: false, was_missed: false, times_put_off: 0, ..pending }),
+        }
+    }
+}

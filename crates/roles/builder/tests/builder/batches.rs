@@ -1,0 +1,205 @@
+//! A link grows by batches until its close, and has one vote from each ledger.
+
+use std::collections::BTreeSet;
+
+use sb_execution::{Key, Range, View, kinds::Money};
+use sb_group::{Request, Response};
+use sb_protocol::{Address, BundleId, Decision, Name, Step, Wallet};
+
+use crate::stage::{LEDGERS, Stage};
+
+const CLOSE_MS: u64 = 400;
+
+/// Saves a bundle of `ledgers` at each of these moments of one slot, the first before the slot begins.
+fn save_through_a_slot(stage: &mut Stage, ledgers: [Name; 2], moments_ms: &[u64]) -> Vec<BundleId> {
+    let save = |&at_ms: &u64| {
+        stage.wait_until(at_ms);
+        stage.save(ledgers).unwrap()
+    };
+    moments_ms.iter().map(save).collect()
+}
+
+/// The parts of the last certificate that `ledger` has been sent, which must be genuine.
+fn certified(stage: &mut Stage, ledger: Name) -> Vec<(BundleId, Decision)> {
+    let certificate = stage.ledger(ledger).certificates.last().expect("a link is decided").clone();
+    assert!(certificate.verify(&stage.network).is_some());
+    certificate.parts
+}
+
+fn committed(ids: &[BundleId]) -> Vec<(BundleId, Decision)> {
+    ids.iter().map(|&id| (id, Decision::Committed)).collect()
+}
+
+/// How far into its slot the last offer of the last link came to `ledger`.
+fn last_offer_ms(stage: &mut Stage, ledger: Name) -> u64 {
+    let mut asked = stage.ledger(ledger).asked.iter();
+    asked.rfind(|(_, request)| matches!(request, Request::Offer { last: true, .. })).unwrap().0
+}
+
+#[test]
+fn what_is_staged_by_the_close_lands_in_that_slot_and_the_rest_in_the_next() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    let ids = save_through_a_slot(&mut stage, [a, b], &[900, 50, 220, 350, 410]);
+    stage.wait_until(480);
+    assert_eq!(certified(&mut stage, a), committed(&ids[..4]));
+    assert!((900..1000).contains(&stage.waits_ms(ids[4])));
+}
+
+#[test]
+fn a_key_is_read_and_a_part_is_offered_once_in_a_slot() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    stage.wait_until(700);
+    stage.ledger(a).asked.clear();
+    let ids = save_through_a_slot(&mut stage, [a, b], &[900, 50, 220, 350]);
+    stage.wait_until(480);
+    let (mut keys_read, mut offered) = (Vec::<&Key>::new(), Vec::<&BundleId>::new());
+    for (_, request) in &stage.ledger(a).asked {
+        match request {
+            Request::Read { keys, .. } => keys_read.extend(keys),
+            Request::Offer { parts, .. } => offered.extend(parts),
+            _ => {}
+        }
+    }
+    assert_eq!(keys_read.len(), BTreeSet::from_iter(&keys_read).len());
+    assert_eq!(offered, Vec::from_iter(&ids));
+}
+
+/// The first ledger by name joins last, so the places of the others move.
+#[test]
+fn a_ledger_may_join_a_link_in_a_later_batch() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    let first = save_through_a_slot(&mut stage, [b, c], &[900])[0];
+    let later = save_through_a_slot(&mut stage, [a, c], &[300])[0];
+    stage.wait_until(480);
+    let certificates = [a, b, c].map(|ledger| certified(&mut stage, ledger));
+    assert_eq!(certificates, [committed(&[later]), committed(&[first]), committed(&[first, later])]);
+}
+
+/// Has `ledger` show that `wallet` has nothing.
+fn empty(stage: &mut Stage, ledger: Name, wallet: &Wallet) {
+    let balance = Money::balance(wallet.address());
+    stage.ledger(ledger).lie = Box::new(move |request, response| {
+        if let (Request::Read { keys, .. }, Response::Base { views, .. }) = (request, response) {
+            let own = views.iter_mut().zip(keys).filter(|(_, key)| **key == balance);
+            own.for_each(|(view, _)| *view = View::Counter(Range::default()));
+        }
+    });
+}
+
+fn pay(stage: &mut Stage, payer: &Wallet, payee: Address) -> BundleId {
+    let [a, b, _] = LEDGERS;
+    let bundles =
+        stage.sign(payer, 1, |payer, _| [a, b].map(|ledger| Step::transfer(ledger, payer, payee, 1)));
+    stage.save_signed(&bundles).remove(0).unwrap()
+}
+
+#[test]
+fn a_later_batch_may_spend_what_an_earlier_one_credits_and_the_other_way_round() {
+    let [rich, poor] = ["rich", "poor"].map(|name| Wallet::derive(0, name, 0));
+    for (lends_at_ms, spends_at_ms) in [(900, 300), (300, 50)] {
+        let ([a, ..], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+        empty(&mut stage, a, &poor);
+        let mut moves = [(lends_at_ms, &rich, poor.address()), (spends_at_ms, &poor, Address([7; 20]))];
+        moves.sort_by_key(|(at_ms, ..)| (at_ms + 500) % 1000);
+        for (at_ms, payer, payee) in moves {
+            stage.wait_until(at_ms);
+            pay(&mut stage, payer, payee);
+        }
+        stage.wait_until(480);
+        let decisions = Vec::from_iter(certified(&mut stage, a).into_iter().map(|(_, decision)| decision));
+        assert_eq!(decisions, [Decision::Committed; 2]);
+        let chained =
+            |(_, it): &(u64, Request)| if let Request::Offer { chained, .. } = it { *chained } else { 0 };
+        assert_eq!(stage.ledger(a).asked.iter().map(chained).sum::<u32>(), 1);
+    }
+}
+
+/// A single that was saved before it may bring its funds at that cut.
+#[test]
+fn a_bundle_that_came_after_the_cut_fails_only_after_the_next() {
+    let ([a, ..], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    let poor = Wallet::derive(0, "poor", 0);
+    empty(&mut stage, a, &poor);
+    stage.wait_until(900);
+    let early = pay(&mut stage, &poor, Address([7; 20]));
+    stage.wait_until(50);
+    assert!(!stage.is_pending(early));
+    let late = pay(&mut stage, &poor, Address([7; 20]));
+    stage.wait_until(990);
+    assert!(stage.is_pending(late));
+    assert!(stage.waits_ms(late) < 50);
+}
+
+#[test]
+fn a_vote_that_covers_only_the_first_batch_commits_that_and_the_rest_goes_round_again() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    let first = save_through_a_slot(&mut stage, [a, b], &[900])[0];
+    stage.wait_until(100);
+    // It is away from just before the close until its grace has run out.
+    let later = save_through_a_slot(&mut stage, [a, b], &[350])[0];
+    stage.wait_until(CLOSE_MS - 5);
+    stage.ledger(a).is_up = false;
+    stage.wait_until(880);
+    stage.ledger(a).elect();
+    stage.wait_until(990);
+    assert_eq!(certified(&mut stage, b), [(first, Decision::Committed), (later, Decision::Void)]);
+    assert!(stage.waits_ms(later) < 500);
+}
+
+#[test]
+fn no_batch_waits_for_a_ledger_that_has_fallen_silent() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    stage.wait_until(100);
+    stage.ledger(a).is_up = false;
+    let own = save_through_a_slot(&mut stage, [a, b], &[120])[0];
+    let other = save_through_a_slot(&mut stage, [b, c], &[350])[0];
+    stage.wait_until(CLOSE_MS);
+    assert!(stage.waits_ms(other) <= 30);
+    assert!(stage.is_pending(own));
+}
+
+#[test]
+fn a_ledger_that_never_takes_a_batch_is_not_offered_it_for_ever() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    stage.ledger(a).lie = Box::new(|request, response| {
+        if matches!(request, Request::Offer { .. }) {
+            *response = Response::Held { covers: 0 };
+        }
+    });
+    stage.wait_until(900);
+    stage.ledger(a).asked.clear();
+    let (own, other) = (stage.save([a, b]).unwrap(), stage.save([b, c]).unwrap());
+    stage.wait_until(480);
+    assert_eq!(certified(&mut stage, b), [(own, Decision::Void), (other, Decision::Committed)]);
+    assert!(stage.ledger(a).asked.len() <= 6);
+}
+
+#[test]
+fn a_new_leader_adds_nothing_to_the_link_that_it_finds() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_close(CLOSE_MS));
+    let ids = save_through_a_slot(&mut stage, [a, b], &[900, 50, 240]);
+    stage.replace_builder();
+    assert!(stage.waits_ms(ids[0]) < 100);
+    stage.wait_until(900);
+    assert_eq!(certified(&mut stage, a), committed(&ids[..2]));
+    assert!(stage.waits_ms(ids[2]) < 600);
+}
+
+#[test]
+fn the_close_follows_the_load_up_and_comes_back_slowly() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).hold_ms = 60;
+    let mut close_with = |count| {
+        stage.wait_until(600);
+        stage.save_many([a, b], count);
+        stage.wait_until(590);
+        assert_eq!(stage.pending(), 0);
+        last_offer_ms(&mut stage, b)
+    };
+    assert!(close_with(100) < 30, "a light link is one batch");
+    let heavy = [10_000; 4].map(&mut close_with);
+    assert!((60..=90).contains(&heavy[0]), "it closes when its bulk is held: {heavy:?}");
+    assert!(heavy.is_sorted() && (heavy[0] + 20..=130).contains(&heavy[3]), "{heavy:?}");
+    let light = [100; 16].map(&mut close_with);
+    assert!(light[1] > 90 && light[15] < 30, "{light:?}");
+}
