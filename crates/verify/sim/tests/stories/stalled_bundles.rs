@@ -76,11 +76,15 @@ fn a_bundle_lands_in_slots_of_100_ms_at_10_ms_each_way() {
     a_bundle_lands_in_slots_of_100_ms(10);
 }
 
-// Known issue: offers wait for the archives, so a link no longer fits in a slot of 100 ms if all nodes are 11 ms apart.
+/// The block stays open for it a little beyond its slot.
 #[test]
-#[should_panic(expected = "it has not landed")]
 fn a_bundle_lands_in_slots_of_100_ms_at_11_ms_each_way() {
     a_bundle_lands_in_slots_of_100_ms(11);
+}
+
+#[test]
+fn a_bundle_lands_in_slots_of_100_ms_at_12_ms_each_way() {
+    a_bundle_lands_in_slots_of_100_ms(12);
 }
 
 /// Both ledgers take 50 parts in a block, and each runs them in an order that its config may name.
