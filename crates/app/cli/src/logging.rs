@@ -21,7 +21,7 @@ pub(crate) struct Arguments {
 impl Arguments {
     pub(crate) fn start(&self) {
         // These libraries log each bad request of a stranger's, some with all its bytes.
-        let filter = EnvFilter::new(format!("jsonrpsee=off,soketto=off,rustls=off,{}", self.log));
+        let filter = EnvFilter::new(format!("h2=off,jsonrpsee=off,soketto=off,rustls=off,{}", self.log));
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         // A log on a full disk must not take the node down before its own writes have said why.
         let logs = logs.with_ansi(io::stderr().is_terminal()).log_internal_errors(false);

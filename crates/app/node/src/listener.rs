@@ -12,6 +12,9 @@ use crate::tls::is_refusal;
 
 /// Callers that one port serves at a time. Further ones wait in the kernel's backlog.
 const MAX_CALLERS: usize = 512;
+/// Connections that the kernel holds until they are accepted, as far as `net.core.somaxconn` allows. One that finds
+/// no room is tried again only after a second, and the standard library asks for 128.
+const BACKLOG: i32 = 65_535;
 /// After a failed accept, which means that the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Strangers must not be able to fill the log.
@@ -21,6 +24,7 @@ pub(crate) fn bind(interface: IpAddr, port: u16) -> io::Result<net::TcpListener>
     let address = SocketAddr::new(interface, port);
     let listener = net::TcpListener::bind(address)
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+    rustix::net::listen(&listener, BACKLOG)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
 }

@@ -102,7 +102,15 @@ impl Metrics {
         page.add("gauge", "network_revision", status.revision);
         page.add("gauge", "vector_signatures", u8::from(status.vector_signatures));
         for (name, value) in &status.role.gauges {
-            page.add(if name.ends_with("_total") { "counter" } else { "gauge" }, name, value);
+            page.add(
+                if name.split('{').next().is_some_and(|it| it.ends_with("_total")) {
+                    "counter"
+                } else {
+                    "gauge"
+                },
+                name,
+                value,
+            );
         }
         page.add("counter", "sent_messages_total", traffic.sent_messages);
         page.add("counter", "sent_bytes_total", traffic.sent_bytes);

@@ -170,9 +170,11 @@ pub(crate) fn is_refusal(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }
 
+/// Left to choose, the library takes P-384 for the key exchange, which costs over ten times as much.
 #[allow(deprecated, reason = "it lacks post-quantum key exchange, but builds with nothing but a C compiler")]
 pub(crate) fn provider() -> rustls::crypto::CryptoProvider {
-    rustls::crypto::ring::default_provider()
+    let kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    rustls::crypto::CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }
 }
 
 fn configure(

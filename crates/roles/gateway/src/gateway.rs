@@ -171,7 +171,7 @@ impl Gateway {
         origin: Origin,
         request: Request,
     ) -> Result<(), ApiError> {
-        if items_in(&request) > MAX_ITEMS {
+        if request.items() > MAX_ITEMS {
             return Err(ApiError::OverLimit(format!("at most {MAX_ITEMS} items in one call")));
         }
         match request {
@@ -421,14 +421,4 @@ fn doubt_denials(response: &mut Response) {
 
 fn reading(host: &dyn Host) -> TimeReading {
     TimeReading { time_ms: host.wall_ms(), believed_ms: 0 }
-}
-
-fn items_in(request: &Request) -> usize {
-    match request {
-        Request::SendBundles(it) => it.bundles.len(),
-        Request::GetStatuses(it) => it.ids.len(),
-        Request::WatchOutcomes(it) => it.ids.len(),
-        Request::GetValues(it) => it.keys.len(),
-        _ => 1,
-    }
 }

@@ -1,12 +1,12 @@
 //! What a gateway keeps for one ledger or builder group.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr};
 
 use sb_group::Space;
 use sb_protocol::Network;
 
 use crate::{
-    Seed,
+    CallId, Seed,
     outcomes::HeightWait,
     overload::intake::Intake,
     reach::Reach,
@@ -36,7 +36,7 @@ pub(crate) struct Group {
     pub(crate) intake: Intake,
     pub(crate) reads: Reads,
     pub(crate) watches: Watches,
-    pub(crate) height_waits: Vec<HeightWait>,
+    pub(crate) height_waits: BTreeMap<CallId, HeightWait>,
     pub(crate) height_shares: Space<IpAddr>,
 }
 
@@ -49,7 +49,7 @@ impl Group {
             intake,
             reads: Reads::default(),
             watches: Watches::new(seed),
-            height_waits: Vec::new(),
+            height_waits: BTreeMap::new(),
             height_shares: Space::new(MAX_HEIGHT_WAITS, RESERVED_WAITS),
         }
     }

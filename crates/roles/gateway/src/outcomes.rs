@@ -62,7 +62,6 @@ pub(crate) fn wait_deadline_ms(now_ms: u64, timeout_ms: Option<u64>) -> u64 {
 
 /// A call that waits for a block.
 pub(crate) struct HeightWait {
-    call: CallId,
     connection: u64,
     height: u64,
     deadline_ms: u64,
@@ -117,8 +116,8 @@ impl Gateway {
     ) {
         let wait = Wait { id: saved.id, origin, deadline_ms, saved_as: Some(saved.status) };
         match self.config.network.home(&saved.id) {
-            Some(_) => self.begin_wait(call, wait, 0),
-            None => self.answer(call, wait.answer(Err(ApiError::UnknownHome))),
+            Some(_) if deadline_ms > self.advanced_ms => self.begin_wait(call, wait, 0),
+            _ => self.answer(call, Ok(Reply::SendAndWait(saved))),
         }
     }
 
@@ -128,6 +127,33 @@ impl Gateway {
         self.group(home).watches.add(wait.id, wait.origin, watcher, time_ms);
         self.waits.by_deadline.insert((wait.deadline_ms, call));
         self.waits.by_call.insert(call, wait);
+    }
+
+    /// Has a call that waits for an outcome or a block end as if its time were up. Other calls are not affected.
+    pub fn hurry(&mut self, call: CallId) {
+        if let Some(sending) = self.sendings.get_mut(&call) {
+            return sending.hurry();
+        }
+        match self.waits.by_call.get_mut(&call) {
+            // What its home said when it was saved will do, and costs no read.
+            Some(Wait { saved_as: Some(_), .. }) => {
+                let answer = self.abandon_wait(call).answer(Err(ApiError::Unavailable));
+                self.answer(call, answer);
+            }
+            Some(wait) => {
+                self.waits.by_deadline.remove(&(std::mem::take(&mut wait.deadline_ms), call));
+                self.waits.by_deadline.insert((0, call));
+            }
+            None => {
+                let mut groups = self.groups.iter_mut();
+                if let Some((ledger, wait)) =
+                    groups.find_map(|(&name, it)| Some((name, it.height_waits.remove(&call)?)))
+                {
+                    self.group(ledger).height_shares.give_back(wait.connection, 1);
+                    self.answer(call, Ok(Reply::WaitForHeight(self.sealed_height(ledger))));
+                }
+            }
+        }
     }
 
     /// Ends a wait whose bundle is still watched.
@@ -238,8 +264,9 @@ impl Gateway {
         for ledger in down.map(|(&name, _)| name).collect::<Vec<_>>() {
             self.end_height_waits(ledger, |_| true, &Err(ApiError::Unavailable));
         }
-        let is_overdue = |waits: &[HeightWait]| waits.first().is_some_and(|wait| wait.deadline_ms <= now_ms);
-        let overdue = self.groups.iter().filter(|(_, group)| is_overdue(&group.height_waits));
+        let is_overdue =
+            |it: &Group| it.height_waits.values().next().is_some_and(|wait| wait.deadline_ms <= now_ms);
+        let overdue = self.groups.iter().filter(|(_, group)| is_overdue(group));
         for ledger in overdue.map(|(&name, _)| name).collect::<Vec<_>>() {
             self.answer_height_waits(host, ledger);
         }
@@ -263,12 +290,14 @@ impl Gateway {
             self.answer(call, Ok(Reply::WaitForHeight(sealed)));
         } else if shares.has_room(origin.address, origin.connection, 1) {
             shares.take(origin.address, origin.connection, 1);
-            waits.push(HeightWait {
+            waits.insert(
                 call,
-                connection: origin.connection,
-                height,
-                deadline_ms: host.uptime_ms() + HEIGHT_WAIT_MS,
-            });
+                HeightWait {
+                    connection: origin.connection,
+                    height,
+                    deadline_ms: host.uptime_ms() + HEIGHT_WAIT_MS,
+                },
+            );
         } else {
             return Err(ApiError::OverLimit(format!("too many of this client's calls wait for {ledger}")));
         }
@@ -287,9 +316,11 @@ impl Gateway {
         is_over: impl Fn(&mut HeightWait) -> bool,
         answer: &Result<Reply, ApiError>,
     ) {
-        for wait in self.group(ledger).height_waits.extract_if(.., is_over).collect::<Vec<_>>() {
+        for (call, wait) in
+            self.group(ledger).height_waits.extract_if(.., |_, wait| is_over(wait)).collect::<Vec<_>>()
+        {
             self.group(ledger).height_shares.give_back(wait.connection, 1);
-            self.answer(wait.call, answer.clone());
+            self.answer(call, answer.clone());
         }
     }
 

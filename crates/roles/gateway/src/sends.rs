@@ -55,6 +55,13 @@ impl Sending {
     pub(crate) fn waiting(call: CallId, queued_ms: u64, deadline_ms: u64) -> Self {
         Self { form: Form::AndWait { deadline_ms }, ..Self::one(call, queued_ms) }
     }
+
+    /// Has it wait for no outcome.
+    pub(crate) fn hurry(&mut self) {
+        if let Form::AndWait { deadline_ms } = &mut self.form {
+            *deadline_ms = 0;
+        }
+    }
 }
 
 /// Says whose bundle it is, and where the answer goes.
@@ -126,7 +133,7 @@ impl Gateway {
         submission: Submission,
         mut send_tag: SendTag,
     ) -> Result<(), ApiError> {
-        let signed = submission.parse()?;
+        let (signed, _) = submission.parse()?;
         let home = self.check(&signed)?;
         let group = self.groups.get_mut(&home).expect("a group of the network");
         if group.reach.is_lost() {

@@ -23,6 +23,9 @@ use crate::{BINARY, BUILDER, PAYMENTS, TICKETING, eventually};
 /// Keeps the machine safe, whatever the gateway does.
 const MAX_MEMORY_KIB: u64 = 5 << 20;
 
+/// What a stranger opens from one address.
+const CONNECTIONS: usize = 256;
+
 const UPGRADE: &[u8] = b"GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
 
@@ -102,7 +105,7 @@ async fn a_message_that_is_only_announced_takes_no_memory() {
     let (target, mut sockets) = (Target::start(Limits::default()).await, Vec::new());
     let before_mib = target.peak_mib();
 
-    for _ in 0..Limits::default().connections_per_address {
+    for _ in 0..CONNECTIONS {
         let Some(mut socket) = target.websocket(0).await else { break };
         let _ = socket.write_all(&frame_header(api::MAX_REQUEST_BYTES as usize)).await;
         sockets.push(socket);
@@ -176,7 +179,7 @@ async fn the_unanswered_calls_of_one_address_are_bounded_together() {
     }
 
     let peak_mib = target.peak_mib();
-    assert!(peak_mib < 1024, "16 connections of one address, which may have 256, took {peak_mib} MiB");
+    assert!(peak_mib < 1024, "16 connections of one address took {peak_mib} MiB");
     assert!(target.serves_a_new_client().await);
 }
 
@@ -191,7 +194,7 @@ async fn the_unread_answers_of_one_address_are_bounded_together() {
     let (mut slow_reader, mut answer) = (target.websocket(0).await.unwrap(), vec![0; frame.len() - 200]);
     slow_reader.write_all(&frame).await.unwrap();
     slow_reader.read_exact(&mut answer[..1000]).await.unwrap();
-    for _ in 1..Limits::default().connections_per_address {
+    for _ in 1..CONNECTIONS {
         let mut socket = target.websocket(0).await.unwrap();
         if socket.write_all(&frame).await.is_ok() && socket.read_u8().await.is_ok() {
             sockets.push(socket);
@@ -211,7 +214,6 @@ async fn the_unread_answers_of_one_address_are_bounded_together() {
     .await;
 }
 
-/// The default limits, each divided by 32.
 #[tokio::test]
 async fn idle_connections_from_many_addresses_keep_no_new_client_out() {
     let limits = Limits { connections: 256, connections_per_address: 8, ..Limits::default() };

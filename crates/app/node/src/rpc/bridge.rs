@@ -1,55 +1,164 @@
-//! The two ends of the hand-over between tokio's workers and the gateway's thread.
+//! The two ends of the hand-over between the port's workers and the gateway's thread.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::{HashMap, VecDeque},
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use sb_client::{
     ApiError, Notice,
-    api::{Reply, Request},
+    api::{MAX_ITEMS, Reply, Request},
 };
 use sb_gateway::{CallId, FeedId, Gateway, Origin, Output};
+use sb_group::{FairQueue, Rule};
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
-use sb_protocol::NodeId;
-use tokio::sync::{mpsc, oneshot};
-
-use super::certificate::CurrentCertificate;
-use super::overload::{
-    permits::Permit,
-    shedder::Shedder,
-    turns::{Held, Room},
+use sb_protocol::{KEYS_PER_WEIGHT, NodeId};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
 };
+
+use super::{faults::Cause, proxies::is_forwarded, server::Server, session::Client};
 use crate::Remote;
 
 /// An outcome subscription whose reader is this many notifications behind is ended.
 const MAX_NOTIFICATIONS_UNSENT: usize = 1_024;
+/// The bundles, ids and keys that one turn of the gateway's thread takes in, which is some milliseconds' work.
+const ITEMS_PER_TURN: usize = 2 * MAX_ITEMS;
+/// Those that may queue for later turns. Beyond that, whoever has queued most is refused.
+const MAX_QUEUED_ITEMS: usize = 1 << 17;
+/// What a call costs besides its items.
+const CALL_ITEMS: usize = 2;
+/// A proxy's client that has not called for this long counts as having hung up. No call waits for the gateway as long.
+const FORGET_AFTER_MS: u64 = 40_000;
 
-type Caller = oneshot::Sender<Result<Reply, ApiError>>;
+/// Names calls, and the connections that stand for proxies' clients. It starts beyond any real connection's number.
+static NUMBERS: AtomicU64 = AtomicU64::new(1 << 62);
 
-/// A gateway, and the way back to each of its callers.
+type Answer = Result<Reply, ApiError>;
+
+/// How a call came.
+#[derive(Clone)]
+pub(super) struct Arrival {
+    pub(super) at: Instant,
+    /// It is given back once the gateway's thread has taken the call.
+    pub(super) place_in_line: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+impl Arrival {
+    pub(super) fn now() -> Self {
+        Self { at: Instant::now(), place_in_line: None }
+    }
+}
+
+/// The way back to whoever made a call.
+struct Caller {
+    answer: oneshot::Sender<Answer>,
+    client: Client,
+    /// Whether it was told to stop waiting before the gateway had it.
+    is_hurried: bool,
+}
+
+/// A call that the gateway has yet to take.
+struct Queued {
+    call: CallId,
+    request: Box<Request>,
+    arrival: Arrival,
+}
+
+/// A gateway, the calls that queue for it, and the way back to each of its callers.
 pub(super) struct Bridge {
     pub(super) gateway: Gateway,
-    pub(super) certificate: Option<Arc<CurrentCertificate>>,
-    next_call: u64,
-    /// Each call keeps its connection's permit, since its task ends as soon as the client hangs up.
-    callers: HashMap<CallId, (Caller, Arc<Permit>)>,
+    pub(super) server: Server,
+    workers: Handle,
+    queue: FairQueue<IpAddr, Queued>,
+    taken_this_turn: usize,
+    callers: HashMap<CallId, Caller>,
+    answers: Vec<(Caller, Answer)>,
     feeds: HashMap<FeedId, mpsc::Sender<Result<Vec<Notice>, ApiError>>>,
+    forwarded: Forwarded,
 }
 
 impl Bridge {
-    pub(super) fn new(gateway: Gateway, certificate: Option<Arc<CurrentCertificate>>) -> Self {
-        Self { gateway, certificate, next_call: 0, callers: HashMap::new(), feeds: HashMap::new() }
+    pub(super) fn new(gateway: Gateway, server: Server, workers: Handle) -> Self {
+        Self {
+            gateway,
+            server,
+            workers,
+            queue: FairQueue::default(),
+            taken_this_turn: 0,
+            callers: HashMap::new(),
+            answers: Vec::new(),
+            feeds: HashMap::new(),
+            forwarded: Forwarded::default(),
+        }
     }
 
-    fn deliver(&mut self, output: Output) {
-        match output {
-            Output::Answer(call, answer) => {
-                // The caller may have hung up.
-                let _ = self.callers.remove(&call).expect("a call is answered once").0.send(answer);
-            }
-            Output::Outcomes(feed, reports) => {
-                if self.feeds.get(&feed).is_some_and(|reader| reader.try_send(Ok(reports)).is_err()) {
-                    self.close_feed(feed);
+    pub(super) fn open_calls(&self) -> usize {
+        self.callers.len()
+    }
+
+    fn arrive(&mut self, host: &mut dyn Host, caller: Caller, queued: Queued) {
+        let Origin { address, connection } = caller.client.origin;
+        self.callers.insert(queued.call, caller);
+        if self.queue.is_empty() && self.taken_this_turn < ITEMS_PER_TURN {
+            return self.start(host, queued);
+        }
+        self.queue.push(address, connection, cost_of(&queued.request), queued);
+        while self.queue.cost() > MAX_QUEUED_ITEMS {
+            let Queued { call, .. } = self.queue.pop_furthest().expect("what costs something is not empty");
+            let refusal = Rule::FairQueue.refusal();
+            self.callers[&call].client.note(Cause::CallRefused.because(&refusal));
+            self.answer(call, Err(refusal.into()));
+        }
+    }
+
+    fn start(&mut self, host: &mut dyn Host, Queued { call, request, arrival }: Queued) {
+        let Caller { client: Client { mut origin, .. }, is_hurried, .. } = self.callers[&call];
+        if is_forwarded(origin) && request.is_write() {
+            origin = self.forwarded.greet(origin.address, host.uptime_ms());
+        }
+        self.taken_this_turn += cost_of(&request);
+        self.gateway.queued_call(host, (call, arrival.at.elapsed().as_millis() as u64), origin, *request);
+        if is_hurried {
+            self.gateway.hurry(call);
+        }
+    }
+
+    fn hurry(&mut self, call: CallId) {
+        if let Some(caller) = self.callers.get_mut(&call) {
+            caller.is_hurried = true;
+            self.gateway.hurry(call);
+        }
+    }
+
+    fn answer(&mut self, call: CallId, answer: Answer) {
+        self.answers.push((self.callers.remove(&call).expect("a call is answered once"), answer));
+    }
+
+    /// Waking a task from this thread may cost a system call, and a slot's outcomes come by the thousand. So one
+    /// task is woken, and it wakes the others.
+    fn deliver(&mut self) {
+        for output in self.gateway.take_outputs() {
+            match output {
+                Output::Answer(call, answer) => self.answer(call, answer),
+                Output::Outcomes(feed, reports) => {
+                    if self.feeds.get(&feed).is_some_and(|reader| reader.try_send(Ok(reports)).is_err()) {
+                        self.close_feed(feed);
+                    }
                 }
             }
+        }
+        if !self.answers.is_empty() {
+            let answers = std::mem::take(&mut self.answers);
+            // A caller may have hung up.
+            self.workers
+                .spawn(async { answers.into_iter().for_each(|(to, answer)| drop(to.answer.send(answer))) });
         }
     }
 
@@ -69,69 +178,102 @@ impl Process for Bridge {
     }
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        while self.taken_this_turn < ITEMS_PER_TURN
+            && let Some(queued) = self.queue.pop()
+        {
+            self.start(host, queued);
+        }
+        self.taken_this_turn = 0;
+        while let Some(origin) = self.forwarded.take_gone(host.uptime_ms()) {
+            self.gateway.hang_up(origin);
+        }
         let wake_at_ms = self.gateway.advance(host)?;
-        self.gateway.take_outputs().into_iter().for_each(|output| self.deliver(output));
+        self.deliver();
         for feed in self.gateway.stranded_feeds() {
             // A reader with no room for the reason still sees the end.
             let _ = self.feeds[&feed].try_send(Err(ApiError::Unavailable));
             self.close_feed(feed);
         }
-        Ok(wake_at_ms)
+        Ok(if self.queue.is_empty() { wake_at_ms } else { 0 })
     }
 }
 
-/// Where tokio's workers hand things in for the [`Bridge`].
-#[derive(Clone)]
-pub(super) struct BridgeHandle {
-    pub(super) bridge: Remote<Bridge>,
-    pub(super) shedder: Arc<Shedder>,
-    pub(super) room: Arc<Room>,
+/// What a call costs the gateway's thread.
+fn cost_of(request: &Request) -> usize {
+    let items = match request {
+        Request::Simulate(it) => it.bundle.weight() * KEYS_PER_WEIGHT,
+        _ => request.items(),
+    };
+    CALL_ITEMS + items.min(MAX_ITEMS)
 }
 
-impl BridgeHandle {
-    /// `held` is given back once the gateway's thread has taken the call.
-    pub(super) async fn call(
-        &self,
-        (origin, permit): (Origin, Arc<Permit>),
-        request: Request,
-        held: Held<'_>,
-    ) -> Result<Reply, ApiError> {
-        let (caller, answer) = oneshot::channel();
-        let bundles = match &request {
-            Request::SendBundle(_) | Request::SendAndWait(_) => 1,
-            Request::SendBundles(it) => it.bundles.len(),
-            _ => 0,
-        };
-        let (taking, taken) = (!held.is_empty()).then(oneshot::channel::<()>).unzip();
-        let (shedder, entered) = (self.shedder.clone(), Instant::now());
-        shedder.enter(bundles, entered);
-        self.bridge.send(move |bridge, host| {
-            shedder.leave();
-            bridge.next_call += 1;
-            bridge.callers.insert(CallId(bridge.next_call), (caller, permit));
-            let queued_ms = entered.elapsed().as_millis() as u64;
-            bridge.gateway.queued_call(host, (CallId(bridge.next_call), queued_ms), origin, request);
-            drop(taking);
+/// The clients of proxies that have sent something. The gateway keeps a record of each sender until it hangs up,
+/// which these never do.
+#[derive(Default)]
+struct Forwarded {
+    /// The number that the gateway knows each by, and when it last sent.
+    by_address: HashMap<IpAddr, (u64, u64)>,
+    /// When to look at each again.
+    due: VecDeque<(u64, IpAddr)>,
+}
+
+impl Forwarded {
+    fn greet(&mut self, address: IpAddr, now_ms: u64) -> Origin {
+        let (connection, sent_ms) = self.by_address.entry(address).or_insert_with(|| {
+            self.due.push_back((now_ms + FORGET_AFTER_MS, address));
+            (NUMBERS.fetch_add(1, Relaxed), now_ms)
         });
-        if let Some(taken) = taken {
-            let _ = taken.await;
+        *sent_ms = now_ms;
+        Origin { connection: *connection, address }
+    }
+
+    fn take_gone(&mut self, now_ms: u64) -> Option<Origin> {
+        while let Some((_, address)) = self.due.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
+            let (connection, sent_ms) = self.by_address[&address];
+            if now_ms >= sent_ms + FORGET_AFTER_MS {
+                self.by_address.remove(&address);
+                return Some(Origin { connection, address });
+            }
+            self.due.push_back((now_ms + FORGET_AFTER_MS, address));
         }
-        drop(held);
-        // Only a node that is stopping drops a call, and it may have passed it on.
-        answer.await.unwrap_or(Err(ApiError::OutcomeUnknown))
+        None
+    }
+}
+
+/// Where the workers hand things in for the [`Bridge`].
+#[derive(Clone)]
+pub(super) struct BridgeHandle(pub(super) Remote<Bridge>);
+
+impl BridgeHandle {
+    pub(super) fn call(
+        &self,
+        client: Client,
+        request: Box<Request>,
+        arrival: Arrival,
+    ) -> (CallId, oneshot::Receiver<Answer>) {
+        let (call, (answer, answered)) = (CallId(NUMBERS.fetch_add(1, Relaxed)), oneshot::channel());
+        let (caller, queued) =
+            (Caller { answer, client, is_hurried: false }, Queued { call, request, arrival });
+        self.0.send(move |bridge, host| bridge.arrive(host, caller, queued));
+        (call, answered)
+    }
+
+    /// Has a call that waits end as if its time were up.
+    pub(super) fn hurry(&self, call: CallId) {
+        self.0.send(move |bridge, _| bridge.hurry(call));
     }
 
     pub(super) fn open_feed(&self, id: FeedId) -> Feed {
         let (reader, outcomes) = mpsc::channel(MAX_NOTIFICATIONS_UNSENT);
-        self.bridge.send(move |bridge, _| {
+        self.0.send(move |bridge, _| {
             bridge.feeds.insert(id, reader);
             bridge.gateway.open_feed(id);
         });
-        Feed { id, outcomes, bridge_handle: self.clone() }
+        Feed { id, outcomes, bridge: self.clone() }
     }
 
     pub(super) fn hang_up(&self, origin: Origin) {
-        self.bridge.send(move |bridge, _| bridge.gateway.hang_up(origin));
+        self.0.send(move |bridge, _| bridge.gateway.hang_up(origin));
     }
 }
 
@@ -139,12 +281,12 @@ impl BridgeHandle {
 pub(super) struct Feed {
     id: FeedId,
     pub(super) outcomes: mpsc::Receiver<Result<Vec<Notice>, ApiError>>,
-    bridge_handle: BridgeHandle,
+    bridge: BridgeHandle,
 }
 
 impl Drop for Feed {
     fn drop(&mut self) {
         let id = self.id;
-        self.bridge_handle.bridge.send(move |bridge, _| bridge.close_feed(id));
+        self.bridge.0.send(move |bridge, _| bridge.close_feed(id));
     }
 }

@@ -1,13 +1,18 @@
 //! The certificate that a gateway shows its clients: whether they still accept it, and renewing it with no restart.
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
+use rustls::ServerConfig;
+use rustls::crypto::ring::{Ticketer, kx_group};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use tokio_rustls::TlsAcceptor;
+use rustls::server::{Acceptor, NoServerSessionStorage};
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use x509_parser::time::ASN1Time;
 
-use super::PublicTls;
+use super::{PublicTls, wire::Socket};
 use crate::admin::Health;
 use crate::files::{InFile, SetupError, read_secret, read_text};
 
@@ -16,10 +21,14 @@ use crate::files::{InFile, SetupError, read_secret, read_text};
 const WARNING_SHARE: i64 = 5;
 const MAX_WARNING_S: i64 = 14 * 86_400;
 const ADVICE: &str = "replace its files, and run `superbuilder admin reload gateway`";
+/// Cheapest first. Of those that it has, the library takes the costliest, so it is given one at a time.
+const KEY_EXCHANGES: [&dyn SupportedKxGroup; 3] =
+    [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
 
 /// A chain of certificates and its key, as read from their files.
 pub struct PublicCertificate {
-    acceptor: TlsAcceptor,
+    /// One for each of [`KEY_EXCHANGES`].
+    configs: Vec<Arc<ServerConfig>>,
     /// When each certificate of the chain is valid. The gateway's own is first.
     validities: Vec<RangeInclusive<ASN1Time>>,
 }
@@ -34,11 +43,8 @@ impl PublicCertificate {
             Ok(parsed.validity.not_before..=parsed.validity.not_after)
         };
         let validities = chain.iter().map(validity).collect::<Result<_, SetupError>>()?;
-        let config = rustls::ServerConfig::builder_with_provider(crate::tls::provider().into())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .in_file(path)?;
-        Ok(Self { acceptor: Arc::new(config).into(), validities })
+        let configs = KEY_EXCHANGES.map(|exchange| configure(exchange, chain.clone(), key.clone_key()));
+        Ok(Self { configs: configs.into_iter().collect::<Result<_, _>>().in_file(path)?, validities })
     }
 
     fn health(&self, wall_ms: u64) -> Health {
@@ -62,6 +68,22 @@ impl PublicCertificate {
     }
 }
 
+fn configure(
+    exchange: &'static dyn SupportedKxGroup,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<Arc<ServerConfig>, rustls::Error> {
+    let provider = CryptoProvider { kx_groups: vec![exchange], ..crate::tls::provider() };
+    let builder =
+        ServerConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
+    let mut config = builder.with_no_client_auth().with_single_cert(chain, key)?;
+    config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
+    // The client keeps what it needs to resume. The library's own store holds only 256, behind one lock.
+    (config.ticketer, config.send_tls13_tickets) = (Ticketer::new()?, 1);
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    Ok(config.into())
+}
+
 /// The certificate that new connections get. Those that are open are not disturbed when it changes.
 pub(super) struct CurrentCertificate(RwLock<PublicCertificate>);
 
@@ -71,8 +93,12 @@ impl CurrentCertificate {
         Ok(Arc::new(Self(PublicCertificate::load(files)?.into())))
     }
 
-    pub(super) fn acceptor(&self) -> TlsAcceptor {
-        self.read().acceptor.clone()
+    pub(super) async fn accept(&self, socket: Socket) -> io::Result<TlsStream<Socket>> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let offered = start.client_hello().named_groups().unwrap_or_default().to_vec();
+        let cheapest = KEY_EXCHANGES.iter().position(|it| offered.contains(&it.name()));
+        let config = self.read().configs[cheapest.unwrap_or_default()].clone();
+        start.into_stream(config).await
     }
 
     pub(super) fn health(&self, wall_ms: u64) -> Health {

@@ -1,27 +1,37 @@
-//! A gateway's public port: JSON-RPC over HTTP and WebSocket, and a few plain pages.
+//! A gateway's public port: JSON-RPC over HTTP/1.1, HTTP/2 and WebSocket, and a few plain pages.
 //!
-//! All logic is in [`sb_gateway::Gateway`], on the core thread. This layer runs on tokio's
-//! workers: it turns JSON into typed requests and back, and bounds what one client can hold.
+//! All decisions are made by [`sb_gateway::Gateway`], on the core thread. This layer runs on one worker for each
+//! core. It does all that needs none of the gateway's state (TLS, JSON, hashing), and bounds what one client can hold.
 //!
 //! ```text
-//! socket ── intake ── http ──┬── methods ────────┬── session ── handle ══ Bridge ── Gateway
-//!                            ├── subscriptions ──┘              (tokio)    (the core thread)
-//!                            └── pages
+//!                   ┌─ http1 ─┬─ http ───────┐
+//! server ── wire ───┼─ http2 ─┘              ├─ calls ── session ══ bridge ── Gateway
+//!                   └─ websocket ────────────┘    │      (workers)  (the core thread)
+//!                            └─ subscriptions ────┘
 //! ```
 
 mod bridge;
+mod calls;
 mod certificate;
+mod chains;
 mod config;
+mod faults;
 mod http;
+mod http1;
+mod http2;
+mod json_rpc;
 mod live_page;
-mod methods;
 mod overload;
+mod proxies;
 mod role;
+mod server;
 mod session;
-mod socket;
 mod subscriptions;
+mod websocket;
+mod wire;
 
 pub use certificate::PublicCertificate;
 pub use config::{Limits, PublicTls, RpcConfig};
 pub use http::{Page, Pages};
 pub(crate) use live_page::live_page;
+pub use proxies::{AddressRange, ClientHeader};

@@ -2,46 +2,68 @@
 
 use std::{collections::BTreeMap, convert::Infallible, thread::available_parallelism};
 
+use rustix::process::{Resource, getrlimit};
 use sb_execution::Rulebook;
 use sb_gateway::{Gateway, GatewayConfig, GatewayStatus};
 use sb_group::Configuration;
 use sb_host::Host;
 use sb_protocol::Name;
 
-use super::{Pages, PublicCertificate, bridge::Bridge, certificate::CurrentCertificate, http::Server};
+use super::{
+    Limits, Pages, PublicCertificate, RpcConfig,
+    bridge::{Bridge, BridgeHandle},
+    certificate::CurrentCertificate,
+    overload::places::Places,
+    server::{Port, Server},
+};
 use crate::{
     Hosted, Node, Stop,
     admin::{Health, RoleStatus},
     listener::bind,
 };
 
-/// More workers than this would outrun the gateway's one thread.
-const MAX_WORKERS: usize = 4;
+/// The open files that clients must leave to the gateway's peers, its other ports and its disk.
+const OWN_FILES: u64 = 1_024;
 
 impl Node {
     /// Runs a gateway on this thread. Its public port also serves the monitor's pages, and `pages`.
     pub fn run_gateway(&self, rulebook: Rulebook, pages: Pages) -> Result<Infallible, Stop> {
         let port = self.endpoint().rpc_port.expect("the network file gives each gateway a public port");
-        let listener = bind(self.config.listen.rpc, port)?;
+        let (listener, cores) = (bind(self.config.listen.rpc, port)?, available_parallelism()?);
         let workers = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(available_parallelism()?.get().min(MAX_WORKERS))
+            .worker_threads(cores.get())
             .thread_name("rpc")
             .enable_all()
             .build()?;
-        let certificate = self.config.rpc.tls.as_ref().map(CurrentCertificate::load).transpose()?;
+        let tls = self.config.rpc.tls.as_ref().map(CurrentCertificate::load).transpose()?;
         self.run(|host, remote| {
-            workers.spawn(
-                Server::new(self.config.rpc.limits, certificate.clone(), remote.clone(), pages)
-                    .serve(listener),
-            );
+            let rpc =
+                RpcConfig { limits: within_open_files(self.config.rpc.limits), ..self.config.rpc.clone() };
+            let port = Port::new(&rpc, cores, host.signature_code(), BridgeHandle(remote.clone()), pages);
+            let server = Server { port: port.into(), places: Places::new(&rpc.limits), tls };
+            workers.spawn(server.clone().serve(listener));
             let config = GatewayConfig {
                 number: self.config.id.number,
                 network: self.configuration().network,
                 rulebook,
             };
-            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?, certificate))
+            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?, server, workers.handle().clone()))
         })
     }
+}
+
+/// With no file left to accept a connection on, the port could not choose who makes way, nor the gateway reach a leader.
+fn within_open_files(limits: Limits) -> Limits {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let connections = limits.connections.min((files - OWN_FILES.min(files / 2)) as usize);
+    if connections < limits.connections {
+        tracing::info!(
+            files,
+            connections,
+            "the limit on open files leaves room for fewer `connections` than are set"
+        );
+    }
+    Limits { connections, ..limits }
 }
 
 impl Hosted for Bridge {
@@ -73,16 +95,24 @@ impl Hosted for Bridge {
             archive: None,
             committed: None,
         };
-        let expiry_s = self.certificate.as_ref().map_or(0, |it| it.expiry_s());
+        let Server { port, places, .. } = &self.server;
+        let held = [
+            ("connections", places.open()),
+            ("connections_limit", port.limits.connections),
+            ("open_calls", self.open_calls()),
+        ];
+        role.gauges.extend(held.map(|(name, count)| (name.to_owned(), count as f64)));
+        role.gauges.extend(port.faults.metrics().map(|(name, count)| (name, count as f64)));
+        let expiry_s = self.server.tls.as_ref().map_or(0, |it| it.expiry_s());
         role.gauges.insert("public_certificate_expiry_s".into(), expiry_s as f64);
-        let health = self.certificate.as_ref().map_or(Health::Good, |it| it.health(host.wall_ms()));
+        let health = self.server.tls.as_ref().map_or(Health::Good, |it| it.health(host.wall_ms()));
         role.gauges.insert("public_certificate_needs_renewal".into(), f64::from(health != Health::Good));
         role.worsen(health);
         role
     }
 
     fn renew(&mut self, host: &dyn Host, new: Option<PublicCertificate>) -> Result<(), String> {
-        match (&self.certificate, new) {
+        match (&self.server.tls, new) {
             (Some(current), Some(new)) => current.renew(new, host.wall_ms()),
             (None, None) => Ok(()),
             _ => Err("turning `tls` on or off takes a restart".into()),

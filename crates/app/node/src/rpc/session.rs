@@ -1,183 +1,463 @@
-//! One client's connection, and the bounds on what it holds.
+//! One connection: what it is doing, and what its calls hold.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
+    collections::BTreeSet,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
-use jsonrpsee::{Extensions, core::to_json_raw_value, types::Params};
 use sb_client::{
-    ApiError, Method,
-    api::{self, GetBlock, GetCertificate, GetEncodedBlock, GetSettledCertificate},
+    ApiError, Report,
+    api::{Reply, Request},
 };
-use sb_gateway::Origin;
-use serde::{Serialize, de::DeserializeOwned};
+use sb_gateway::{CallId, Origin};
+use sb_protocol::{Name, Status};
 use serde_json::value::RawValue;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit, watch},
-    task::spawn_blocking,
-};
+use tokio::{sync::Notify, time::sleep};
 
 use super::{
-    Limits,
-    bridge::BridgeHandle,
+    bridge::Arrival,
+    calls::Message,
+    faults::{Cause, Fault},
+    json_rpc::{Json, json},
     overload::{
-        permits::Permit,
-        turns::{self, Held, Incoming, Line, Room, Unread},
+        memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
+        turns::Lane,
     },
+    server::Port,
 };
 
-/// What even the smallest call holds: its task, and its entries in the gateway.
-pub(super) const LEAST_CALL_BYTES: u32 = 4 << 10;
-/// The JSON-RPC batches of one connection that run at a time.
-const MAX_BATCHES: usize = 4;
+/// The most that a proxy keeps an idle connection for, in Google's load balancer, is 600 s. If the gateway closed one
+/// first, the proxy might be sending on it just then, and its client would get a 502.
+const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(650);
+/// A WebSocket with more than this unwritten is not read, and given no long answers.
+const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
+/// What a block is taken to weigh before it has been read.
+const USUAL_BLOCK_BYTES: usize = 1 << 20;
 /// How often a call for a block looks whether its address has read enough.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
+/// What a connection speaks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Protocol {
+    Http1,
+    Http2,
+    WebSocket,
+}
+
+/// What a connection is doing, and since when it has got nothing else done.
+pub(super) enum Activity {
+    /// Some of its calls wait for outcomes or for blocks.
+    Waiting {
+        since: Instant,
+    },
+    /// It has an outcome subscription.
+    Listening {
+        since: Instant,
+    },
+    /// It speaks HTTP, and is between requests.
+    Idle {
+        since: Instant,
+    },
+    Other,
+}
+
 /// What a connection's socket, calls and subscriptions share.
 pub(super) struct Session {
+    pub(super) port: Arc<Port>,
+    /// Its peer, which may be a proxy.
     pub(super) origin: Origin,
-    pub(super) bridge_handle: BridgeHandle,
-    /// Read from the socket, and not yet charged to a call.
-    pub(super) uncharged_bytes: AtomicUsize,
-    /// What the libraries have been given of an unanswered HTTP request, or of a message in several frames.
-    pub(super) begun_bytes: AtomicUsize,
-    /// Whether all that the client sends from now on is WebSocket frames.
-    pub(super) is_websocket: AtomicBool,
-    /// Whether the socket is full because the client does not read.
-    pub(super) stalled: watch::Sender<bool>,
-    pub(super) unread: Unread,
-    unanswered_bytes: Semaphore,
-    /// Room for the batches that are under way.
-    pub(super) batches: Semaphore,
-    pub(super) line: Line,
-    room: Room,
-    /// A connection counts until its calls have ended too, or a client could leave any number behind.
-    permit: Arc<Permit>,
+    pub(super) is_proxy: bool,
+    pub(super) opened_at: Instant,
+    state: Mutex<State>,
+    leaving: Notify,
+    flowing: Notify,
+}
+
+struct State {
+    protocol: Protocol,
+    requests: usize,
+    unanswered_bytes: usize,
+    unwritten_bytes: usize,
+    /// The calls that wait and have not been hurried, oldest first.
+    waits: BTreeSet<CallId>,
+    feeds: usize,
+    /// When it last got something done, or began a wait afresh.
+    since: Instant,
+    /// Whether its last answer was *pending*, so that its next wait is likely for the same bundle.
+    is_kept_waiting: bool,
+    /// Whether the gateway may remember it as a sender.
+    has_sent: bool,
+    is_leaving: bool,
 }
 
 impl Session {
-    pub(super) fn new(origin: Origin, bridge_handle: BridgeHandle, limits: &Limits, permit: Permit) -> Self {
-        Self {
+    pub(super) fn new(port: Arc<Port>, origin: Origin, is_proxy: bool) -> Arc<Self> {
+        let opened_at = Instant::now();
+        let state = Mutex::new(State {
+            protocol: Protocol::Http1,
+            requests: 0,
+            unanswered_bytes: 0,
+            unwritten_bytes: 0,
+            waits: BTreeSet::new(),
+            feeds: 0,
+            since: opened_at,
+            is_kept_waiting: false,
+            has_sent: false,
+            is_leaving: false,
+        });
+        Arc::new(Self {
+            port,
             origin,
-            unread: Unread::new([permit.room.clone(), bridge_handle.room.clone()]),
-            bridge_handle,
-            uncharged_bytes: AtomicUsize::new(0),
-            begun_bytes: AtomicUsize::new(0),
-            is_websocket: AtomicBool::new(false),
-            stalled: watch::Sender::new(false),
-            unanswered_bytes: Semaphore::new(limits.unanswered_bytes as usize),
-            batches: Semaphore::new(MAX_BATCHES),
-            line: Line::default(),
-            room: Room::of_connection(),
-            permit: permit.into(),
+            is_proxy,
+            opened_at,
+            state,
+            leaving: Notify::new(),
+            flowing: Notify::new(),
+        })
+    }
+
+    pub(super) fn speaks(&self, protocol: Protocol) {
+        self.state().protocol = protocol;
+    }
+
+    pub(super) fn note(&self, fault: impl Into<Fault>) {
+        self.port.faults.note(Some(self.origin.address), fault);
+    }
+
+    /// For how long it is kept between two requests of HTTP.
+    pub(super) fn idle_limit(&self) -> Duration {
+        let silence = Duration::from_millis(self.port.limits.silence_ms);
+        if self.is_proxy { silence.max(PROXY_IDLE_LIMIT) } else { silence }
+    }
+
+    pub(super) fn activity(&self) -> Activity {
+        let State { protocol, requests, ref waits, feeds, since, .. } = *self.state();
+        match protocol {
+            _ if !waits.is_empty() => Activity::Waiting { since },
+            _ if feeds > 0 => Activity::Listening { since },
+            Protocol::Http1 | Protocol::Http2 if requests == 0 => Activity::Idle { since },
+            _ => Activity::Other,
         }
     }
 
-    /// The session on which a call came.
-    pub(super) fn of(extensions: &Extensions) -> &Arc<Self> {
-        extensions.get().expect("every request is given its session")
+    /// Counts a request of HTTP as under way, until the result is dropped.
+    pub(super) fn begin_request(&self) -> Undo<'_> {
+        self.state().requests += 1;
+        Undo(self, |state| state.requests -= 1)
     }
 
-    /// Charges a new call with what the socket has read since the last one, padding and all.
-    pub(super) fn admit(&self) -> Result<(SemaphorePermit<'_>, Held<'_>), ApiError> {
-        let bytes = u32::try_from(self.uncharged_bytes.swap(0, Relaxed)).unwrap_or(u32::MAX);
-        let permit = self.unanswered_bytes.try_acquire_many(bytes.max(LEAST_CALL_BYTES));
-        let own =
-            permit.map_err(|_| ApiError::OverLimit("too many unanswered calls on this connection".into()))?;
-        let shared = turns::for_bytes(
-            [&self.permit.room, &self.bridge_handle.room],
-            bytes.saturating_sub(LEAST_CALL_BYTES),
-        );
-        if bytes > LEAST_CALL_BYTES && self.unread.is_too_much() {
-            return Err(ApiError::OverLimit("too many answers to this address are unread".into()));
+    /// Counts an outcome subscription likewise.
+    pub(super) fn begin_feed(&self) -> Undo<'_> {
+        self.state().feeds += 1;
+        Undo(self, |state| state.feeds -= 1)
+    }
+
+    /// Notes that a subscription has had something to tell.
+    pub(super) fn note_progress(&self) {
+        self.state().since = Instant::now();
+    }
+
+    /// Has it end its waits, answer its other calls, and close.
+    pub(super) fn make_way(&self) {
+        let mut state = self.state();
+        state.is_leaving = true;
+        std::mem::take(&mut state.waits).into_iter().for_each(|call| self.port.bridge.hurry(call));
+        self.leaving.notify_waiters();
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        self.state().is_leaving
+    }
+
+    pub(super) async fn until_leaving(&self) {
+        let leaving = self.leaving.notified();
+        if !self.is_leaving() {
+            leaving.await;
         }
-        Ok((own, shared.ok_or_else(|| ApiError::OverLimit("too many large calls are unanswered".into()))?))
-    }
-
-    /// The room that this connection's unfinished message holds, which is none so far.
-    pub(super) fn incoming(&self) -> Incoming {
-        Incoming::new([self.permit.room.clone(), self.bridge_handle.room.clone()])
-    }
-
-    /// Takes room for a subscription to blocks or headers.
-    pub(super) fn admit_follower(&self) -> Result<Held<'_>, ApiError> {
-        let held = turns::for_follower([&self.room, &self.permit.room, &self.bridge_handle.room]);
-        held.ok_or_else(|| ApiError::OverLimit("too many subscriptions to blocks and headers".into()))
     }
 
     /// Waits until the client reads again, so that no more answers pile up for one that does not.
     pub(super) async fn until_flowing(&self) {
-        let flowing = self.stalled.subscribe().wait_for(|stalled| !stalled).await.is_ok();
-        assert!(flowing, "the session holds the sender");
+        loop {
+            let flowing = self.flowing.notified();
+            if self.is_flowing() {
+                return;
+            }
+            flowing.await;
+        }
+    }
+
+    fn is_flowing(&self) -> bool {
+        self.state().unwritten_bytes <= MAX_UNWRITTEN_BYTES
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic stops the process")
+    }
+}
+
+/// Each call keeps its session until it is answered, so the gateway hears nothing from the connection after this.
+impl Drop for Session {
+    fn drop(&mut self) {
+        if self.state().has_sent {
+            self.port.bridge.hang_up(self.origin);
+        }
+    }
+}
+
+/// Takes something off a session's counts when it is dropped.
+pub(super) struct Undo<'a>(&'a Session, fn(&mut State));
+
+impl Drop for Undo<'_> {
+    fn drop(&mut self) {
+        self.1(&mut self.0.state());
+    }
+}
+
+/// Who calls on a connection. A proxy's connection has another client with each request.
+#[derive(Clone)]
+pub(super) struct Client {
+    pub(super) session: Arc<Session>,
+    pub(super) origin: Origin,
+}
+
+/// For how long a call that waits may do so.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Patience {
+    /// As long as the client has asked, unless its place is needed.
+    Clients,
+    /// As long as it takes. It is a subscription's, and would only be made again.
+    Own,
+    /// Not at all, since nobody hears the answer.
+    None,
+}
+
+impl Client {
+    pub(super) fn note(&self, fault: impl Into<Fault>) {
+        self.session.port.faults.note(Some(self.origin.address), fault);
     }
 
     /// Puts a call to the gateway.
-    pub(super) async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
-        let request = call.into();
-        self.until_flowing().await;
-        let rooms = [&self.room, &self.permit.room, &self.bridge_handle.room];
-        let held = self.line.wait(turns::for_items(rooms, &request)).await;
-        self.bridge_handle.call((self.origin, self.permit.clone()), request, held).await.map(M::output)
-    }
-
-    /// The same, with the result as JSON. Writing a block out takes long, so it is done on another thread.
-    pub(super) async fn call_for_json<M: Method>(&self, call: M) -> Result<Box<RawValue>, ApiError> {
-        self.call_for_checked_json(call, false, Ok).await
-    }
-
-    /// The same, if the result passes `check`. It `is_doubted` if it was in doubt or out of reach when last asked for.
-    pub(super) async fn call_for_checked_json<M: Method>(
+    pub(super) async fn call(
         &self,
-        call: M,
-        is_doubted: bool,
-        check: impl FnOnce(M::Output) -> Result<M::Output, ApiError>,
-    ) -> Result<Box<RawValue>, ApiError> {
-        let long = [GetBlock::NAME, GetEncodedBlock::NAME, GetCertificate::NAME, GetSettledCertificate::NAME];
-        if !long.contains(&M::NAME) {
-            return self.call(call).await.and_then(check).map(|output| json(&output));
+        request: Box<Request>,
+        arrival: Arrival,
+        patience: Patience,
+    ) -> Result<Reply, ApiError> {
+        let (is_wait, is_write) = (request.is_wait(), request.is_write());
+        let (call, answer) = self.session.port.bridge.call(self.clone(), request, arrival);
+        self.session.state().has_sent |= is_write && self.origin.connection == self.session.origin.connection;
+        let mut wait = is_wait.then(|| self.begin_wait(call, patience));
+        // Only a node that is stopping drops a call, and it may have passed it on.
+        let reply = answer.await.unwrap_or(Err(ApiError::OutcomeUnknown));
+        wait.iter_mut().for_each(|wait| wait.is_over = true);
+        if patience == Patience::Clients {
+            let is_pending = |report: &Report| matches!(report.status, Status::Pending(_));
+            let mut state = self.session.state();
+            state.is_kept_waiting =
+                matches!(&reply, Ok(Reply::SendAndWait(it) | Reply::WaitForOutcome(it)) if is_pending(it));
+            if !state.is_kept_waiting {
+                state.since = Instant::now();
+            }
         }
-        let caller = (self.origin, self.permit.clone());
-        self.long_json(is_doubted, async {
-            self.bridge_handle.call(caller, call.into(), Vec::new()).await.map(M::output).and_then(check)
-        })
-        .await
+        reply
     }
 
-    /// Takes turns to get something that is far longer than the call for it, and to write it as JSON.
-    pub(super) async fn long_json<T: Serialize + Send + 'static>(
-        &self,
-        is_doubted: bool,
-        getting: impl Future<Output = Result<T, ApiError>>,
-    ) -> Result<Box<RawValue>, ApiError> {
-        let _connection = self.line.wait(turns::for_block(&self.room, is_doubted)).await;
-        // A client that does not read must hold nothing of its address's.
-        self.until_flowing().await;
-        let _address = turns::for_block(&self.permit.room, is_doubted).await;
-        while self.unread.is_too_much() {
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    /// Waits may fill three quarters of a connection's room. Beyond that, each new one ends the oldest.
+    fn begin_wait(&self, call: CallId, patience: Patience) -> Wait<'_> {
+        let Session { port, .. } = &*self.session;
+        let mut state = self.session.state();
+        if patience == Patience::None || state.is_leaving {
+            port.bridge.hurry(call);
+        } else if patience == Patience::Clients {
+            if state.waits.is_empty() && !state.is_kept_waiting {
+                state.since = Instant::now();
+            }
+            state.waits.insert(call);
+            if state.unanswered_bytes > port.limits.unanswered_bytes as usize / 4 * 3 {
+                port.bridge.hurry(state.waits.pop_first().expect("it has just been added to"));
+            }
         }
-        let output = getting.await?;
-        let _gateway = turns::for_block(&self.bridge_handle.room, false).await;
-        spawn_blocking(move || json(&output)).await.or(Err(ApiError::Unavailable))
+        Wait { session: &self.session, call, is_over: false }
+    }
+
+    /// Reads a block or a certificate of `group` and, if it passes `check`, writes it as JSON on another thread.
+    /// It `is_doubted` if it was in doubt or out of reach when last asked for.
+    pub(super) async fn read_long(
+        &self,
+        group: Name,
+        is_doubted: bool,
+        request: Box<Request>,
+        arrival: Arrival,
+        check: impl FnOnce(Reply) -> Result<Reply, ApiError>,
+    ) -> Result<Json, ApiError> {
+        let (port, lane) = (&self.session.port, Lane { address: self.origin.address, group, is_doubted });
+        let _turn = loop {
+            // A client that does not read must hold no turn meanwhile.
+            self.session.until_flowing().await;
+            let turn = port.lanes.get(lane).wait(self.origin, 1).await?;
+            while self.session.is_flowing() && !port.memory.unread.has_room(self.origin, USUAL_BLOCK_BYTES) {
+                sleep(LOOK_AGAIN_AFTER).await;
+            }
+            if self.session.is_flowing() {
+                break turn;
+            }
+        };
+        let reply = self.call(request, arrival, Patience::Own).await.and_then(check)?;
+        Ok(port.cores.wait(self.origin, USUAL_BLOCK_BYTES).await?.spend(move || json(&reply)).await)
+    }
+
+    /// Begins to take in a message.
+    pub(super) fn begin_message(&self) -> Result<PartialMessage<'_>, Fault> {
+        let (memory, is_stream) =
+            (&self.session.port.memory, self.session.state().protocol == Protocol::Http2);
+        // A connection that is not read holds nothing more, but one of HTTP/2 has no such pause.
+        if is_stream && !memory.unread.has_room(self.origin, LEAST_CALL_BYTES) {
+            return Err(Cause::NoMemory.because("too many answers are unread"));
+        }
+        let claim = memory.incoming.claim(self.origin);
+        let mut message = PartialMessage { client: self, text: Vec::new(), claim, is_stream };
+        message.extend(&[]).map(|()| message)
+    }
+
+    /// Takes the memory for an unanswered call of this length.
+    pub(super) fn charge(&self, bytes: usize) -> Result<Charge<'_>, ApiError> {
+        let (port, bytes) = (&self.session.port, bytes.max(LEAST_CALL_BYTES));
+        let shared = port.memory.unanswered.take(self.origin, bytes - LEAST_CALL_BYTES);
+        let shared =
+            shared.ok_or_else(|| ApiError::OverLimit("too many large calls are unanswered".into()))?;
+        let mut state = self.session.state();
+        if state.unanswered_bytes + bytes > port.limits.unanswered_bytes as usize {
+            return Err(ApiError::OverLimit("too many unanswered calls on this connection".into()));
+        }
+        state.unanswered_bytes += bytes;
+        Ok(Charge { session: &self.session, bytes, _shared: shared })
+    }
+
+    /// Refuses a long result to a client that does not read those that it has.
+    pub(super) fn check_room_for(&self, result: &RawValue) -> Result<(), ApiError> {
+        let bytes = result.get().len();
+        if bytes <= LEAST_CALL_BYTES || self.session.port.memory.unread.has_room(self.origin, bytes) {
+            return Ok(());
+        }
+        let refusal = ApiError::OverLimit("too many answers to this address are unread".into());
+        self.note(Cause::CallRefused.because(&refusal));
+        Err(refusal)
+    }
+
+    /// Counts `bytes` as unread, until the result is dropped.
+    pub(super) fn unread(&self, bytes: impl Into<Vec<u8>>) -> Unread {
+        let (bytes, mut claim) = (bytes.into(), self.session.port.memory.unread.claim(self.origin));
+        let mut state = self.session.state();
+        state.unwritten_bytes += Unread::weight(&bytes);
+        let protocol = state.protocol;
+        drop(state);
+        claim.add(match protocol {
+            Protocol::Http1 => bytes.len().saturating_sub(RESERVE_BYTES),
+            Protocol::Http2 => bytes.len() + LEAST_CALL_BYTES,
+            Protocol::WebSocket => bytes.len(),
+        });
+        Unread { bytes, session: self.session.clone(), _claim: claim }
     }
 }
 
-impl Drop for Session {
+/// A call that waits. If its client hangs up, the gateway is told to stop waiting.
+struct Wait<'a> {
+    session: &'a Session,
+    call: CallId,
+    is_over: bool,
+}
+
+impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        self.bridge_handle.hang_up(self.origin);
+        self.session.state().waits.remove(&self.call);
+        if !self.is_over {
+            self.session.port.bridge.hurry(self.call);
+        }
     }
 }
 
-/// A call's parameters, given by name, by position or, if it needs none, not at all.
-pub(super) fn parse<T: DeserializeOwned>(params: &Params) -> Result<T, ApiError> {
-    serde_json::from_str(params.as_str().unwrap_or("{}"))
-        .map_err(|error| ApiError::InvalidRequest(api::complaint(&error)))
+/// The memory of an unanswered call, which is free again when this is dropped.
+pub(super) struct Charge<'a> {
+    session: &'a Session,
+    bytes: usize,
+    _shared: Claim,
 }
 
-pub(super) fn json(value: &impl Serialize) -> Box<RawValue> {
-    to_json_raw_value(value).expect("the API's types are JSON")
+impl Drop for Charge<'_> {
+    fn drop(&mut self) {
+        self.session.state().unanswered_bytes -= self.bytes;
+    }
+}
+
+/// A message that has only partly come.
+pub(super) struct PartialMessage<'a> {
+    client: &'a Client,
+    text: Vec<u8>,
+    claim: Claim,
+    /// Whether its connection may have others. One that is alone can use the connection's reserve with no lock.
+    is_stream: bool,
+}
+
+impl PartialMessage<'_> {
+    pub(super) fn len(&self) -> usize {
+        self.text.len()
+    }
+
+    pub(super) fn extend(&mut self, piece: &[u8]) -> Result<(), Fault> {
+        let (Client { session, origin }, bytes) = (self.client, self.text.len() + piece.len());
+        // Its answer may be as long, since that repeats its id.
+        if bytes > RESERVE_BYTES && !session.port.memory.unread.has_room(*origin, bytes) {
+            return Err(Cause::NoMemory.because("a long message came while too many answers are unread"));
+        }
+        let counted =
+            if self.is_stream { bytes.max(LEAST_CALL_BYTES) } else { bytes.saturating_sub(RESERVE_BYTES) };
+        if !self.claim.grow_to(counted) {
+            return Err(Cause::NoMemory.because("too many long messages are half sent"));
+        }
+        self.text.extend_from_slice(piece);
+        Ok(())
+    }
+
+    /// The last `bytes` that have come.
+    pub(super) fn last_mut(&mut self, bytes: usize) -> &mut [u8] {
+        let start = self.text.len() - bytes;
+        &mut self.text[start..]
+    }
+
+    pub(super) fn finish(self) -> Message {
+        Message::new(self.text)
+    }
+}
+
+/// An answer on its way out.
+pub(super) struct Unread {
+    bytes: Vec<u8>,
+    session: Arc<Session>,
+    _claim: Claim,
+}
+
+impl Unread {
+    /// Even an empty one has its place in a queue.
+    fn weight(bytes: &[u8]) -> usize {
+        bytes.len() + size_of::<Self>()
+    }
+}
+
+impl AsRef<[u8]> for Unread {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        let mut state = self.session.state();
+        let was_full = state.unwritten_bytes > MAX_UNWRITTEN_BYTES;
+        state.unwritten_bytes -= Self::weight(&self.bytes);
+        if was_full && state.unwritten_bytes <= MAX_UNWRITTEN_BYTES {
+            self.session.flowing.notify_waiters();
+        }
+    }
 }

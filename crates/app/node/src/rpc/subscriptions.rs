@@ -3,164 +3,232 @@
 //! One that cannot go on ends with a notification that has an `error` in place of its `result`.
 
 use std::{
-    sync::Arc,
-    time::{Duration, Instant},
+    collections::BTreeMap,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use jsonrpsee::{
-    PendingSubscriptionSink, RpcModule, SubscriptionSink,
-    core::SubscriptionError,
-    types::{ErrorObjectOwned, SubscriptionId},
-};
+use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_many_subscriptions};
 use sb_client::{
     ApiError, Method,
     api::{
-        GetBlock, GetHead, GetHeader, Ping, SubscribeBlocks, SubscribeHeaders, SubscribeOutcomes,
+        GetBlock, GetHead, GetHeader, Request, SubscribeBlocks, SubscribeHeaders, SubscribeOutcomes,
         Subscription, WaitForHeight, WatchOutcomes,
     },
 };
 use sb_gateway::FeedId;
-use sb_protocol::{Name, SignedHeader};
-use serde_json::value::RawValue;
+use sb_protocol::{Name, SignedHeader, text};
+use serde::Deserialize;
+use serde_json::from_str;
+use tokio::sync::oneshot;
 
-use super::session::{Session, json, parse};
+use super::{
+    bridge::Arrival,
+    chains::{Ends, Start, pass_on},
+    json_rpc::{self, Answer, Json, json},
+    session::Patience,
+    websocket::Outbox,
+};
 
-/// The pause before asking again for a block that a ledger could not give.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A subscription ends once its next block has been out of reach for this long, since another gateway may have it.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
-
-pub(super) fn register(module: &mut RpcModule<()>) {
-    add(module, outcomes);
-    add(module, |session, SubscribeBlocks { ledger, from_height }, subscriber| {
-        follow(
-            session,
-            subscriber,
-            ledger,
-            from_height,
-            move |height| GetBlock { ledger, height },
-            |block| &block.seal,
-        )
-    });
-    add(module, |session, SubscribeHeaders { ledger, from_height }, subscriber| {
-        follow(
-            session,
-            subscriber,
-            ledger,
-            from_height,
-            move |height| GetHeader { ledger, height },
-            |seal| seal,
-        )
-    });
+/// A call that opens a subscription.
+pub(super) enum Subscribe {
+    Outcomes(SubscribeOutcomes),
+    Blocks(SubscribeBlocks),
+    Headers(SubscribeHeaders),
 }
 
-fn add<S: Subscription, Serving>(
-    module: &mut RpcModule<()>,
-    serve: fn(Arc<Session>, S, Subscriber) -> Serving,
-) where
-    Serving: Future<Output = Result<(), ApiError>> + Send + 'static,
-{
-    let (name, notification, unsubscribe) = (S::NAME, S::NOTIFICATION, S::UNSUBSCRIBE);
-    let added =
-        module.register_subscription(name, notification, unsubscribe, move |params, pending, _, it| {
-            let (session, subscriber) = (Session::of(&it).clone(), Subscriber(pending));
-            async move {
-                let call = session.admit().and_then(|_| parse(&params));
-                // They may be padded to the longest request, and a subscription lasts.
-                drop(params);
-                let Some((call, subscriber)) = subscriber.unless_failed(call).await else { return Ok(()) };
-                serve(session, call, subscriber)
-                    .await
-                    .map_err(|error| SubscriptionError::from_json(json(&ErrorObjectOwned::from(error))))
-            }
-        });
-    added.expect("no two methods share a name");
-}
-
-/// A client whose subscription is neither accepted nor rejected yet.
-struct Subscriber(PendingSubscriptionSink);
-
-impl Subscriber {
-    /// Rejects the subscription if `step` failed.
-    async fn unless_failed<T>(self, step: Result<T, ApiError>) -> Option<(T, Self)> {
-        match step {
-            Ok(value) => Some((value, self)),
-            Err(error) => {
-                self.0.reject(error).await;
-                None
-            }
-        }
-    }
-
-    /// Accepts the subscription unless `step` failed or the client has gone.
-    async fn accept_after<T>(self, step: Result<T, ApiError>) -> Option<(T, SubscriptionSink)> {
-        let (value, subscriber) = self.unless_failed(step).await?;
-        Some((value, subscriber.0.accept().await.ok()?))
+impl Subscribe {
+    /// `None` if `method` is not one of these.
+    pub(super) fn parse(method: &str, params: &str) -> Option<serde_json::Result<Self>> {
+        Some(match method {
+            SubscribeOutcomes::NAME => from_str(params).map(Self::Outcomes),
+            SubscribeBlocks::NAME => from_str(params).map(Self::Blocks),
+            SubscribeHeaders::NAME => from_str(params).map(Self::Headers),
+            _ => return None,
+        })
     }
 }
 
-async fn outcomes(
-    session: Arc<Session>,
-    call: SubscribeOutcomes,
-    subscriber: Subscriber,
-) -> Result<(), ApiError> {
-    let SubscriptionId::Num(subscription) = subscriber.0.subscription_id() else {
-        unreachable!("the server numbers its subscriptions")
-    };
-    let mut feed =
-        session.bridge_handle.open_feed(FeedId { connection: session.origin.connection, subscription });
-    let watched = session.call(WatchOutcomes { subscription, ids: call.ids }).await;
-    let Some(((), sink)) = subscriber.accept_after(watched).await else { return Ok(()) };
-    until_closed(&sink, async {
-        while let Some(reports) = feed.outcomes.recv().await {
-            send(&session, &sink, json(&reports?)).await;
-        }
-        Err(ApiError::OverLimit("the subscription's reader fell too far behind".into()))
-    })
-    .await
+/// A call that closes one. Its result says whether there was such a subscription.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Unsubscribe {
+    method: &'static str,
+    subscription: Option<u64>,
 }
 
-/// Reads one height after another, at the client's pace, so that there is no gap and no queue.
-/// All that it sends is of one chain.
-async fn follow<M: Method>(
-    session: Arc<Session>,
-    subscriber: Subscriber,
+impl Unsubscribe {
+    /// `None` if `method` is not one of these.
+    pub(super) fn parse(method: &str, params: &str) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Params {
+            #[serde(deserialize_with = "text::number")]
+            subscription: u64,
+        }
+        let methods =
+            [SubscribeOutcomes::UNSUBSCRIBE, SubscribeBlocks::UNSUBSCRIBE, SubscribeHeaders::UNSUBSCRIBE];
+        let method = methods.into_iter().find(|&it| it == method)?;
+        Some(Self { method, subscription: from_str(params).ok().map(|it: Params| it.subscription) })
+    }
+}
+
+/// One WebSocket's subscriptions, by the call that closes each. Dropping the sender ends it.
+#[derive(Default)]
+pub(super) struct Subscriptions(Mutex<BTreeMap<Unsubscribe, oneshot::Sender<()>>>);
+
+impl Subscriptions {
+    pub(super) fn close(&self, call: Unsubscribe) -> bool {
+        self.open().remove(&call).is_some()
+    }
+
+    pub(super) fn close_all(&self) {
+        self.open().clear();
+    }
+
+    fn open(&self) -> MutexGuard<'_, BTreeMap<Unsubscribe, oneshot::Sender<()>>> {
+        self.0.lock().expect("a panic stops the process")
+    }
+}
+
+/// A call that opens a subscription, and has yet to be answered.
+pub(super) struct Opening {
+    pub(super) id: Json,
+    pub(super) call: Subscribe,
+    pub(super) arrival: Arrival,
+}
+
+/// Answers the call, and serves the subscription until it ends.
+pub(super) async fn serve(outbox: &Outbox, Opening { id, call, arrival }: Opening) {
+    match call {
+        Subscribe::Outcomes(SubscribeOutcomes { ids }) => {
+            let subscriber = Subscriber::new::<SubscribeOutcomes>(outbox, id);
+            let watch = WatchOutcomes { subscription: subscriber.number, ids };
+            subscriber.serve(subscriber.tell_outcomes(watch, arrival)).await;
+        }
+        Subscribe::Blocks(SubscribeBlocks { ledger, from_height }) => {
+            let (subscriber, chain) =
+                (Subscriber::new::<SubscribeBlocks>(outbox, id), Chain { ledger, from_height });
+            let read = |height| GetBlock { ledger, height };
+            subscriber.serve(subscriber.follow(chain, arrival, read, |block| &block.seal)).await;
+        }
+        Subscribe::Headers(SubscribeHeaders { ledger, from_height }) => {
+            let (subscriber, chain) =
+                (Subscriber::new::<SubscribeHeaders>(outbox, id), Chain { ledger, from_height });
+            let read = |height| GetHeader { ledger, height };
+            subscriber.serve(subscriber.follow(chain, arrival, read, |seal| seal)).await;
+        }
+    }
+}
+
+/// What a subscriber to blocks or headers has asked for.
+struct Chain {
     ledger: Name,
     from_height: Option<u64>,
-    read: impl Fn(u64) -> M,
-    seal_of: fn(&M::Output) -> &SignedHeader,
-) -> Result<(), ApiError> {
-    let Some((_room, subscriber)) = subscriber.unless_failed(session.admit_follower()).await else {
-        return Ok(());
-    };
-    let first = match from_height {
-        Some(0) => Err(ApiError::InvalidRequest("heights count from 1".into())),
-        Some(height) => session.call(WaitForHeight { ledger, height: 0 }).await.map(|_| height),
-        None => session.call(GetHead { ledger }).await.map(|head| head.height + 1),
-    };
-    let Some((height, sink)) = subscriber.accept_after(first).await else { return Ok(()) };
-    let start = (height, from_height.is_none());
-    until_closed(&sink, pass_on(&(&*session, &sink), start, ledger, read, seal_of)).await
 }
 
-/// The gateway and the client between which a chain is passed on.
-trait Ends {
-    async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError>;
+struct Subscriber<'a> {
+    outbox: &'a Outbox,
+    number: u64,
+    notification: &'static str,
+    closer: Unsubscribe,
+    /// The id of the call that opens it, until that is answered.
+    unanswered: Mutex<Option<Json>>,
+}
 
-    /// See [`Session::call_for_checked_json`].
-    async fn read<M: Method>(
+impl<'a> Subscriber<'a> {
+    fn new<S: Subscription>(outbox: &'a Outbox, id: Json) -> Self {
+        static NUMBERS: AtomicU64 = AtomicU64::new(1);
+        let number = NUMBERS.fetch_add(1, Relaxed);
+        let closer = Unsubscribe { method: S::UNSUBSCRIBE, subscription: Some(number) };
+        Self { outbox, number, notification: S::NOTIFICATION, closer, unanswered: Mutex::new(Some(id)) }
+    }
+
+    /// Runs `serving`, which must accept the subscription before it sends anything else, until that is closed.
+    async fn serve(&self, serving: impl Future<Output = Result<(), ApiError>>) {
+        let closed = match self.register() {
+            Ok(closed) => closed,
+            Err(error) => return self.tell(Err(error)),
+        };
+        tokio::select! {
+            biased;
+            _ = closed => {}
+            ending = serving => {
+                self.outbox.subscriptions.close(self.closer);
+                ending.unwrap_or_else(|error| self.tell(Err(error.into())));
+            }
+        }
+    }
+
+    fn register(&self) -> Result<oneshot::Receiver<()>, ErrorObjectOwned> {
+        let (mut open, most) =
+            (self.outbox.subscriptions.open(), self.outbox.client.session.port.limits.subscriptions);
+        if open.len() >= most as usize {
+            return Err(reject_too_many_subscriptions(most));
+        }
+        let (closing, closed) = oneshot::channel();
+        open.insert(self.closer, closing);
+        Ok(closed)
+    }
+
+    fn accept(&self) {
+        self.tell(Ok(json(&self.number)));
+    }
+
+    /// The first thing told is the answer to the call, and the rest are notifications.
+    fn tell(&self, item: Answer) {
+        self.outbox.client.session.note_progress();
+        self.outbox.send(match self.unanswered.lock().expect("a panic stops the process").take() {
+            Some(id) => json_rpc::response(&id, item),
+            None => json_rpc::notification(self.notification, self.number, item),
+        });
+    }
+
+    async fn call_as<M: Method>(&self, call: M, arrival: Arrival) -> Result<M::Output, ApiError> {
+        self.outbox.client.call(Box::new(call.into()), arrival, Patience::Own).await.map(M::output)
+    }
+
+    async fn tell_outcomes(&self, watch: WatchOutcomes, arrival: Arrival) -> Result<(), ApiError> {
+        let session = &self.outbox.client.session;
+        let _listening = session.begin_feed();
+        let mut feed = session
+            .port
+            .bridge
+            .open_feed(FeedId { connection: session.origin.connection, subscription: self.number });
+        self.call_as(watch, arrival).await?;
+        self.accept();
+        while let Some(reports) = feed.outcomes.recv().await {
+            self.send(json(&reports?)).await;
+        }
+        Err(ApiError::OverLimit("the subscription's reader fell too far behind".into()))
+    }
+
+    async fn follow<M: Method>(
         &self,
-        call: M,
-        is_doubted: bool,
-        check: impl FnOnce(M::Output) -> Result<M::Output, ApiError>,
-    ) -> Result<Box<RawValue>, ApiError>;
-
-    async fn send(&self, item: Box<RawValue>);
+        Chain { ledger, from_height }: Chain,
+        arrival: Arrival,
+        read: impl Fn(u64) -> M,
+        seal_of: fn(&M::Output) -> &SignedHeader,
+    ) -> Result<(), ApiError> {
+        let client = &self.outbox.client;
+        let room = client.session.port.memory.followers.take(client.origin, 1);
+        let _room =
+            room.ok_or_else(|| ApiError::OverLimit("too many subscriptions to blocks and headers".into()))?;
+        let height = match from_height {
+            Some(0) => return Err(ApiError::InvalidRequest("heights count from 1".into())),
+            Some(height) => {
+                self.call_as(WaitForHeight { ledger, height: 0 }, arrival).await.map(|_| height)?
+            }
+            None => self.call_as(GetHead { ledger }, arrival).await?.height + 1,
+        };
+        self.accept();
+        pass_on(self, Start { height, is_from_head: from_height.is_none() }, ledger, read, seal_of).await
+    }
 }
 
-impl Ends for (&Session, &SubscriptionSink) {
+impl Ends for Subscriber<'_> {
     async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
-        self.0.call(call).await
+        self.call_as(call, Arrival::now()).await
     }
 
     async fn read<M: Method>(
@@ -168,86 +236,17 @@ impl Ends for (&Session, &SubscriptionSink) {
         call: M,
         is_doubted: bool,
         check: impl FnOnce(M::Output) -> Result<M::Output, ApiError>,
-    ) -> Result<Box<RawValue>, ApiError> {
-        self.0.call_for_checked_json(call, is_doubted, check).await
-    }
-
-    async fn send(&self, item: Box<RawValue>) {
-        send(self.0, self.1, item).await;
-    }
-}
-
-async fn pass_on<M: Method>(
-    ends: &impl Ends,
-    (mut height, is_from_head): (u64, bool),
-    ledger: Name,
-    read: impl Fn(u64) -> M,
-    seal_of: fn(&M::Output) -> &SignedHeader,
-) -> Result<(), ApiError> {
-    let (mut unavailable_since, mut last_hash, mut is_doubted) = (None, None, false);
-    loop {
-        let since = unavailable_since.take();
-        let sealed = ends.call(WaitForHeight { ledger, height }).await;
-        if let Some(sealed_height) = sealed.clone().ok().filter(|&it| it < height) {
-            // A chain that has gone back may take long to reach this height. A wait's answer may be old.
-            let is_behind = |tip| tip < height - 1 && (last_hash.is_some() || is_from_head);
-            if is_behind(sealed_height)
-                && ends.call(GetHead { ledger }).await.is_ok_and(|head| is_behind(head.height))
-            {
-                return Err(ApiError::Forked);
-            }
-            continue;
-        }
-        let mut hash = None;
-        let check = |output| {
-            let seal = seal_of(&output);
-            hash = Some(seal.hash);
-            let is_next = last_hash.is_none_or(|last| last == seal.header.parent);
-            is_next.then_some(output).ok_or(ApiError::Forked)
+    ) -> Result<Json, ApiError> {
+        let request: Box<Request> = Box::new(call.clone().into());
+        let Some(group) = request.long_read_of() else {
+            return self.call(call).await.and_then(check).map(|output| json(&output));
         };
-        // A read of a ledger with no leader would only hold room that other ledgers' blocks need.
-        let item = match sealed {
-            Err(ApiError::Unavailable) => Err(ApiError::Unavailable),
-            _ => ends.read(read(height), is_doubted, check).await,
-        };
-        is_doubted = matches!(item, Err(ApiError::InDoubt | ApiError::Unavailable));
-        match item {
-            Ok(item) => {
-                ends.send(item).await;
-                (height, last_hash) = (height + 1, hash);
-            }
-            Err(error @ (ApiError::Pruned | ApiError::Forked)) => return Err(error),
-            Err(error) => {
-                if error == ApiError::Unavailable
-                    && unavailable_since.insert(since.unwrap_or_else(Instant::now)).elapsed() >= GIVE_UP_AFTER
-                {
-                    return Err(error);
-                }
-                tokio::time::sleep(RETRY_AFTER).await;
-                // A gateway that hears no leader at all is probably cut off, while the chain goes on.
-                ends.call(Ping {}).await?;
-            }
-        }
+        let check = |reply| check(M::output(reply)).map(M::reply);
+        self.outbox.client.read_long(group, is_doubted, request, Arrival::now(), check).await
+    }
+
+    async fn send(&self, item: Json) {
+        self.tell(Ok(item));
+        self.outbox.client.session.until_flowing().await;
     }
 }
-
-async fn until_closed(
-    sink: &SubscriptionSink,
-    serving: impl Future<Output = Result<(), ApiError>>,
-) -> Result<(), ApiError> {
-    tokio::select! {
-        biased;
-        () = sink.closed() => Ok(()),
-        ending = serving => ending,
-    }
-}
-
-async fn send(session: &Session, sink: &SubscriptionSink, item: Box<RawValue>) {
-    session.until_flowing().await;
-    // It fails only once the sink is closed, which `until_closed` sees.
-    let _ = sink.send(item).await;
-}
-
-#[cfg(test)]
-#[path = "subscriptions_tests.rs"]
-mod tests;

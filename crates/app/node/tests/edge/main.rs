@@ -1,15 +1,16 @@
 //! A gateway's public port, as a careless or hostile client meets it.
 
+mod clients;
 mod port;
 
-use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use port::{LEDGER, Port, UPGRADE, call, frame, http};
 use sb_client::{
     ApiError, CallError, Connection,
     api::{self, GetTraffic, WaitForOutcome},
 };
-use sb_node::rpc::{Limits, PublicTls, RpcConfig};
+use sb_node::rpc::{Limits, RpcConfig};
 use sb_protocol::BundleId;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -223,16 +224,7 @@ async fn a_client_that_answers_no_ping_is_cut_off_and_one_that_does_is_not() {
 
 #[tokio::test]
 async fn with_a_certificate_it_speaks_tls_and_nothing_else() {
-    let folder = tempfile::tempdir().unwrap();
-    let tls = PublicTls { certificate: folder.path().join("chain.pem"), key: folder.path().join("key.pem") };
-    let issued = rcgen::generate_simple_self_signed(["gateway.test".into()]).unwrap();
-    fs::write(&tls.certificate, issued.cert.pem()).unwrap();
-    fs::write(&tls.key, issued.signing_key.serialize_pem()).unwrap();
-    fs::set_permissions(&tls.key, fs::Permissions::from_mode(0o600)).unwrap();
-    let port = Port::start(RpcConfig { tls: Some(tls), ..RpcConfig::default() }).await;
-
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(issued.cert.der().clone()).unwrap();
+    let (port, roots) = Port::with_tls().await;
     #[allow(deprecated, reason = "there is one provider to choose from")]
     let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));

@@ -1,7 +1,9 @@
 //! A gateway on a thread of this process, in a network whose other nodes never start.
 
 use std::{
+    fs,
     net::{IpAddr, SocketAddr, TcpListener},
+    os::unix::fs::PermissionsExt,
     path::Path,
     sync::Arc,
 };
@@ -10,7 +12,7 @@ use hyper::StatusCode;
 use sb_execution::Rulebook;
 use sb_node::{
     Endpoint, HostFolder, Listen, NetworkFile, Node, OperatorFolder,
-    rpc::{Limits, Page, RpcConfig},
+    rpc::{Limits, Page, PublicTls, RpcConfig},
 };
 use sb_protocol::{Genesis, LedgerInfo, Name, Network, NodeId, action::kind};
 use serde_json::{Value, json};
@@ -26,12 +28,29 @@ pub(crate) const UPGRADE: &str = "GET / HTTP/1.1\r\nHost: test\r\nConnection: Up
 
 pub(crate) struct Port {
     pub(crate) address: SocketAddr,
+    monitor: SocketAddr,
     _folder: TempDir,
 }
 
 impl Port {
     pub(crate) async fn with_limits(limits: Limits) -> Self {
         Self::start(RpcConfig { limits, ..RpcConfig::default() }).await
+    }
+
+    /// Also returns what a client must trust.
+    pub(crate) async fn with_tls() -> (Self, rustls::RootCertStore) {
+        let folder = tempfile::tempdir().unwrap();
+        let tls =
+            PublicTls { certificate: folder.path().join("chain.pem"), key: folder.path().join("key.pem") };
+        let issued = rcgen::generate_simple_self_signed(["gateway.test".into()]).unwrap();
+        fs::write(&tls.certificate, issued.cert.pem()).unwrap();
+        fs::write(&tls.key, issued.signing_key.serialize_pem()).unwrap();
+        fs::set_permissions(&tls.key, fs::Permissions::from_mode(0o600)).unwrap();
+        let port = Self::start(RpcConfig { tls: Some(tls), ..RpcConfig::default() }).await;
+
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(issued.cert.der().clone()).unwrap();
+        (port, roots)
     }
 
     pub(crate) async fn start(rpc: RpcConfig) -> Self {
@@ -59,7 +78,34 @@ impl Port {
             assert!(!running.is_finished(), "{:?}", running.join());
             tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }
-        Self { address: (interface, file.nodes[&id].rpc_port.unwrap()).into(), _folder: folder }
+        let monitor = (interface, file.nodes[&id].monitor_port).into();
+        Self { monitor, address: (interface, file.nodes[&id].rpc_port.unwrap()).into(), _folder: folder }
+    }
+
+    /// The value of the series whose line begins with `name` and has `label`.
+    async fn series(&self, name: &str, label: &str) -> f64 {
+        let mut socket = TcpStream::connect(self.monitor).await.unwrap();
+        let (mut page, name) = (String::new(), format!("superbuilder_{name}{{"));
+        socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").await.unwrap();
+        socket.read_to_string(&mut page).await.unwrap();
+        let line = page.lines().find(|line| line.starts_with(&name) && line.contains(label)).unwrap();
+        line.rsplit_once(' ').unwrap().1.parse().unwrap()
+    }
+
+    pub(crate) async fn metric(&self, name: &str) -> f64 {
+        self.series(name, "").await
+    }
+
+    pub(crate) async fn fault_count(&self, cause: &str) -> f64 {
+        self.series("client_faults_total", &format!("cause=\"{cause}\"")).await
+    }
+
+    pub(crate) async fn until_metric(&self, name: &str, value: f64) {
+        crate::at_last(async { while self.metric(name).await != value {} }).await;
+    }
+
+    pub(crate) async fn until_fault(&self, cause: &str) {
+        crate::at_last(async { while self.fault_count(cause).await == 0.0 {} }).await;
     }
 
     pub(crate) async fn connect(&self) -> TcpStream {

@@ -31,8 +31,19 @@ macro_rules! methods {
             $(#[doc = $name] $call($call),)*
         }
 
+        impl Request {
+            /// The call of `method` with these parameters in JSON, if there is such a method.
+            pub fn parse(method: &str, params: &str) -> Option<serde_json::Result<Self>> {
+                match method {
+                    $($name => Some(serde_json::from_str(params).map(Self::$call)),)*
+                    _ => None,
+                }
+            }
+        }
+
         /// The result of the [`Request`] of the same name.
-        #[derive(Debug, Clone)]
+        #[derive(Debug, Clone, Serialize)]
+        #[serde(untagged)]
         pub enum Reply {
             $(#[doc = $name] $call($output),)*
         }
@@ -53,6 +64,10 @@ macro_rules! methods {
                 fn output(reply: Reply) -> $output {
                     let Reply::$call(output) = reply else { panic!("a reply that is not of {}", $name) };
                     output
+                }
+
+                fn reply(output: $output) -> Reply {
+                    Reply::$call(output)
                 }
             }
         )*

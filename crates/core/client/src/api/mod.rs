@@ -6,6 +6,7 @@ mod methods;
 mod openrpc;
 mod reference;
 mod report;
+mod requests;
 mod types;
 
 pub use bounded::complaint;
@@ -14,6 +15,7 @@ pub use methods::*;
 pub use openrpc::openrpc;
 pub use reference::reference;
 pub use report::Report;
+pub use requests::StrictSend;
 use schemars::JsonSchema;
 use serde::{Serialize, de::DeserializeOwned};
 pub use types::*;
@@ -38,6 +40,9 @@ pub trait Method:
 
     /// The result in `reply`. Panics if it is the reply of another method.
     fn output(reply: Reply) -> Self::Output;
+
+    /// The reverse.
+    fn reply(output: Self::Output) -> Reply;
 }
 
 /// The parameters of a subscription, which needs a WebSocket. The call's result is the

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use sb_protocol::{Address, AsOf, Block, Failure, Name, Network, Pulse, Refusal, SignedBundle, wire};
+use sb_protocol::{
+    Address, AsOf, Block, Bundle, Failure, Hash, Name, Network, Pulse, Refusal, SignedBundle, eip712, wire,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
@@ -15,32 +17,49 @@ use super::complaint;
 #[serde(untagged)]
 #[schemars(with = "SignedBundle", inline)]
 pub enum Submission {
-    /// One that has the right shape.
-    Signed(SignedBundle),
+    /// One that has the right shape, and its digest if [that is known](super::Request::digest_bundles).
+    #[serde(serialize_with = "write_signed")]
+    Signed(SignedBundle, KnownDigest),
     /// Any JSON. A client may write its bundles out beforehand.
     Json(Box<RawValue>),
     /// What was wrong with one that a server could not parse. It does not fail its neighbours.
     Malformed(String),
 }
 
+/// A bundle's EIP-712 digest, if it has been worked out. It is never taken from a client.
+#[derive(Debug, Clone, Copy)]
+pub struct KnownDigest(pub(super) Option<Hash>);
+
+impl KnownDigest {
+    /// The digest of `bundle`, which must be the one that this came with.
+    pub fn or_compute(self, bundle: &Bundle) -> Hash {
+        self.0.unwrap_or_else(|| eip712::bundle_digest(bundle))
+    }
+}
+
+fn write_signed<S: Serializer>(signed: &SignedBundle, _: &KnownDigest, to: S) -> Result<S::Ok, S::Error> {
+    signed.serialize(to)
+}
+
 impl Submission {
     /// The bundle, unless it is malformed.
-    pub fn parse(self) -> Result<SignedBundle, Refusal> {
+    pub fn parse(self) -> Result<(SignedBundle, KnownDigest), Refusal> {
         match self {
-            Self::Signed(bundle) => Ok(bundle),
+            Self::Signed(bundle, digest) => Ok((bundle, digest)),
             Self::Json(json) => Self::parsed(&json).parse(),
             Self::Malformed(detail) => Err(Refusal::Malformed { detail }),
         }
     }
 
     fn parsed(json: &RawValue) -> Self {
-        serde_json::from_str(json.get()).map_or_else(|error| Self::Malformed(complaint(&error)), Self::Signed)
+        serde_json::from_str::<SignedBundle>(json.get())
+            .map_or_else(|error| Self::Malformed(complaint(&error)), Self::from)
     }
 }
 
 impl From<SignedBundle> for Submission {
     fn from(bundle: SignedBundle) -> Self {
-        Self::Signed(bundle)
+        Self::Signed(bundle, KnownDigest(None))
     }
 }
 

@@ -35,6 +35,7 @@ impl Holding {
 pub struct Space<P> {
     total: usize,
     reserve: usize,
+    party_reserve: usize,
     held: usize,
     flows: BTreeMap<u64, (P, usize)>,
     parties: BTreeMap<P, usize>,
@@ -43,7 +44,13 @@ pub struct Space<P> {
 impl<P: Ord + Copy> Space<P> {
     /// Each flow may hold `reserve` whatever the others do, so the owner must bound the number of flows.
     pub fn new(total: usize, reserve: usize) -> Self {
-        Self { total, reserve, held: 0, flows: BTreeMap::new(), parties: BTreeMap::new() }
+        let party_reserve = total / RESERVED_PARTIES;
+        Self { total, reserve, party_reserve, held: 0, flows: BTreeMap::new(), parties: BTreeMap::new() }
+    }
+
+    /// Divides the room that is kept for late parties into parts of this size, where the usual ones are too small to use.
+    pub fn with_party_reserve(self, party_reserve: usize) -> Self {
+        Self { party_reserve, ..self }
     }
 
     /// What everyone holds.
@@ -64,7 +71,7 @@ impl<P: Ord + Copy> Space<P> {
     pub fn has_room(&self, party: P, flow: u64, more: usize) -> bool {
         let (holding, all) = (self.holding(party, flow), self.held + more);
         holding.flow as usize + more <= self.reserve
-            || (holding.party as usize + more <= self.total / RESERVED_PARTIES && all <= 2 * self.total)
+            || (holding.party as usize + more <= self.party_reserve && all <= 2 * self.total)
             || leaves_enough(holding.counted() + 2 * more, all, self.total)
     }
 

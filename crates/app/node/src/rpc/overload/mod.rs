@@ -1,7 +1,6 @@
-//! Admission control: what is taken, queued or refused under load.
+//! The port's use of two of the rules for overload. Connections and memory are shared by the rule of space,
+//! and work by a fair queue. The queue for the gateway's own thread is in the bridge.
 
-pub(crate) mod batches;
-pub(crate) mod intake;
-pub(crate) mod permits;
-pub(crate) mod shedder;
-pub(crate) mod turns;
+pub(super) mod memory;
+pub(super) mod places;
+pub(super) mod turns;

@@ -1,9 +1,11 @@
 use std::{cell::RefCell, collections::VecDeque};
 
-use sb_client::api::{Head, Reply, Request};
+use jsonrpsee::types::ErrorObjectOwned;
+use sb_client::api::{GetHeader, Head, Reply, Request};
 use sb_protocol::{GroupKey, Hash, Header};
 
 use super::*;
+use crate::rpc::json_rpc::json;
 
 const LEDGER: Name = Name::new("payments-0");
 const DOWN: Result<Reply, ApiError> = Err(ApiError::Unavailable);
@@ -44,7 +46,9 @@ impl Ends for Script {
 async fn follow_by(answers: impl Into<VecDeque<Result<Reply, ApiError>>>) -> (Script, i32) {
     let script = Script { answers: RefCell::new(answers.into()), ..Script::default() };
     let read = |height| GetHeader { ledger: LEDGER, height };
-    let error = pass_on(&script, (1, false), LEDGER, read, |seal| seal).await.unwrap_err();
+    let error = pass_on(&script, Start { height: 1, is_from_head: false }, LEDGER, read, |seal| seal)
+        .await
+        .unwrap_err();
     (script, ErrorObjectOwned::from(error).code())
 }
 

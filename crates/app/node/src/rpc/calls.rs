@@ -1,0 +1,182 @@
+//! Carries out one JSON-RPC message: a call, or a batch whose calls all start together.
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Instant,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use jsonrpsee::types::error::reject_too_big_batch_response;
+use sb_client::{
+    ApiError,
+    api::{self, MAX_REQUEST_BYTES, Request},
+};
+use serde_json::value::RawValue;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{
+    bridge::Arrival,
+    faults::Cause,
+    json_rpc::{self, Action, Answer, Entry, Json, Parsed, json},
+    overload::memory::LEAST_CALL_BYTES,
+    session::{Charge, Client, Patience},
+    subscriptions::{Opening, Subscriptions},
+};
+
+/// A longer message, of some thirty bundles, takes a turn on another thread. A shorter one is not worth the move.
+const SHORT_MESSAGE_BYTES: usize = 16 << 10;
+
+static DISCOVERY: LazyLock<Json> = LazyLock::new(|| json(&api::openrpc()));
+
+/// A message that has wholly come.
+pub(super) struct Message {
+    text: Vec<u8>,
+    arrival: Arrival,
+}
+
+impl Message {
+    pub(super) fn new(text: Vec<u8>) -> Self {
+        Self { text, arrival: Arrival { at: Instant::now(), place_in_line: None } }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.text.len()
+    }
+
+    /// Has it keep `place` until the gateway's thread has taken all its calls.
+    pub(super) fn hold_in_line(&mut self, place: OwnedSemaphorePermit) {
+        self.arrival.place_in_line = Some(Arc::new(place));
+    }
+}
+
+/// What is left to do for a message.
+pub(super) enum Handled {
+    Answer(String),
+    /// It had only notifications.
+    Silence,
+    Subscribe(Box<Opening>),
+}
+
+/// `subscriptions` are those of its connection, if that is a WebSocket.
+pub(super) async fn handle(
+    client: &Client,
+    message: Message,
+    subscriptions: Option<&Subscriptions>,
+) -> Handled {
+    let Message { text, arrival } = message;
+    let (parsed, _charge) = Box::pin(admit(client, text)).await;
+    let Entry { id, action } = match *parsed {
+        Parsed::One(entry) => entry,
+        Parsed::Batch(entries) => return Box::pin(run_batch(client, entries, arrival, subscriptions)).await,
+    };
+    match (id, action) {
+        (Some(id), Ok(Action::Subscribe(call))) if subscriptions.is_some() => {
+            Handled::Subscribe(Opening { id, call, arrival }.into())
+        }
+        (id, action) => {
+            let response = run(client, Entry { id, action }, arrival, subscriptions).await;
+            response.map_or(Handled::Silence, Handled::Answer)
+        }
+    }
+}
+
+/// Parses a message, and takes the memory for it. If there is no room for either, all its calls are refused.
+async fn admit(client: &Client, text: Vec<u8>) -> (Box<Parsed>, Option<Charge<'_>>) {
+    let (port, parser) = (&client.session.port, client.session.port.parser);
+    let refusal = match client.charge(text.len()) {
+        Ok(charge) if text.len() <= SHORT_MESSAGE_BYTES => {
+            return (parser.parse(&text, None).into(), Some(charge));
+        }
+        Ok(charge) => match port.cores.wait(client.origin, text.len()).await {
+            Ok(turn) => return (turn.spend(move || parser.parse(&text, None).into()).await, Some(charge)),
+            Err(refusal) => refusal,
+        },
+        Err(refusal) => refusal,
+    };
+    client.note(Cause::CallRefused.because(&refusal));
+    (parser.parse(&text, Some(&refusal)).into(), None)
+}
+
+/// Returns the response, unless the call is a notification.
+async fn run(
+    client: &Client,
+    entry: Entry,
+    arrival: Arrival,
+    subscriptions: Option<&Subscriptions>,
+) -> Option<String> {
+    let answer: Answer = match entry.action {
+        Ok(Action::Call(request)) => {
+            let patience = if entry.id.is_some() { Patience::Clients } else { Patience::None };
+            call(client, request, arrival, patience).await.map_err(Into::into)
+        }
+        Ok(Action::Discover) => {
+            client.session.until_flowing().await;
+            client.check_room_for(&DISCOVERY).map(|()| DISCOVERY.clone()).map_err(Into::into)
+        }
+        Ok(Action::Unsubscribe(it)) => Ok(json(&subscriptions.is_some_and(|open| open.close(it)))),
+        Ok(Action::Subscribe(_)) => {
+            let why = if subscriptions.is_some() {
+                "a batch cannot open a subscription"
+            } else {
+                "a subscription needs a WebSocket"
+            };
+            Err(ApiError::InvalidRequest(why.into()).into())
+        }
+        Err(error) => Err(error),
+    };
+    entry.id.map(|id| json_rpc::response(&id, answer))
+}
+
+async fn call(
+    client: &Client,
+    request: Box<Request>,
+    arrival: Arrival,
+    patience: Patience,
+) -> Result<Json, ApiError> {
+    if let Some(group) = request.long_read_of() {
+        return Box::pin(client.read_long(group, false, request, arrival, Ok)).await;
+    }
+    let changes_something = request.is_write();
+    let result = json(&client.call(request, arrival, patience).await?);
+    // An error in place of a write's answer would say that it had done nothing.
+    if !changes_something {
+        client.check_room_for(&result)?;
+    }
+    Ok(result)
+}
+
+/// A batch keeps its answers until it has them all, so together they may be no longer than a request.
+async fn run_batch(
+    client: &Client,
+    entries: Vec<Entry>,
+    arrival: Arrival,
+    subscriptions: Option<&Subscriptions>,
+) -> Handled {
+    let mut responses = vec![None; entries.len()];
+    let mut running: FuturesUnordered<_> = (entries.into_iter().enumerate())
+        .map(|(place, mut entry)| {
+            let (charge, arrival) = (client.charge(LEAST_CALL_BYTES), arrival.clone());
+            if let Err(refusal) = &charge {
+                entry.action = Err(refusal.clone().into());
+            }
+            async move {
+                let _charge = charge;
+                (place, run(client, entry, arrival, subscriptions).await)
+            }
+        })
+        .collect();
+    drop(arrival);
+    let (mut kept, mut bytes) = (client.session.port.memory.unread.claim(client.origin), 0);
+    while let Some((place, response)) = running.next().await {
+        bytes += response.as_ref().map_or(0, String::len);
+        if bytes > MAX_REQUEST_BYTES as usize || !kept.grow_to(bytes) {
+            let error = reject_too_big_batch_response(MAX_REQUEST_BYTES as usize);
+            return Handled::Answer(json_rpc::response(RawValue::NULL, Err(error)));
+        }
+        responses[place] = response;
+    }
+    match Vec::from_iter(responses.into_iter().flatten()) {
+        responses if responses.is_empty() => Handled::Silence,
+        responses => Handled::Answer(format!("[{}]", responses.join(","))),
+    }
+}

@@ -1,0 +1,164 @@
+//! Accepts connections, and finds out what each speaks.
+
+use std::{
+    io::Write,
+    num::NonZero,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use sb_gateway::Origin;
+use sb_protocol::SignatureCode;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+use super::{
+    Limits, Pages, RpcConfig,
+    bridge::BridgeHandle,
+    certificate::CurrentCertificate,
+    faults::{Cause, Fault, Faults},
+    http1, http2,
+    json_rpc::Parser,
+    overload::{
+        memory::Memory,
+        places::{Place, Places},
+        turns::{Lanes, Turns},
+    },
+    proxies::Proxies,
+    session::Session,
+    websocket,
+    wire::{Socket, Stream, Wire},
+};
+
+/// For the TLS handshake, and for a request's headers once they have begun.
+pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after a failure to accept, such as for want of file descriptors.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// For how long a connection that makes way may go on with its calls. A call waits through an election for 2 s.
+const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// The JSON that may wait for each core. It takes about a quarter of a second to parse.
+const QUEUED_BYTES_PER_CORE: usize = 16 << 20;
+const BUSY: &[u8] =
+    b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 1\r\naccess-control-allow-origin: *\r\n\
+    connection: close\r\ncontent-length: 0\r\n\r\n";
+
+/// What all connections share.
+pub(super) struct Port {
+    pub(super) limits: Limits,
+    pub(super) parser: Parser,
+    pub(super) proxies: Proxies,
+    pub(super) pages: Pages,
+    pub(super) bridge: BridgeHandle,
+    pub(super) memory: Memory,
+    /// For reading and writing long JSON.
+    pub(super) cores: Arc<Turns>,
+    pub(super) lanes: Lanes,
+    pub(super) faults: Faults,
+}
+
+impl Port {
+    pub(super) fn new(
+        config: &RpcConfig,
+        cores: NonZero<usize>,
+        code: SignatureCode,
+        bridge: BridgeHandle,
+        pages: Pages,
+    ) -> Self {
+        Self {
+            limits: config.limits,
+            parser: Parser { batch_calls: config.limits.batch_calls as usize, code },
+            proxies: Proxies::new(config),
+            pages,
+            bridge,
+            memory: Memory::default(),
+            cores: Turns::new(cores.get(), cores.get() * QUEUED_BYTES_PER_CORE),
+            lanes: Lanes::default(),
+            faults: Faults::default(),
+        }
+    }
+}
+
+/// The public port's server.
+#[derive(Clone)]
+pub(super) struct Server {
+    pub(super) port: Arc<Port>,
+    pub(super) places: Arc<Places>,
+    pub(super) tls: Option<Arc<CurrentCertificate>>,
+}
+
+impl Server {
+    /// Serves for as long as it is polled.
+    pub(super) async fn serve(self, listener: std::net::TcpListener) {
+        let listener = TcpListener::from_std(listener).expect("a bound socket can be polled");
+        for connection in 0.. {
+            self.places.until_settled().await;
+            let (stream, peer) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    self.port.faults.note(None, Cause::CannotAccept.because(error));
+                    sleep(ACCEPT_AGAIN_AFTER).await;
+                    continue;
+                }
+            };
+            let (origin, is_proxy) =
+                (Origin::new(connection, peer.ip()), self.port.proxies.trusts(peer.ip()));
+            match self.places.take(Session::new(self.port.clone(), origin, is_proxy), Instant::now()) {
+                Ok(place) => drop(tokio::spawn(serve_connection(stream, place, self.tls.clone()))),
+                Err(cause) => {
+                    self.port.faults.note(Some(peer.ip()), cause);
+                    // Saying so in TLS would cost a handshake.
+                    if let (None, Ok(mut stream)) = (&self.tls, stream.into_std()) {
+                        let _ = stream.write(BUSY);
+                    }
+                }
+            }
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, place: Place, tls: Option<Arc<CurrentCertificate>>) {
+    let session = &place.session;
+    let overstaying = async {
+        session.until_leaving().await;
+        session.note(Cause::MadeWay);
+        sleep(LEAVE_WITHIN).await;
+    };
+    tokio::select! {
+        biased;
+        () = overstaying => {}
+        ended = speak(stream, session, tls) => ended.unwrap_or_else(|fault| session.note(fault)),
+    }
+}
+
+/// What is boxed here is large, and a client that waits on HTTP/1.1 is not to pay for it.
+async fn speak(
+    stream: TcpStream,
+    session: &Arc<Session>,
+    tls: Option<Arc<CurrentCertificate>>,
+) -> Result<(), Fault> {
+    stream.set_nodelay(true)?;
+    let socket = Socket::new(stream, Duration::from_millis(session.port.limits.stall_ms));
+    let mut wire = Wire { stream: Box::pin(secure(socket, tls)).await?, unused: Bytes::new() };
+    if !http1::until_request(&mut wire, session).await? {
+        return Ok(());
+    }
+    if Box::pin(http2::has_preface(&mut wire)).await? {
+        return Box::pin(http2::serve(wire, session)).await;
+    }
+    match http1::serve(&mut wire, session).await? {
+        Some(client) => Box::pin(websocket::serve(wire, client)).await,
+        None => Ok(()),
+    }
+}
+
+async fn secure(socket: Socket, tls: Option<Arc<CurrentCertificate>>) -> Result<Box<dyn Stream>, Fault> {
+    let Some(tls) = tls else { return Ok(Box::new(socket)) };
+    match timeout(GREETING_TIMEOUT, tls.accept(socket)).await {
+        Ok(Ok(stream)) => Ok(Box::new(stream)),
+        Ok(Err(error)) => Err(Cause::Handshake.because(error)),
+        Err(elapsed) => Err(Cause::Handshake.because(elapsed)),
+    }
+}

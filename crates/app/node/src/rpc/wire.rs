@@ -1,0 +1,149 @@
+//! A client's byte stream. It owns no buffer while nothing comes, since most connections only wait.
+
+use std::{
+    future::poll_fn,
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::{Sleep, sleep},
+};
+
+use super::faults::{Cause, Fault};
+
+/// How much is read at a time.
+const CHUNK_BYTES: usize = 32 << 10;
+
+/// A TCP stream that is cut off if its client stops reading.
+pub(super) struct Socket {
+    stream: TcpStream,
+    stall: Duration,
+    /// It runs while the socket is full.
+    stalled: Option<Pin<Box<Sleep>>>,
+}
+
+impl Socket {
+    pub(super) fn new(stream: TcpStream, stall: Duration) -> Self {
+        Self { stream, stall, stalled: None }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, out)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let (poll, stall) = (Pin::new(&mut self.stream).poll_write_vectored(context, slices), self.stall);
+        if poll.is_ready() {
+            self.stalled = None;
+            return poll;
+        }
+        ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(stall))).as_mut().poll(context));
+        // The kernel too must drop what the client never took.
+        let _ = self.stream.set_zero_linger();
+        Poll::Ready(Err(io::Error::other(Fault::from(Cause::Stalled))))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+/// A [`Socket`], with or without TLS.
+pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// A stream, and what has been read from it and not yet used.
+pub(super) struct Wire<S = Box<dyn Stream>> {
+    pub(super) stream: S,
+    pub(super) unused: Bytes,
+}
+
+impl<S: AsyncRead + Unpin> Wire<S> {
+    /// Reads some more into `unused`, and says so, unless the client has hung up. Safe to cancel.
+    pub(super) async fn fill(&mut self) -> io::Result<bool> {
+        if self.unused.is_empty() {
+            // Even an empty slice keeps its whole buffer.
+            self.unused = Bytes::new();
+        }
+        poll_fn(|context| {
+            let mut chunk = [MaybeUninit::uninit(); CHUNK_BYTES];
+            let mut chunk = ReadBuf::uninit(&mut chunk);
+            ready!(poll_read(&mut self.stream, context, &mut chunk))?;
+            self.unused = [&self.unused, chunk.filled()].concat().into();
+            Poll::Ready(Ok(!chunk.filled().is_empty()))
+        })
+        .await
+    }
+
+    /// Takes back what a library has read too far.
+    pub(super) fn put_back(&mut self, bytes: &[u8]) {
+        self.unused = [bytes, &self.unused].concat().into();
+    }
+}
+
+/// Many clients hang up without ending TLS first. Each message says how long it is, so none can be cut short unseen.
+fn poll_read(
+    stream: &mut (impl AsyncRead + Unpin),
+    context: &mut Context,
+    out: &mut ReadBuf,
+) -> Poll<io::Result<()>> {
+    let read = ready!(Pin::new(stream).poll_read(context, out));
+    Poll::Ready(
+        read.or_else(|error| if error.kind() == io::ErrorKind::UnexpectedEof { Ok(()) } else { Err(error) }),
+    )
+}
+
+impl AsyncRead for Wire {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.unused.is_empty() {
+            self.unused = Bytes::new();
+            return poll_read(&mut self.stream, context, out);
+        }
+        let length = self.unused.len().min(out.remaining());
+        out.put_slice(&self.unused[..length]);
+        self.unused.advance(length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Wire {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
