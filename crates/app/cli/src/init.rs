@@ -80,7 +80,7 @@ pub(crate) fn run(
                 description.issuer.context("`issuer` is missing: somebody must be able to issue money")?;
             ensure!(
                 issuer != PLACEHOLDER,
-                "`issuer` is the example's placeholder, whose key nobody has, and it can never be changed: \
+                "`issuer` is the example's placeholder, whose key nobody has, so it could never hand over: \
                  put the address that `superbuilder key new` prints"
             );
             let genesis = Genesis {

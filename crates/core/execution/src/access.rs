@@ -82,12 +82,17 @@ impl<'a> Access<'a> {
 
     /// Takes `amount` from a counter, or fails with `if_short`.
     pub fn debit(&mut self, key: Key, amount: u64, if_short: Reason) -> Result<(), Halt> {
-        self.add(key, -i128::from(amount), if_short)
+        self.add(key, -i128::from(amount), MAX_AMOUNT, if_short)
     }
 
     /// Adds `amount` to a counter.
     pub fn credit(&mut self, key: Key, amount: u64) -> Result<(), Halt> {
-        self.add(key, amount.into(), Reason::Overflow)
+        self.add(key, amount.into(), MAX_AMOUNT, Reason::Overflow)
+    }
+
+    /// Adds `amount` to a counter, or fails with `if_over` if it would then exceed `most`.
+    pub fn credit_up_to(&mut self, key: Key, amount: u64, most: u64, if_over: Reason) -> Result<(), Halt> {
+        self.add(key, amount.into(), most.min(MAX_AMOUNT), if_over)
     }
 
     /// Debits one counter and credits another.
@@ -96,7 +101,7 @@ impl<'a> Access<'a> {
         self.credit(to, amount)
     }
 
-    fn add(&mut self, key: Key, amount: i128, otherwise: Reason) -> Result<(), Halt> {
+    fn add(&mut self, key: Key, amount: i128, most: u64, otherwise: Reason) -> Result<(), Halt> {
         assert!(!key.is_cell(), "only counters are debited and credited");
         self.check_declared(&key)?;
         let earlier = self.own_change(&key);
@@ -106,10 +111,10 @@ impl<'a> Access<'a> {
         };
         let range = self.state.counter(&key);
         let (low, high) = (i128::from(range.low) + delta, i128::from(range.high) + delta);
-        if high < 0 || low > MAX_AMOUNT.into() {
+        if high < 0 || low > most.into() {
             return Err(Halt::No(otherwise));
         }
-        if (low < 0 && -low > (self.unspent)(&key).into()) || high > MAX_AMOUNT.into() {
+        if (low < 0 && -low > (self.unspent)(&key).into()) || high > most.into() {
             return Err(Halt::Depends);
         }
         if low < 0 {

@@ -1,9 +1,9 @@
-//! What the issuer decides on a ledger of any kind: who may create things, and the cap on the state.
+//! What the issuer decides on a ledger of any kind: who may create things, the cap on the state, and who is next.
 
 use bytes::Bytes;
 use sb_protocol::{
     Address, Genesis, Name, Payment, Reason, Step,
-    action::{ANYONE, GRANT, REVOKE, SET_CAP},
+    action::{ANYONE, BECOME_ISSUER, GRANT, NAME_ISSUER, REVOKE, SET_CAP},
     wire,
 };
 use smallvec::smallvec;
@@ -30,6 +30,11 @@ impl Authority {
         Key::of_asset(135, Name::default())
     }
 
+    /// The cell with the [`Address`] that may become the issuer. It must sign for that, so a mistyped one loses nothing.
+    pub fn next_issuer() -> Key {
+        Key::of_asset(136, Name::default())
+    }
+
     /// Fails unless the step is the issuer's.
     pub fn check_issuer(step: &Step, state: &mut Access) -> Result<(), Halt> {
         (state.read(Self::issuer())? == Some(step.from)).then_some(()).ok_or(Reason::NotIssuer.into())
@@ -41,7 +46,7 @@ impl Authority {
 pub struct Governed<R>(pub R);
 
 fn governs(step: &Step) -> bool {
-    matches!(step.action, GRANT | REVOKE | SET_CAP)
+    matches!(step.action, GRANT | REVOKE | SET_CAP | NAME_ISSUER | BECOME_ISSUER)
 }
 
 impl<R: Rules> Rules for Governed<R> {
@@ -49,6 +54,8 @@ impl<R: Rules> Rules for Governed<R> {
         match step.action {
             GRANT | REVOKE => Field::check(step, &[Field::To], &[]),
             SET_CAP => Field::check(step, &[Field::Amount], &[]),
+            NAME_ISSUER => Field::check(step, &[], &[Field::To]),
+            BECOME_ISSUER => Field::check(step, &[], &[]),
             _ => self.0.check(step),
         }
     }
@@ -61,6 +68,7 @@ impl<R: Rules> Rules for Governed<R> {
         let mut keys = match step.action {
             GRANT | REVOKE => smallvec![Authority::issuer(), Authority::grant(step.to)],
             SET_CAP => smallvec![Authority::issuer(), Authority::cap()],
+            NAME_ISSUER | BECOME_ISSUER => smallvec![Authority::issuer(), Authority::next_issuer()],
             _ => self.0.keys(step, payment),
         };
         if self.needs_grant(step) {
@@ -76,11 +84,20 @@ impl<R: Rules> Rules for Governed<R> {
         keys: &[Key],
         state: &mut Access,
     ) -> Result<(), Halt> {
+        if step.action == BECOME_ISSUER {
+            if state.read(Authority::next_issuer())? != Some(step.from) {
+                return Err(Reason::NotIssuer.into());
+            }
+            state.delete(Authority::next_issuer())?;
+            return state.write(Authority::issuer(), &step.from);
+        }
         if governs(step) {
             Authority::check_issuer(step, state)?;
             return match step.action {
                 GRANT => state.write(keys[1], &true),
                 REVOKE => state.delete(keys[1]),
+                NAME_ISSUER if step.to == Address::default() => state.delete(keys[1]),
+                NAME_ISSUER => state.write(keys[1], &step.to),
                 _ => state.write(keys[1], &step.amount.to_be_bytes()),
             };
         }

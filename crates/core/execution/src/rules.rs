@@ -112,7 +112,7 @@ impl Rulebook {
             .with_trusted(kind::MARKETPLACE, kinds::Marketplace)
     }
 
-    /// Adds or replaces a kind. It gets the actions `grant`, `revoke` and `set-cap` besides its own.
+    /// Adds or replaces a kind. It gets the issuer's actions, such as `grant`, besides its own.
     /// A step at which its rules panic, or stray from their keys, fails.
     ///
     /// Replacing a built-in kind is for tests: no node starts on such rules.

@@ -23,6 +23,18 @@ pub const CREATE_NUMBERED_EVENT: Name = Name::new("create-numbered-event");
 pub const BUY_TICKET: Name = Name::new("buy-ticket");
 /// Ticketing: `from` hands `to` `amount` tickets of `asset`; numbered ones start at `seat`.
 pub const GIVE_TICKET: Name = Name::new("give-ticket");
+/// Ticketing: `from`, who must be the organizer of `asset`, asks `price` for a seat from now on.
+pub const SET_PRICE: Name = Name::new("set-price");
+/// Ticketing: `from`, who must be the organizer of `asset`, lets no account buy or be given tickets beyond
+/// `amount` in all. Without an `amount` there is no limit.
+pub const SET_LIMIT: Name = Name::new("set-limit");
+/// Ticketing: `from`, who must be the organizer of `asset`, stops selling it.
+pub const CLOSE_SALE: Name = Name::new("close-sale");
+/// Ticketing: `from`, who must be the organizer of `asset`, sells it again.
+pub const OPEN_SALE: Name = Name::new("open-sale");
+/// Ticketing: `from`, who must be the organizer of `asset`, takes `amount` tickets back from `to`, and puts them on
+/// sale again; numbered ones start at `seat`. The `payment` gives `to` the highest price that the event has had.
+pub const REFUND_TICKET: Name = Name::new("refund-ticket");
 
 /// Marketplace: `from` creates, and owns, `amount` of the new item `asset`.
 pub const CREATE_ITEM: Name = Name::new("create-item");
@@ -41,6 +53,10 @@ pub const GRANT: Name = Name::new("grant");
 pub const REVOKE: Name = Name::new("revoke");
 /// Any kind: `from`, who must be the ledger's issuer, caps the ledger's state at `amount` bytes.
 pub const SET_CAP: Name = Name::new("set-cap");
+/// Any kind: `from`, who must be the ledger's issuer, names `to` as the next one. Without a `to` it names nobody.
+pub const NAME_ISSUER: Name = Name::new("name-issuer");
+/// Any kind: `from`, who must have been named as the next issuer, takes the present one's place.
+pub const BECOME_ISSUER: Name = Name::new("become-issuer");
 
 /// Stands for every account in a [`GRANT`] or [`REVOKE`].
 pub const ANYONE: Address = Address([0xff; 20]);

@@ -49,11 +49,12 @@ reasons! {
     NotFound = "not_found",
     /// An event or item of that name exists already.
     AlreadyExists = "already_exists",
-    /// The signer does not own the tickets or items that it would give up.
+    /// The signer, or the holder who is to be refunded, does not own the tickets or items that it would give up.
     NotOwned = "not_owned",
-    /// Only the ledger's issuer may issue, grant, revoke or set the cap.
+    /// Only the ledger's issuer may issue, grant, revoke, set the cap or name the next issuer, and only the one
+    /// who is named may become it.
     NotIssuer = "not_issuer",
-    /// The payment goes to someone other than the seller.
+    /// The payment goes to someone other than the seller, or a refund to someone other than the holder.
     WrongPayee = "wrong_payee",
     /// The payment is not exactly the price.
     WrongAmount = "wrong_amount",
@@ -76,6 +77,12 @@ reasons! {
     /// A single was answered while its ledger could not reach its archives, and the ledger then lost its disks. It has
     /// no effect, whatever was said of it before. Sign a new one.
     Lost = "lost",
+    /// Only an event's organizer may change its sale, or refund its tickets.
+    NotOrganizer = "not_organizer",
+    /// The organizer has closed the sale.
+    SaleClosed = "sale_closed",
+    /// The account would hold more of the event's tickets than its organizer allows.
+    OverLimit = "over_limit",
 }
 
 /// A final failure. Nothing of the bundle took effect.

@@ -53,7 +53,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
         ]
         .concat()
     });
-    assert_eq!(tally.actions.len(), 15, "every action lands: {:?}", tally.actions);
+    assert_eq!(tally.actions.len(), 22, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
 

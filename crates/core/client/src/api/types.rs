@@ -96,6 +96,12 @@ pub struct Event {
     pub seats: u64,
     /// How many are unsold.
     pub seats_left: u64,
+    /// Whether its organizer has closed the sale.
+    pub closed: bool,
+    /// The most tickets that one account may hold, if there is a limit.
+    pub limit: Option<u64>,
+    /// What a refund must pay for one seat: the highest price that it has had.
+    pub refund_price: u64,
 }
 
 /// One seller's offer of an item on a marketplace ledger.

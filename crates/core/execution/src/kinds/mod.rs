@@ -1,15 +1,17 @@
 //! The built-in kinds of ledger, their keys, and the records in their cells.
 
+mod event;
 mod marketplace;
 mod money;
 mod ticketing;
 
 use bytes::Bytes;
+pub use event::{Event, Sale};
 pub use marketplace::Marketplace;
 pub use money::{Money, Programme};
 use sb_protocol::{Address, Genesis, Name, Payment, Reason, Step, action::kind, wire};
 use serde::{Deserialize, Serialize};
-pub use ticketing::{Event, Ticketing};
+pub use ticketing::Ticketing;
 
 use crate::BadStep;
 

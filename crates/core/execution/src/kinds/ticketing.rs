@@ -2,38 +2,19 @@
 
 use sb_protocol::{
     Address, Genesis, Name, Payment, Reason, Step,
-    action::{BUY_TICKET, CREATE_EVENT, CREATE_NUMBERED_EVENT, GIVE_TICKET, MAX_ADJACENT_SEATS},
+    action::{
+        BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_NUMBERED_EVENT, GIVE_TICKET, MAX_ADJACENT_SEATS,
+        OPEN_SALE, REFUND_TICKET, SET_LIMIT, SET_PRICE,
+    },
 };
-use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
-use super::{Terms, accounts, cell, merchant_assets, unknown_action};
+use super::{Event, Sale, Terms, accounts, cell, merchant_assets, unknown_action};
 use crate::{Access, BadStep, Field, Halt, Key, Keys, Opening, Rules};
 
-/// Events, whose seats are sold and handed on.
+/// Events, whose seats are sold, handed on and refunded.
 #[derive(Debug, Clone, Copy)]
 pub struct Ticketing;
-
-/// An event. It never changes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Event {
-    /// What its organizer asks for a seat.
-    pub terms: Terms,
-    /// How many seats it has in all.
-    pub seats: u64,
-    /// Whether buyers name their seats.
-    pub numbered: bool,
-}
-
-impl Event {
-    fn check_seats(&self, step: &Step) -> Result<(), Reason> {
-        let exist = match step.seat {
-            0 => !self.numbered,
-            first => self.numbered && u64::from(first) + step.amount - 1 <= self.seats,
-        };
-        exist.then_some(()).ok_or(Reason::NoSuchSeat)
-    }
-}
 
 impl Ticketing {
     /// The cell with an [`Event`].
@@ -57,8 +38,13 @@ impl Ticketing {
     }
 }
 
-/// Gives `seats` to `to`, if each belongs to `from`.
-fn move_seats(state: &mut Access, seats: &[Key], from: Option<Address>, to: Address) -> Result<(), Halt> {
+/// Gives `seats` to `to`, if each belongs to `from`. A seat that is for sale belongs to nobody.
+fn move_seats(
+    state: &mut Access,
+    seats: &[Key],
+    from: Option<Address>,
+    to: Option<Address>,
+) -> Result<(), Halt> {
     // A seat that is surely another's decides the matter, even if the one before it is held.
     let mut held = Ok(());
     for &seat in seats {
@@ -69,7 +55,18 @@ fn move_seats(state: &mut Access, seats: &[Key], from: Option<Address>, to: Addr
         }
     }
     held?;
-    seats.iter().try_for_each(|&seat| state.write(seat, &to))
+    seats.iter().try_for_each(|&seat| match to {
+        Some(owner) => state.write(seat, &owner),
+        None => state.delete(seat),
+    })
+}
+
+/// Adds to an account's `tickets`, within the event's limit.
+fn hand_over(state: &mut Access, event: &Event, tickets: Key, amount: u64) -> Result<(), Halt> {
+    match event.sale.limit {
+        0 => state.credit(tickets, amount),
+        limit => state.credit_up_to(tickets, amount, limit, Reason::OverLimit),
+    }
 }
 
 impl Rules for Ticketing {
@@ -82,6 +79,10 @@ impl Rules for Ticketing {
             CREATE_EVENT | CREATE_NUMBERED_EVENT => Field::check(step, &[Asset, Amount, Price, Accepts], &[]),
             BUY_TICKET => Field::check(step, &[Asset, Amount, Payment], &[Seat]),
             GIVE_TICKET => Field::check(step, &[To, Asset, Amount], &[Seat]),
+            REFUND_TICKET => Field::check(step, &[To, Asset, Amount, Payment], &[Seat]),
+            SET_PRICE => Field::check(step, &[Asset, Price], &[]),
+            SET_LIMIT => Field::check(step, &[Asset], &[Amount]),
+            CLOSE_SALE | OPEN_SALE => Field::check(step, &[Asset], &[]),
             _ => Err(unknown_action(step)),
         }
     }
@@ -95,7 +96,9 @@ impl Rules for Ticketing {
         let mut keys: Keys = match step.action {
             BUY_TICKET => smallvec![Self::event(event), Self::seats_left(event), tickets(step.from)],
             GIVE_TICKET => smallvec![Self::event(event), tickets(step.from), tickets(step.to)],
-            _ => smallvec![Self::event(event), Self::seats_left(event)],
+            REFUND_TICKET => smallvec![Self::event(event), tickets(step.to), Self::seats_left(event)],
+            CREATE_EVENT | CREATE_NUMBERED_EVENT => smallvec![Self::event(event), Self::seats_left(event)],
+            _ => smallvec![Self::event(event)],
         };
         if step.seat != 0 {
             keys.extend((0..step.amount).map(|offset| Self::seat(event, u64::from(step.seat) + offset)));
@@ -114,28 +117,53 @@ impl Rules for Ticketing {
             (CREATE_EVENT | CREATE_NUMBERED_EVENT, Some(_), _) => Err(Reason::AlreadyExists.into()),
             (CREATE_EVENT | CREATE_NUMBERED_EVENT, None, &[event, seats_left]) => {
                 let numbered = step.action == CREATE_NUMBERED_EVENT;
-                state.write(event, &Event { terms: Terms::set_by(step), seats: step.amount, numbered })?;
+                let (terms, sale) = (Terms::set_by(step), Sale::default());
+                state.write(event, &Event { terms, seats: step.amount, numbered, sale })?;
                 state.credit(seats_left, step.amount)
             }
             (_, None, _) => Err(Reason::NotFound.into()),
+            (BUY_TICKET, Some(event), _) if event.sale.is_closed => Err(Reason::SaleClosed.into()),
             (BUY_TICKET, Some(event), &[_, seats_left, tickets, ref seats @ ..]) => {
                 event.terms.check_purchase(payment, step.amount)?;
                 event.check_seats(step)?;
-                move_seats(state, seats, None, step.from)?;
-                state.shift(seats_left, tickets, step.amount, Reason::SoldOut)
+                move_seats(state, seats, None, Some(step.from))?;
+                state.debit(seats_left, step.amount, Reason::SoldOut)?;
+                hand_over(state, &event, tickets, step.amount)
             }
             (GIVE_TICKET, Some(event), &[_, from, to, ref seats @ ..]) => {
                 event.check_seats(step)?;
-                move_seats(state, seats, Some(step.from), step.to)?;
-                state.shift(from, to, step.amount, Reason::NotOwned)
+                move_seats(state, seats, Some(step.from), Some(step.to))?;
+                state.debit(from, step.amount, Reason::NotOwned)?;
+                hand_over(state, &event, to, step.amount)
+            }
+            (REFUND_TICKET, Some(event), &[_, tickets, seats_left, ref seats @ ..]) => {
+                event.check_organizer(step)?;
+                let refund = Terms { payee: step.to, price: event.refund_price(), ..event.terms.clone() };
+                refund.check_purchase(payment, step.amount)?;
+                event.check_seats(step)?;
+                move_seats(state, seats, Some(step.to), None)?;
+                state.shift(tickets, seats_left, step.amount, Reason::NotOwned)
+            }
+            (SET_PRICE | SET_LIMIT | CLOSE_SALE | OPEN_SALE, Some(mut event), &[key]) => {
+                event.check_organizer(step)?;
+                match step.action {
+                    SET_PRICE => event.set_price(step.price),
+                    SET_LIMIT => event.sale.limit = step.amount,
+                    action => event.sale.is_closed = action == CLOSE_SALE,
+                }
+                state.write(key, &event)
             }
             _ => unreachable!("the step was checked"),
         }
     }
 
     fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
-        let event =
-            |payee, price, seats, numbered| Event { terms: Terms::at_genesis(payee, price), seats, numbered };
+        let event = |payee, price, seats, numbered| Event {
+            terms: Terms::at_genesis(payee, price),
+            seats,
+            numbered,
+            sale: Sale::default(),
+        };
         let endless = merchant_assets(genesis)
             .map(|(merchant, name)| (name, event(merchant, Genesis::MERCHANT_PRICE, Genesis::PLENTY, false)));
         let scarce = genesis.events.iter().filter(|scarce| scarce.ledger == ledger);

@@ -4,10 +4,15 @@ use sb_execution::{
     Authority, Verdict,
     kinds::{Marketplace, Money, Ticketing},
 };
-use sb_protocol::{Address, Genesis, Name, Reason::*, Step, action::ANYONE};
+use sb_protocol::{
+    Address, Genesis, Name,
+    Reason::*,
+    Step,
+    action::{self, ANYONE},
+};
 
 use crate::{
-    books::{Books, Outcome::*, set},
+    books::{Books, Outcome::*, add, set},
     steps::*,
 };
 
@@ -74,4 +79,24 @@ fn a_key_with_nothing_adds_nothing_by_the_steps_that_need_no_grant() {
     let market = closed(Books::open(MARKET, Marketplace));
     market.table([("a listing", &[list(STRANGER, Genesis::COLLECTIBLE, 1, 1)], Fails(NotOwned))]);
     market.after(&[list(ALICE, Genesis::COLLECTIBLE, 1, 1)]);
+}
+
+#[test]
+fn the_issuer_changes_only_when_both_keys_have_signed() {
+    let names = |from, to| Step { to, ..Step::new(CASH, action::NAME_ISSUER, from) };
+    let becomes = |from| Step::new(CASH, action::BECOME_ISSUER, from);
+    let named = || Books::open(CASH, Money::Currency).after(&[names(ISSUER, ALICE)]);
+    let issues = || Does(vec![add(Money::balance(BOB), 1)]);
+    named().table([
+        ("the old one goes on", &[issue(ISSUER, BOB, 1)], issues()),
+        ("the named one is not it yet", &[issue(ALICE, BOB, 1)], Fails(NotIssuer)),
+        ("nor may it name another", &[names(ALICE, BOB)], Fails(NotIssuer)),
+        ("another", &[becomes(BOB)], Fails(NotIssuer)),
+        ("withdrawn", &[names(ISSUER, Address::default()), becomes(ALICE)], Fails(NotIssuer)),
+    ]);
+    named().after(&[becomes(ALICE)]).table([
+        ("the new one", &[issue(ALICE, BOB, 1)], issues()),
+        ("the old one", &[issue(ISSUER, BOB, 1)], Fails(NotIssuer)),
+        ("the naming is used up", &[becomes(ALICE)], Fails(NotIssuer)),
+    ]);
 }

@@ -7,5 +7,6 @@ mod marketplace;
 mod money;
 mod refusals;
 mod rule_two;
+mod sales;
 mod steps;
 mod ticketing;

@@ -1,6 +1,6 @@
 //! Ticketing. The shop sells five counted seats of a gig and five numbered ones of an opera, at 10.
 
-use sb_execution::kinds::{Event, Ticketing};
+use sb_execution::kinds::{Event, Sale, Ticketing};
 use sb_protocol::{Address, Name, Reason::*, Step};
 
 use crate::{
@@ -32,7 +32,7 @@ fn moves(event: Name, from: Option<Address>, to: Address, count: i64, seats: &[u
 #[test]
 fn creating() {
     let creates = |numbered| {
-        let event = Event { terms: terms(BOB, 7), seats: 3, numbered };
+        let event = Event { terms: terms(BOB, 7), seats: 3, numbered, sale: Sale::default() };
         Does(vec![set(Ticketing::event(PLAY), &event), add(Ticketing::seats_left(PLAY), 3)])
     };
     let play = create_event(BOB, PLAY, 3, 7);

@@ -55,9 +55,22 @@ pub(super) fn seat_owner(network: &Network, call: &GetSeatOwner) -> Result<Plan,
 pub(super) fn event(network: &Network, call: &GetEvent) -> Result<Plan, ApiError> {
     let ledger = of_kind(network, call.ledger, &[TICKETING])?;
     let read = |values: Vec<Value>| {
-        let Some(kinds::Event { terms, seats, numbered }) = cell(&values[0])? else { return Ok(None) };
+        let Some(event) = cell::<kinds::Event>(&values[0])? else { return Ok(None) };
+        let (refund_price, seats_left) = (event.refund_price(), counter(&values[1])?);
+        let kinds::Event { terms, seats, numbered, sale } = event;
+        let (closed, limit) = (sale.is_closed, Some(sale.limit).filter(|&limit| limit > 0));
         let Terms { payee: organizer, price, accepts } = terms;
-        Ok(Some(Event { organizer, price, accepts, numbered, seats, seats_left: counter(&values[1])? }))
+        Ok(Some(Event {
+            organizer,
+            price,
+            accepts,
+            numbered,
+            seats,
+            seats_left,
+            closed,
+            limit,
+            refund_price,
+        }))
     };
     Ok(look(
         ledger,

@@ -185,7 +185,9 @@ impl Indexer<'_> {
         let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(&bundle, step));
         let hangs_on_holds = matches!(reason, Reason::Held | Reason::TooBusy);
         let hangs_on_size = hangs_on_holds || reason == Reason::StateFull;
-        let all_matter = hangs_on_size || reason == Reason::Overflow || bundle.part(ledger).count() > 1;
+        let all_matter = hangs_on_size
+            || matches!(reason, Reason::Overflow | Reason::OverLimit)
+            || bundle.part(ledger).count() > 1;
         let mut watch = lock(watch);
         watch.holds |= hangs_on_holds;
         let size = [(Key::Size, Use::Needs), (Key::Cap, Use::Needs)].into_iter().filter(|_| hangs_on_size);

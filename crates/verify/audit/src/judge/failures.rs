@@ -123,13 +123,12 @@ impl Judge<'_> {
         let window = self.window(known, ledger)?;
         let steps = || bundle.part(ledger).take_while(|&(other, _)| other <= number).map(|(_, step)| step);
         // An earlier step must not overflow either.
-        let all_matter = reason == Reason::Overflow || steps().count() > 1;
+        let all_matter = matches!(reason, Reason::Overflow | Reason::OverLimit) || steps().count() > 1;
         let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || all_matter;
         let keys: Vec<_> =
             steps().flat_map(|step| model::keys(bundle, step)).filter(matters).map(|(key, _)| key).collect();
         let fails_at = |position: u64| {
-            let mut run =
-                Run::new(self.audit.setting.genesis.issuer, |key| self.value(window.place, key, position));
+            let mut run = Run::new(|key| self.value(window.place, key, position));
             let mut outcomes = bundle.part(ledger).map(|(other, step)| (other, run.step(bundle, step)));
             let first = outcomes.find(|(other, reasons)| *other == number || !reasons.is_empty());
             first.is_some_and(|(other, reasons)| other == number && reasons.contains(&reason))
@@ -146,8 +145,7 @@ impl Judge<'_> {
         let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step)).map(|(key, _)| key);
         let keys: Vec<_> = keys.chain([Key::Size, Key::Cap]).collect();
         Some(self.at_some_point(&window, &keys, |position| {
-            let mut run =
-                Run::new(self.audit.setting.genesis.issuer, |key| self.value(window.place, key, position));
+            let mut run = Run::new(|key| self.value(window.place, key, position));
             bundle.part(ledger).all(|(_, step)| run.step(bundle, step).is_empty()) && !run.finish()
         }))
     }

@@ -99,7 +99,7 @@ impl Judge<'_> {
         let [at_least, at_most] = ends.map(|count| {
             let state =
                 |it: &Key| if it == key { Value::Count(count) } else { self.value(place, it, position) };
-            let mut run = Run::new(self.audit.setting.genesis.issuer, state);
+            let mut run = Run::new(state);
             single.steps.iter().map(|step| run.step(single, step)).collect::<Vec<_>>()
         });
         // A listing goes with its last item.

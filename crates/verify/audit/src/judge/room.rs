@@ -43,7 +43,7 @@ impl Judge<'_> {
             && cut.positions.clone().any(|position| {
                 let state = |key: &Key| self.value(window.place, key, position);
                 if !shares_a_key {
-                    return is_room_in_doubt(self, single, &open, state);
+                    return is_room_in_doubt(single, &open, state);
                 }
                 let (size, cap) = size_and_cap(&open, &state);
                 size.high + most_added as i64 > cap.low
@@ -52,12 +52,11 @@ impl Judge<'_> {
 }
 
 fn is_room_in_doubt(
-    judge: &Judge,
     single: &Bundle,
     open: &[&OtherFate],
     state: impl Fn(&Key) -> Value,
 ) -> bool {
-    let mut run = Run::new(judge.audit.setting.genesis.issuer, &state);
+    let mut run = Run::new(&state);
     if !single.steps.iter().all(|step| run.step(single, step).is_empty()) {
         return false;
     }

@@ -3,8 +3,9 @@
 use sb_protocol::{
     Address, Bundle, Name, Network, Step,
     action::{
-        BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET,
-        GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS, REVOKE, RUN_PROGRAMME, SET_CAP, TRANSFER,
+        BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT,
+        DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS, NAME_ISSUER, OPEN_SALE,
+        REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT, SET_PRICE, TRANSFER,
         kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
 };
@@ -15,8 +16,9 @@ const TO: u8 = 1;
 const ASSET: u8 = 2;
 const SEAT: u8 = 4;
 const PAYMENT: u8 = 8;
-/// `price` and `accepts`.
-const TERMS: u8 = 16;
+const PRICE: u8 = 16;
+const ACCEPTS: u8 = 32;
+const TERMS: u8 = PRICE | ACCEPTS;
 
 /// Whether the model knows the rules of this kind of ledger.
 pub(crate) fn is_built_in(kind: Name) -> bool {
@@ -56,10 +58,12 @@ fn fits(step: &Step, kind: Name) -> bool {
         (TICKETING, CREATE_EVENT | CREATE_NUMBERED_EVENT) | (MARKETPLACE, LIST) => ASSET | TERMS,
         (TICKETING, BUY_TICKET) => ASSET | SEAT | PAYMENT,
         (TICKETING, GIVE_TICKET) => TO | ASSET | SEAT,
-        (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
+        (TICKETING, REFUND_TICKET) => TO | ASSET | SEAT | PAYMENT,
+        (TICKETING, SET_PRICE) => ASSET | PRICE,
+        (TICKETING, SET_LIMIT | CLOSE_SALE | OPEN_SALE) | (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
         (MARKETPLACE, BUY_ITEM) => TO | ASSET | PAYMENT,
-        (_, GRANT | REVOKE) => TO,
-        (_, SET_CAP) => 0,
+        (_, GRANT | REVOKE | NAME_ISSUER) => TO,
+        (_, SET_CAP | BECOME_ISSUER) => 0,
         _ => return false,
     };
     let uses = |field: u8| fields & field != 0;
@@ -67,10 +71,13 @@ fn fits(step: &Step, kind: Name) -> bool {
         && (uses(ASSET) || step.asset.is_empty())
         && (step.seat == 0 || uses(SEAT) && step.amount <= MAX_ADJACENT_SEATS)
         && uses(PAYMENT) == (step.payment != 0)
-        && uses(TERMS) == (step.price != 0)
-        && uses(TERMS) != step.accepts.is_empty()
+        && uses(PRICE) == (step.price != 0)
+        && uses(ACCEPTS) != step.accepts.is_empty()
         && match step.action {
-            GRANT | REVOKE => step.amount == 0,
-            _ => step.amount != 0 || step.action == EARN,
+            GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE => {
+                step.amount == 0
+            }
+            EARN | SET_LIMIT => true,
+            _ => step.amount != 0,
         }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub(crate) use form::{defect, is_built_in};
 pub(crate) use opening::Opening;
-pub(crate) use rules::{Run, Use, keys, sets};
+pub(crate) use rules::{Run, Use, keys, manages_a_sale, sets};
 use sb_protocol::{Address, Name};
 pub(crate) use size::{bytes, most_added};
 
@@ -33,6 +33,8 @@ pub(crate) enum Key {
     /// Counts 1 while the account may create things.
     Grant(Address),
     Cap,
+    Issuer,
+    NextIssuer,
     /// The size of all the other entries.
     Size,
 }
@@ -66,6 +68,16 @@ pub(crate) struct Terms {
     pub(crate) amount: u64,
     pub(crate) numbered: bool,
     pub(crate) accepts: Vec<Name>,
+    pub(crate) sale: Sale,
+}
+
+/// What an event's organizer has changed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Sale {
+    pub(crate) is_closed: bool,
+    pub(crate) limit: Option<u64>,
+    /// The highest price so far, if it is above the present one.
+    pub(crate) peak: Option<u64>,
 }
 
 impl Value {

@@ -8,7 +8,7 @@ use sb_protocol::{
     action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
 };
 
-use super::{Key, Terms, Value, size};
+use super::{Key, Sale, Terms, Value, size};
 use crate::Map;
 
 pub(crate) struct Opening<'a> {
@@ -49,7 +49,7 @@ impl<'a> Opening<'a> {
         let accounts = user * self.users.len() as u64
             + other * self.genesis.other_account_count()
             + self.merchants.iter().copied().map(account).sum::<u64>();
-        let mut keys = vec![Key::Cap];
+        let mut keys = vec![Key::Cap, Key::Issuer];
         keys.extend(self.creators.iter().copied().map(Key::Grant));
         if ledger.kind == MARKETPLACE {
             keys.push(Key::Item(Genesis::COLLECTIBLE));
@@ -60,7 +60,7 @@ impl<'a> Opening<'a> {
         let scarce = self.genesis.events.iter().filter(|it| it.ledger == ledger.name).map(|it| &it.name);
         let events = scarce.chain(self.sellers.keys()).chain([&Genesis::SEASON_PASS]);
         keys.extend(events.flat_map(|&event| [Key::Event(event), Key::SeatsLeft(event)]));
-        size::ADDRESS_CELL_BYTES + accounts + keys.into_iter().map(bytes).sum::<u64>()
+        accounts + keys.into_iter().map(bytes).sum::<u64>()
     }
 
     pub(crate) fn scarce_event(&self, ledger: Name, name: Name) -> Option<&'a ScarceEvent> {
@@ -112,7 +112,8 @@ impl<'a> Opening<'a> {
             Key::Grant(who) => Value::of(self.creators.contains(who).into()),
             Key::Cap => Value::of(self.genesis.state_cap_bytes),
             Key::Size => Value::of(self.sizes[&ledger.name]),
-            Key::Programme(_) | Key::Listing(..) | Key::Seat(..) => Value::Nothing,
+            Key::Issuer => Value::Owner(self.genesis.issuer.into()),
+            Key::Programme(_) | Key::Listing(..) | Key::Seat(..) | Key::NextIssuer => Value::Nothing,
         }
     }
 
@@ -139,5 +140,12 @@ impl<'a> Opening<'a> {
 }
 
 fn terms(seller: Address, price: u64, amount: u64, numbered: bool) -> Value {
-    Value::Terms(Arc::new(Terms { seller, price, amount, numbered, accepts: vec![PAYMENTS] }))
+    Value::Terms(Arc::new(Terms {
+        seller,
+        price,
+        amount,
+        numbered,
+        accepts: vec![PAYMENTS],
+        sale: Sale::default(),
+    }))
 }

@@ -5,20 +5,22 @@ use std::{ops::Range, sync::Arc};
 use sb_protocol::{
     Address, Bundle, MAX_AMOUNT, Name, Payment, Reason, Step,
     action::{
-        ANYONE, BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN,
-        GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS, REVOKE, RUN_PROGRAMME, SET_CAP, TRANSFER,
+        ANYONE, BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
+        CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
+        NAME_ISSUER, OPEN_SALE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT, SET_PRICE,
+        TRANSFER,
     },
 };
 use smallvec::SmallVec;
 
-use super::{Key, Terms, Value, size};
+use super::{Key, Sale, Terms, Value, size};
 
 /// What a step does with a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Use {
     /// Its value can make the step fail.
     Needs,
-    /// It is only added to or overwritten: its value can cause no failure but `overflow` and `state_full`.
+    /// It is only added to or overwritten: its value can cause no failure but `overflow`, `over_limit` and `state_full`.
     Fills,
 }
 
@@ -49,8 +51,13 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
         }
         GRANT | REVOKE => vec![(Grant(to), Fills)],
         SET_CAP => vec![(Cap, Fills)],
+        NAME_ISSUER => vec![(NextIssuer, Fills)],
+        BECOME_ISSUER => vec![(NextIssuer, Needs), (Issuer, Fills)],
+        REFUND_TICKET => vec![(Event(asset), Needs), (Tickets(asset, to), Needs), (SeatsLeft(asset), Fills)],
+        _ if manages_a_sale(step) => vec![(Event(asset), Needs)],
         _ => Vec::new(),
     };
+    keys.extend(is_the_issuers(step).then_some((Issuer, Needs)));
     if creates(step) {
         keys.extend([(Grant(from), Needs), (Grant(ANYONE), Needs)]);
     }
@@ -61,8 +68,8 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
 /// Whether `step` may write the cell `key`.
 pub(crate) fn sets(bundle: &Bundle, step: &Step, key: &Key) -> bool {
     let is_set = |usage| match key {
-        Key::Seat(..) | Key::Item(_) => true,
-        Key::Event(_) => creates(step),
+        Key::Seat(..) | Key::Item(_) | Key::NextIssuer => true,
+        Key::Event(_) => creates(step) || manages_a_sale(step),
         _ => usage == Use::Fills,
     };
     keys(bundle, step).into_iter().any(|(own, usage)| own == *key && is_set(usage))
@@ -70,6 +77,14 @@ pub(crate) fn sets(bundle: &Bundle, step: &Step, key: &Key) -> bool {
 
 fn creates(step: &Step) -> bool {
     [CREATE_EVENT, CREATE_NUMBERED_EVENT, CREATE_ITEM, RUN_PROGRAMME].contains(&step.action)
+}
+
+pub(crate) fn manages_a_sale(step: &Step) -> bool {
+    [SET_PRICE, SET_LIMIT, CLOSE_SALE, OPEN_SALE].contains(&step.action)
+}
+
+fn is_the_issuers(step: &Step) -> bool {
+    [ISSUE, GRANT, REVOKE, SET_CAP, NAME_ISSUER].contains(&step.action)
 }
 
 fn seats(step: &Step) -> Range<u64> {
@@ -83,14 +98,13 @@ fn seats(step: &Step) -> Range<u64> {
 /// whatever the order in which a ledger checks them, and its writes show what it would hand out.
 pub(crate) struct Run<S> {
     state: S,
-    issuer: Address,
     pub(crate) writes: SmallVec<[(Key, Value); 4]>,
     reasons: SmallVec<[Reason; 4]>,
 }
 
 impl<S: Fn(&Key) -> Value> Run<S> {
-    pub(crate) fn new(issuer: Address, state: S) -> Self {
-        Self { state, issuer, writes: SmallVec::new(), reasons: SmallVec::new() }
+    pub(crate) fn new(state: S) -> Self {
+        Self { state, writes: SmallVec::new(), reasons: SmallVec::new() }
     }
 
     /// Runs one step, and says why it fails: for no reason, if it succeeds.
@@ -100,8 +114,8 @@ impl<S: Fn(&Key) -> Value> Run<S> {
             let has_grant = |who| self.get(&Key::Grant(who)).count() > 0;
             self.require(has_grant(from) || has_grant(ANYONE), Reason::NotAuthorised);
         }
-        if [ISSUE, GRANT, REVOKE, SET_CAP].contains(&step.action) {
-            self.require(from == self.issuer, Reason::NotIssuer);
+        if is_the_issuers(step) {
+            self.require(self.get(&Key::Issuer) == Value::Owner(from.into()), Reason::NotIssuer);
         }
         match (step.action, bundle.payment_of(step)) {
             (TRANSFER, _) => {
@@ -111,6 +125,13 @@ impl<S: Fn(&Key) -> Value> Run<S> {
             (GRANT, _) => self.set(Key::Grant(to), Value::of(1)),
             (REVOKE, _) => self.set(Key::Grant(to), Value::of(0)),
             (SET_CAP, _) => self.set(Key::Cap, Value::of(amount)),
+            (NAME_ISSUER, _) if to == Address::default() => self.set(Key::NextIssuer, Value::Nothing),
+            (NAME_ISSUER, _) => self.set(Key::NextIssuer, Value::Owner(to.into())),
+            (BECOME_ISSUER, _) => {
+                self.require(self.get(&Key::NextIssuer) == Value::Owner(from.into()), Reason::NotIssuer);
+                self.set(Key::NextIssuer, Value::Nothing);
+                self.set(Key::Issuer, Value::Owner(from.into()));
+            }
             (RUN_PROGRAMME, _) => self.set(Key::Programme(from), terms_of(step)),
             (EARN, Some(payment)) => self.earn(from, payment),
             (CREATE_EVENT | CREATE_NUMBERED_EVENT, _) => {
@@ -119,6 +140,8 @@ impl<S: Fn(&Key) -> Value> Run<S> {
             }
             (BUY_TICKET, Some(payment)) => self.buy_ticket(step, payment),
             (GIVE_TICKET, _) => self.give_ticket(step),
+            (REFUND_TICKET, Some(payment)) => self.refund_ticket(step, payment),
+            _ if manages_a_sale(step) => self.manage_sale(step),
             (CREATE_ITEM, _) => {
                 self.create(Key::Item(asset), Value::Owner(from.into()));
                 self.credit(Key::Owned(asset, from), amount);
@@ -172,15 +195,47 @@ impl<S: Fn(&Key) -> Value> Run<S> {
         let Step { from, asset, amount, .. } = *step;
         let Some(event) = self.terms(Key::Event(asset)) else { return };
         self.pay(&event, amount, payment);
-        self.move_seats(&event, step, (Value::Nothing, Reason::SeatTaken), from);
+        self.require(!event.sale.is_closed, Reason::SaleClosed);
+        self.move_seats(&event, step, None, Some(from));
         self.shift(Key::SeatsLeft(asset), Key::Tickets(asset, from), amount, Reason::SoldOut);
+        self.keep_limit(&event, Key::Tickets(asset, from));
     }
 
     fn give_ticket(&mut self, step: &Step) {
         let Step { from, to, asset, amount, .. } = *step;
         let Some(event) = self.terms(Key::Event(asset)) else { return };
-        self.move_seats(&event, step, (Value::Owner(from.into()), Reason::NotOwned), to);
+        self.move_seats(&event, step, Some(from), Some(to));
         self.shift(Key::Tickets(asset, from), Key::Tickets(asset, to), amount, Reason::NotOwned);
+        self.keep_limit(&event, Key::Tickets(asset, to));
+    }
+
+    fn keep_limit(&mut self, event: &Terms, tickets: Key) {
+        let held = self.get(&tickets).count();
+        self.require(event.sale.limit.is_none_or(|limit| held <= limit as i64), Reason::OverLimit);
+    }
+
+    fn refund_ticket(&mut self, step: &Step, payment: Payment) {
+        let Step { from, to, asset, amount, .. } = *step;
+        let Some(event) = self.terms(Key::Event(asset)) else { return };
+        self.require(from == event.seller, Reason::NotOrganizer);
+        let price = event.sale.peak.unwrap_or(event.price);
+        self.pay(&Terms { seller: to, price, ..Terms::clone(&event) }, amount, payment);
+        self.move_seats(&event, step, Some(to), None);
+        self.shift(Key::Tickets(asset, to), Key::SeatsLeft(asset), amount, Reason::NotOwned);
+    }
+
+    fn manage_sale(&mut self, step: &Step) {
+        let Some(mut event) = self.terms(Key::Event(step.asset)) else { return };
+        self.require(step.from == event.seller, Reason::NotOrganizer);
+        let Terms { price, sale, .. } = Arc::make_mut(&mut event);
+        match step.action {
+            SET_PRICE => {
+                (sale.peak, *price) = (sale.peak.or(Some(*price)).filter(|&it| it > step.price), step.price)
+            }
+            SET_LIMIT => sale.limit = (step.amount > 0).then_some(step.amount),
+            action => sale.is_closed = action == CLOSE_SALE,
+        }
+        self.set(Key::Event(step.asset), Value::Terms(event));
     }
 
     fn buy_item(&mut self, step: &Step, payment: Payment) {
@@ -198,12 +253,14 @@ impl<S: Fn(&Key) -> Value> Run<S> {
         self.require(terms.price.checked_mul(quantity) == Some(payment.amount), Reason::WrongAmount);
     }
 
-    fn move_seats(&mut self, event: &Terms, step: &Step, (holder, otherwise): (Value, Reason), to: Address) {
+    fn move_seats(&mut self, event: &Terms, step: &Step, from: Option<Address>, to: Option<Address>) {
+        let [holder, next] = [from, to].map(|it| it.map_or(Value::Nothing, |who| Value::Owner(who.into())));
+        let otherwise = if from.is_some() { Reason::NotOwned } else { Reason::SeatTaken };
         let exist = event.numbered == (step.seat != 0) && seats(step).all(|seat| seat <= event.amount);
         self.require(exist, Reason::NoSuchSeat);
         for key in seats(step).map(|seat| Key::Seat(step.asset, seat)) {
             self.require(self.get(&key) == holder, otherwise);
-            self.set(key, Value::Owner(to.into()));
+            self.set(key, next.clone());
         }
     }
 
@@ -253,7 +310,14 @@ impl<S: Fn(&Key) -> Value> Run<S> {
 fn terms_of(step: &Step) -> Value {
     let Step { from: seller, price, amount, .. } = *step;
     let numbered = step.action == CREATE_NUMBERED_EVENT;
-    Value::Terms(Arc::new(Terms { seller, price, amount, numbered, accepts: step.accepts.clone() }))
+    Value::Terms(Arc::new(Terms {
+        seller,
+        price,
+        amount,
+        numbered,
+        accepts: step.accepts.clone(),
+        sale: Sale::default(),
+    }))
 }
 
 impl Terms {

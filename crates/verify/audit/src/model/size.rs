@@ -2,14 +2,16 @@
 
 use sb_protocol::{Bundle, Step};
 
-use super::{Key, Terms, Value, keys};
+use super::{Key, Sale, Terms, Value, keys, manages_a_sale};
 
 const COUNTER_BYTES: u64 = 48;
 const CELL_BYTES: u64 = 96;
 /// The issuer's cell, and one with an owner.
-pub(super) const ADDRESS_CELL_BYTES: u64 = CELL_BYTES + 21;
+const ADDRESS_CELL_BYTES: u64 = CELL_BYTES + 21;
 /// No entry is larger: an event with the longest numbers and eight of the longest names.
 const LARGEST_BYTES: u64 = ADDRESS_CELL_BYTES + 8 + 1 + 8 * 24 + 8 + 1;
+/// What its organizer's changes add to it at most.
+const LARGEST_SALE_BYTES: u64 = 2 + 8 + 8;
 
 /// The size of one entry.
 pub(crate) fn bytes(key: &Key, value: &Value) -> u64 {
@@ -19,7 +21,9 @@ pub(crate) fn bytes(key: &Key, value: &Value) -> u64 {
         (Key::Cap, _) => CELL_BYTES + 8,
         (_, Value::Count(_)) => COUNTER_BYTES,
         (_, Value::Owner(_)) => ADDRESS_CELL_BYTES,
-        (Key::Event(_), Value::Terms(terms)) => terms_bytes(terms) + number_bytes(terms.amount) + 1,
+        (Key::Event(_), Value::Terms(terms)) => {
+            terms_bytes(terms) + number_bytes(terms.amount) + 1 + sale_bytes(terms.sale)
+        }
         (Key::Programme(_), Value::Terms(terms)) => terms_bytes(terms) + number_bytes(terms.amount),
         (_, Value::Terms(terms)) => terms_bytes(terms),
     }
@@ -30,6 +34,11 @@ fn terms_bytes(terms: &Terms) -> u64 {
     ADDRESS_CELL_BYTES + number_bytes(terms.price) + 1 + names
 }
 
+fn sale_bytes(sale: Sale) -> u64 {
+    let numbers = [sale.limit, sale.peak].map(|number| number_bytes(number.unwrap_or(0)));
+    if sale == Sale::default() { 0 } else { 2 + numbers[0] + numbers[1] }
+}
+
 /// Seven bits go in a byte.
 fn number_bytes(number: u64) -> u64 {
     u64::from(number.max(1).ilog2() / 7 + 1)
@@ -38,8 +47,10 @@ fn number_bytes(number: u64) -> u64 {
 /// A bound on what one step of `bundle` adds to any state.
 pub(crate) fn most_added(bundle: &Bundle, step: &Step) -> u64 {
     let largest = |(key, _)| match key {
+        Key::Issuer => 0,
+        Key::Event(_) if manages_a_sale(step) => LARGEST_SALE_BYTES + 8,
         Key::Event(_) | Key::Programme(_) | Key::Listing(..) => LARGEST_BYTES,
-        Key::Seat(..) | Key::Item(_) | Key::Grant(_) | Key::Cap => ADDRESS_CELL_BYTES,
+        Key::Seat(..) | Key::Item(_) | Key::Grant(_) | Key::Cap | Key::NextIssuer => ADDRESS_CELL_BYTES,
         _ => COUNTER_BYTES,
     };
     keys(bundle, step).into_iter().map(largest).sum()

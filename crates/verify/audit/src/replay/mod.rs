@@ -202,7 +202,7 @@ impl<'a> Replay<'a> {
 
     /// Runs the part, and says whether it succeeds.
     fn execute(&mut self, part: &CheckedBundle, point: AsOf) -> bool {
-        let mut run = Run::new(self.audit.setting.genesis.issuer, |key| self.value(key));
+        let mut run = Run::new(|key| self.value(key));
         let mut succeeded = true;
         for (number, step) in part.bundle.part(self.ledger.name) {
             for reason in run.step(&part.bundle, step) {
@@ -287,7 +287,7 @@ impl<'a> Replay<'a> {
 
     /// A sealed part does the same whichever way the others go, so it is run without those of its link.
     fn other_fates(&self, bundle: &Bundle, is_committed: bool) -> Vec<OtherFate> {
-        let mut run = Run::new(self.audit.setting.genesis.issuer, |key| self.value(key));
+        let mut run = Run::new(|key| self.value(key));
         bundle.part(self.ledger.name).for_each(|(_, step)| drop(run.step(bundle, step)));
         let mut fates = Vec::new();
         for (key, written) in run.writes {

@@ -1,8 +1,11 @@
 //! Counts the seats of scarce events twice: as sold on one chain, and as paid for on the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sb_protocol::{Bundle, CheckedBundle, Name, action::BUY_TICKET};
+use sb_protocol::{
+    Bundle, CheckedBundle, Name,
+    action::{BUY_TICKET, REFUND_TICKET, SET_PRICE},
+};
 
 use crate::{EventFigures, Promise, check::Audit, model::Opening};
 
@@ -11,6 +14,8 @@ pub(super) struct Sales {
     all: Counts,
     /// Those of the bundles in which no liar takes part.
     honest: Counts,
+    /// The events that were repriced or refunded. The replay checks each of their sales, but the totals say nothing.
+    changed: BTreeSet<Name>,
 }
 
 #[derive(Default)]
@@ -18,6 +23,9 @@ struct Counts(BTreeMap<Name, EventFigures>);
 
 impl Sales {
     pub(super) fn count(&mut self, audit: &Audit, part: &CheckedBundle, ledger: Name, succeeded: bool) {
+        let changes =
+            part.bundle.part(ledger).filter(|(_, it)| [SET_PRICE, REFUND_TICKET].contains(&it.action));
+        self.changed.extend(changes.map(|(_, step)| step.asset));
         let touches = |liar| part.bundle.part(liar).next().is_some();
         self.all.count(&part.bundle, ledger, succeeded, &audit.opening);
         if !audit.has_lying_home(&part.id) && !audit.options.liar.is_some_and(touches) {
@@ -57,7 +65,8 @@ pub(super) fn report(audit: &Audit, ledgers: &[Sales], whole: bool) {
             })
         };
         let ((sold, paid), honest) = (sum(|sales| &sales.all), sum(|sales| &sales.honest));
-        if sold > seats || whole && honest.0 != honest.1 {
+        let is_changed = ledgers.iter().any(|sales| sales.changed.contains(&name));
+        if !is_changed && (sold > seats || whole && honest.0 != honest.1) {
             let detail = format_args!("of the {seats} seats of {name}, {sold} are sold and {paid} paid for");
             audit.findings.broken(Promise::Conservation, None, detail);
         }

@@ -62,6 +62,8 @@ impl Workload {
                 self.pass_on(&ledger, &mut steps);
             } else if (self.plan.is_closed() || self.plan.has_small_cap()) && self.dice.percent(20) {
                 self.try_limits(&ledger, actor, &mut steps);
+            } else if ledger.kind == kind::TICKETING && self.dice.percent(12) {
+                self.organize(network, &ledger, only.is_none(), &mut steps);
             } else if only.is_some() || self.dice.percent(30) {
                 self.act_alone(&ledger, actor, &mut steps);
             } else {
@@ -158,6 +160,7 @@ impl Workload {
             self.dice.pick(&[Flaw::BadSignature, Flaw::Expired, Flaw::Malformed, Flaw::Unpaid, Flaw::Unpaid]);
         match flaw {
             Flaw::Expired => bundle.expires_at -= 100,
+            Flaw::Malformed if bundle.steps[0].action == action::SET_LIMIT => bundle.steps[0].price = 1,
             Flaw::Malformed => bundle.steps[0].amount = u64::from(bundle.steps[0].amount == 0),
             Flaw::Unpaid => {
                 let purchase = bundle.steps.iter().find(|step| step.payment != 0)?.clone();
@@ -186,6 +189,9 @@ impl Workload {
             (2, _) => {
                 Step { amount: state_cap_bytes - 500 + self.dice.below(1500), ..step(action::SET_CAP, from) }
             }
+            // The issuer names only itself, since the probes need its key.
+            (9, _) if self.dice.percent(50) => Step { to: issuer, ..step(action::NAME_ISSUER, from) },
+            (9, _) => step(action::BECOME_ISSUER, from),
             (_, kind::TICKETING) => Step { to: second, asset, amount: 1, ..step(action::GIVE_TICKET, first) },
             (3..=5, kind::MARKETPLACE) => Step {
                 asset,
@@ -197,6 +203,32 @@ impl Workload {
             (_, kind::MARKETPLACE) => Step { asset, amount: 1, ..step(action::DELIST, first) },
             _ => Step::transfer(ledger.name, first, second, self.dice.pick(&[1, 1, 1, balance])),
         });
+    }
+
+    /// Adds a step by which an organizer changes a sale or, if it `may_pay` on another ledger, refunds a ticket.
+    fn organize(&mut self, network: &Network, ledger: &LedgerInfo, may_pay: bool, steps: &mut Vec<Step>) {
+        // The audit counts the scarce events' seats twice, which needs their first terms.
+        let is_scarce = |plan: &Plan, ware: &Ware| plan.genesis.events.iter().any(|it| it.name == ware.asset);
+        let mut ware = self.ware(ledger.kind);
+        while is_scarce(&self.plan, &ware) || ware.asset == Genesis::SEASON_PASS {
+            ware = self.ware(ledger.kind);
+        }
+        let Ware { asset, seller, price, .. } = ware;
+        let from = if self.dice.percent(90) { seller } else { self.user() };
+        let step = |action| Step { asset, ..Step::new(ledger.name, action, from) };
+        let step = match self.dice.below(if may_pay { 20 } else { 10 }) {
+            0 => step(action::CLOSE_SALE),
+            1..=3 => step(action::OPEN_SALE),
+            4..=6 => Step { amount: self.dice.below(5), ..step(action::SET_LIMIT) },
+            7..=9 => Step { price: price + u64::from(self.dice.percent(20)), ..step(action::SET_PRICE) },
+            _ => {
+                let (to, paid) = (self.user(), price + u64::from(self.dice.percent(20)));
+                steps.push(Step::transfer(network.ledgers[0].name, from, to, paid));
+                let (payment, seat) = (steps.len() as u8, self.seat(ware));
+                Step { to, amount: 1, payment, seat, ..step(action::REFUND_TICKET) }
+            }
+        };
+        steps.push(step);
     }
 
     /// Adds a step by which one of three users gives another, or puts on sale, much of what they began with.

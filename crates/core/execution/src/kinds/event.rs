@@ -1,0 +1,92 @@
+//! The record of an event, and what its organizer may change in it.
+
+use sb_protocol::{Reason, Step};
+use serde::{Deserialize, Serialize};
+
+use super::Terms;
+
+/// An event. Its organizer, its seats and the money that it accepts never change.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Event {
+    /// What its organizer asks for a seat.
+    pub terms: Terms,
+    /// How many seats it has in all.
+    pub seats: u64,
+    /// Whether buyers name their seats.
+    pub numbered: bool,
+    /// What its organizer has decided since creating it.
+    pub sale: Sale,
+}
+
+/// The state of an event's sale. The default is that of a new event.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sale {
+    /// Whether purchases fail.
+    pub is_closed: bool,
+    /// The most tickets that an account may come to hold, or 0 for any number.
+    pub limit: u64,
+    /// The highest earlier price, or 0 if none was above the present one.
+    pub highest_price: u64,
+}
+
+impl Event {
+    /// What a refund pays for a seat. The ledger does not know what each holder paid, and none may get less than that.
+    pub fn refund_price(&self) -> u64 {
+        self.terms.price.max(self.sale.highest_price)
+    }
+
+    pub(super) fn set_price(&mut self, price: u64) {
+        self.sale.highest_price = Some(self.refund_price()).filter(|&highest| highest > price).unwrap_or(0);
+        self.terms.price = price;
+    }
+
+    pub(super) fn check_organizer(&self, step: &Step) -> Result<(), Reason> {
+        (step.from == self.terms.payee).then_some(()).ok_or(Reason::NotOrganizer)
+    }
+
+    pub(super) fn check_seats(&self, step: &Step) -> Result<(), Reason> {
+        let exist = match step.seat {
+            0 => !self.numbered,
+            first => self.numbered && u64::from(first) + step.amount - 1 <= self.seats,
+        };
+        exist.then_some(()).ok_or(Reason::NoSuchSeat)
+    }
+}
+
+/// With a default [`Sale`] this has the bytes of format 8, whose last one said whether seats are numbered.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    terms: Terms,
+    seats: u64,
+    rest: Rest,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Counted,
+    Numbered,
+    Managed { numbered: bool, sale: Sale },
+}
+
+impl From<Stored> for Event {
+    fn from(Stored { terms, seats, rest }: Stored) -> Self {
+        let (numbered, sale) = match rest {
+            Rest::Counted => (false, Sale::default()),
+            Rest::Numbered => (true, Sale::default()),
+            Rest::Managed { numbered, sale } => (numbered, sale),
+        };
+        Self { terms, seats, numbered, sale }
+    }
+}
+
+impl From<Event> for Stored {
+    fn from(Event { terms, seats, numbered, sale }: Event) -> Self {
+        let rest = match numbered {
+            _ if sale != Sale::default() => Rest::Managed { numbered, sale },
+            false => Rest::Counted,
+            true => Rest::Numbered,
+        };
+        Self { terms, seats, rest }
+    }
+}
