@@ -51,11 +51,7 @@ impl Judge<'_> {
     }
 }
 
-fn is_room_in_doubt(
-    single: &Bundle,
-    open: &[&OtherFate],
-    state: impl Fn(&Key) -> Value,
-) -> bool {
+fn is_room_in_doubt(single: &Bundle, open: &[&OtherFate], state: impl Fn(&Key) -> Value) -> bool {
     let mut run = Run::new(&state);
     if !single.steps.iter().all(|step| run.step(single, step).is_empty()) {
         return false;
