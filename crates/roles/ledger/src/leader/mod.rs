@@ -87,6 +87,10 @@ impl Leader for LedgerLeader {
         self.staging.flush(cx);
     }
 
+    fn until_due_ms(&self, cx: &Context) -> u64 {
+        self.slot.until_close_ms(cx).unwrap_or_else(|| cx.until_next_slot_ms())
+    }
+
     fn has_gathered(&self) -> bool {
         self.staging.has_gathered()
     }

@@ -105,6 +105,11 @@ impl Candidates {
         self.by_group.get(&group).map(|candidate| candidate.progress)
     }
 
+    /// The groups that have offered a batch, and not yet their last.
+    pub(super) fn growing_groups(&self) -> impl Iterator<Item = Name> {
+        self.by_group.iter().filter(|(_, it)| !it.progress.has_ended).map(|(&group, _)| group)
+    }
+
     /// Queues the places of `offer` that are new, if they follow on from those that `group` has offered.
     pub(super) fn take(&mut self, group: Name, mut offer: Offer) -> Taken {
         let candidate = self.by_group.entry(group).or_insert_with(|| Candidate {

@@ -63,6 +63,10 @@ impl Grace {
         self.intents.get(&(slot, group)).copied().unwrap_or_default()
     }
 
+    pub(super) fn close_ms(&self, slot: u64, group: Name) -> Option<u64> {
+        self.intent(slot, group).close_ms
+    }
+
     /// Whether `group`, which has offered nothing in the `slot` that began at the uptime `start_ms`, is likely to.
     pub(super) fn expects(&self, group: Name, slot: u64, start_ms: i64, timing: &Timing) -> bool {
         let is_alive = |&heard_ms: &u64| (heard_ms + timing.election_ms) as i64 >= start_ms;

@@ -107,6 +107,18 @@ impl Slot {
         matches!(self.phase, Phase::Cutting)
     }
 
+    /// How long it is until the next close of a link that comes in batches. What is staged by then can still join it.
+    pub(super) fn until_close_ms(&self, cx: &Context) -> Option<u64> {
+        let Phase::Open(candidates) = &self.phase else { return None };
+        let age_ms = (cx.host.uptime_ms() as i64 - self.cadence.start_ms()).max(0) as u64;
+        let closes_ms =
+            candidates.growing_groups().filter_map(|group| self.grace.close_ms(candidates.base.slot, group));
+        closes_ms
+            .filter_map(|close_ms| close_ms.checked_sub(age_ms))
+            .min()
+            .filter(|&ms| ms < cx.until_next_slot_ms())
+    }
+
     /// The base of the block of `slot`, if that takes batches.
     fn open_base(&self, slot: u64) -> Option<Base> {
         match &self.phase {
