@@ -1,7 +1,7 @@
 //! Measures the processor time of a hot ledger's own thread, step by step, under the load of `scenarios/hot-ledger.toml`.
 //!
 //! ```text
-//! cargo run --release -p sb-ledger --example hot_thread [SLOTS]
+//! MIMALLOC_PURGE_DELAY=-1 cargo run --release -p sb-ledger --example hot_thread [SLOTS]
 //! ```
 //!
 //! A real leader of one replica gets real messages. Its jobs run on other threads and are not counted, nor are sockets,
@@ -11,6 +11,8 @@
 
 mod load;
 mod node;
+
+use std::hint::black_box;
 
 use sb_execution::kinds::Money;
 use sb_group::{Request, Response};
@@ -112,6 +114,8 @@ fn main() {
     let mut node = Node::found(&network, load.genesis());
     let mut link = Link { number: 0, bundles: Vec::new(), ids: Vec::new(), base: Base::default() };
     node.ask("start", BUILDER, Request::OpenLinks);
+    // The disk in memory grows. A node that has run for a minute gets no new pages, so this must not either.
+    drop(black_box(Vec::from_iter((0..4 * slots).map(|_| vec![1u8; 32 << 20]))));
     let measured = slots.div_ceil(3);
     for slot in 0..slots {
         let traffic = load.sign(slot, node.slot() + 1);
