@@ -168,5 +168,5 @@ fn sign(bundle: Bundle, wallets: &[Wallet]) -> Result<SignedBundle> {
             .sign_digest(&digest))
     };
     let signatures = bundle.signers().into_iter().map(signature).collect::<Result<_>>()?;
-    Ok(SignedBundle { bundle, signatures })
+    Ok(SignedBundle::new(bundle, signatures))
 }

@@ -161,6 +161,7 @@ impl OperatorFolder {
             data: DATA.into(),
             vector_signatures: false,
             min_close_ms: 0,
+            client_hints: false,
             listen: Listen::default(),
             policy: toml::Table::new(),
             rpc: RpcConfig::default(),

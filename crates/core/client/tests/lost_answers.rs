@@ -38,7 +38,7 @@ fn client<const N: usize>(urls: [String; N]) -> Client {
 fn signed() -> SignedBundle {
     let bundle =
         Bundle { network: Name::new("test"), steps: Vec::new(), expires_at: 1, salt: Salt::default() };
-    SignedBundle { bundle, signatures: Default::default() }
+    SignedBundle::new(bundle, Default::default())
 }
 
 fn array() -> SendBundles {

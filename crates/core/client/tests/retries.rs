@@ -37,7 +37,7 @@ async fn dead_gateway() -> String {
 async fn send(client: &Client) -> Result<BundleId, ApiError> {
     let bundle =
         Bundle { network: Name::new("test"), steps: Vec::new(), expires_at: 1, salt: Salt::default() };
-    client.send(SignedBundle { bundle, signatures: Default::default() }).await
+    client.send(SignedBundle::new(bundle, Default::default())).await
 }
 
 #[tokio::test]

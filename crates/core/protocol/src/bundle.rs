@@ -1,13 +1,12 @@
 //! What a wallet signs.
 
-use sb_signatures::SignatureCode;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeStruct};
 use smallvec::SmallVec;
 
 use crate::{
-    Address, Hash, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712, sabotage::Bug,
-    text,
+    Address, Hash, Hint, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712,
+    sabotage::Bug, text,
 };
 
 /// The most steps in a bundle.
@@ -214,69 +213,42 @@ fn distinct<T: PartialEq>(items: impl Iterator<Item = T>) -> SmallVec<[T; 4]> {
 }
 
 /// A bundle as a client sends it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedBundle {
     /// What is signed.
     pub bundle: Bundle,
     /// One for each of [`Bundle::signers`].
     pub signatures: SmallVec<[Signature; 1]>,
+    /// None, or one for each signature. They make the check cheaper on nodes that have `client_hints`. A wrong one
+    /// changes no answer.
+    #[serde(default)]
+    pub hints: Vec<Hint>,
 }
 
 impl SignedBundle {
-    /// Checks its form and its signatures. This is the costly step: about 40 µs a signature.
-    pub fn check(self, network: &Network) -> Result<CheckedBundle, Refusal> {
-        self.check_form(network)?;
-        let digest = eip712::bundle_digest(&self.bundle);
-        self.signed_by(&[], &digest, network)
+    /// One without hints.
+    pub fn new(bundle: Bundle, signatures: SmallVec<[Signature; 1]>) -> Self {
+        Self { bundle, signatures, hints: Vec::new() }
     }
+}
 
-    /// [`SignedBundle::check`] for each. With the vector code, many cost about a quarter.
-    pub fn check_all(
-        all: Vec<Self>,
-        network: &Network,
-        code: SignatureCode,
-    ) -> Vec<Result<CheckedBundle, Refusal>> {
-        let all: Vec<_> = all.into_iter().map(|signed| signed.check_form(network).map(|()| signed)).collect();
-        let digests =
-            eip712::bundle_digests(&all.iter().flatten().map(|it| &it.bundle).collect::<Vec<_>>(), code);
-        let signed = all.iter().flatten().zip(&digests);
-        let signed = signed.flat_map(|(it, digest)| it.signatures.iter().map(move |one| (one, digest)));
-        let guesses = Signature::guess_signers(&signed.collect::<Vec<_>>(), code);
-        let (mut guesses, mut digests) = (guesses.as_slice(), digests.iter());
-        let judge = |signed: Result<Self, Refusal>| {
-            let signed = signed?;
-            let guesses = guesses.split_off(..signed.signatures.len()).expect("one for each signature");
-            signed.signed_by(guesses, digests.next().expect("one for each of good form"), network)
-        };
-        all.into_iter().map(judge).collect()
-    }
-
-    /// Also bounds the number of signatures, before any work is spent on them.
-    fn check_form(&self, network: &Network) -> Result<(), Refusal> {
-        self.bundle.check_form(network)?;
-        (self.signatures.len() == self.bundle.signers().len()).then_some(()).ok_or(Refusal::BadSignature)
-    }
-
-    fn signed_by(
-        self,
-        guesses: &[Option<Address>],
-        digest: &Hash,
-        network: &Network,
-    ) -> Result<CheckedBundle, Refusal> {
-        let is_right = |(at, signer): (usize, Address)| {
-            self.signatures[at].is_by(signer, digest, guesses.get(at).copied().flatten())
-        };
-        if !self.bundle.signers().into_iter().enumerate().all(is_right) {
-            return Err(Refusal::BadSignature);
+/// JSON has no `hints` unless there are some, since a gateway of version 0.1 refuses that field.
+impl Serialize for SignedBundle {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let shows_hints = !(self.hints.is_empty() && serializer.is_human_readable());
+        let mut fields = serializer.serialize_struct("SignedBundle", 2 + usize::from(shows_hints))?;
+        fields.serialize_field("bundle", &self.bundle)?;
+        fields.serialize_field("signatures", &self.signatures)?;
+        if shows_hints {
+            fields.serialize_field("hints", &self.hints)?;
         }
-        let id = self.bundle.id_from(digest, network).expect("the form was checked");
-        Ok(CheckedBundle { id, bundle: self.bundle, signatures: self.signatures })
+        fields.end()
     }
 }
 
 /// A bundle that passed [`SignedBundle::check`], as logs and blocks hold it.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, Serialize, JsonSchema)]
 pub struct CheckedBundle {
     /// Its id.
     pub id: BundleId,
@@ -284,12 +256,88 @@ pub struct CheckedBundle {
     pub bundle: Bundle,
     /// Its signatures.
     pub signatures: SmallVec<[Signature; 1]>,
+    /// Queues ask for these two many times, and by then the steps have left the processor's cache.
+    #[serde(skip)]
+    weight: usize,
+    /// Empty for a single, which so needs no allocation.
+    #[serde(skip)]
+    ledgers: Box<[Name]>,
+    /// What this node's own check found out. They are never logged.
+    #[serde(skip)]
+    hints: Box<[Hint]>,
 }
 
 impl CheckedBundle {
-    /// The bundle as its client sent it, for someone who will check it again.
+    /// The caller vouches for the check.
+    pub fn new(id: BundleId, bundle: Bundle, signatures: SmallVec<[Signature; 1]>) -> Self {
+        // A faulty group's block may hold any number of steps, and the search is quadratic.
+        let ledgers = distinct(bundle.steps.iter().take(MAX_STEPS).map(|step| step.ledger));
+        let ledgers = if ledgers.len() > 1 { ledgers.as_slice().into() } else { Box::default() };
+        Self { id, weight: bundle.weight(), ledgers, bundle, signatures, hints: Box::default() }
+    }
+
+    /// The same, with hints to pass on.
+    pub fn with_hints(self, hints: Vec<Hint>) -> Self {
+        Self { hints: hints.into(), ..self }
+    }
+
+    /// [`Bundle::weight`], as it was when this was made.
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// [`Bundle::ledgers`], as they were when this was made.
+    pub fn ledgers(&self) -> &[Name] {
+        match self.bundle.steps.first() {
+            Some(step) if self.ledgers.is_empty() => std::slice::from_ref(&step.ledger),
+            _ => &self.ledgers,
+        }
+    }
+
+    /// Its hints. One that was read from a log has none.
+    pub fn hints(&self) -> &[Hint] {
+        &self.hints
+    }
+
+    /// The bundle with any hints, for someone who will check it again.
     pub fn to_signed(&self) -> SignedBundle {
-        SignedBundle { bundle: self.bundle.clone(), signatures: self.signatures.clone() }
+        SignedBundle {
+            bundle: self.bundle.clone(),
+            signatures: self.signatures.clone(),
+            hints: self.hints.to_vec(),
+        }
+    }
+
+    /// What a log holds of it.
+    fn stored(&self) -> (&BundleId, &Bundle, &[Signature]) {
+        (&self.id, &self.bundle, &self.signatures)
+    }
+}
+
+impl PartialEq for CheckedBundle {
+    fn eq(&self, other: &Self) -> bool {
+        self.stored() == other.stored()
+    }
+}
+
+impl Eq for CheckedBundle {}
+
+impl std::hash::Hash for CheckedBundle {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.stored().hash(hasher);
+    }
+}
+
+impl<'de> Deserialize<'de> for CheckedBundle {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(rename = "CheckedBundle")]
+        struct Stored {
+            id: BundleId,
+            bundle: Bundle,
+            signatures: SmallVec<[Signature; 1]>,
+        }
+        Stored::deserialize(deserializer).map(|it| Self::new(it.id, it.bundle, it.signatures))
     }
 }
 

@@ -1,9 +1,11 @@
 //! The EIP-712 encoding of bundles and cancellations, which any Ethereum wallet can sign.
 
-use std::sync::LazyLock;
+use std::{cell::RefCell, hash::BuildHasher, sync::LazyLock};
 
+use foldhash::fast::FixedState;
 use sb_signatures::{SignatureCode, keccak};
 use serde_json::{Value, json};
+use smallvec::SmallVec;
 
 use crate::{Bundle, BundleId, Hash, Name, Step};
 
@@ -67,71 +69,94 @@ pub fn typed_data() -> Value {
 
 /// What a bundle's signers sign.
 pub fn bundle_digest(bundle: &Bundle) -> Hash {
-    bundle_digests(&[bundle], SignatureCode::default())[0]
+    let steps: SmallVec<[Word; 4]> =
+        bundle.steps.iter().map(|step| keccak(step_words(step).as_flattened())).collect();
+    digest(&bundle_words(bundle, keccak(steps.as_flattened())))
 }
 
-/// [`bundle_digest`] for each. It goes level by level, since hashes are cheaper many at a time.
+/// [`bundle_digest`] for each. The vector code goes level by level, since its hashes are cheaper many at a time.
 pub fn bundle_digests(bundles: &[&Bundle], code: SignatureCode) -> Vec<Hash> {
-    let step_hashes = step_hashes(&bundles.iter().flat_map(|bundle| &bundle.steps).collect::<Vec<_>>(), code);
-    let mut rest = step_hashes.as_slice();
-    let fields = bundles.iter().flat_map(|bundle| {
-        let steps = rest.split_off(..bundle.steps.len()).expect("a hash for each step");
-        [bundle.network.as_bytes(), steps.as_flattened()]
-    });
-    let fields = code.keccak_all(&fields.collect::<Vec<_>>());
-    let structs = bundles.iter().zip(fields.as_chunks().0).map(|(bundle, &[network, steps])| {
-        let mut salt = [0; 32];
-        salt[..8].copy_from_slice(&bundle.salt.0);
-        [CONSTANTS.bundle, network, steps, padded(&bundle.expires_at.to_be_bytes()), salt]
-    });
-    digests(&structs.collect::<Vec<_>>(), code)
+    if !code.is_vector() {
+        return bundles.iter().copied().map(bundle_digest).collect();
+    }
+    let steps = struct_hashes(bundles.iter().flat_map(|bundle| &bundle.steps).map(step_words), code);
+    let mut rest = steps.as_slice();
+    let lists = bundles
+        .iter()
+        .map(|it| rest.split_off(..it.steps.len()).expect("a hash for each step").as_flattened());
+    let lists = code.keccak_all(&lists.collect::<Vec<_>>());
+    let messages =
+        struct_hashes(bundles.iter().zip(lists).map(|(bundle, steps)| bundle_words(bundle, steps)), code);
+    code.keccak_all(&messages.into_iter().map(envelope).collect::<Vec<_>>()).into_iter().map(Hash).collect()
 }
 
 /// What a signer signs to cancel the bundle `id`.
 pub fn cancel_digest(network: Name, id: &BundleId) -> Hash {
-    digests(&[[CONSTANTS.cancel, keccak(network.as_bytes()), id.0]], SignatureCode::default())[0]
+    digest(&[CONSTANTS.cancel, name_hash(network), id.0])
 }
 
-fn step_hashes(steps: &[&Step], code: SignatureCode) -> Vec<Word> {
-    let names = steps.iter().flat_map(|step| [&step.ledger, &step.action, &step.asset]).map(Name::as_bytes);
-    let names = code.keccak_all(&names.collect::<Vec<_>>());
-    let structs = steps.iter().zip(names.as_chunks().0).map(|(step, &[ledger, action, asset])| {
-        [
-            CONSTANTS.step,
-            ledger,
-            action,
-            padded(&step.from.0),
-            padded(&step.to.0),
-            asset,
-            padded(&step.amount.to_be_bytes()),
-            padded(&step.price.to_be_bytes()),
-            padded(&step.seat.to_be_bytes()),
-            padded(&[step.payment]),
-            names_hash(&step.accepts, code),
-        ]
-    });
-    struct_hashes(&structs.collect::<Vec<_>>(), code)
+fn bundle_words(bundle: &Bundle, steps: Word) -> [Word; 5] {
+    let mut salt = [0; 32];
+    salt[..8].copy_from_slice(&bundle.salt.0);
+    [CONSTANTS.bundle, name_hash(bundle.network), steps, padded(&bundle.expires_at.to_be_bytes()), salt]
 }
 
-fn names_hash(names: &[Name], code: SignatureCode) -> Word {
+fn step_words(step: &Step) -> [Word; 11] {
+    [
+        CONSTANTS.step,
+        name_hash(step.ledger),
+        name_hash(step.action),
+        padded(&step.from.0),
+        padded(&step.to.0),
+        name_hash(step.asset),
+        padded(&step.amount.to_be_bytes()),
+        padded(&step.price.to_be_bytes()),
+        padded(&step.seat.to_be_bytes()),
+        padded(&[step.payment]),
+        names_hash(&step.accepts),
+    ]
+}
+
+/// The same few names come again and again, and hashing them would be a third of a digest's work. So each thread
+/// keeps the last name that it has seen for each place of a small table.
+fn name_hash(name: Name) -> Word {
+    const PLACES: usize = 512;
+    thread_local! {
+        static KEPT: RefCell<Vec<(Name, Word)>> = RefCell::new(vec![(Name::default(), keccak("")); PLACES]);
+    }
+    KEPT.with_borrow_mut(|kept| {
+        let entry = &mut kept[FixedState::default().hash_one(name) as usize % PLACES];
+        if entry.0 != name {
+            *entry = (name, keccak(name.as_bytes()));
+        }
+        entry.1
+    })
+}
+
+fn names_hash(names: &[Name]) -> Word {
     if names.is_empty() {
         return CONSTANTS.no_words;
     }
-    keccak(code.keccak_all(&names.iter().map(Name::as_bytes).collect::<Vec<_>>()).as_flattened())
+    keccak(names.iter().copied().map(name_hash).collect::<SmallVec<[Word; 4]>>().as_flattened())
 }
 
-fn struct_hashes<const WORDS: usize>(structs: &[[Word; WORDS]], code: SignatureCode) -> Vec<Word> {
+fn struct_hashes<const WORDS: usize>(
+    structs: impl Iterator<Item = [Word; WORDS]>,
+    code: SignatureCode,
+) -> Vec<Word> {
+    let structs: Vec<_> = structs.collect();
     code.keccak_all(&structs.iter().map(|words| words.as_flattened()).collect::<Vec<_>>())
 }
 
-fn digests<const WORDS: usize>(messages: &[[Word; WORDS]], code: SignatureCode) -> Vec<Hash> {
-    let enveloped = struct_hashes(messages, code).into_iter().map(|message| {
-        let mut bytes = [0; 66];
-        bytes[..2].copy_from_slice(&[0x19, 0x01]);
-        bytes[2..].copy_from_slice([CONSTANTS.domain, message].as_flattened());
-        bytes
-    });
-    code.keccak_all(&enveloped.collect::<Vec<_>>()).into_iter().map(Hash).collect()
+fn digest(message: &[Word]) -> Hash {
+    Hash(keccak(envelope(keccak(message.as_flattened()))))
+}
+
+fn envelope(message: Word) -> [u8; 66] {
+    let mut bytes = [0; 66];
+    bytes[..2].copy_from_slice(&[0x19, 0x01]);
+    bytes[2..].copy_from_slice([CONSTANTS.domain, message].as_flattened());
+    bytes
 }
 
 fn padded(bytes: &[u8]) -> Word {

@@ -11,6 +11,7 @@ pub mod action;
 mod archives;
 mod block;
 mod bundle;
+mod check;
 pub mod eip712;
 mod genesis;
 mod group_key;
@@ -37,6 +38,7 @@ pub use bundle::{
     Bundle, BundleId, Cancellation, CheckedBundle, MAX_AMOUNT, MAX_PARTS, MAX_STEPS, Payment, Salt,
     SignedBundle, Step,
 };
+pub use check::Checks;
 pub use genesis::{Genesis, ScarceEvent};
 pub use group_key::{GroupKey, GroupSignature, PublicKey};
 pub use hash::{GrowingRoot, Hash, Hasher, Proof, Tree, root};
@@ -50,5 +52,5 @@ pub use sb_signatures::{SignatureCode, vector_calls};
 pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
 pub use summary::{BlockSummary, LinkSummary};
 pub use timing::Timing;
-pub use wallet::{Address, Signature, Wallet};
+pub use wallet::{Address, Hint, Signature, Wallet};
 pub use weight::{BYTES_PER_WEIGHT, KEYS_PER_WEIGHT, Load, MAX_WEIGHT};

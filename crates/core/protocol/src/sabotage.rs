@@ -61,11 +61,15 @@ pub enum Bug {
     PassWithoutNote,
     /// A restore keeps the whole of each log, whatever that has heard of the others.
     RestoreIgnoresHeard,
+    /// A ledger takes a hinted key without checking that it is the signer's.
+    BelieveAnyKey,
+    /// A ledger takes every signature whose hint names the signer's key.
+    BelieveHints,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 28] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -92,6 +96,8 @@ impl Bug {
         Self::RecoverWithoutFence,
         Self::PassWithoutNote,
         Self::RestoreIgnoresHeard,
+        Self::BelieveAnyKey,
+        Self::BelieveHints,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

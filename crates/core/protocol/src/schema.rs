@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
-use crate::{Address, BundleId, GroupSignature, Hash, Name, PublicKey, Salt, Signature};
+use crate::{Address, BundleId, GroupSignature, Hash, Hint, Name, PublicKey, Salt, Signature};
 
 macro_rules! text_schemas {
     ($($type:ident: $pattern:expr, $description:literal;)*) => {$(
@@ -28,6 +28,7 @@ text_schemas! {
     Name: format!("^[a-z0-9._-]{{0,{}}}$", Name::MAX_BYTES), "The name of a network, group, action or asset.";
     Address: hexadecimal::<Self>(), "An Ethereum address. One in mixed case must match its EIP-55 checksum.";
     Signature: hexadecimal::<Self>(), "An EIP-712 signature: `r`, `s` and `v`.";
+    Hint: hexadecimal::<Self>(), "The `x` and `y` of a signer's key, and the `y` of the point whose `x` is the signature's `r`.";
     Salt: hexadecimal::<Self>(), "Random bytes that tell two otherwise equal bundles apart.";
     BundleId: hexadecimal::<Self>(), "A bundle's id, which depends on its body alone.";
     Hash: hexadecimal::<Self>(), "A BLAKE3 hash.";

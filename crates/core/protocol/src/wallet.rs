@@ -1,6 +1,6 @@
 //! Users' keys: secp256k1, with Ethereum's addresses and signatures.
 
-use sb_signatures::{Claim, Key, SignatureCode, keccak};
+use sb_signatures::{Claim, Key, keccak};
 use secp256k1::{Message, SECP256K1, SecretKey};
 
 use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_string, eip712};
@@ -18,8 +18,31 @@ byte_string!(
     65
 );
 
+byte_string!(
+    /// What makes a signature cheaper to check: the `x` and `y` of the signer's key, and then the `y` of the point
+    /// whose `x` is the signature's `r`. Nobody trusts it.
+    Hint,
+    96
+);
+
+impl Hint {
+    pub(crate) fn parts(&self) -> sb_signatures::Hint {
+        let (key, y) = (self.0.first_chunk(), self.0.last_chunk());
+        sb_signatures::Hint { key: *key.expect("it is longer"), y: *y.expect("it is longer") }
+    }
+}
+
+impl From<sb_signatures::Hint> for Hint {
+    fn from(sb_signatures::Hint { key, y }: sb_signatures::Hint) -> Self {
+        let mut bytes = [0; 96];
+        bytes[..64].copy_from_slice(&key);
+        bytes[64..].copy_from_slice(&y);
+        Self(bytes)
+    }
+}
+
 impl Address {
-    fn from_hash_of_key(hash: &[u8; 32]) -> Self {
+    pub(crate) fn from_hash_of_key(hash: &[u8; 32]) -> Self {
         Self(*hash.last_chunk().expect("a hash is longer than an address"))
     }
 }
@@ -30,21 +53,13 @@ impl Signature {
         Some(Address::from_hash_of_key(&keccak(self.claim(digest)?.recover()?)))
     }
 
-    /// Whether `signer` made it. A guess can only spare the work of saying yes: every no is `libsecp256k1`'s.
-    pub(crate) fn is_by(&self, signer: Address, digest: &Hash, guess: Option<Address>) -> bool {
-        guess == Some(signer) || self.signer(digest) == Some(signer)
+    /// Its hint, if it is a signature of `digest` at all.
+    pub fn hint(&self, digest: &Hash) -> Option<Hint> {
+        let claim = self.claim(digest)?;
+        claim.hint(claim.recover()?).map(Hint::from)
     }
 
-    /// [`Signature::signer`] for those that the vector code can do, at about a quarter of the cost.
-    pub(crate) fn guess_signers(signed: &[(&Self, &Hash)], code: SignatureCode) -> Vec<Option<Address>> {
-        let claims: Vec<_> = signed.iter().map(|(signature, digest)| signature.claim(digest)).collect();
-        let keys = code.recover_ordinary(&claims.iter().flatten().copied().collect::<Vec<_>>());
-        let hashes = code.keccak_all(&keys.iter().flatten().collect::<Vec<&Key>>());
-        let (mut keys, mut addresses) = (keys.iter(), hashes.iter().map(Address::from_hash_of_key));
-        claims.iter().map(|claim| claim.and_then(|_| *keys.next()?).and_then(|_| addresses.next())).collect()
-    }
-
-    fn claim(&self, digest: &Hash) -> Option<Claim> {
+    pub(crate) fn claim(&self, digest: &Hash) -> Option<Claim> {
         let [signature @ .., parity] = self.0;
         let is_odd = match parity {
             0 | 27 => false,
@@ -80,7 +95,12 @@ impl Wallet {
 
     /// Its address. This takes about 20 µs, so keep the answer.
     pub fn address(&self) -> Address {
-        Address::from_hash_of_key(&keccak(&self.0.public_key(SECP256K1).serialize_uncompressed()[1..]))
+        Address::from_hash_of_key(&keccak(self.key()))
+    }
+
+    fn key(&self) -> Key {
+        let [_, key @ ..] = self.0.public_key(SECP256K1).serialize_uncompressed();
+        key
     }
 
     /// Its signature of `digest`.
@@ -95,7 +115,15 @@ impl Wallet {
     /// Signs a bundle whose only signer it is.
     pub fn sign(&self, bundle: Bundle) -> SignedBundle {
         let signatures = [self.sign_digest(&eip712::bundle_digest(&bundle))].into();
-        SignedBundle { bundle, signatures }
+        SignedBundle::new(bundle, signatures)
+    }
+
+    /// As [`Wallet::sign`] and then [`SignedBundle::with_hints`], but faster.
+    pub fn sign_with_hint(&self, bundle: Bundle) -> SignedBundle {
+        let digest = eip712::bundle_digest(&bundle);
+        let signature = self.sign_digest(&digest);
+        let hint = signature.claim(&digest).and_then(|claim| claim.hint(self.key()));
+        SignedBundle { bundle, signatures: [signature].into(), hints: Vec::from_iter(hint.map(Hint::from)) }
     }
 
     /// Signs a wish to cancel the bundle `id`.
@@ -103,7 +131,3 @@ impl Wallet {
         Cancellation { id, signature: self.sign_digest(&eip712::cancel_digest(network, &id)) }
     }
 }
-
-#[cfg(test)]
-#[path = "wallet_tests.rs"]
-mod tests;

@@ -13,7 +13,8 @@ pub struct Undecodable(postcard::Error);
 
 /// The value's encoding.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types always encode")
+    // Most messages fit, and growing from nothing would take five allocations.
+    postcard::to_extend(value, Vec::with_capacity(240)).expect("our types always encode")
 }
 
 /// The value that all of `bytes` encode.

@@ -1,24 +1,30 @@
-//! The two costly steps of checking a signature, done for eight signatures at a time. No I/O.
+//! The two costly steps of checking a signature: Keccak-256, and finding or confirming the key. No I/O.
 //!
-//! By default the work is left to `keccak-asm` and `libsecp256k1`. The vector code is our own and
-//! unaudited, so it runs only for a caller whose [`SignatureCode`] asks for it, and only where the
-//! processor has AVX-512 with 52-bit multiplication. Each of a vector's eight *places* then holds one
-//! hash or one signature. The answers are the same either way.
+//! A key is found by `libsecp256k1` ([`Claim::recover`]). Whoever is then given that key as a [`Hint`] can confirm
+//! many signatures together, at about a third of the cost ([`all_hold`]).
 //!
-//! Nothing here sees a secret, so nothing needs to take constant time. The vector code handles only
-//! the ordinary case, and gives no key in any other. The audit recovers with `libsecp256k1` alone, so
-//! every run compares the two.
+//! The vector code hashes and finds keys eight at a time. It is our own and unaudited, so it runs only for a caller
+//! whose [`SignatureCode`] asks for it, and only where the processor has AVX-512 with 52-bit multiplication. Each of
+//! a vector's eight *places* then holds one hash or one signature. The answers are the same either way.
+//!
+//! Nothing here sees a secret, so nothing needs to take constant time. The batch and the vector code handle only
+//! the ordinary case, and can only say yes. The audit recovers with `libsecp256k1` alone, so every run compares them.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod batch;
+#[cfg(test)]
+mod samples;
+mod scalar;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 #[cfg(target_arch = "x86_64")]
 use avx512::Vectors;
+pub use batch::{MIN_BATCH, all_hold};
 use keccak_asm::Keccak256;
 use secp256k1::{
-    Message, SECP256K1,
+    Message, PublicKey, SECP256K1,
     ecdsa::{RecoverableSignature, RecoveryId},
 };
 
@@ -36,6 +42,15 @@ pub struct Claim {
     pub is_odd: bool,
 }
 
+/// What recovery finds out about a claim. It need not be trusted: [`all_hold`] checks it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Hint {
+    /// The key that made the signature.
+    pub key: Key,
+    /// The `y` of the point whose `x` is `r`, big-endian.
+    pub y: [u8; 32],
+}
+
 impl Claim {
     /// The key that made the signature, if any could have, as `libsecp256k1` finds it.
     pub fn recover(&self) -> Option<Key> {
@@ -43,6 +58,14 @@ impl Claim {
         let signature = RecoverableSignature::from_compact(&self.signature, recovery).ok()?;
         let key = SECP256K1.recover_ecdsa(Message::from_digest(self.digest), &signature).ok()?;
         key.serialize_uncompressed().last_chunk().copied()
+    }
+
+    /// The hint for this claim, if `key` made it. It takes a square root, which is a tenth of a recovery.
+    pub fn hint(&self, key: Key) -> Option<Hint> {
+        let mut compressed = [2 + u8::from(self.is_odd); 33];
+        compressed[1..].copy_from_slice(&self.signature[..32]);
+        let point = PublicKey::from_byte_array_compressed(compressed).ok()?.serialize_uncompressed();
+        Some(Hint { key, y: *point.last_chunk()? })
     }
 }
 
@@ -79,8 +102,8 @@ impl SignatureCode {
         false
     }
 
-    /// [`Claim::recover`] for those that the vector code can do. `None` says nothing about a claim.
-    pub fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Key>> {
+    /// [`Claim::recover`] and [`Claim::hint`] for those that the vector code can do. `None` says nothing about a claim.
+    pub fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Hint>> {
         #[cfg(target_arch = "x86_64")]
         if let Some(vectors) = self.vectors {
             let mut keys = vectors.recover_ordinary(claims);
@@ -110,6 +133,8 @@ pub fn vector_calls() -> u64 {
 /// The standard harness cannot skip a test at run time, which is when the processor is known.
 #[cfg(test)]
 fn main() {
+    let trials = batch::tests::all();
     #[cfg(target_arch = "x86_64")]
-    libtest_mimic::run(&libtest_mimic::Arguments::from_args(), avx512::tests::all()).exit();
+    let trials = trials.into_iter().chain(avx512::tests::all()).collect();
+    libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit();
 }

@@ -4,12 +4,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_host::{Host, Lane};
-use sb_protocol::{BundleId, CheckedBundle, Network, NodeId, Refusal, SignedBundle};
+use sb_protocol::{BundleId, CheckedBundle, Checks, Hint, Name, Network, NodeId, Refusal, SignedBundle};
+use serde::{Deserialize, Serialize};
 
 use crate::Message;
 
 /// Bundles in one job: about 3 ms of work.
 const JOB_BUNDLES: usize = 64;
+/// The same for bundles whose hints are used. They cost a third, and less the more of them are checked together.
+const HINTED_JOB_BUNDLES: usize = 256;
 /// The leader shares out jobs once its own have waited for this long.
 const SHARE_AFTER_MS: u64 = 15;
 /// The most jobs that one follower has at a time.
@@ -36,20 +39,66 @@ pub(crate) struct CheckedHere {
     pub(crate) asked_by: Option<NodeId>,
 }
 
-/// Starts a job on this machine.
-pub(crate) fn check_here(
-    host: &mut dyn Host,
-    network: &Arc<Network>,
-    (job, asked_by): (u64, Option<NodeId>),
-    bundles: Arc<[SignedBundle]>,
-) {
-    let (network, code) = (network.clone(), host.signature_code());
-    let work = move || {
-        let verdicts = SignedBundle::check_all(bundles.to_vec(), &network, code);
-        let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
-        Box::new(CheckedHere { job, verdicts, asked_by }) as _
-    };
-    host.spawn(if is_of_singles(job) { Lane::Singles } else { Lane::Compute }, Box::new(work));
+/// What a follower tells its leader of a bundle that has passed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Passed {
+    id: BundleId,
+    hints: Vec<Hint>,
+}
+
+impl Passed {
+    pub(crate) fn of(checked: &CheckedBundle) -> Self {
+        Self { id: checked.id, hints: checked.hints().to_vec() }
+    }
+}
+
+/// A job, for whichever replica does it.
+pub(crate) struct CheckJob {
+    pub(crate) number: u64,
+    pub(crate) purpose: Purpose,
+    pub(crate) bundles: Arc<[SignedBundle]>,
+    /// The leader for whom a follower does it.
+    pub(crate) asked_by: Option<NodeId>,
+}
+
+/// What a group checks bundles for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A ledger is to save singles.
+    Singles,
+    /// A builder group is to save bundles, and send them on with hints.
+    Bundles,
+    /// A ledger checks again what a builder group has checked.
+    Parts,
+}
+
+impl Purpose {
+    pub(crate) fn of(job: u64, group: Name, network: &Network) -> Self {
+        match (is_of_singles(job), network.ledger(group)) {
+            (true, _) => Self::Singles,
+            (false, None) => Self::Bundles,
+            (false, Some(_)) => Self::Parts,
+        }
+    }
+
+    fn checks(self, host: &dyn Host) -> Checks {
+        let reads_hints = self == Self::Parts || host.takes_client_hints();
+        Checks { code: host.signature_code(), reads_hints, gives_hints: self == Self::Bundles }
+    }
+}
+
+impl CheckJob {
+    /// Starts it on this machine.
+    pub(crate) fn start(self, host: &mut dyn Host, network: &Arc<Network>) {
+        let Self { number: job, purpose, bundles, asked_by } = self;
+        let (network, checks) = (network.clone(), purpose.checks(host));
+        let work = move || {
+            let verdicts = checks.run(bundles.to_vec(), &network);
+            let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
+            Box::new(CheckedHere { job, verdicts, asked_by }) as _
+        };
+        host.spawn(if purpose == Purpose::Singles { Lane::Singles } else { Lane::Compute }, Box::new(work));
+    }
 }
 
 struct Batch<T> {
@@ -77,10 +126,13 @@ pub(crate) struct Checkers<T> {
 }
 
 impl<T> Checkers<T> {
-    pub(crate) fn new(host: &mut dyn Host) -> Self {
+    pub(crate) fn new(host: &mut dyn Host, group: Name) -> Self {
         // Numbers start at random, so that no job of an earlier lead fits.
         let first_job = host.random() >> 2;
-        Self { singles: Checker::new(first_job + FIRST_SINGLES_JOB), bundles: Checker::new(first_job) }
+        Self {
+            singles: Checker::new(group, first_job + FIRST_SINGLES_JOB),
+            bundles: Checker::new(group, first_job),
+        }
     }
 
     pub(crate) fn of(&mut self, are_singles: bool) -> &mut Checker<T> {
@@ -98,6 +150,7 @@ fn is_of_singles(job: u64) -> bool {
 
 /// Checks batches of bundles, each with a tag of type `T`.
 pub(crate) struct Checker<T> {
+    group: Name,
     next_job: u64,
     batches: BTreeMap<u64, Batch<T>>,
     /// The jobs on this machine.
@@ -110,8 +163,9 @@ pub(crate) struct Checker<T> {
 }
 
 impl<T> Checker<T> {
-    fn new(next_job: u64) -> Self {
+    fn new(group: Name, next_job: u64) -> Self {
         Self {
+            group,
             next_job,
             batches: BTreeMap::new(),
             local: BTreeMap::new(),
@@ -140,12 +194,15 @@ impl<T> Checker<T> {
     ) {
         let has_backlog = self.local_bundles > FEW_BUNDLES && self.delay_ms(host) >= SHARE_AFTER_MS;
         let followers = if has_backlog { followers() } else { Vec::new() };
-        let jobs = bundles.len().div_ceil(JOB_BUNDLES).max(1);
+        let is_hinted = Purpose::of(self.next_job, self.group, network).checks(host).reads_hints
+            && bundles.iter().filter(|it| it.hints.is_empty()).count() <= JOB_BUNDLES / 2;
+        let jobs = bundles.len().div_ceil(if is_hinted { HINTED_JOB_BUNDLES } else { JOB_BUNDLES }).max(1);
+        let job_bundles = bundles.len().div_ceil(jobs);
         let weight = bundles.iter().map(|signed| signed.bundle.weight()).sum();
         self.batches.insert(self.next_job, Batch { tag, weight, results: vec![None; jobs] });
         let mut bundles = bundles.into_iter();
         for job in self.next_job..self.next_job + jobs as u64 {
-            let bundles: Arc<[_]> = bundles.by_ref().take(JOB_BUNDLES).collect();
+            let bundles: Arc<[_]> = bundles.by_ref().take(job_bundles).collect();
             match self.least_busy(&followers) {
                 Some(follower) => {
                     Message::Check { job, revision: network.revision, bundles: bundles.clone() }
@@ -174,7 +231,8 @@ impl<T> Checker<T> {
     ) {
         self.local.insert(job, Local { since_ms: host.uptime_ms(), bundles: bundles.clone() });
         self.local_bundles += bundles.len();
-        check_here(host, network, (job, None), bundles);
+        let purpose = Purpose::of(job, self.group, network);
+        CheckJob { number: job, purpose, bundles, asked_by: None }.start(host, network);
     }
 
     /// Finds other hands for the jobs that are overdue, and says when to look again.
@@ -223,13 +281,14 @@ impl<T> Checker<T> {
     pub(crate) fn checked_there(
         &mut self,
         job: u64,
-        ids: Vec<Result<BundleId, Refusal>>,
+        told: Vec<Result<Passed, Refusal>>,
     ) -> Option<(T, Verdicts)> {
         let bundles =
             self.shared.get(&job).map(|it| &it.bundles).or(self.local.get(&job).map(|it| &it.bundles));
-        let bundles = bundles.filter(|bundles| bundles.len() == ids.len())?;
-        let verdicts = ids.into_iter().zip(bundles.iter().cloned()).map(|(id, signed)| {
-            Ok(Arc::new(CheckedBundle { id: id?, bundle: signed.bundle, signatures: signed.signatures }))
+        let bundles = bundles.filter(|bundles| bundles.len() == told.len())?;
+        let verdicts = told.into_iter().zip(bundles.iter().cloned()).map(|(passed, signed)| {
+            let Passed { id, hints } = passed?;
+            Ok(Arc::new(CheckedBundle::new(id, signed.bundle, signed.signatures).with_hints(hints)))
         });
         let verdicts = verdicts.collect();
         self.finish(job, verdicts)

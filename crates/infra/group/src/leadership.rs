@@ -253,7 +253,7 @@ impl<L: Leader> Leadership<L> {
                 self.overloaded_by.add(Rule::Space, matches!(refusal, Refusal::Overloaded { .. }).into());
             })?;
             let id = bundle.id;
-            self.gathered.weight += bundle.bundle.weight();
+            self.gathered.weight += bundle.weight();
             self.gathered.bundles.push(Admitted { bundle, sender });
             Ok(id)
         };

@@ -50,7 +50,7 @@ mod time;
 mod witness;
 
 pub use cache::Cache;
-pub use checker::Verdicts;
+pub use checker::{Passed, Verdicts};
 pub use configuration::{Configuration, SealCheck};
 pub use context::{Context, Leader};
 pub use health::{Gauge, ServerStatus};

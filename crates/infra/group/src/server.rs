@@ -16,7 +16,7 @@ use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
     Message, Pulse, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, TimeReading, TimeTeller,
     Trouble, Witness, WitnessMessage,
-    checker::{CheckedHere, Checkers, check_here},
+    checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
     context::{ReadDone, Resources},
     health,
     leadership::Leadership,
@@ -359,7 +359,7 @@ impl<L: Leader> Server<L> {
             |it| (it.responder, it.calls),
         );
         let mut resources =
-            Resources { responder, checkers: Checkers::new(host), reads: Default::default(), clock };
+            Resources { responder, checkers: Checkers::new(host, *group), reads: Default::default(), clock };
         let cx = &mut Context {
             host,
             network,
@@ -416,7 +416,8 @@ impl<L: Leader> Server<L> {
 
     fn checked_here(&mut self, host: &mut dyn Host, CheckedHere { job, verdicts, asked_by }: CheckedHere) {
         if let Some(leader) = asked_by {
-            let verdicts = verdicts.into_iter().map(|verdict| verdict.map(|bundle| bundle.id)).collect();
+            let verdicts =
+                verdicts.into_iter().map(|verdict| verdict.map(|bundle| Passed::of(&bundle))).collect();
             return Message::Checked { job, verdicts }.send(host, leader);
         }
         self.as_leader(host, |lead, cx| {
@@ -444,9 +445,10 @@ impl<L: Leader> Server<L> {
             Message::Check { job, revision, bundles } if from.group == self.group => {
                 // The leader takes back a job that is not done.
                 let network = self.network().filter(|network| network.revision == revision);
-                return network
-                    .into_iter()
-                    .for_each(|it| check_here(host, &it, (job, Some(from)), bundles.clone()));
+                let Some(network) = network else { return };
+                let purpose = Purpose::of(job, self.group, &network);
+                return CheckJob { number: job, purpose, bundles, asked_by: Some(from) }
+                    .start(host, &network);
             }
             Message::Knows { revision } if !from.is_gateway() && route.relays() == 0 => {
                 let newer = self.committed().filter(|it| it.network.revision > revision);

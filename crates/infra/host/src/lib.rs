@@ -77,6 +77,11 @@ pub trait Host {
     fn signature_code(&self) -> SignatureCode {
         SignatureCode::default()
     }
+
+    /// Whether a batch on clients' hints may be the only check of a signature before it is saved.
+    fn takes_client_hints(&self) -> bool {
+        false
+    }
 }
 
 /// Why a process cannot go on. Its host stops it and shows the message.

@@ -190,7 +190,7 @@ impl Link {
     pub(crate) fn push(&mut self, bundle: &CheckedBundle, is_chained: bool) -> u32 {
         let (id, index) = (bundle.id, self.bundles.len() as u32);
         let place_of = |ledger| self.place_of(ledger).expect("a base for each ledger of the link") as u16;
-        let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().map(place_of).collect();
+        let ledgers: SmallVec<_> = bundle.ledgers().iter().copied().map(place_of).collect();
         for &place in &ledgers {
             let Candidate { parts, undecided, usual_shares, .. } = &mut self.candidates[usize::from(place)];
             if usual_shares.parts == parts.len() {

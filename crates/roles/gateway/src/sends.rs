@@ -199,12 +199,11 @@ impl Gateway {
 
     /// Makes the checks that are cheap, and returns the bundle's home. Expiry is not one of them:
     /// only the home knows whether it saved the bundle in time.
-    fn check(&self, SignedBundle { bundle, signatures }: &SignedBundle) -> Result<Name, Refusal> {
+    fn check(&self, signed: &SignedBundle) -> Result<Name, Refusal> {
+        let bundle = &signed.bundle;
         bundle.check_form(&self.config.network)?;
         self.config.rulebook.check(&self.config.network, bundle)?;
-        if signatures.len() != bundle.signers().len() {
-            return Err(Refusal::BadSignature);
-        }
+        signed.check_counts()?;
         self.home_of(bundle).ok_or_else(|| Refusal::Malformed { detail: "no builder group takes it".into() })
     }
 

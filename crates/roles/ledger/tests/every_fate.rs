@@ -334,7 +334,7 @@ impl World {
         footprint.add(&*self.rules, &bundle, self.ledger);
         self.keys.extend(footprint.keys());
         let id = bundle.id(&self.network).unwrap();
-        let checked = Arc::new(CheckedBundle { id, bundle, signatures: Default::default() });
+        let checked = Arc::new(CheckedBundle::new(id, bundle, Default::default()));
         self.bodies.insert(id, checked.clone());
         checked
     }

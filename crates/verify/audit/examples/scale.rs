@@ -109,7 +109,7 @@ fn transaction(Setting { network, genesis, .. }: &Setting, slot: u64, number: u6
     }
     let bundle = Bundle { network: network.name, steps, expires_at: slot as u32 + 60, salt };
     let signatures = [Signature::default()].into();
-    Arc::new(CheckedBundle { id: Sent::id_of(&bundle, network), bundle, signatures })
+    Arc::new(CheckedBundle::new(Sent::id_of(&bundle, network), bundle, signatures))
 }
 
 fn extend(chain: &mut Vec<Block>, network: Name, ledger: Name, parts: &[Arc<CheckedBundle>]) {

@@ -63,11 +63,20 @@ pub struct HostSettings {
     // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Gives every node [`NodeConfig::vector_signatures`](crate::NodeConfig::vector_signatures).
     pub vector_signatures: bool,
+    /// Gives every node [`NodeConfig::client_hints`](crate::NodeConfig::client_hints).
+    pub client_hints: bool,
 }
 
 impl Default for HostSettings {
     fn default() -> Self {
-        Self { base_port: 7000, data: None, expose: BTreeSet::new(), lab: false, vector_signatures: false }
+        Self {
+            base_port: 7000,
+            data: None,
+            expose: BTreeSet::new(),
+            lab: false,
+            vector_signatures: false,
+            client_hints: false,
+        }
     }
 }
 

@@ -128,6 +128,7 @@ impl Deployment {
             self.operator.provision(folder, &self.file, id, |config| {
                 config.listen = settings.listen(host);
                 config.vector_signatures = settings.vector_signatures;
+                config.client_hints = settings.client_hints;
                 config.lab = settings.lab.then(Switches::default);
                 if let Some(root) = &settings.data {
                     config.data = root.join(format!("{}.{}", id.group, id.number));

@@ -257,6 +257,7 @@ fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: b
     }
     (config.policy, config.rpc, config.vector_signatures) = (old.policy, old.rpc, old.vector_signatures);
     config.min_close_ms = old.min_close_ms;
+    config.client_hints = old.client_hints;
     if has_same_address {
         config.listen = old.listen;
     }

@@ -32,6 +32,7 @@ pub(crate) struct RealHost {
     lanes: Lanes,
     done: Mailbox<Done>,
     signature_code: SignatureCode,
+    client_hints: bool,
     /// Only a lab node has any.
     faults: Option<Faults>,
 }
@@ -49,6 +50,7 @@ impl RealHost {
             lanes: Lanes::new(&done),
             done,
             signature_code,
+            client_hints: config.client_hints,
             faults,
         }
     }
@@ -126,6 +128,10 @@ impl Host for RealHost {
 
     fn signature_code(&self) -> SignatureCode {
         self.signature_code
+    }
+
+    fn takes_client_hints(&self) -> bool {
+        self.client_hints
     }
 }
 

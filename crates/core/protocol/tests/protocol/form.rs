@@ -1,7 +1,8 @@
 //! What is refused without looking at any state.
 
 use sb_protocol::{
-    Bundle, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, SignedBundle, Step, action, eip712,
+    Bundle, CheckedBundle, Checks, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, SignatureCode,
+    SignedBundle, Step, action, eip712, wire,
 };
 
 use crate::sample::{checkout, network, single, wallet};
@@ -53,9 +54,7 @@ fn every_signer_must_sign_the_whole_bundle_in_order() {
     bundle.steps[1].from = wallet(2).address();
     let sign = |number, bundle: &Bundle| wallet(number).sign_digest(&eip712::bundle_digest(bundle));
     let (first, second) = (sign(1, &bundle), sign(2, &bundle));
-    let check = |signatures: &[_]| {
-        SignedBundle { bundle: bundle.clone(), signatures: signatures.into() }.check(&network())
-    };
+    let check = |signatures: &[_]| SignedBundle::new(bundle.clone(), signatures.into()).check(&network());
     assert!(check(&[first, second]).is_ok());
     let wrong: [&[_]; _] = [
         &[],
@@ -94,7 +93,7 @@ fn bundles_checked_together_get_the_verdicts_that_they_get_alone() {
         }
         let digest = eip712::bundle_digest(&bundle);
         let signatures = signers.iter().map(|&signer| wallet(signer).sign_digest(&digest)).collect();
-        let mut signed = SignedBundle { bundle, signatures };
+        let mut signed = SignedBundle::new(bundle, signatures);
         flaws[number % 2 * (number / 2 % flaws.len())](&mut signed);
         signed
     };
@@ -102,8 +101,110 @@ fn bundles_checked_together_get_the_verdicts_that_they_get_alone() {
     let alone: Vec<_> = all.iter().map(|signed| signed.clone().check(&network)).collect();
     assert!(alone.iter().step_by(2).all(Result::is_ok) && alone.contains(&Err(BadSignature)));
     for count in 0..=all.len() {
-        for code in [false, true].map(sb_protocol::SignatureCode::new) {
+        for code in [false, true].map(SignatureCode::new) {
             assert_eq!(SignedBundle::check_all(all[..count].to_vec(), &network, code), alone[..count]);
         }
     }
+}
+
+/// Forty bundles of two signers each, with their hints.
+fn hinted() -> Vec<SignedBundle> {
+    let sign = |number: u8| {
+        let mut bundle = checkout();
+        bundle.salt.0[0] = number;
+        let signers = [wallet(1), wallet(2 + number)];
+        for (step, signer) in bundle.steps.iter_mut().zip(signers.iter().cycle()) {
+            step.from = signer.address();
+        }
+        let digest = eip712::bundle_digest(&bundle);
+        SignedBundle::new(bundle, signers.iter().map(|it| it.sign_digest(&digest)).collect()).with_hints()
+    };
+    (0..40).map(sign).collect()
+}
+
+#[test]
+fn no_hint_changes_a_verdict_and_those_that_are_given_are_true() {
+    fn forged(signed: &SignedBundle) -> SignedBundle {
+        let signature = wallet(99).sign_digest(&eip712::bundle_digest(&signed.bundle));
+        SignedBundle::new(signed.bundle.clone(), [signed.signatures[0], signature].into_iter().collect())
+            .with_hints()
+    }
+    type Flaw = fn(&mut SignedBundle);
+    let flaws: [(Flaw, bool); _] = [
+        (|_| {}, true),
+        (|it| it.hints.clear(), true),
+        (|it| it.hints.reverse(), true),
+        (|it| it.hints[1].0.fill(0), true),
+        (|it| it.hints[1].0[70] ^= 1, true),
+        (|it| it.bundle.expires_at += 1, false),
+        (|it| it.signatures[1].0[40] ^= 1, false),
+        (|it| it.signatures[1].0[64] = 2, false),
+        (|it| it.signatures[1].0[64] = 55 - it.signatures[1].0[64], false),
+        // A forger gives its own key, or its victim's.
+        (|it| *it = forged(it), false),
+        (
+            |it| {
+                let mut forged = forged(it);
+                forged.hints[1].0[..64].copy_from_slice(&it.hints[1].0[..64]);
+                *it = forged;
+            },
+            false,
+        ),
+    ];
+    let (honest, network) = (hinted(), network());
+    for (at, (flaw, is_good)) in flaws.into_iter().enumerate() {
+        let mut all = honest.clone();
+        flaw(&mut all[at]);
+        let alone: Vec<_> = all.iter().map(|signed| signed.clone().check(&network)).collect();
+        assert_eq!(alone[at].as_ref().err(), (!is_good).then_some(&BadSignature), "flaw {at}");
+        for (reads_hints, wants_vectors) in [(true, false), (false, false), (true, true)] {
+            let checks = Checks { code: SignatureCode::new(wants_vectors), reads_hints, gives_hints: true };
+            let verdicts = checks.run(all.clone(), &network);
+            assert_eq!(verdicts, alone, "flaw {at}, {checks:?}");
+            for (verdict, honest) in verdicts.iter().zip(&honest) {
+                assert!(
+                    verdict.iter().all(|checked| checked.to_signed() == *honest),
+                    "flaw {at}, {checks:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_bundle_has_no_hints_or_one_for_each_signature() {
+    for count in [1, 3] {
+        let mut signed = hinted().remove(0);
+        signed.hints.resize(count, Default::default());
+        assert!(matches!(signed.check(&network()), Err(Malformed { .. })));
+    }
+}
+
+#[test]
+fn hints_travel_with_a_signed_bundle_and_never_reach_a_log() {
+    let (signed, network) = (hinted().remove(0), network());
+    let plain = SignedBundle::new(signed.bundle.clone(), signed.signatures.clone());
+    for signed in [&signed, &plain] {
+        let json = serde_json::to_string(signed).unwrap();
+        assert_eq!(json.contains("hints"), !signed.hints.is_empty());
+        assert_eq!(serde_json::from_str::<SignedBundle>(&json).unwrap(), *signed);
+        assert_eq!(wire::decode::<SignedBundle>(&wire::encode(signed)).unwrap(), *signed);
+    }
+    let checked =
+        Checks { gives_hints: true, ..Checks::default() }.run(vec![plain], &network).remove(0).unwrap();
+    assert_eq!(checked.hints(), signed.hints);
+    let logged = wire::encode(&checked);
+    assert_eq!(logged, wire::encode(&(checked.id, &signed.bundle, &signed.signatures)));
+    let read: CheckedBundle = wire::decode(&logged).unwrap();
+    assert_eq!((read.weight(), read.ledgers()), (signed.bundle.weight(), &signed.bundle.ledgers()[..]));
+    assert!(read.hints().is_empty() && read == checked);
+}
+
+#[test]
+fn a_wallet_gives_the_hint_that_recovery_finds() {
+    let mut bundle = single();
+    bundle.steps[0].from = wallet(1).address();
+    let signed = wallet(1).sign_with_hint(bundle.clone());
+    assert_eq!((signed.hints.len(), &signed), (1, &wallet(1).sign(bundle.clone()).with_hints()));
+    assert_eq!(signed.check(&network()).unwrap().ledgers(), &bundle.ledgers()[..]);
 }

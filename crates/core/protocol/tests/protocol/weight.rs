@@ -31,7 +31,7 @@ fn weight_bounds_the_longest_encoding() {
         };
         let bundle = Bundle { network: name, steps: vec![step; steps], expires_at: u32::MAX, ..single() };
         let (weight, signatures) = (bundle.weight(), vec![Default::default(); steps].into());
-        let bytes = wire::encode(&CheckedBundle { id: Default::default(), bundle, signatures }).len();
+        let bytes = wire::encode(&CheckedBundle::new(Default::default(), bundle, signatures)).len();
         assert!(bytes <= weight * BYTES_PER_WEIGHT, "{steps} steps that accept {accepts} take {bytes} bytes");
     }
 }

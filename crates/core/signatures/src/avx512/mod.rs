@@ -10,7 +10,7 @@ pub(crate) mod tests;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{Claim, Key, VECTOR_CALLS};
+use crate::{Claim, Hint, VECTOR_CALLS};
 
 /// How many 64-bit numbers a vector holds.
 const PLACES: usize = 8;
@@ -29,8 +29,8 @@ impl Vectors {
         is_there.then_some(Self(()))
     }
 
-    /// The keys of the first claims. `None` says nothing about a claim but that it is not ordinary.
-    pub(crate) fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Key>> {
+    /// The keys and points of the first claims. `None` says nothing about a claim but that it is not ordinary.
+    pub(crate) fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Hint>> {
         VECTOR_CALLS.fetch_add(1, Relaxed);
         // SAFETY: `detect` has found the instructions, which is all that the function needs.
         unsafe { recover::ordinary(claims) }

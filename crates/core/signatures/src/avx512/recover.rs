@@ -6,13 +6,13 @@ use k256::elliptic_curve::bigint::Encoding;
 use secp256k1::{PublicKey, SECP256K1, SecretKey, constants::ONE};
 
 use super::{
-    Mask, PLACES,
+    PLACES,
     curve::{Affine, Total},
     field::{Field, Limbs, limbs_from},
     mask_where,
-    scalar::{BETA, Factors, GENERATOR_BITS, GENERATOR_DIGITS, POINT_BITS, POINT_DIGITS, factors},
+    scalar::{Factors, GENERATOR_BITS, GENERATOR_DIGITS, POINT_BITS, POINT_DIGITS, factors},
 };
-use crate::{Claim, Key};
+use crate::{Claim, Hint, scalar::BETA};
 
 /// Fewer signatures than this are recovered faster one by one.
 const MIN_CLAIMS: usize = 3;
@@ -58,7 +58,7 @@ impl Digits {
 }
 
 #[target_feature(enable = "avx512ifma")]
-pub(super) fn ordinary(claims: &[Claim]) -> Vec<Option<Key>> {
+pub(super) fn ordinary(claims: &[Claim]) -> Vec<Option<Hint>> {
     let remainder = claims.len() % PLACES;
     let claims = &claims[..claims.len() - if remainder < MIN_CLAIMS { remainder } else { 0 }];
     let mut keys = Vec::with_capacity(claims.len());
@@ -66,24 +66,30 @@ pub(super) fn ordinary(claims: &[Claim]) -> Vec<Option<Key>> {
         return keys;
     }
     for (claims, factors) in claims.chunks(PLACES).zip(factors(claims).chunks(PLACES)) {
-        let (key, found) = keys_of(claims, factors);
-        let (x, y) = (key.x.to_bytes(), key.y.to_bytes());
-        let key_at = |place: usize| (found >> place & 1 == 1).then(|| bytemuck::cast([x[place], y[place]]));
-        keys.extend((0..claims.len()).map(key_at));
+        let point = point_of(claims);
+        let key = key_of(&point, factors);
+        let found = point.places_on_curve() & key.places_on_curve();
+        let (key_x, key_y, y) = (key.x.to_bytes(), key.y.to_bytes(), point.y.to_bytes());
+        let hint_at = |place: usize| Hint { key: bytemuck::cast([key_x[place], key_y[place]]), y: y[place] };
+        keys.extend((0..claims.len()).map(|place| (found >> place & 1 == 1).then(|| hint_at(place))));
     }
     keys
 }
 
-/// The keys, and the places in which they are right. One with no factors adds up to `(0, 0)`.
+/// The signatures' own points. They may not be on the curve.
 #[target_feature(enable = "avx512ifma")]
-fn keys_of(claims: &[Claim], factors: &[Option<Factors>]) -> (Affine, Mask) {
+fn point_of(claims: &[Claim]) -> Affine {
     let r = |claim: &Claim| limbs_from(&claim.signature.as_chunks().0[0]);
     let x = Field::from_places(|place| claims.get(place).map(r).unwrap_or_default());
-    let point = Affine::above(x, mask_where(|place| claims.get(place).is_some_and(|claim| claim.is_odd)));
-    let mut total = multiply(&point, factors);
+    Affine::above(x, mask_where(|place| claims.get(place).is_some_and(|claim| claim.is_odd)))
+}
+
+/// The keys, which are right where both they and `point` are on the curve. One with no factors adds up to `(0, 0)`.
+#[target_feature(enable = "avx512ifma")]
+fn key_of(point: &Affine, factors: &[Option<Factors>]) -> Affine {
+    let mut total = multiply(point, factors);
     add_generator(&mut total, factors);
-    let key = total.to_affine();
-    (key, point.places_on_curve() & key.places_on_curve())
+    total.to_affine()
 }
 
 #[target_feature(enable = "avx512ifma")]

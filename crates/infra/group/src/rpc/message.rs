@@ -12,7 +12,7 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Holding, RecoveryMessage, SignedMark, TimeReading, WitnessMessage};
+use crate::{Configuration, Holding, Passed, RecoveryMessage, SignedMark, TimeReading, WitnessMessage};
 
 /// A message between roles.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub enum Message {
     /// A leader asks one of its followers to check signatures for it, by this `revision` of the network.
     Check { job: u64, revision: u64, bundles: Arc<[SignedBundle]> },
     /// The follower's verdicts.
-    Checked { job: u64, verdicts: Vec<Result<BundleId, Refusal>> },
+    Checked { job: u64, verdicts: Vec<Result<Passed, Refusal>> },
     /// An encoded `message` on its [`Route`](crate::Route). It was at the nodes `behind`, its origin
     /// first, before it was at the sender, and has those `ahead` to go to after the receiver.
     Relayed { behind: Vec<NodeId>, ahead: Vec<NodeId>, message: Bytes },

@@ -115,7 +115,7 @@ impl Leader for BuilderLeader {
     fn flush(&mut self, cx: &mut Context, bundles: &[Admitted]) {
         self.follow_network(cx);
         self.staging.add(cx, bundles);
-        self.staging.send(cx, &mut self.ledgers);
+        self.staging.send(cx, &mut self.ledgers, self.slot.links_in_ms(cx));
     }
 
     fn until_due_ms(&self, cx: &Context) -> u64 {
@@ -179,8 +179,8 @@ impl Leader for BuilderLeader {
         self.staging.sweep(cx);
         self.advance_admission(cx);
         self.certificates.advance(cx, &mut self.ledgers);
-        self.staging.send(cx, &mut self.ledgers);
-        slot_ms.min(self.ledgers.advance(cx.host))
+        let staging_ms = self.staging.send(cx, &mut self.ledgers, self.slot.links_in_ms(cx));
+        slot_ms.min(staging_ms).min(self.ledgers.advance(cx.host))
     }
 
     fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {

@@ -39,6 +39,8 @@ const RENEW_AFTER_MS: u64 = 15_000;
 const TRUST_BEYOND_MS: u64 = 5000;
 /// Bundles that have gone are looked for this far into each second, away from the slot's own work.
 const SWEEP_OFFSET_MS: u64 = 750;
+/// Nothing is gathered in this last time before bundles are linked, which a busy ledger needs to check and log them.
+const STAGING_MS: u64 = 60;
 
 /// One pending bundle. Bit `n` of a mask stands for `ledgers[n]`.
 struct Tracked {
@@ -77,6 +79,8 @@ struct Outbox {
     forget: Vec<BundleId>,
     /// Since the last slot ended. What it has yet to stage is not counted until then.
     progress: Progress,
+    /// The uptime of the last call.
+    sent_ms: u64,
     /// The weight of the pending bundles that touch the ledger.
     backlog: Load,
     up_since_ms: Option<u64>,
@@ -173,8 +177,8 @@ impl Staging {
         way: Way,
         sender: Option<Holding>,
     ) {
-        let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
-        let (weight, mut is_stranded, mut is_screened) = (bundle.bundle.weight(), false, false);
+        let ledgers = SmallVec::from_slice(bundle.ledgers());
+        let (weight, mut is_stranded, mut is_screened) = (bundle.weight(), false, false);
         for &ledger in &ledgers {
             let outbox = self.outboxes.entry(ledger).or_default();
             outbox.backlog.insert(weight);
@@ -311,8 +315,10 @@ impl Staging {
         }
     }
 
-    pub(crate) fn send(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
+    /// Sends what is due, given that bundles are next linked in `needed_in_ms`. Returns when to be called again.
+    pub(crate) fn send(&mut self, cx: &mut Context, ledgers: &mut Ledgers, needed_in_ms: u64) -> u64 {
         let now_ms = cx.host.uptime_ms();
+        let (gap_ms, mut wake_ms) = (gather_ms(cx.network, needed_in_ms), u64::MAX);
         for (&ledger, outbox) in &mut self.outboxes {
             let is_up = ledgers.leader(cx.host, ledger).is_some();
             let serves = is_up && !is_in_arrears(cx, ledger);
@@ -324,16 +330,24 @@ impl Staging {
                 ledgers.call(cx.host, ledger, request, Asked::Recall(bundles));
             }
             outbox.lanes.advance(now_ms);
+            if now_ms < outbox.sent_ms + gap_ms && outbox.lanes.can_wait() {
+                if outbox.lanes.load().total() > 0 || !outbox.forget.is_empty() {
+                    wake_ms = wake_ms.min(outbox.sent_ms + gap_ms);
+                }
+                continue;
+            }
             while is_up && outbox.lanes.has_room() {
                 let (shipment, bundles) = outbox.lanes.take(now_ms);
                 let forget = outbox.forget.split_off(outbox.forget.len().saturating_sub(Request::MAX_IDS));
                 if bundles.is_empty() && forget.is_empty() {
                     break;
                 }
+                outbox.sent_ms = now_ms;
                 let bundles = bundles.iter().map(|bundle| bundle.to_signed()).collect();
                 ledgers.call(cx.host, ledger, Request::Stage { bundles, forget }, Asked::Stage(shipment));
             }
         }
+        wake_ms
     }
 
     pub(crate) fn answered(&mut self, ledger: Name, shipment: &Shipment, response: Response, now_ms: u64) {
@@ -369,6 +383,12 @@ impl Staging {
             }
         }
     }
+}
+
+/// How long to leave between two calls to one ledger. It checks a call's signatures as one batch, and gives it an
+/// entry of its log. No acknowledgement waits for this, so it costs a bundle nothing unless it misses its link.
+fn gather_ms(network: &Network, needed_in_ms: u64) -> u64 {
+    (needed_in_ms.saturating_sub(STAGING_MS + 4 * network.delay_ms) / 2).min(network.slot_ms / 10).min(100)
 }
 
 impl Tracked {

@@ -55,9 +55,10 @@ fn the_backlogs_of_down_ledgers_take_only_a_part_of_a_healthy_ledgers_room() {
 
 /// One that weighs 16.
 fn heavy_bundle(network: &Network, ledgers: [Name; 2], salt: u64) -> Arc<CheckedBundle> {
-    let mut heavy = CheckedBundle::clone(&bundle(network, ledgers, salt));
-    heavy.bundle.steps = heavy.bundle.steps.iter().cycle().take(16).cloned().collect();
-    Arc::new(heavy)
+    let CheckedBundle { id, mut bundle, signatures, .. } =
+        CheckedBundle::clone(&bundle(network, ledgers, salt));
+    bundle.steps = bundle.steps.iter().cycle().take(16).cloned().collect();
+    Arc::new(CheckedBundle::new(id, bundle, signatures))
 }
 
 /// Saves copies of `bundle` under new ids for as long as `ledger` has room for them.
@@ -91,6 +92,7 @@ fn the_backlogs_of_six_down_ledgers_leave_room_in_the_builder_group() {
             .iter_mut()
             .filter(|step| step.ledger != hub)
             .for_each(|step| step.ledger = down);
+        let ordinary = CheckedBundle::new(ordinary.id, ordinary.bundle.clone(), ordinary.signatures.clone());
         fill(&mut staging, &network, down, &ordinary);
     }
     assert!(staging.outboxes[&hub].backlog.total() <= super::super::MAX_PENDING_WEIGHT / 2 + 6 * 4);

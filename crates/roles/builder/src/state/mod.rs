@@ -398,7 +398,7 @@ impl BuilderState {
 
 impl Pending {
     fn weight(&self) -> usize {
-        self.bundle.bundle.weight()
+        self.bundle.weight()
     }
 
     fn linked_weight(&self) -> usize {

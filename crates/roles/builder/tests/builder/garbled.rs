@@ -52,7 +52,7 @@ impl Replica {
         let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
         let mut machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
         machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network).into())));
-        let bundle = CheckedBundle { id, bundle, signatures: Default::default() };
+        let bundle = CheckedBundle::new(id, bundle, Default::default());
         machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
         let (mut replica, bases) = (
             Self { machine, store, id },

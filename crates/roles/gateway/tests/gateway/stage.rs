@@ -54,7 +54,7 @@ pub(crate) fn network(builder_groups: usize) -> Network {
 /// A gateway does not check signatures, so any will do.
 pub(crate) fn signed(salt: u64, steps: Vec<Step>) -> SignedBundle {
     let bundle = Bundle { network: Name::new("test"), steps, expires_at: 60, salt: Salt(salt.to_be_bytes()) };
-    SignedBundle { bundle, signatures: [Signature::default()].into() }
+    SignedBundle::new(bundle, [Signature::default()].into())
 }
 
 pub(crate) fn payment(salt: u64) -> SignedBundle {

@@ -61,7 +61,7 @@ impl Admission {
     pub(super) fn take(&mut self, single: &CheckedBundle) {
         self.ids.insert(single.id);
         self.gathered.count += 1;
-        self.gathered.load.insert(single.bundle.weight());
+        self.gathered.load.insert(single.weight());
     }
 
     pub(super) fn flush(&mut self, is_cutting: bool) {

@@ -70,7 +70,7 @@ impl Staging {
         let kept = verdicts.into_iter().map(|verdict| {
             let kept = verdict.ok().filter(|bundle| belongs(bundle));
             kept.as_ref().inspect(|bundle| tracing::debug!(target: BUNDLE_LOG, id = %bundle.id, "staging"));
-            self.weight += kept.as_ref().map_or(0, |bundle| bundle.bundle.weight());
+            self.weight += kept.as_ref().map_or(0, |bundle| bundle.weight());
             kept.map(|bundle| delivery.bundles.push(bundle)).is_some()
         });
         self.answers.push((call, Response::Staged(kept.collect())));

@@ -44,7 +44,7 @@ impl LedgerState {
                     Landing::Waits
                 })
             } else if weight < MAX_OWN_WEIGHT {
-                weight += single.bundle.bundle.weight();
+                weight += single.bundle.weight();
                 let may_wait = (patient_from_ms..=change.time_ms).contains(&single.since_ms);
                 due.push(Single { bundle: &single.bundle, may_wait });
                 None

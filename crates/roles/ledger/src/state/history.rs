@@ -188,7 +188,7 @@ impl HistoryReader {
             linked.into_iter().map(|section| Section::new(section.accepted(), section.committed)).collect()
         };
         let bundles = sections.iter().flat_map(|section| &section.bundles);
-        let bytes = bundles.map(|checked| checked.bundle.weight() * BYTES_PER_WEIGHT).sum();
+        let bytes = bundles.map(|checked| checked.weight() * BYTES_PER_WEIGHT).sum();
         Ok(self.opened.insert(key, sections, bytes))
     }
 }

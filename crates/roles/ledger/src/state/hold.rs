@@ -126,7 +126,7 @@ impl Growing {
         as_offered.sort_unstable_by_key(|&number| self.parts[number as usize].index);
         for number in as_offered {
             let bundle = &self.parts[number as usize].bundle;
-            for peer in bundle.bundle.ledgers().into_iter().filter(|&peer| peer != ledger) {
+            for peer in bundle.ledgers().iter().copied().filter(|&peer| peer != ledger) {
                 let shared = self.shared.entry(peer).or_default();
                 shared.ids.push(&bundle.id.0);
                 shared.parts.push(number);
@@ -278,7 +278,7 @@ impl BatchRun<'_, '_> {
 
     /// Counts a part as held until it has run, unless it is held already or the block has no room for it.
     fn reserve(&mut self, bundle: &CheckedBundle) -> bool {
-        let weight = self.used.weight + bundle.bundle.weight();
+        let weight = self.used.weight + bundle.weight();
         let may_run = (!self.chain.held_parts.contains_key(&bundle.id) || Bug::LinkOpenBundle.is_planted())
             && self.used.parts < self.batch.max_parts as usize
             && weight <= MAX_LINKED_WEIGHT.min(self.batch.max_weight as usize);

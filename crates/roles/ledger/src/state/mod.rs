@@ -403,7 +403,7 @@ impl LedgerState {
     /// time, or an outage, expired ones wait too (rule 8).
     pub(crate) fn live_single_weights(&self, start_ms: u64) -> impl Iterator<Item = usize> + Clone {
         let live = self.head.singles.iter().filter(move |(id, _)| !id.is_expired_at(start_ms));
-        live.map(|(_, single)| single.bundle.bundle.weight())
+        live.map(|(_, single)| single.bundle.weight())
     }
 
     pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {

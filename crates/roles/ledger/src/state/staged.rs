@@ -26,7 +26,7 @@ pub(super) struct Staged {
 
 impl Staged {
     pub(super) fn insert(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
-        let weight = bundle.bundle.weight();
+        let weight = bundle.weight();
         if self.bundles.insert(bundle.id, Kept { bundle, since_ms }).is_none() {
             self.weight += weight;
         }
@@ -34,7 +34,7 @@ impl Staged {
 
     /// Says whether it was there.
     pub(super) fn remove(&mut self, id: &BundleId) -> bool {
-        self.bundles.swap_remove(id).inspect(|it| self.weight -= it.bundle.bundle.weight()).is_some()
+        self.bundles.swap_remove(id).inspect(|it| self.weight -= it.bundle.weight()).is_some()
     }
 
     /// Drops those that have expired, or have been kept for long enough, and returns their ids.
@@ -45,7 +45,7 @@ impl Staged {
             it.since_ms = it.since_ms.min(time_ms);
             let is_kept = time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(believed_ms);
             if !is_kept {
-                self.weight -= it.bundle.bundle.weight();
+                self.weight -= it.bundle.weight();
                 dropped.push(*id);
             }
             is_kept

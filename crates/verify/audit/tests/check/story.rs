@@ -163,7 +163,7 @@ impl Story {
             id,
             sent_ms: time_ms(at_ms),
             flaw: None,
-            signed: SignedBundle { bundle, signatures },
+            signed: SignedBundle::new(bundle, signatures),
         });
         self.see(at_ms, Seen::Attempt(id, answer));
         id
@@ -181,9 +181,9 @@ impl Story {
 
     /// Gives each part its place in the blocks of `slot`.
     pub(crate) fn place(&mut self, id: BundleId, slot: u64, void_until_ms: Option<u64>) {
-        let SignedBundle { bundle, signatures } =
+        let SignedBundle { bundle, signatures, .. } =
             self.sent.iter().find(|sent| sent.id == id).unwrap().signed.clone();
-        let part = CheckedBundle { id, bundle, signatures };
+        let part = CheckedBundle::new(id, bundle, signatures);
         let place =
             |ledger| Place { ledger, slot, part: part.clone(), void_until_ms, is_in_own_section: false };
         self.places.extend(part.bundle.ledgers().into_iter().map(place));

@@ -136,7 +136,7 @@ impl Stranger {
             id: Sent::id_of(&bundle, &self.network),
             sent_ms: now_us() / 1000,
             flaw: is_forged.then_some(Flaw::BadSignature),
-            signed: SignedBundle { bundle, signatures },
+            signed: SignedBundle::new(bundle, signatures),
         };
         self.tally().record.sent(&sent);
         sent

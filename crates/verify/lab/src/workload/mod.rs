@@ -156,7 +156,7 @@ impl Workload {
         let id = order.bundle.id_from(&digest, network).expect("the network has the scenario's ledgers");
         let forged = order.flaw == Some(Flaw::BadSignature);
         let wallet = if forged { cast::forger(self.seed) } else { user(self.seed, order.signer) };
-        (id, SignedBundle { bundle: order.bundle.clone(), signatures: [wallet.sign_digest(&digest)].into() })
+        (id, SignedBundle::new(order.bundle.clone(), [wallet.sign_digest(&digest)].into()))
     }
 
     fn arrivals_per_us(&self, stream: &Stream) -> f64 {

@@ -152,7 +152,7 @@ impl Workload {
     fn sign(&self, bundle: Bundle) -> SignedBundle {
         let digest = eip712::bundle_digest(&bundle);
         let signatures = bundle.signers().iter().map(|&who| self.wallet(who).sign_digest(&digest)).collect();
-        SignedBundle { bundle, signatures }
+        SignedBundle::new(bundle, signatures)
     }
 
     fn spoil(&mut self, bundle: &mut Bundle) -> Option<Flaw> {

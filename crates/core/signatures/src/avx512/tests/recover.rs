@@ -6,56 +6,25 @@ use k256::{
 };
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use secp256k1::{SECP256K1, SecretKey, constants::CURVE_ORDER};
+use secp256k1::constants::CURVE_ORDER;
 
 use crate::{
     Claim, SignatureCode,
-    avx512::{Vectors, scalar::LAMBDA},
+    avx512::Vectors,
+    samples::{any_scalar, awkward_scalar, by_library, claim, crafted, numbers_near_bounds, rounds},
+    scalar::LAMBDA,
 };
-
-/// `WIDE_ROUNDS` multiplies the work of the tests that draw their cases.
-fn rounds() -> usize {
-    std::env::var("WIDE_ROUNDS").map_or(1, |text| text.parse().expect("WIDE_ROUNDS is a number"))
-}
 
 /// Every key that is given must be right. Returns how many claims have a key that was not given.
 fn compare(vectors: Vectors, claims: &[Claim]) -> usize {
     let keys = SignatureCode { vectors: Some(vectors) }.recover_ordinary(claims);
     assert_eq!(keys.len(), claims.len());
     let is_left_out = |(key, claim): &(Option<_>, &Claim)| {
-        let expected = claim.recover();
+        let expected = by_library(claim);
         assert!(key.is_none() || *key == expected, "{claim:x?} among {claims:x?}");
         *key != expected
     };
     keys.into_iter().zip(claims).filter(is_left_out).count()
-}
-
-/// The claim whose key is `of_point R + of_generator G`, where `R` is `nonce G`.
-fn crafted(nonce: Scalar, of_point: Scalar, of_generator: Scalar) -> Claim {
-    let point = SecretKey::from_byte_array(nonce.to_bytes().into()).unwrap().public_key(SECP256K1);
-    let [parity, x @ ..] = point.serialize();
-    let times_r = |factor: Scalar| (factor * Scalar::reduce(U256::from_be_slice(&x))).to_bytes().into();
-    claim(times_r(-of_generator), x, times_r(of_point), parity == 3)
-}
-
-fn any_scalar(random: &mut ChaCha8Rng) -> Scalar {
-    Scalar::reduce(U256::from_be_bytes(random.random()))
-}
-
-/// Small, a power of two, or one digit over and over, where signed digits carry; of either sign.
-fn awkward_scalar(random: &mut ChaCha8Rng) -> Scalar {
-    let byte = *[0x77, 0x7f, 0x80, 0x81, 0x88, 0x99, 0xff].choose(random).unwrap();
-    let size = Scalar::reduce(match random.random_range(0..4) {
-        0 => U256::from(random.random_range(0..18u8)),
-        1 => U256::ONE << random.random_range(0..256),
-        2 => U256::from_be_bytes([byte; 32]) >> (4 * random.random_range(0..64)),
-        _ => U256::from_be_slice(&CURVE_ORDER) >> random.random_range(1..130),
-    });
-    if random.random() { size } else { -size }
-}
-
-fn claim(digest: [u8; 32], r: [u8; 32], s: [u8; 32], is_odd: bool) -> Claim {
-    Claim { digest, signature: bytemuck::cast([r, s]), is_odd }
 }
 
 /// Half of these have no key, because no point lies above their `r`.
@@ -64,25 +33,12 @@ pub(super) fn finds_every_key_of_random_signatures_by_itself(vectors: Vectors) {
     for count in [3, 7, 8, 11, 64].repeat(400 * rounds()) {
         let draw = |_| claim(random.random(), random.random(), random.random(), random.random());
         let claims: Vec<_> = (0..count).map(draw).collect();
-        assert_eq!(vectors.recover_ordinary(&claims), claims.iter().map(Claim::recover).collect::<Vec<_>>());
+        assert_eq!(vectors.recover_ordinary(&claims), claims.iter().map(by_library).collect::<Vec<_>>());
     }
 }
 
 pub(super) fn agrees_on_numbers_at_and_beyond_their_bounds(vectors: Vectors) {
-    let order = U256::from_be_slice(&CURVE_ORDER);
-    let near =
-        |middle: U256| (0..5u8).map(move |step| middle.wrapping_add(&step.into()).wrapping_sub(&2u8.into()));
-    let prime = U256::ZERO.wrapping_sub(&((1u64 << 32) + 977).into());
-    let middles = [
-        U256::ZERO,
-        order,
-        prime,
-        prime.wrapping_sub(&order),
-        order >> 1,
-        U256::ONE << 128,
-        U256::ONE << 255,
-    ];
-    let numbers: Vec<_> = middles.into_iter().flat_map(near).map(|it| it.to_be_bytes()).collect();
+    let numbers = numbers_near_bounds();
     let mut random = ChaCha8Rng::seed_from_u64(2);
     for count in (0..20).cycle().take(2_000 * rounds()) {
         let mut number = || *numbers.choose(&mut random).unwrap();
@@ -146,7 +102,7 @@ pub(super) fn a_claim_without_a_key_leaves_the_other_places_alone(vectors: Vecto
         };
         let claims: Vec<_> = (0..13).map(draw).collect();
         let keys = vectors.recover_ordinary(&claims);
-        assert_eq!(keys, claims.iter().map(Claim::recover).collect::<Vec<_>>());
+        assert_eq!(keys, claims.iter().map(by_library).collect::<Vec<_>>());
         assert!(keys.iter().enumerate().all(|(at, key)| key.is_some() == has_key(at)));
     }
 }

@@ -110,7 +110,7 @@ impl Draft {
             if weight_seen >= most {
                 return false;
             }
-            let weight = bundle.bundle.weight();
+            let weight = bundle.weight();
             weight_seen += weight;
             self.next_turn = turn + 1;
             if !expiries_s.contains(&bundle.id.expiry_s().into()) {
@@ -118,8 +118,7 @@ impl Draft {
                 continue;
             }
             let lane_of = |ledger| self.lane_of(cx, limits, ledger);
-            let places: Option<SmallVec<[u16; 4]>> =
-                bundle.bundle.ledgers().into_iter().map(lane_of).collect();
+            let places: Option<SmallVec<[u16; 4]>> = bundle.ledgers().iter().copied().map(lane_of).collect();
             staging.keep(cx.network, bundle, now_ms, places.is_some());
             if places.is_none() {
                 self.awaited.extend(credited(&bundle.bundle));

@@ -128,6 +128,12 @@ impl Slot {
         }
     }
 
+    /// For how long a new bundle can do without being staged. After a failover it may be just in time for a late link.
+    pub(crate) fn links_in_ms(&self, cx: &Context) -> u64 {
+        let awaits_staging = matches!(self.phase, Phase::Reading(..)) && self.liveness.has_just_met(cx);
+        if cx.slot() > self.slot || awaits_staging { 0 } else { self.until_due_ms(cx) }
+    }
+
     /// The weight in line for the next link.
     pub(crate) fn in_line(&self, cx: &Context) -> usize {
         let in_link = self.growing().map_or(cx.core().linked_weight(), Growing::weight);

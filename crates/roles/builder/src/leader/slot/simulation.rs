@@ -160,7 +160,7 @@ impl Simulation {
             let (Drafted { id, bundle, .. }, step) = (&bundles[at], first_try.ok()?);
             Some(Blocked {
                 id: *id,
-                weight: bundle.bundle.weight(),
+                weight: bundle.weight(),
                 ledger: lanes[usize::from(lane)].copy.ledger,
                 signer: bundle.bundle.steps[usize::from(step) - 1].from,
             })

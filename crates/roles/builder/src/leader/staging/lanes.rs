@@ -8,6 +8,9 @@ use sb_protocol::{BundleId, CheckedBundle, Load};
 /// A ledger checks what it is sent in order, so it gets only this much of a backlog at a time.
 const BACKLOG_WINDOW: WindowSize = WindowSize { queue_ms: 100, least: 1024 };
 
+/// So many bundles are sent without gathering more: a larger batch of signatures is hardly cheaper.
+const AMPLE_BUNDLES: usize = 512;
+
 /// No bundle waits behind those of another lane.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lane {
@@ -48,13 +51,13 @@ impl Lanes {
     }
 
     pub(super) fn push(&mut self, lane: Lane, old_from_ms: u64, bundle: Arc<CheckedBundle>) {
-        self.load.insert(bundle.bundle.weight());
+        self.load.insert(bundle.weight());
         self.lanes[lane as usize].push_back((old_from_ms, bundle));
     }
 
     pub(super) fn retain(&mut self, is_wanted: impl Fn(&BundleId) -> bool) {
         self.lanes.iter_mut().for_each(|lane| lane.retain(|(_, bundle)| is_wanted(&bundle.id)));
-        self.load = self.lanes.iter().flatten().map(|(_, it)| it.bundle.weight()).collect();
+        self.load = self.lanes.iter().flatten().map(|(_, it)| it.weight()).collect();
     }
 
     /// Moves what has grown old to the backlog.
@@ -64,6 +67,12 @@ impl Lanes {
         for lane in [light, bulk] {
             backlog.extend(std::iter::from_fn(|| lane.pop_front_if(|&mut (from_ms, _)| from_ms <= now_ms)));
         }
+    }
+
+    /// Whether those that are queued are few and new, so that it is worth gathering more.
+    pub(super) fn can_wait(&self) -> bool {
+        self.lanes[Lane::Backlog as usize].is_empty()
+            && self.lanes.iter().map(VecDeque::len).sum::<usize>() < AMPLE_BUNDLES
     }
 
     /// Whether the ledger may be sent another call.
@@ -81,7 +90,7 @@ impl Lanes {
                     && (lane != backlog || self.backlog_window.has_room(BACKLOG_WINDOW))
             };
             let Some(lane) = (0..taken.len()).filter(may_give).min_by_key(|&lane| taken[lane]) else { break };
-            let more = self.lanes[lane][0].1.bundle.weight();
+            let more = self.lanes[lane][0].1.weight();
             if weight + more > Request::MAX_BATCH_WEIGHT {
                 break;
             }
