@@ -1,6 +1,6 @@
 """Saves small networks as a release left them, with all that they had answered, for `upgrades.rs` to open.
 
-    python3 scripts/make_specimens.py RELEASED_BINARY OUTPUT_FOLDER
+    python3 scripts/make_specimens.py RELEASED_BINARY OUTPUT_FOLDER [SPECIMEN...]
 
 Each specimen is a `.tar.xz` of `operator/`, `hosts/`, one `machine-N/` for each host, and `told.json`.
 Its keys are drawn here, and protect nothing.
@@ -43,6 +43,7 @@ class Network:
         self.environment = os.environ | {"SUPERBUILDER_OPERATOR": "operator", "SUPERBUILDER_KEY": "buyer.key"}
         self.hosts: dict[int, subprocess.Popen[bytes]] = {}
         self.acknowledged: list[str] = []
+        self.owed: list[str] = []
         self.answers: list[dict[str, Any]] = []
         self.is_selling = threading.Event()
         self.seller = threading.Thread(target=self.sell, daemon=True)
@@ -154,11 +155,12 @@ class Network:
         self.note_history()
         self.stop(signal.SIGTERM)
 
-    def override(self, group: str) -> None:
-        """Overrides `group` on a replica that has missed three seconds, and grows it again."""
+    def override(self, group: str, meanwhile: Callable[[], object] = lambda: None) -> None:
+        """Overrides `group` on a replica that has missed three seconds and what happens `meanwhile`, and grows it again."""
         survivor, *others = sorted(self.replicas(group), key=lambda node: self.gauge(node, "leading"))
         hosts = ",".join(f"h{int(self.nodes()[node]['address'].rsplit('.', 1)[1]) - 1}" for node in others)
         self.signal([survivor], signal.SIGSTOP)
+        meanwhile()
         time.sleep(3)
         self.signal(others, signal.SIGSTOP)
         self.signal([survivor], signal.SIGKILL)
@@ -170,11 +172,12 @@ class Network:
                 time.sleep(1)
                 self.ship()
             growing.result()
-        self.await_health()
+        if not self.owed:
+            self.await_health()
 
     def save(self, path: Path) -> None:
         told = {"subnet": self.subnet, "buyer": self.buyer, "shop": self.shop}
-        history = {"acknowledged": self.acknowledged, "answers": self.answers}
+        history = {"acknowledged": self.acknowledged, "answers": self.answers, "owed": self.owed}
         (self.root / "told.json").write_text(json.dumps(told | history))
         with tarfile.open(path, "w:xz") as archive:
             for entry in sorted(self.root.iterdir()):
@@ -215,6 +218,28 @@ def overridden(network: Network) -> None:
     network.close_shop()
 
 
+def owing(network: Network) -> None:
+    """An override loses what two guests were given, but not their tickets. One is paid again after the last checkpoint."""
+    guests = {name: network.run("key", "new", f"{name}.key").strip() for name in ("guest", "funded")}
+    sale = [f"payments-0 transfer to={network.shop} amount=1", "ticketing-0 buy-ticket asset=gig amount=1 payment=1"]
+
+    def treat_guests() -> None:
+        for name, guest in guests.items():
+            network.run("send", f"payments-0 issue to={guest} amount=1")
+            network.owed.append(json.loads(network.run("send", "--json", "--key", f"{name}.key", *sale))["id"])
+
+    network.is_selling.clear()
+    time.sleep(5)
+    network.override("payments-0", treat_guests)
+    time.sleep(65)
+    checkpoint = network.gauge(network.replicas("payments-0")[0], "checkpoint_index")
+    wait_until("a checkpoint", lambda: network.gauge(network.replicas("payments-0")[0], "checkpoint_index") > checkpoint)
+    network.run("send", f"payments-0 issue to={guests['funded']} amount=1")
+    time.sleep(1)
+    network.note("sb_getReceipt", network.owed.pop())
+    network.close_shop()
+
+
 def unfinished(network: Network) -> None:
     """The builder group has restarted while a ledger was down, and has not heard it since."""
     network.close_shop()
@@ -240,4 +265,6 @@ def make(number: int, story: Callable[[Network], None]) -> None:
 
 if __name__ == "__main__":
     with ThreadPoolExecutor() as makers:
-        list(makers.map(make, range(4), [stopped, killed, overridden, unfinished]))
+        stories = [stopped, killed, overridden, unfinished, owing]
+        chosen = [story for story in stories if story.__name__ in sys.argv[3:]] or stories
+        list(makers.map(make, range(len(chosen)), chosen))

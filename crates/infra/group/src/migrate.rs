@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use sb_protocol::{BundleId, Name, wire};
+use sb_protocol::{Name, wire};
 
 use crate::{Command, RoleState, machine::Head, recovery::given_up::GivenUp};
 
@@ -37,8 +37,6 @@ pub enum Unfinished {
     Override,
     /// A builder group has restarted, and has not heard from this `ledger` since.
     Restart { ledger: Name },
-    /// An override has lost the ledger's part of the bundle `id`, and that part has failed at each try since.
-    LostPart { id: BundleId },
 }
 
 impl fmt::Display for Unfinished {
@@ -46,15 +44,11 @@ impl fmt::Display for Unfinished {
         let (what, until) = match self {
             Self::Override => (
                 "an override that had not ended by its last checkpoint".into(),
-                "wait until `status` shows no trouble (if `retentionS` is set, also until 10 minutes after the override)",
+                "wait until `status` shows no trouble but lost parts that cannot land yet (if `retentionS` is set, also until 10 minutes after the override)",
             ),
             Self::Restart { ledger } => (
                 format!("a restart since which its builder group has not heard from {ledger}"),
-                "give every host the newest network file, wait until `status` shows no trouble",
-            ),
-            Self::LostPart { id } => (
-                format!("a lost part of the bundle {id} that has not landed again"),
-                "send what that part lacks, such as its payer's funds, wait until `status` shows no trouble",
+                "give every host the newest network file, wait until `status` shows no trouble with that group",
             ),
         };
         write!(

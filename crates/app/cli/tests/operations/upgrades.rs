@@ -4,7 +4,7 @@ use std::{fs, process::Command};
 
 use jsonrpsee::{core::client::ClientT, ws_client::WsClientBuilder};
 use sb_client::api;
-use sb_protocol::{Address, BundleId, Name, Status};
+use sb_protocol::{Address, BundleId, Name, PartStatus, Status, Wallet};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -21,6 +21,9 @@ struct Told {
     acknowledged: Vec<BundleId>,
     /// Final statuses, receipts and blocks.
     answers: Vec<Answer>,
+    /// The bundles whose payments an override has lost, and that have failed since.
+    #[serde(default)]
+    owed: Vec<BundleId>,
 }
 
 #[derive(Deserialize)]
@@ -46,14 +49,17 @@ fn unpack(specimen: &str) -> (Fleet, Told) {
 }
 
 impl Told {
-    async fn still_stands(&self, fleet: &Fleet) {
+    async fn answers_stand(&self, fleet: &Fleet) {
         let url = fleet.file().gateway_urls()[0].replace("http", "ws");
         let socket = WsClientBuilder::new().build(url).await.unwrap();
         for Answer { method, params, result } in &self.answers {
             let ask = async || socket.request::<Value, _>(method, params.clone()).await.ok();
             assert_eq!(&eventually(method, ask).await, result, "{method} {params:?}");
         }
+    }
 
+    async fn still_stands(&self, fleet: &Fleet) {
+        self.answers_stand(fleet).await;
         let (client, mut sold) = (fleet.client(), 0);
         for &id in &self.acknowledged {
             let status = client.wait(id).await.unwrap().status;
@@ -68,22 +74,19 @@ impl Told {
 
     async fn sell_one_more(&mut self, fleet: &Fleet) {
         let payment = format!("payments-0 transfer to={} amount=1", self.shop);
-        let mut send = tokio::process::Command::new(&fleet.binary);
-        send.args([
-            "send",
-            "--json",
-            "--key",
-            "buyer.key",
-            "--gateway",
-            &fleet.file().gateway_urls().join(","),
-        ]);
-        send.args([&payment, "ticketing-0 buy-ticket asset=gig amount=1 payment=1"])
-            .current_dir(fleet.path(""));
-        let output = send.output().await.unwrap();
-        assert!(output.status.success(), "{output:?}");
-        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-        self.acknowledged.push(BundleId::deserialize(&report["id"]).unwrap());
+        self.acknowledged
+            .push(send(fleet, &[&payment, "ticketing-0 buy-ticket asset=gig amount=1 payment=1"]).await);
     }
+}
+
+/// Sends `steps` as the buyer, who is also the issuer.
+async fn send(fleet: &Fleet, steps: &[&str]) -> BundleId {
+    let mut send = tokio::process::Command::new(&fleet.binary);
+    send.args(["send", "--json", "--key", "buyer.key", "--gateway", &fleet.file().gateway_urls().join(",")]);
+    let output = send.args(steps).current_dir(fleet.path("")).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    BundleId::deserialize(&report["id"]).unwrap()
 }
 
 /// Upgrades the specimen as `CHANGELOG.md` says. Then each group loses every disk, to show that the archives have it all.
@@ -132,6 +135,31 @@ async fn format_8_that_was_killed_with_a_link_open_opens_whole() {
 #[tokio::test]
 async fn format_8_that_was_once_overridden_opens_whole() {
     opens_whole_and_gets_archives("overridden").await;
+}
+
+/// Another owed part has landed after a replica's last checkpoint, so the blocks stand only if that is replayed.
+#[tokio::test]
+async fn format_8_that_owes_a_lost_part_opens_whole_and_shows_it_until_it_lands() {
+    let (mut fleet, told) = unpack("owing");
+    (0..HOSTS).for_each(|host| fleet.boot(host, ""));
+    fleet.leader(PAYMENTS).await;
+    told.answers_stand(&fleet).await;
+    let (id, client) = (told.owed[0], fleet.client());
+    let part = || client.call(api::GetPart { ledger: PAYMENTS, id });
+    let alarm = fleet.run("status").await.unwrap_err();
+    assert!(alarm.contains(&format!(
+        "1 of the parts that an override lost cannot land yet, and the first is of {id}"
+    )));
+    assert!(part().await.unwrap_err().to_string().contains("doubt"));
+
+    let secret = const_hex::decode_to_array(fs::read_to_string(fleet.path("guest.key")).unwrap().trim());
+    let guest = Wallet::from_secret(secret.unwrap()).unwrap().address();
+    send(&fleet, &[&format!("payments-0 issue to={guest} amount=1")]).await;
+    assert!(matches!(part().await.unwrap(), PartStatus::Included { .. }));
+    let receipt = client.call(api::GetReceipt { id }).await.unwrap();
+    assert_eq!(receipt.verify(&fleet.file().network), Ok(id));
+    fleet.change("add-archives").await;
+    fleet.all_is_well().await;
 }
 
 #[tokio::test]

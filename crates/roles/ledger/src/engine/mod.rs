@@ -37,6 +37,12 @@ pub trait Engine: Send {
     /// Every held part is sealed, and a single lands only if it succeeds whichever way those go.
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing>;
 
+    /// Only for a ledger from format 8, just before or after its cut: whether a part that it owes succeeds as a single
+    /// would. If so, and it `may_land`, it does. No other engine is ever asked.
+    fn retry_owed(&mut self, _store: &mut Store, _part: &CheckedBundle, _may_land: bool) -> bool {
+        false
+    }
+
     /// Begins a batch of `link`. That is the link of the batch before, or one that the block does not have yet.
     fn begin_batch(&mut self, link: LinkAt);
 

@@ -182,9 +182,10 @@ impl Leader for LedgerLeader {
     fn trouble(&self, chain: &LedgerState) -> Option<String> {
         let Usage { bytes, cap_bytes, .. } = chain.usage();
         let percent = bytes * 100 / cap_bytes.max(1);
-        (percent >= STATE_ALARM_PERCENT).then(|| {
+        let near_cap = (percent >= STATE_ALARM_PERCENT).then(|| {
             format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
-        })
+        });
+        near_cap.into_iter().chain(chain.owed_trouble()).reduce(|one, other| format!("{one}; {other}"))
     }
 }
 

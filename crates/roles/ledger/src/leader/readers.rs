@@ -57,7 +57,7 @@ fn is_in_doubt(cx: &Context, request: &Request) -> bool {
         Request::Look { keys, patient } => {
             *patient && chain.keys_held() > 0 && !chain.views(keys).iter().all(View::is_certain)
         }
-        Request::Part(id) => chain.is_open(id) && !Bug::AbsentForOpenPart.is_planted(),
+        Request::Part(id) => chain.is_open(id) && !Bug::AbsentForOpenPart.is_planted() || chain.owes(id),
         Request::PartProof(id) => match cx.statuses().in_memory(id) {
             Some(Status::Applied { at }) if id.single_on().is_some() => chain.is_unsealed(at),
             Some(Status::Applied { at }) => chain.is_unfinished(at),

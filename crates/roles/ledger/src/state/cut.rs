@@ -5,7 +5,7 @@ use std::mem;
 use sb_group::Change;
 use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, sabotage::Bug};
 
-use super::{LedgerState, MAX_OWN_WEIGHT, Unsealed};
+use super::{LedgerState, MAX_OWN_WEIGHT, Unsealed, owed::Filled};
 use crate::engine::{Cut, Landing, Single};
 
 /// What [`LedgerCommand::Cut`](super::LedgerCommand::Cut) says.
@@ -29,11 +29,13 @@ impl LedgerState {
             }
         }
         let start_ms = slot * self.slot_ms;
+        let mut filled = Filled { height, max_singles, count: 0, weight: 0 };
+        let owed_first = self.retry_owed(change, &mut filled);
         let singles = mem::take(&mut self.head.singles);
 
         // For each single, what becomes of it unless the engine runs it.
         let mut not_run = Vec::with_capacity(singles.len());
-        let (mut due, mut weight) = (Vec::with_capacity(singles.len()), 0);
+        let (mut due, mut weight) = (Vec::with_capacity(singles.len()), filled.weight);
         for (id, single) in &singles {
             not_run.push(if change.is_too_late(id, start_ms) {
                 // One that has expired only by a step of the time waits, since the step may be taken back.
@@ -52,14 +54,14 @@ impl LedgerState {
                 Some(Landing::Waits)
             });
         }
-        let block = Cut { height, start_ms, max_landed: max_singles as usize };
+        let block = Cut { height, start_ms, max_landed: (max_singles as usize).saturating_sub(filled.count) };
         let mut landings = self.engine.cut(change.store, &due, block).into_iter();
 
-        let (mut landed, mut own, mut held) = (Vec::with_capacity(due.len()), GrowingRoot::default(), 0);
+        let (mut landed, mut held) = (Vec::with_capacity(owed_first.len() + due.len()), 0);
+        landed.extend(owed_first.iter().map(|part| &**part));
         for ((&id, single), landing) in singles.iter().zip(not_run) {
             match landing.or_else(|| landings.next()).expect("the engine answers for each single") {
                 Landing::Landed => {
-                    own.push(&id.0);
                     landed.push(&*single.bundle);
                     change.finish(id, Status::Applied { at: height });
                 }
@@ -70,6 +72,12 @@ impl LedgerState {
                 Landing::Waits => drop(self.head.singles.insert(id, single.clone())),
             }
         }
+        filled = Filled { count: landed.len(), weight, ..filled };
+        let owed_last = if singles.is_empty() { Vec::new() } else { self.retry_owed(change, &mut filled) };
+        landed.extend(owed_last.iter().map(|part| &**part));
+
+        let mut own = GrowingRoot::default();
+        landed.iter().for_each(|bundle| own.push(&bundle.id.0));
         self.recent.note_cut(height, landed.len());
         self.history.put_own(change.store, height, &landed);
         let (own, parent) = (own.root(), self.tip().map(|tip| tip.hash).unwrap_or_default());

@@ -272,7 +272,9 @@ impl BatchRun<'_, '_> {
         let is_new = self.change.is_new(id) || Bug::LinkOpenBundle.is_planted();
         self.chain
             .staged(group, id)
-            .filter(|_| is_new && !id.is_expired_at(slot * self.chain.slot_ms))
+            .filter(|_| {
+                is_new && !self.chain.head.owed.keeps_out(id) && !id.is_expired_at(slot * self.chain.slot_ms)
+            })
             .cloned()
     }
 

@@ -20,7 +20,7 @@ use sb_store::{RecordLog, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, CastVote, Evidence, Head, IndexMap, LedgerCommand, LedgerState, MAX_LINKED_WEIGHT, Miss,
+    Batch, CastVote, Evidence, Head, IndexMap, LedgerCommand, LedgerState, MAX_LINKED_WEIGHT, Miss, Owed,
     SealedPart, Section, Staged, Unsealed, Waiting, history,
 };
 use crate::engine::built_in::{self, HeldLink, HeldPart};
@@ -46,8 +46,7 @@ struct Head8 {
     /// The epoch and the slot.
     overridden: Option<(u64, u64)>,
     recovery: Option<Recovery8>,
-    owed: IndexMap<BundleId, Arc<CheckedBundle>>,
-    _is_owed_due: bool,
+    owed: Owed,
     restored: BTreeMap<Name, (u64, GroupSignature)>,
     _retired: BTreeMap<Name, Retired8>,
 }
@@ -177,18 +176,19 @@ pub(super) fn head(bytes: &[u8]) -> Result<(Head, Bytes), wire::Undecodable> {
         settled: old.settled,
         effects: old.effects,
         last_restored,
+        owed: old.owed,
         replay: Some(replay),
     };
     Ok((head, wire::encode(&built_in::Head::of_sealed(held)).into()))
 }
 
-/// Refuses a ledger whose checkpoint does not have all that its last override had lost.
+/// Refuses a ledger whose checkpoint is from before its last override had ended.
 pub(super) fn check(stored: &Format8<LedgerCommand>) -> Result<(), Unfinished> {
-    let Ok(Head8 { overridden, recovery, owed, .. }) = wire::decode(stored.head) else { return Ok(()) };
+    let Ok(Head8 { overridden, recovery, .. }) = wire::decode(stored.head) else { return Ok(()) };
     if overridden.map_or(0, |(epoch, _)| epoch) < stored.epoch || recovery.is_some() {
         return Err(Unfinished::Override);
     }
-    owed.first().map_or(Ok(()), |(&id, _)| Err(Unfinished::LostPart { id }))
+    Ok(())
 }
 
 /// Format 8 wrote to the store the id of each staged bundle that it dropped.

@@ -6,6 +6,7 @@ mod format;
 mod history;
 mod hold;
 mod migrate;
+mod owed;
 mod recent;
 mod seal;
 mod settle;
@@ -36,6 +37,7 @@ use self::{
     history::History,
     hold::Unsealed,
     migrate::{Replay, Restored},
+    owed::Owed,
     recent::Recent,
     staged::Staged,
 };
@@ -155,6 +157,7 @@ struct Head {
     effects: Hash,
     /// The key of each builder group's last record in [`Restored`].
     last_restored: BTreeMap<Name, u64>,
+    owed: Owed,
     /// Present while the log is of format 8.
     replay: Option<Replay>,
 }

@@ -128,5 +128,5 @@ fn an_override_is_refused_unless_it_had_ended_by_the_checkpoint() {
     assert_eq!(ledger(&before, 0), Ok(()));
     assert_eq!(ledger(&before, 1), refusal);
     assert_eq!(ledger(&heads.ledger_during, 1), refusal);
-    assert!(ledger(&heads.ledger_with_lost_part, 1).unwrap_err().contains("a lost part of the bundle"));
+    assert_eq!(ledger(&heads.ledger_with_lost_part, 1), Ok(()));
 }

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use sb_execution::{
     Effect, Effects, Fates, Halt, Key, Keys, State, Trial, Verdict, run_single_on_keys, size::Room,
 };
-use sb_protocol::{Bundle, Decision, Failure, Reason, sabotage::Bug};
+use sb_protocol::{Bundle, CheckedBundle, Decision, Failure, Reason, sabotage::Bug};
 use sb_store::Store;
 
 use super::{HeldLink, RulesEngine, WARM_BATCH};
 use crate::engine::{Landing, Single};
 
 /// What lasts from one single of a cut to the next.
-struct Cutting {
+pub(super) struct Cutting {
     room: Room,
     fates: OnceCell<Fates>,
     /// These have steps of their own, so that the search for a failure's reason keeps no single from landing.
@@ -23,18 +23,38 @@ struct Cutting {
 }
 
 impl RulesEngine {
+    fn take_cutting(&mut self) -> Cutting {
+        self.cutting.take().unwrap_or_else(|| Cutting {
+            room: Room::for_singles(&self.state),
+            fates: OnceCell::new(),
+            fates_for_reasons: OnceCell::new(),
+            overwritten: BTreeMap::new(),
+        })
+    }
+
+    pub(super) fn end_cutting(&mut self) {
+        if let Some(cutting) = self.cutting.take().filter(|it| !it.overwritten.is_empty()) {
+            self.supersede(&cutting.overwritten);
+        }
+    }
+
+    pub(super) fn run_owed(&mut self, store: &mut Store, part: &CheckedBundle, may_land: bool) -> bool {
+        let (mut cutting, prepared) = (self.take_cutting(), self.prepare([part].into_iter()));
+        let verdict = prepared.parts().next().and_then(|keys| self.judge(&part.bundle, keys, &mut cutting));
+        if may_land && let Some(Verdict::Yes(effects)) = &verdict {
+            self.apply(store, &mut cutting, effects);
+        }
+        self.cutting = Some(cutting);
+        matches!(verdict, Some(Verdict::Yes(_)))
+    }
+
     pub(super) fn run_singles(
         &mut self,
         store: &mut Store,
         singles: &[Single],
         max_landed: usize,
     ) -> Vec<Landing> {
-        let mut cutting = Cutting {
-            room: Room::for_singles(&self.state),
-            fates: OnceCell::new(),
-            fates_for_reasons: OnceCell::new(),
-            overwritten: BTreeMap::new(),
-        };
+        let mut cutting = self.take_cutting();
         let (mut landings, mut landed) = (Vec::with_capacity(singles.len()), 0);
         'block: for batch in singles.chunks(WARM_BATCH) {
             let prepared = self.prepare(batch.iter().map(|single| single.bundle));
@@ -48,9 +68,7 @@ impl RulesEngine {
             }
         }
         landings.resize(singles.len(), Landing::Waits);
-        if !cutting.overwritten.is_empty() {
-            self.supersede(&cutting.overwritten);
-        }
+        self.cutting = Some(cutting);
         landings
     }
 

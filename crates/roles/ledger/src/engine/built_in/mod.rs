@@ -110,6 +110,8 @@ struct RulesEngine {
     state: HeldState,
     /// Those of the sealed parts alone, while a block is taking batches. There are usually none.
     sealed_holds: Option<Holds>,
+    /// Present from a cut until its command ends.
+    cutting: Option<cut::Cutting>,
     /// Of the first parts of the last unsealed link. The others are added only if a part needs to borrow.
     credits: Credits,
     /// How many parts that link had when this batch began, and the room then.
@@ -127,7 +129,7 @@ impl RulesEngine {
             credits.add(&part.effects);
         }
         let state = HeldState { values, holds };
-        Self { ledger, rules, head, state, sealed_holds, credits, before_batch: None }
+        Self { ledger, rules, head, state, sealed_holds, credits, cutting: None, before_batch: None }
     }
 
     /// Finds the keys of the parts of `bundles`, and fetches their values.
@@ -162,6 +164,10 @@ impl Engine for RulesEngine {
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
         assert!(self.head.room.is_none(), "singles never meet an unsealed hold");
         self.run_singles(store, singles, block.max_landed)
+    }
+
+    fn retry_owed(&mut self, store: &mut Store, part: &CheckedBundle, may_land: bool) -> bool {
+        self.run_owed(store, part, may_land)
     }
 
     fn begin_batch(&mut self, link: LinkAt) {
@@ -201,6 +207,7 @@ impl Engine for RulesEngine {
     }
 
     fn flush(&mut self, _: &mut Store, effects: &mut Hash) {
+        self.end_cutting();
         self.state.values.fold_writes(effects);
     }
 
