@@ -156,8 +156,8 @@ impl<S: Source> Copy<'_, S> {
     }
 }
 
-/// Frames that two of `sources` agree on, unless there is only one. No group signs its frames, and a liar can
-/// make up their checksums.
+/// Frames that two of `sources` agree on, unless there is only one. A liar can make up their checksums, and
+/// a restore would then refuse the backup.
 fn confirmed<S: Source>(group: Name, range: FrameRange, sources: &[&S]) -> Result<Bytes, Unrestorable> {
     let (mut sources, mut failure) = (sources.to_vec(), Unrestorable::NoLog(group));
     sources.sort_by_cached_key(|source| source.is_slow());

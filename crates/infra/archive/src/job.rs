@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use sb_host::{Done, Host, Lane};
 use sb_protocol::{Name, NodeId};
-use sb_replica::RangeHashes;
+use sb_replica::{Accepted, RangeHashes};
 use sb_store::FrameRange;
 
 use crate::{
@@ -35,16 +35,16 @@ pub(crate) enum News {
     Served { to: NodeId, message: Bytes, spans: Vec<Span>, frames: Option<FrameRange> },
     /// A checkpoint's head has been read to be offered, unless its file is damaged.
     Loaded { file: CheckpointFile, head: Option<Bytes> },
-    /// Frames of a checkpoint that is being fetched are durable. The answers left these out.
-    Fetched(Vec<FrameRange>),
+    /// Frames of a checkpoint that is being fetched are durable.
+    Fetched(Accepted),
     /// The group has signed that checkpoint, and its manifest is durable too.
     Installed(RangeHashes),
     /// It is not installed, since these frames are damaged or else since the signature is false.
     Rejected(Option<FrameRange>),
     /// These frames were found damaged.
     Scrubbed(Vec<FrameRange>),
-    /// Frames that replace damaged ones are durable. The answers left these out.
-    Repaired(Vec<FrameRange>),
+    /// Frames that replace damaged ones are durable.
+    Repaired(Accepted),
     /// These checkpoints have intact frames that are not the ones that their group has signed.
     Falsified(Vec<CheckpointFile>),
 }

@@ -75,7 +75,7 @@ mod samples;
 mod status;
 mod wal;
 
-pub use applier::{Checkpoint, Download, HeadDownload, RangeHashes, Transfer};
+pub use applier::{Accepted, Arrived, Checkpoint, Download, HeadDownload, RangeHashes, Transfer};
 pub use archival::Generation;
 pub use config::ReplicaConfig;
 pub use fingerprint::Fingerprint;

@@ -141,6 +141,22 @@ impl FrameRange {
         frames.len() == self.bytes() && self.damage_in(frames).is_empty()
     }
 
+    /// 0 for frames of a structure, 1 for those of their hashes, and so on. Each level is judged by the next.
+    pub fn level(self) -> u8 {
+        self.stream.level()
+    }
+
+    /// The bytes of the first frames that `one` and `other` have alike.
+    pub fn common_bytes(self, one: &[u8], other: &[u8]) -> usize {
+        let pairs = one.chunks_exact(self.frame_bytes()).zip(other.chunks_exact(self.frame_bytes()));
+        pairs.take_while(|(one, other)| one == other).count() * self.frame_bytes()
+    }
+
+    /// Its `frames`, less their checksums.
+    pub(crate) fn payloads(self, frames: &[u8]) -> impl Iterator<Item = &[u8]> {
+        frames.chunks_exact(self.frame_bytes()).map(|frame| &frame[..frame.len() - CHECKSUM_BYTES])
+    }
+
     /// The part of it that is among `frames` of a store with this `layout`.
     pub(crate) fn within(self, layout: Layout, frames: Range<u64>) -> Option<Self> {
         let (first, end) = (self.first.max(frames.start), self.end.min(frames.end));

@@ -57,13 +57,14 @@ impl Gap {
         disk.sync_directory()
     }
 
-    /// The ranges of the history of `manifest` that are in the gap.
+    /// The ranges of the history of `manifest` that are in the gap. Hashes come before the frames that they judge.
     pub fn ranges(&self, manifest: &Manifest) -> impl Iterator<Item = FrameRange> + use<> {
         let pieces = |stream| {
             let frames = manifest.frames(stream);
             manifest.layout.pieces(stream, frames.start.max(self.first_frame(stream))..frames.end)
         };
-        let history = manifest.stream_ids().filter(|stream| manifest.streams[stream.index()].is_history);
+        let history =
+            manifest.stream_ids().rev().filter(|stream| manifest.streams[stream.index()].is_history);
         history.map(pieces).collect::<Vec<_>>().into_iter().flatten()
     }
 

@@ -1,12 +1,13 @@
 //! A replica's durable state.
 //!
-//! A state machine keeps its state in three kinds of structure:
+//! A state machine keeps its state in four kinds of structure:
 //!
 //! | | in memory | on disk |
 //! | --- | --- | --- |
 //! | [`Table`]: live state, such as balances | all of it | a journal, whose start is dropped as entries are copied forward |
 //! | [`RecordLog`]: history, such as blocks | a sparse index | records by key |
 //! | [`IdIndex`]: what became of each id | ids that have not expired | their journal, and expired ids, sorted |
+//! | [`Series`]: four bytes for each number | nothing | the values, in order |
 //!
 //! # Streams
 //!
@@ -29,7 +30,8 @@
 //!
 //! # Fetching
 //!
-//! A replica that is empty, behind or damaged mends itself in one way, described in [`fetch`].
+//! A replica that is empty, behind or damaged mends itself in one way, described in [`fetch`]. A manifest has
+//! the root of a hash tree over its frames, so it can [judge](Manifest::judge) those from a source that may lie.
 //!
 //! # Files
 //!
@@ -46,12 +48,14 @@ mod error;
 pub mod fetch;
 mod frame;
 mod gap;
+mod hashes;
 mod id_index;
 mod laps;
 mod manifest;
 mod map;
 mod record_log;
 mod run;
+mod series;
 mod store;
 mod stream;
 mod table;
@@ -61,9 +65,11 @@ mod writer;
 pub use error::StoreError;
 pub use frame::{FrameRange, Layout};
 pub use gap::Gap;
+pub use hashes::Verdict;
 pub use id_index::{Id, IdIndex, IdIndexReader, PackedStatus};
 pub use manifest::Manifest;
 pub use record_log::{Found, RecordLog, RecordLogReader};
+pub use series::Series;
 pub use store::{Store, StoreConfig};
 pub use stream::StreamId;
 pub use table::{Key, Table};

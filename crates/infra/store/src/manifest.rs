@@ -8,6 +8,7 @@ use sb_host::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::MAX_STREAM_BYTES;
+use crate::stream::{overlap, read_frames};
 use crate::{FrameRange, Layout, StoreError, StreamId};
 
 /// Covers the manifest, the frames, and what each structure puts in its streams.
@@ -111,8 +112,25 @@ impl Manifest {
     }
 
     /// Its streams.
-    pub fn stream_ids(&self) -> impl Iterator<Item = StreamId> + use<> {
-        StreamId::all().take(self.streams.len())
+    pub fn stream_ids(&self) -> impl DoubleEndedIterator<Item = StreamId> + use<> {
+        (0..self.streams.len()).map(|id| StreamId(id as u8))
+    }
+
+    /// The bytes at `offsets` of a stream, if it has them all. `frames` gives all those of a range.
+    pub(crate) fn read_stream<F: AsRef<[u8]>, E>(
+        &self,
+        stream: StreamId,
+        offsets: Range<u64>,
+        frames: impl FnMut(FrameRange) -> Result<F, E>,
+    ) -> Result<Option<Vec<u8>>, E> {
+        let summary = self.streams.get(stream.index());
+        let Some(summary) = summary.filter(|it| it.start <= offsets.start && offsets.end <= it.end) else {
+            return Ok(None);
+        };
+        let (tail_start, mut bytes) = (summary.end - summary.tail.len() as u64, Vec::new());
+        read_frames(self.layout, stream, offsets.start..offsets.end.min(tail_start), &mut bytes, frames)?;
+        bytes.extend_from_slice(overlap(tail_start, &summary.tail, &offsets));
+        Ok(Some(bytes))
     }
 
     /// Makes this the disk's checkpoint. Its frames must have been synced.

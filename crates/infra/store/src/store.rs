@@ -1,6 +1,8 @@
 //! The streams of one replica, as its own thread sees them.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,6 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frame::Segment;
+use crate::hashes::{Hashes, STREAMS_PER_LEVEL};
+use crate::manifest::StreamSummary;
 use crate::stream::{Stream, StreamReader};
 use crate::writer::Writer;
 use crate::{FrameRange, Layout, Manifest, StoreError, StoreJob, StreamId, Written, gap};
@@ -46,6 +50,10 @@ pub struct Store {
     config: StoreConfig,
     /// By id, up to the highest ever used.
     streams: Vec<Stream>,
+    /// See [`Hashes::first_frames`].
+    first_hashed: Option<Arc<[u64]>>,
+    /// The frames of hashes that the disk's checkpoint names.
+    hash_frames: BTreeMap<StreamId, Range<u64>>,
     writer: Arc<Writer>,
     unfinished_jobs: usize,
 }
@@ -54,7 +62,7 @@ impl Store {
     /// An empty store, in place of any that the disk held. Blocks.
     pub fn create(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
         Self::erase(&*disk)?;
-        Ok(Self::new(disk, config, Vec::new()))
+        Ok(Self::new(disk, config, Vec::new(), Hashes::new(config.layout)))
     }
 
     /// The store as it was at `manifest`, which must be the disk's own. Blocks.
@@ -63,9 +71,12 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig, manifest: &Manifest) -> Result<Self, StoreError> {
         cut_back(&*disk, manifest)?;
         let layout = manifest.layout;
-        let summaries = manifest.stream_ids().zip(&manifest.streams);
+        let owned = &manifest.streams[..manifest.streams.len().min(STREAMS_PER_LEVEL.into())];
+        let used = owned.iter().rposition(|it| *it != StreamSummary::default()).map_or(0, |last| last + 1);
+        let summaries = manifest.stream_ids().zip(&owned[..used]);
         let streams = summaries.map(|(id, summary)| Stream::open(id, layout, summary)).collect();
-        Ok(Self::new(disk, StoreConfig { layout, ..config }, streams))
+        let store = Self::new(disk, StoreConfig { layout, ..config }, streams, Hashes::open(manifest));
+        Ok(Self { hash_frames: hash_frames(manifest), ..store })
     }
 
     /// Whether `disk` holds frames. Blocks.
@@ -81,6 +92,14 @@ impl Store {
         disk.remove(gap::FILE)?;
         Segment::list(disk)?.iter().try_for_each(|segment| disk.remove(&segment.file))?;
         disk.sync_directory()
+    }
+
+    /// Gives a hash to each frame that is completed from now on. Every replica must call it at the same point of its log.
+    pub fn begin_hashing(&mut self) {
+        // A checkpoint says that hashing has begun only beside a stream.
+        self.stream(StreamId(0));
+        let frames = self.streams.iter().map(|stream| self.config.layout.frame_at(stream.end()));
+        self.first_hashed.get_or_insert_with(|| frames.collect());
     }
 
     /// A job that writes what was appended, if that is enough and no other job is unfinished.
@@ -105,6 +124,7 @@ impl Store {
     pub fn finish(&mut self, written: &Written) {
         if written.is_by(&self.writer) {
             self.unfinished_jobs -= 1;
+            written.manifest().into_iter().for_each(|manifest| self.hash_frames = hash_frames(manifest));
             self.streams.iter_mut().zip(&written.frames).for_each(|(stream, frames)| stream.release(*frames));
         }
     }
@@ -127,7 +147,8 @@ impl Store {
     /// The part of `range` that should be on this disk, and so is worth repairing. The rest has
     /// been pruned, or is yet to be written.
     pub fn needs(&self, range: FrameRange) -> Option<FrameRange> {
-        range.within(self.config.layout, self.streams.get(range.stream.index())?.frames_on_disk())
+        let owned = self.streams.get(range.stream.index()).map(Stream::frames_on_disk);
+        range.within(self.config.layout, owned.or_else(|| self.hash_frames.get(&range.stream).cloned())?)
     }
 
     pub(crate) fn layout(&self) -> Layout {
@@ -137,6 +158,7 @@ impl Store {
     #[inline]
     pub(crate) fn stream(&mut self, id: StreamId) -> &mut Stream {
         while self.streams.len() <= id.index() {
+            assert_eq!(id.level(), 0, "the higher streams are for hashes");
             self.streams.push(Stream::new(StreamId(self.streams.len() as u8), self.config.layout));
         }
         &mut self.streams[id.index()]
@@ -155,12 +177,14 @@ impl Store {
     }
 
     pub(crate) fn recall<T: DeserializeOwned + Default>(&self, id: StreamId) -> Result<T, StoreError> {
-        match self.streams.get(id.index()).filter(|stream| !stream.note.is_empty()) {
-            Some(stream) => {
-                postcard::from_bytes(&stream.note).map_err(|_| StoreError::Malformed("bookkeeping"))
-            }
-            None => Ok(T::default()),
+        match self.note(id) {
+            [] => Ok(T::default()),
+            note => postcard::from_bytes(note).map_err(|_| StoreError::Malformed("bookkeeping")),
         }
+    }
+
+    pub(crate) fn note(&self, id: StreamId) -> &[u8] {
+        self.streams.get(id.index()).map_or(&[], |stream| &stream.note)
     }
 
     /// Writes on the calling thread. A failure is reported by the next job, as the writer stays failed.
@@ -172,17 +196,27 @@ impl Store {
         }
     }
 
-    fn new(disk: Arc<dyn Disk>, config: StoreConfig, streams: Vec<Stream>) -> Self {
-        let durable_frames = streams.iter().map(|stream| stream.frames_on_disk().end);
-        let writer = Arc::new(Writer::new(Arc::clone(&disk), config, durable_frames));
-        Self { disk, config, streams, writer, unfinished_jobs: 0 }
+    fn new(disk: Arc<dyn Disk>, config: StoreConfig, streams: Vec<Stream>, hashes: Hashes) -> Self {
+        let (first_hashed, hash_frames) = (hashes.first_frames.clone(), BTreeMap::new());
+        let writer = Arc::new(Writer::new(Arc::clone(&disk), config, &streams, hashes));
+        Self { disk, config, streams, first_hashed, hash_frames, writer, unfinished_jobs: 0 }
     }
 
     fn job(&mut self, manifest: Option<Manifest>) -> StoreJob {
         self.unfinished_jobs += 1;
         let streams = self.streams.iter().map(|stream| stream.reader(&self.disk)).collect();
-        StoreJob { writer: Arc::clone(&self.writer), streams, manifest }
+        StoreJob {
+            writer: Arc::clone(&self.writer),
+            streams,
+            first_hashed: self.first_hashed.clone(),
+            manifest,
+        }
     }
+}
+
+fn hash_frames(manifest: &Manifest) -> BTreeMap<StreamId, Range<u64>> {
+    let frames = manifest.stream_ids().filter(|id| id.level() > 0).map(|id| (id, manifest.frames(id)));
+    frames.filter(|(_, frames)| !frames.is_empty()).collect()
 }
 
 /// Discards the frames after the checkpoint, which may be torn.

@@ -10,7 +10,7 @@ use sb_host::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::StreamSummary;
-use crate::{Layout, StoreError};
+use crate::{FrameRange, Layout, StoreError};
 
 /// Small appends are gathered into chunks of this many frames. A new reader copies at most one.
 const CHUNK_FRAMES: u64 = 4;
@@ -18,7 +18,7 @@ const CHUNK_FRAMES: u64 = 4;
 /// How much a scan reads at a time.
 const SCAN_BYTES: u64 = 256 << 10;
 
-/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given.
+/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given, all below 64.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u8);
 
@@ -86,6 +86,10 @@ impl Stream {
             note: summary.note.clone(),
             is_history: summary.is_history,
         }
+    }
+
+    pub(crate) fn start(&self) -> u64 {
+        self.start
     }
 
     pub(crate) fn end(&self) -> u64 {
@@ -268,31 +272,36 @@ impl StreamReader {
             return Err(StoreError::Malformed("index"));
         }
         let memory_start = self.chunks.front().unwrap_or(&self.newest).offset;
-        self.read_disk(offsets.start..offsets.end.min(memory_start), bytes)?;
+        let on_disk = offsets.start..offsets.end.min(memory_start);
+        read_frames(self.layout, self.id, on_disk, bytes, |range| range.read_intact(&*self.disk))?;
         self.read_memory(offsets, bytes);
-        Ok(())
-    }
-
-    fn read_disk(&self, offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
-        if offsets.is_empty() {
-            return Ok(());
-        }
-        let payload_bytes = self.layout.payload_bytes();
-        let numbers = self.layout.frame_at(offsets.start)..self.layout.frame_at(offsets.end - 1) + 1;
-        for range in self.layout.pieces(self.id, numbers) {
-            let frames = range.read_intact(&*self.disk)?;
-            bytes.reserve(frames.len());
-            for (number, frame) in (range.first..).zip(frames.chunks_exact(range.frame_bytes())) {
-                let payload = &frame[..payload_bytes as usize];
-                bytes.extend_from_slice(overlap(number * payload_bytes, payload, &offsets));
-            }
-        }
         Ok(())
     }
 }
 
+/// Adds the bytes at `offsets` of the stream `id` to `bytes`. `read` gives all the frames of a range.
+pub(crate) fn read_frames<F: AsRef<[u8]>, E>(
+    layout: Layout,
+    id: StreamId,
+    offsets: Range<u64>,
+    bytes: &mut Vec<u8>,
+    mut read: impl FnMut(FrameRange) -> Result<F, E>,
+) -> Result<(), E> {
+    if offsets.is_empty() {
+        return Ok(());
+    }
+    for range in layout.pieces(id, layout.frame_at(offsets.start)..layout.frame_at(offsets.end - 1) + 1) {
+        let frames = read(range)?;
+        bytes.reserve(frames.as_ref().len());
+        for (number, payload) in (range.first..).zip(range.payloads(frames.as_ref())) {
+            bytes.extend_from_slice(overlap(number * layout.payload_bytes(), payload, &offsets));
+        }
+    }
+    Ok(())
+}
+
 /// The part of `bytes`, which start at `offset`, that lies within `wanted`.
-fn overlap<'a>(offset: u64, bytes: &'a [u8], wanted: &Range<u64>) -> &'a [u8] {
+pub(crate) fn overlap<'a>(offset: u64, bytes: &'a [u8], wanted: &Range<u64>) -> &'a [u8] {
     let place = |wanted: u64| wanted.saturating_sub(offset).min(bytes.len() as u64) as usize;
     &bytes[place(wanted.start)..place(wanted.end)]
 }

@@ -1,6 +1,6 @@
 //! The store's work on the disk, away from the replica's own thread.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -8,7 +8,8 @@ use bytes::Bytes;
 use sb_host::Disk;
 
 use crate::frame::Segment;
-use crate::stream::StreamReader;
+use crate::hashes::Hashes;
+use crate::stream::{Stream, StreamReader};
 use crate::{Manifest, StoreConfig, StreamId};
 
 /// A stream is synced whenever this much of it is not. A whole genesis synced at once would hold up
@@ -22,6 +23,8 @@ pub struct StoreJob {
     pub(crate) writer: Arc<Writer>,
     /// By stream id.
     pub(crate) streams: Vec<StreamReader>,
+    /// See [`Hashes::first_frames`].
+    pub(crate) first_hashed: Option<Arc<[u64]>>,
     pub(crate) manifest: Option<Manifest>,
 }
 
@@ -43,8 +46,9 @@ impl StoreJob {
 
     /// Blocks. Once a job has failed, all later jobs of the store fail too: a second fsync may
     /// succeed though the bytes that the first one lost are gone.
-    pub fn run(self) -> io::Result<Written> {
-        let mut progress = self.writer.progress.lock().expect("no earlier job panicked");
+    pub fn run(mut self) -> io::Result<Written> {
+        let writer = Arc::clone(&self.writer);
+        let mut progress = writer.progress.lock().expect("no earlier job panicked");
         if let Some((kind, message)) = &progress.failure {
             return Err(io::Error::new(*kind, message.clone()));
         }
@@ -52,22 +56,28 @@ impl StoreJob {
             progress.failure = Some((error.kind(), error.to_string()));
             return Err(error);
         }
-        let frames = progress.streams.iter().map(|stream| stream.written_frames).collect();
-        drop(progress);
+        let frames = self.streams.iter().map(|it| writer.config.layout.frame_at(it.end())).collect();
         Ok(Written { writer: self.writer, frames, manifest: self.manifest })
     }
 
-    fn write(&self, progress: &mut Progress) -> io::Result<()> {
-        progress.streams.resize(self.streams.len().max(progress.streams.len()), StreamProgress::default());
-        for ((id, stream), progress) in StreamId::all().zip(&self.streams).zip(&mut progress.streams) {
-            self.writer.write_frames(id, stream, progress)?;
-            if self.manifest.is_some() {
-                self.writer.sync_frames(id, progress)?;
-            }
+    fn write(&mut self, progress: &mut Progress) -> io::Result<()> {
+        let writer = &self.writer;
+        progress.hashes.first_frames = self.first_hashed.take();
+        for (id, stream) in StreamId::all().zip(&self.streams) {
+            writer.write_frames(id, stream, progress)?;
         }
-        let Some(manifest) = &self.manifest else { return Ok(()) };
-        manifest.write(&*self.writer.disk)?;
-        self.writer.remove_dropped_segments(manifest, progress)
+        for id in StreamId::all() {
+            let Some(stream) = progress.hashes.streams.get(&id).filter(|it| it.unwritten_bytes() > 0) else {
+                continue;
+            };
+            let frames = writer.write_frames(id, &stream.reader(&writer.disk), progress)?;
+            progress.hashes.streams.entry(id).and_modify(|stream| stream.release(frames));
+        }
+        let Some(manifest) = &mut self.manifest else { return Ok(()) };
+        progress.streams.iter_mut().try_for_each(|(&id, progress)| writer.sync_frames(id, progress))?;
+        progress.hashes.summarize(manifest, &writer.disk);
+        manifest.write(&*writer.disk)?;
+        writer.remove_dropped_segments(manifest, progress)
     }
 }
 
@@ -89,10 +99,9 @@ pub(crate) struct Writer {
     progress: Mutex<Progress>,
 }
 
-#[derive(Default)]
 struct Progress {
-    /// By stream id.
-    streams: Vec<StreamProgress>,
+    streams: BTreeMap<StreamId, StreamProgress>,
+    hashes: Hashes,
     /// For each checkpoint that lingers, oldest first, the first segment of each stream.
     lingering: VecDeque<Vec<u64>>,
     /// By stream id, the segment below which all are known to be gone.
@@ -107,27 +116,21 @@ struct StreamProgress {
 }
 
 impl Writer {
-    pub(crate) fn new(
-        disk: Arc<dyn Disk>,
-        config: StoreConfig,
-        durable_frames: impl Iterator<Item = u64>,
-    ) -> Self {
-        let streams =
-            durable_frames.map(|frames| StreamProgress { written_frames: frames, synced_frames: frames });
-        Self {
-            disk,
-            config,
-            progress: Mutex::new(Progress { streams: streams.collect(), ..Progress::default() }),
-        }
+    pub(crate) fn new(disk: Arc<dyn Disk>, config: StoreConfig, streams: &[Stream], hashes: Hashes) -> Self {
+        let all = StreamId::all().zip(streams).chain(hashes.streams.iter().map(|(&id, stream)| (id, stream)));
+        let durable = all.map(|(id, stream)| {
+            let frames = stream.frames_on_disk().end;
+            (id, StreamProgress { written_frames: frames, synced_frames: frames })
+        });
+        let (streams, lingering, removed_below) = (durable.collect(), VecDeque::new(), Vec::new());
+        let progress = Progress { streams, hashes, lingering, removed_below, failure: None };
+        Self { disk, config, progress: Mutex::new(progress) }
     }
 
-    fn write_frames(
-        &self,
-        id: StreamId,
-        stream: &StreamReader,
-        progress: &mut StreamProgress,
-    ) -> io::Result<()> {
-        let layout = self.config.layout;
+    /// Returns how many frames of the stream are now on disk.
+    fn write_frames(&self, id: StreamId, stream: &StreamReader, progress: &mut Progress) -> io::Result<u64> {
+        let (layout, hashes) = (self.config.layout, &mut progress.hashes);
+        let progress = progress.streams.entry(id).or_default();
         let mut payloads = Vec::new();
         for range in layout.pieces(id, progress.written_frames..layout.frame_at(stream.end())) {
             payloads.clear();
@@ -137,6 +140,7 @@ impl Writer {
             let frames = range.encode(&payloads);
             assert_eq!(frames.len(), range.bytes(), "what is not on disk is in memory");
             range.write(&*self.disk, &frames)?;
+            hashes.add(range, &payloads);
             progress.written_frames = range.end;
             if (progress.written_frames - progress.synced_frames) * layout.payload_bytes()
                 >= MAX_UNSYNCED_BYTES
@@ -144,7 +148,7 @@ impl Writer {
                 self.sync_frames(id, progress)?;
             }
         }
-        Ok(())
+        Ok(progress.written_frames)
     }
 
     fn sync_frames(&self, id: StreamId, progress: &mut StreamProgress) -> io::Result<()> {

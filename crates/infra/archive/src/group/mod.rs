@@ -192,13 +192,13 @@ impl Group {
                 self.served(context, to, message);
             }
             News::Loaded { file, head } => self.loaded(context, file, head),
-            News::Fetched(unserved) => self.fetched(context, unserved),
+            News::Fetched(accepted) => self.fetched(context, accepted),
             News::Installed(hashes) => self.installed(context, hashes),
             News::Rejected(damaged) => self.rejected(context, damaged),
             News::Scrubbed(damaged) => self.scrubbed(context, damaged),
-            News::Repaired(unserved) => {
+            News::Repaired(accepted) => {
                 self.fetcher.hashes.clear();
-                self.repair.repaired(unserved);
+                self.repair.repaired(accepted, context.now_ms);
                 if self.repair.frames.ranges_left() == 0 {
                     self.check_signatures(context);
                 }

@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use sb_host::{Lane, Point};
 use sb_protocol::NodeId;
-use sb_replica::{Checkpoint, Download, archive::Wanted};
+use sb_replica::{Accepted, Checkpoint, Download, archive::Wanted};
 use sb_store::{FrameRange, fetch};
 
 use super::{Group, Ticket};
@@ -52,8 +52,8 @@ impl Repair {
         ranges.into_iter().for_each(|range| _ = self.frames.want(range));
     }
 
-    pub(super) fn repaired(&mut self, unserved: Vec<FrameRange>) {
-        self.frames.written(unserved);
+    pub(super) fn repaired(&mut self, accepted: Accepted, now_ms: u64) {
+        self.frames.written(accepted, now_ms);
         self.is_writing = false;
     }
 }
@@ -119,11 +119,15 @@ impl Group {
         let Repair { frames, is_writing, .. } = &mut self.repair;
         frames.ask(context.now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
         frames.retain(|range| self.kept.next_first.is_some() || self.kept.needs(range).is_some());
-        if !*is_writing && let Some(arrived) = frames.take_arrived() {
+        if !*is_writing && let Some(arrived) = frames.take_arrived(group) {
             *is_writing = true;
-            let accept =
-                move |disk: &dyn sb_host::Disk| fetch::accept(&StoreDisk::new(disk, group, store), arrived);
-            context.spawn(Lane::Store, move |disk| accept(disk).map(News::Repaired));
+            let stored = self.kept.checkpoints.iter().rev().chain(&self.kept.next_first);
+            let checkpoints =
+                stored.filter(|it| it.file.store == store).filter_map(|it| it.checkpoint.as_ref());
+            let manifests = Vec::from_iter(checkpoints.map(|it| it.manifest.clone()));
+            context.spawn(Lane::Store, move |disk| {
+                arrived.write(&StoreDisk::new(disk, group, store), &manifests).map(News::Repaired)
+            });
         }
     }
 

@@ -58,15 +58,13 @@ impl Disks<'_> {
         let Some(kept) = self.cut.groups.get(&id.group) else { return Ok(()) };
         // All replicas get the same frames, so one is enough to check them on.
         let is_first = self.members(id.group).first() == Some(&id.number);
+        let (checkpoint, disk) = (kept.log.checkpoint(), &*self.disks[&id]);
         if is_first
-            && !kept
-                .log
-                .checkpoint()
-                .is_signed(&kept.log.key(), &*self.disks[&id])
-                .map_err(io::Error::other)?
+            && !(checkpoint.is_signed(&kept.log.key(), disk).map_err(io::Error::other)?
+                && checkpoint.manifest.is_borne_out_by(disk)?)
         {
             return Err(Fatal::Mismatch(format!(
-                "the state of {} is not the one that it has signed",
+                "the state or the history of {} is not the one that it has signed",
                 id.group
             )));
         }

@@ -75,9 +75,7 @@ fn an_archive_that_was_away_begins_anew_at_the_others_checkpoint() {
     world.assert_holds(&ALL, &history);
 }
 
-// Known issue: history is not signed, so an archive that lies can give false old blocks and statuses to whoever refills from it.
 #[test]
-#[should_panic(expected = "it has taken false history")]
 fn an_archive_takes_no_false_history_from_one_that_lies() {
     let [(mut world, history), (mut invented, _)] = ['b', 'x'].map(|letter| {
         let (mut world, start) = World::seeded(0);

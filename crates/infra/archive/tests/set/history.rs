@@ -146,6 +146,7 @@ impl History {
     pub(crate) fn offer(&self) -> Offer {
         let disk = Arc::new(MemoryDisk::new());
         let mut store = Store::create(disk.clone(), StoreConfig::TINY).unwrap();
+        store.begin_hashing();
         let mut records = RecordLog::open(&mut store, StreamId(0)).unwrap();
         let mut table = Table::<Bytes>::open(&mut store, StreamId(4)).unwrap();
         let (mut leads, mut heard) = (Vec::<(u64, Position)>::new(), BTreeMap::new());

@@ -1,4 +1,7 @@
 //! Getting ranges of the store from peers, a window at a time. Any peer can supply any range.
+//!
+//! An archive may lie, so its frames are judged by their hashes. Those that are older than the hashes are taken once a
+//! second archive has given the same, or once nobody else can have them.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -6,10 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use sb_protocol::NodeId;
+use sb_protocol::{Name, NodeId};
 use sb_store::FrameRange;
 
-use super::Transfer;
+use super::{
+    Transfer,
+    arrived::{Accepted, Answer, Arrived},
+};
 
 /// The most that is asked for or being written at once, so that a peer's link stays responsive.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -30,9 +36,9 @@ pub(super) fn timeout_ms(tries: usize) -> u64 {
 pub struct Download {
     waiting: VecDeque<FrameRange>,
     asked: BTreeMap<FrameRange, Request>,
-    arrived: BTreeMap<FrameRange, Bytes>,
+    arrived: BTreeMap<FrameRange, Answer>,
     writing: Vec<FrameRange>,
-    /// Those that no source has. They leave the window, so as not to hold up the others.
+    /// Those that no source has, or that cannot be judged yet. They leave the window, so as not to hold up the others.
     resting: Vec<FrameRange>,
     rest_until_ms: u64,
     /// For each range that rests or is being tried again, the peers that lacked it.
@@ -40,10 +46,21 @@ pub struct Download {
 }
 
 #[derive(Debug, Default)]
-struct Request {
+pub(super) struct Request {
     tries: usize,
     ask_at_ms: u64,
-    lacking: BTreeSet<NodeId>,
+    /// The sources that have answered, and not settled it.
+    passed_over: BTreeSet<NodeId>,
+    /// What some of those have given, which no hash can judge.
+    pub(super) claims: BTreeMap<NodeId, Bytes>,
+}
+
+impl Request {
+    pub(super) fn pass_over(&mut self, source: NodeId) {
+        if self.passed_over.insert(source) {
+            self.ask_at_ms = 0;
+        }
+    }
 }
 
 impl Download {
@@ -100,7 +117,9 @@ impl Download {
     /// Whether each of `peers` has said that it lacks all that is left.
     pub fn is_lacked_by_all(&self, peers: &[NodeId]) -> bool {
         let lacks_all = |peer| self.refusals.values().all(|lacking| lacking.contains(peer));
-        peers.iter().all(|peer| self.ranges_pending() == 0 && lacks_all(peer))
+        // One that cannot be judged is lost only if its hashes are.
+        let is_settled = self.ranges_pending() == 0 && (self.resting.is_empty() || !self.refusals.is_empty());
+        peers.iter().all(|peer| is_settled && lacks_all(peer))
     }
 
     /// Whether each of `peers` has said that it lacks `range`.
@@ -116,13 +135,26 @@ impl Download {
         }
     }
 
+    /// Takes the only copy of any range that the rest of `holders` lack. They must be all who can have one.
+    pub fn take_last_copies(&mut self, holders: &[NodeId]) {
+        let is_last = |_: &_, request: &mut Request| {
+            request.claims.len() == 1 && holders.iter().all(|holder| request.passed_over.contains(holder))
+        };
+        for (range, mut request) in self.asked.extract_if(.., is_last) {
+            let (from, frames) = request.claims.pop_first().expect("there is one");
+            self.arrived.insert(range, Answer { from, frames, is_believed: true, request });
+        }
+    }
+
     /// Sends the requests that are due. `sources` are in order of preference.
     pub fn ask(&mut self, now_ms: u64, sources: &[NodeId], mut send: impl FnMut(NodeId, Transfer)) {
         let is_refused = |_: &_, request: &mut Request| {
-            !request.lacking.is_empty() && sources.iter().all(|source| request.lacking.contains(source))
+            !request.passed_over.is_empty()
+                && sources.iter().all(|source| request.passed_over.contains(source))
         };
-        for (range, request) in self.asked.extract_if(.., is_refused) {
-            self.refusals.insert(range, request.lacking);
+        for (range, mut request) in self.asked.extract_if(.., is_refused) {
+            request.passed_over.retain(|source| !request.claims.contains_key(source));
+            self.refusals.insert(range, request.passed_over);
             self.resting.push(range);
             self.rest_until_ms = now_ms + REST_MS;
         }
@@ -131,7 +163,9 @@ impl Download {
         }
         while self.ranges_pending() - self.waiting.len() < WINDOW_RANGES
             && self.window().map(|range| range.bytes()).sum::<usize>() < WINDOW_BYTES
-            && let Some(range) = self.waiting.pop_front()
+            // Hashes must be on the disk before the frames that they judge.
+            && let level = self.window().map(|range| range.level()).max()
+            && let Some(range) = self.waiting.pop_front_if(|range| Some(range.level()) >= level)
         {
             self.asked.entry(range).or_default();
         }
@@ -154,29 +188,39 @@ impl Download {
     /// Takes a peer's answer. If it lacks the range, the next is asked unless all have been.
     pub fn hear(&mut self, from: NodeId, range: FrameRange, frames: Bytes) {
         let Some(request) = self.asked.get_mut(&range) else { return };
-        if !frames.is_empty() {
-            self.asked.remove(&range);
-            self.refusals.remove(&range);
-            self.arrived.insert(range, frames);
-        } else if request.lacking.insert(from) {
-            request.ask_at_ms = 0;
+        if frames.is_empty() {
+            return request.pass_over(from);
         }
+        let others = request.claims.iter().filter(|&(&source, _)| source != from);
+        let alike_bytes =
+            others.map(|(_, claim)| range.common_bytes(claim, &frames)).max().filter(|&it| it > 0);
+        let frames = frames.slice(..alike_bytes.unwrap_or(frames.len()));
+        let request = self.asked.remove(&range).expect("it was found");
+        self.refusals.remove(&range);
+        self.arrived.insert(range, Answer { from, frames, is_believed: alike_bytes.is_some(), request });
     }
 
-    /// All that has arrived, for `sb_store::fetch::accept`, unless a write is under way. Each window is synced, because
-    /// a whole checkpoint synced at once would hold up every log on the same disk.
-    pub fn take_arrived(&mut self) -> Option<BTreeMap<FrameRange, Bytes>> {
+    /// All that has arrived of the frames of `group`, unless a write is under way. Each window is synced, because a whole
+    /// checkpoint synced at once would hold up every log on the same disk.
+    pub fn take_arrived(&mut self, group: Name) -> Option<Arrived> {
         if self.arrived.is_empty() || !self.writing.is_empty() {
             return None;
         }
+        self.arrived.values_mut().for_each(|answer| answer.is_believed |= answer.from.group == group);
         self.writing = self.arrived.keys().copied().collect();
-        Some(mem::take(&mut self.arrived))
+        Some(Arrived(mem::take(&mut self.arrived)))
     }
 
-    /// Notes that the write is done, and that the answers left out `unserved`.
-    pub fn written(&mut self, unserved: Vec<FrameRange>) {
-        if !mem::take(&mut self.writing).is_empty() {
-            unserved.into_iter().for_each(|range| self.waiting.push_front(range));
+    /// Notes that the write is done.
+    pub fn written(&mut self, Accepted { wanted, doubted, early, .. }: Accepted, now_ms: u64) {
+        if mem::take(&mut self.writing).is_empty() {
+            return;
         }
+        if !early.is_empty() {
+            self.rest_until_ms = now_ms + REST_MS;
+        }
+        self.resting.extend(early);
+        self.asked.extend(doubted);
+        wanted.into_iter().for_each(|range| _ = self.want(range));
     }
 }

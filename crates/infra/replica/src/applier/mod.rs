@@ -2,6 +2,7 @@
 //!
 //! Every job that changes the store's files runs on `Lane::Store`, so none overtakes another.
 
+mod arrived;
 mod backfill;
 mod checkpoint;
 mod diverged;
@@ -15,6 +16,7 @@ mod transfer;
 
 use std::{any::Any, collections::BTreeMap, sync::Arc};
 
+pub use arrived::{Accepted, Arrived};
 use bytes::Bytes;
 pub use checkpoint::Checkpoint;
 pub(crate) use checkpoint::fatal;
@@ -63,8 +65,7 @@ pub(crate) enum StoreNews {
     Lacking(Vec<FrameRange>),
     Backfilled,
     Surveyed(Box<Target>, Vec<FrameRange>),
-    /// Answers have been written, which left out these ranges.
-    Accepted(Vec<FrameRange>),
+    Accepted(Accepted),
     Installed(Checkpoint),
     /// What a recovery has fetched is not what its group signed.
     Forged,
@@ -215,7 +216,7 @@ impl<M: Machine> Applier<M> {
                 }
             }
             StoreNews::Surveyed(target, missing) => self.surveyed(target, missing),
-            StoreNews::Accepted(unserved) => self.download.written(unserved),
+            StoreNews::Accepted(accepted) => self.download.written(accepted, host.uptime_ms()),
             StoreNews::Installed(checkpoint) => self.installed(host, consensus, checkpoint),
             StoreNews::Forged => {
                 consensus.distrust_source();
@@ -294,11 +295,14 @@ impl<M: Machine> Applier<M> {
                 return;
             }
         }
-        if let Some(arrived) = self.download.take_arrived() {
-            let disk = self.disk.clone();
-            spawn(host, Lane::Store, move || {
-                Ok(StoreNews::Accepted(sb_store::fetch::accept(&*disk, arrived)?))
-            });
+        if self.download.ranges_left() > 0 {
+            self.download.take_last_copies(&consensus.possible_holders());
+        }
+        if let Some(arrived) = self.download.take_arrived(self.config.id.group) {
+            // A fetch gets only live state, which is checked against the group's signature when it is whole.
+            let (disk, arrived) = (self.disk.clone(), arrived.believing(|_| self.machine().is_none()));
+            let own = self.checkpoint.as_ref().map(|own| own.manifest.clone());
+            spawn(host, Lane::Store, move || Ok(StoreNews::Accepted(arrived.write(&*disk, own.as_slice())?)));
         }
         let sources = consensus.sources(host.uptime_ms());
         self.download.ask(host.uptime_ms(), &sources, |to, request| request.send(host, self.config.id, to));
@@ -332,6 +336,9 @@ impl<M: Machine> Applier<M> {
         running.applied.position = entry.position;
         running.applied.lineage.extend(entry);
         let end = end.unwrap_or_else(|| running.applied.archival.end.then(entry));
+        if end.is_hashed() && !running.applied.archival.end.is_hashed() {
+            running.store.begin_hashing();
+        }
         running.applied.archival.extend(entry, end);
         running.fresh_bytes += entry.bytes();
         if let Some(members) = entry.payload.members() {

@@ -1,7 +1,7 @@
 //! The group's signature of a checkpoint, so that no archive can give a recovery a state of its own making.
 //!
 //! It covers the manifest, with the head, and the frames of the live state. It follows the rest of the manifest's
-//! metadata. History is not covered, since it is far too long to read.
+//! metadata. History is far too long to read for it, and is covered by the hashes that the manifest has.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,10 +27,11 @@ pub(super) struct Signing {
     askers: BTreeSet<NodeId>,
 }
 
-/// It names the hash of the live state, so that the manifest can be checked without reading that.
+/// It names the hashes of the live state and the head, so that the manifest can be checked before those have come.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Signature {
     live_state: Hash,
+    head: Hash,
     signature: GroupSignature,
 }
 
@@ -42,7 +43,12 @@ impl Checkpoint {
 
     /// Whether the group with this key signed all of it but its frames.
     pub fn has_signed_manifest(&self, key: &PublicKey) -> bool {
-        self.signature.is_some_and(|it| key.signed(&self.digest(it.live_state), &it.signature))
+        self.signature.is_some_and(|it| it.head == self.hash_head()) && self.has_signed_streams(key)
+    }
+
+    /// The same, but for its head too.
+    pub fn has_signed_streams(&self, key: &PublicKey) -> bool {
+        self.signature.is_some_and(|it| key.signed(&self.digest(it.live_state, it.head), &it.signature))
     }
 
     /// The same, without reading the `known` ranges. If it is signed, this gives what the next check may know.
@@ -65,16 +71,22 @@ impl Checkpoint {
         known: &RangeHashes,
     ) -> Result<(Self, RangeHashes), StoreError> {
         let (live_state, hashes) = self.hash_live_state(disk, known)?;
-        let signature =
-            self.signature.insert(Signature { live_state, signature: key.sign(&self.digest(live_state)) });
+        let head = self.hash_head();
+        let signature = key.sign(&self.digest(live_state, head));
+        let signature = self.signature.insert(Signature { live_state, head, signature });
         self.manifest.metadata = wire::encode(&(&self.snapshot_meta, signature)).into();
         Ok((self, hashes))
     }
 
-    fn digest(&self, live_state: Hash) -> Hash {
+    fn hash_head(&self) -> Hash {
+        Hasher::new("head").bytes(&self.manifest.head).finish()
+    }
+
+    fn digest(&self, live_state: Hash, head: Hash) -> Hash {
         let mut unsigned = self.manifest.clone();
         unsigned.metadata = wire::encode(&self.snapshot_meta).into();
-        Hasher::new("checkpoint").bytes(&live_state.0).bytes(&unsigned.encode()).finish()
+        unsigned.head.clear();
+        Hasher::new("checkpoint").bytes(&live_state.0).bytes(&head.0).bytes(&unsigned.encode()).finish()
     }
 
     fn hash_live_state(

@@ -1,12 +1,13 @@
 //! Getting a checkpoint's frames and head, checking its signature, and keeping it.
 //!
 //! Only the frames beyond the last checkpoint are fetched. They all come from the node that offered the manifest,
-//! since a frame does not show which history it is of. A fetch that fails leaves its frames to the next.
+//! since a replica's are not checked, and another may be of another history. An archive's history is judged by its hashes.
+//! A fetch that fails leaves its frames to the next.
 
-use std::task::Poll;
+use std::{cmp::Reverse, task::Poll};
 
 use sb_host::Lane;
-use sb_replica::{Checkpoint, Download, RangeHashes};
+use sb_replica::{Accepted, Checkpoint, Download, RangeHashes};
 use sb_store::{FrameRange, StoreError, fetch};
 
 use super::{Fetch, Fetcher, Purpose, Step, TIMEOUT_MS, Target};
@@ -31,7 +32,7 @@ impl Group {
     /// Lists what the disk lacks of `checkpoint`, with live state first: replicas do not keep that for long.
     ///
     /// Frames that no checkpoint on the disk vouches for may be of a history that was given up, and are written over.
-    pub(super) fn aim_at(&mut self, checkpoint: Checkpoint) -> Option<()> {
+    pub(super) fn aim_at(&mut self, checkpoint: Checkpoint, is_from_replica: bool) -> Option<()> {
         let stores = self.kept.checkpoints.iter().map(|it| it.file.store);
         let new_store =
             stores.chain(self.fetcher.target.as_ref().map(|it| it.store)).max().map_or(0, |it| it + 1);
@@ -42,13 +43,17 @@ impl Group {
             last.map(|it| (it.store, &it.checkpoint)).or(newest.filter(|it| checkpoint.continues(it.1)));
         let manifest = &checkpoint.manifest;
         let mut ranges = fetch::beyond(manifest, base.map(|it| &it.1.manifest)).ok()?;
-        ranges.extend(
-            last.iter().flat_map(|it| it.download.ranges()).filter_map(|&range| manifest.needs(range)),
-        );
+        let left = last.iter().flat_map(|it| it.download.ranges().chain(&it.unhashed));
+        ranges.extend(left.filter_map(|&range| manifest.needs(range)));
         let (live, mut download) = (manifest.live_state(), Download::default());
-        ranges.sort_by_key(|&range| live.needs(range).is_none());
+        let is_history = |range| live.needs(range).is_none();
+        ranges.sort_by_key(|&range| (is_history(range), Reverse(range.level())));
+        let (unhashed, ranges) = ranges
+            .into_iter()
+            .partition(|&it| !is_from_replica && is_history(it) && !manifest.has_hashes(it));
         download.extend(ranges);
-        self.fetcher.target = Some(Target { store: base.map_or(new_store, |it| it.0), checkpoint, download });
+        let store = base.map_or(new_store, |it| it.0);
+        self.fetcher.target = Some(Target { store, checkpoint, download, unhashed });
         Some(())
     }
 
@@ -57,16 +62,18 @@ impl Group {
         let Step::Downloading { head, first_run } = &mut fetch.step else {
             unreachable!("it is downloading")
         };
-        let Target { store, checkpoint, download } =
+        let Target { store, checkpoint, download, .. } =
             self.fetcher.target.as_mut().expect("a download has a target");
         let (group, store, now_ms, sources) = (context.group, *store, context.now_ms, [fetch.source]);
         head.ask(now_ms, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
         download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
-        if let Some(arrived) = download.take_arrived() {
-            self.fetcher.writing_bytes = arrived.keys().map(|range| range.bytes()).sum();
-            let accept =
-                move |disk: &dyn sb_host::Disk| fetch::accept(&StoreDisk::new(disk, group, store), arrived);
-            context.spawn(Lane::Store, move |disk| accept(disk).map(News::Fetched));
+        if let Some(arrived) = download.take_arrived(group) {
+            self.fetcher.is_writing = true;
+            let (live, manifests) = (checkpoint.manifest.live_state(), [checkpoint.manifest.clone()]);
+            let arrived = arrived.believing(|range| live.needs(range).is_some());
+            context.spawn(Lane::Store, move |disk| {
+                arrived.write(&StoreDisk::new(disk, group, store), &manifests).map(News::Fetched)
+            });
         }
         if head.is_stuck(&sources) {
             return Poll::Ready(None);
@@ -101,16 +108,15 @@ impl Group {
         Poll::Ready(Some(Step::Installing { file, first_run: first_run.take() }))
     }
 
-    /// Notes that frames are durable, and that the answers left out `unserved`.
-    pub(in crate::group) fn fetched(&mut self, context: &Context, unserved: Vec<FrameRange>) {
-        let Fetcher { fetch, target, writing_bytes, .. } = &mut self.fetcher;
+    /// Notes that frames are durable.
+    pub(in crate::group) fn fetched(&mut self, context: &Context, accepted: Accepted) {
+        let Fetcher { fetch, target, is_writing, .. } = &mut self.fetcher;
         let download = &mut target.as_mut().expect("the target stays while its frames are written").download;
-        let bytes = |ranges: &[FrameRange]| ranges.iter().map(|range| range.bytes()).sum::<usize>();
-        if let Some(fetch) = fetch.as_mut().filter(|_| bytes(&unserved) < *writing_bytes) {
+        if let Some(fetch) = fetch.as_mut().filter(|_| accepted.has_progressed) {
             fetch.until_ms = context.now_ms + context.patience_ms(TIMEOUT_MS);
         }
-        download.written(unserved);
-        *writing_bytes = 0;
+        download.written(accepted, context.now_ms);
+        *is_writing = false;
     }
 
     /// Notes that the target has `damaged` frames, which the next fetch replaces, or else a false signature.
@@ -148,7 +154,8 @@ impl Group {
         if !is_in_time || fence != self.fence {
             return self.fail_fetch(context);
         }
-        let Target { checkpoint, download, .. } = self.fetcher.target.take().expect("it was downloaded");
+        let Target { checkpoint, download, unhashed, .. } =
+            self.fetcher.target.take().expect("it was downloaded");
         let installed_at_ms = Some(context.now_ms);
         self.fetcher = Fetcher {
             hashes,
@@ -158,6 +165,7 @@ impl Group {
             ..Fetcher::default()
         };
         self.repair.want_frames(file.store, download.ranges().copied());
+        self.repair.frames.extend(unhashed);
         let stored =
             Stored { file, checkpoint: Some(checkpoint), key: Some(self.key), used_at_ms: context.now_ms };
         let Some(run) = first_run else { return self.kept.add_checkpoint(stored) };

@@ -11,7 +11,7 @@ use sb_replica::{
     Checkpoint, Download, HeadDownload, RangeHashes, Transfer,
     archive::{End, Holding, Run, SignedEnd},
 };
-use sb_store::Manifest;
+use sb_store::{FrameRange, Manifest};
 
 use super::{Group, Ticket};
 use crate::{context::Context, disk::CheckpointFile, message::Exchange};
@@ -28,8 +28,8 @@ pub(super) struct Fetcher {
     fetch: Option<Box<Fetch>>,
     /// The checkpoint of the present fetch, or of the last if that failed.
     pub(super) target: Option<Target>,
-    /// The size of the ranges that are on their way to the disk.
-    writing_bytes: usize,
+    /// Whether frames are on their way to the disk.
+    is_writing: bool,
     has_installed: bool,
     /// Since the last success.
     pub(super) failures: usize,
@@ -43,12 +43,14 @@ pub(super) struct Fetcher {
     pub(super) last_source: Option<NodeId>,
 }
 
-/// The disk has all of its frames but those that are left in `download`.
+/// The disk has all of its frames but those that are left in `download`, and the `unhashed` ones.
 pub(super) struct Target {
     pub(super) store: u64,
     /// Without its head.
     pub(super) checkpoint: Checkpoint,
     pub(super) download: Download,
+    /// History that is older than the hashes. One archive's word is not enough for it, so it is left to the repair.
+    pub(super) unhashed: Vec<FrameRange>,
 }
 
 struct Fetch {
@@ -176,6 +178,9 @@ impl Group {
         match (transfer, &mut fetch.step, target) {
             (Transfer::Manifest { manifest, head_bytes }, Step::Asking, _) => {
                 let offer = Manifest::decode(&manifest).and_then(Checkpoint::new).ok();
+                // Another archive's frames are judged by it, and are kept even if this fetch fails.
+                let offer =
+                    offer.filter(|it| from.group == context.group || it.has_signed_streams(&self.key));
                 match offer.and_then(|offer| self.begin_check(context, &fetch, offer, head_bytes)) {
                     Some(step) => fetch.step = step,
                     None => return self.fail_fetch(context),
@@ -236,11 +241,11 @@ impl Group {
         let Some(mut fetch) = self.fetcher.fetch.take() else { return self.ask_for_next(context) };
         loop {
             let next = match fetch.step {
-                Step::Checking { .. } if self.fetcher.writing_bytes == 0 => self.check(context, &mut fetch),
+                Step::Checking { .. } if !self.fetcher.is_writing => self.check(context, &mut fetch),
                 Step::Downloading { .. } => self.download(context, &mut fetch),
                 _ => Poll::Pending,
             };
-            let is_on_disk = self.fetcher.writing_bytes > 0 || matches!(fetch.step, Step::Installing { .. });
+            let is_on_disk = self.fetcher.is_writing || matches!(fetch.step, Step::Installing { .. });
             match next {
                 Poll::Ready(Some(step)) => fetch.step = step,
                 Poll::Pending if is_on_disk || context.now_ms < fetch.until_ms => break,
@@ -280,6 +285,9 @@ impl Group {
             return if is_pending { Poll::Pending } else { Poll::Ready(None) };
         }
         let head = std::mem::take(head);
-        Poll::Ready(self.aim_at((**offer).clone()).map(|()| Step::Downloading { head, first_run }))
+        Poll::Ready(
+            self.aim_at((**offer).clone(), fetch.source.group == context.group)
+                .map(|()| Step::Downloading { head, first_run }),
+        )
     }
 }
