@@ -51,7 +51,9 @@ impl<S: Source> Copy<'_, S> {
             let catalogues = Catalogues::of(self.sources);
             logs.par_iter_mut().try_for_each(|(&group, log)| self.read_log(group, log, &catalogues))?;
         }
-        let cut = Cut::of(logs, &self.file.known())?;
+        let sources = |group| Vec::from_iter(holders[&group].iter().map(|&(source, _)| source));
+        let cut =
+            Cut::of(logs, &self.file.known(), |group, range| confirmed(group, range, &sources(group)).ok())?;
         let groups = cut.groups.par_iter().map(|(&group, kept)| Ok((group, self.write_log(kept)?)));
         let mut groups: BTreeMap<_, _> = groups.collect::<Result<_>>()?;
         groups

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
 use rayon::prelude::*;
 use sb_archive::restore::{Cut, GroupLog};
 use sb_node::deploy::Setup;
 use sb_protocol::{Name, Network, wire};
 use sb_replica::Checkpoint;
-use sb_store::Manifest as Checkpointed;
+use sb_store::{FrameRange, Manifest as Checkpointed};
 
 use crate::format::{GroupBackup, Manifest, ManifestId, Piece};
 use crate::repository::{Damage, Repository};
@@ -56,7 +57,24 @@ impl Stored {
                 self.read_log(group, backup, &file.network).with_context(|| format!("the log of {group}"))?,
             ))
         });
-        Ok((setup, Cut::of(logs.collect::<Result<BTreeMap<_, _>>>()?, &file.known())?))
+        let logs = logs.collect::<Result<BTreeMap<_, _>>>()?;
+        let manifests =
+            BTreeMap::from_iter(logs.iter().map(|(&group, log)| (group, log.checkpoint().manifest.clone())));
+        let frames = |group, range| self.read_range(group, range, &manifests[&group]);
+        Ok((setup, Cut::of(logs, &file.known(), frames)?))
+    }
+
+    /// Damage is reported later, when all the frames are read.
+    fn read_range(&self, group: Name, range: FrameRange, manifest: &Checkpointed) -> Option<Bytes> {
+        let has_some =
+            |piece: &&Piece| manifest.ranges(piece.stream, piece.frames.clone()).any(|it| it.overlaps(range));
+        let mut frames = Vec::new();
+        for piece in self.manifest.groups[&group].pieces.iter().filter(has_some) {
+            for (part, bytes) in self.read_piece(piece, manifest).ok()? {
+                frames.extend_from_slice(part.pick(&bytes, range));
+            }
+        }
+        range.is_whole(&frames).then(|| frames.into())
     }
 
     fn read_log(&self, group: Name, backup: &GroupBackup, network: &Network) -> Result<GroupLog> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use sb_node::deploy::{Deployment, LostSingles, Override};
+use sb_node::deploy::{Deployment, LostSingles, Override, Singles};
 use sb_protocol::{Name, Status};
 
 use crate::output::{note, say};
@@ -73,21 +73,31 @@ pub(crate) async fn run(arguments: Arguments, mut deployment: Deployment, patien
     Ok(())
 }
 
-fn print_losses(LostSingles { singles, is_complete, file }: &LostSingles) -> Result<()> {
-    say!(
-        "Singles that were answered while the ledger could not reach its archives, and are lost if it goes on: {}",
-        singles.len()
-    )?;
+fn print_singles(Singles { singles, file }: &Singles) -> Result<()> {
     for single in singles {
-        let told = match single.status {
+        let told = match single.told.status {
             Status::Applied { .. } => "applied",
             Status::Failed(_) => "failed",
             _ => "saved",
         };
-        say!("  {} was told as {told}", single.id)?;
+        let landed = single.landed_at.map(|height| format!(", and is now in block {height}"));
+        say!("  {} was told as {told}{}", single.told.id, landed.unwrap_or_default())?;
     }
-    if let Some(file) = file {
-        say!("They are kept in {}, with what their owners had signed.", file.display())?;
+    file.iter()
+        .try_for_each(|file| say!("They are kept in {}, with what their owners had signed.", file.display()))
+}
+
+fn print_losses(LostSingles { lost, landed, is_complete }: &LostSingles) -> Result<()> {
+    say!(
+        "Singles that were answered while the ledger could not reach its archives, and are lost if it goes on: {}",
+        lost.singles.len()
+    )?;
+    print_singles(lost)?;
+    if !landed.singles.is_empty() {
+        say!(
+            "These are not lost, since the ledger ran them again on old disks. They must not be signed again:"
+        )?;
+        print_singles(landed)?;
     }
     if *is_complete {
         say!("The list is complete, unless a gateway runs on a copy of its disk.")

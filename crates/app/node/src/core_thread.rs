@@ -12,7 +12,7 @@ use sb_protocol::{Name, NodeId};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
-use crate::admin::{ExportJob, Health, NodeStatus, NotedSingle, Operation, RoleStatus};
+use crate::admin::{ExportJob, Health, ListedSingle, NodeStatus, Operation, RoleStatus};
 use crate::disk_trend::{DiskTrend, Room};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
@@ -54,7 +54,7 @@ pub trait Hosted: Process + 'static {
     }
 
     /// The singles that a replica's recovery gives up.
-    fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
+    fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
         std::iter::empty()
     }
 

@@ -15,7 +15,7 @@ use sb_protocol::{GroupKey, PublicKey};
 use sb_replica::unfinished_work;
 
 use crate::admin::{
-    Health, MemberStatus, NotedSingle, Operation, Protection, ReplicaStatus, RoleStatus, Standing,
+    Health, ListedSingle, MemberStatus, Operation, Protection, ReplicaStatus, RoleStatus, Standing,
 };
 use crate::operator::read_group_key;
 use crate::rpc::live_page;
@@ -137,7 +137,7 @@ impl<L: Governed> Hosted for Server<L> {
         self.operate(host, operation).map_err(|error| error.to_string())
     }
 
-    fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
+    fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
         self.lost_singles()
     }
 

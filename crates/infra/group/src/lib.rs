@@ -70,7 +70,7 @@ pub use overload::{
 pub use recovery::{
     given_up::restored_command,
     message::{Fence, Note, NotesPage, RecoveryMessage},
-    status::{NotedSingle, RecoveryStatus},
+    status::{ListedSingle, NotedSingle, RecoveryStatus},
 };
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},

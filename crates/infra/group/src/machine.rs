@@ -97,10 +97,12 @@ pub enum Command<C> {
     OwnWithMarks(C, Witness),
     /// Follows a recovery or a restore. Its time is not used.
     Lost {
-        /// These fail as lost, unless they are final. One whose second of expiry is closed is in doubt instead.
+        /// These fail as lost, even if they have failed otherwise. None has landed.
         singles: Vec<BundleId>,
         /// If not, any other id that has been alive since the last entry may be lost too.
         is_complete: bool,
+        /// Or at any time, since the log has gone on from old disks for nobody knows how long.
+        has_forked: bool,
     },
     /// The gateways through which replicas from before a recovery may still be serving. Its time is not used.
     Unfenced(Vec<u16>),
@@ -319,18 +321,17 @@ impl<C: RoleState> GroupMachine<C> {
                 change.compare(&saved);
             }
             Command::Cancel(id) => core.withdraw(&id, Reason::Cancelled, &mut change),
-            Command::Lost { singles, is_complete } => {
+            Command::Lost { singles, is_complete, has_forked } => {
                 for id in singles {
                     if core.pending(&id).is_some() {
                         core.withdraw(&id, Reason::Lost, &mut change);
-                    } else if change.statuses.is_open_to(&id) {
+                    } else {
                         change.finish(id, Status::Failed(Failure::whole(Reason::Lost)));
-                    } else if change.statuses.is_shelved(&id) {
-                        self.given_up.begin(u64::from(id.expiry_s()) * 1000);
                     }
                 }
                 if !is_complete {
-                    self.given_up.begin(self.time_ms.saturating_sub(change.running.doubted_ms));
+                    let last_ms = self.time_ms.saturating_sub(change.running.doubted_ms);
+                    self.given_up.begin(if has_forked { 0 } else { last_ms });
                 }
             }
             Command::Unfenced(gateways) => self.given_up.unfenced = gateways,

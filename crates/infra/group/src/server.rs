@@ -89,6 +89,8 @@ pub struct Server<L: Leader> {
     checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
+    /// The last unprotected mark of each ledger. It shows a recovery that gateways may have told more than their notes say.
+    unprotected: BTreeMap<Name, SignedMark>,
     /// That of its last recovery.
     survey: Option<Survey>,
     /// When it next tries the gateways that a recovery did not reach.
@@ -140,6 +142,7 @@ impl<L: Leader> Server<L> {
             marking: Marking::default(),
             checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
+            unprotected: BTreeMap::new(),
             survey: None,
             fence_at_ms: 0,
             readings: Readings::default(),
@@ -489,6 +492,9 @@ impl<L: Leader> Server<L> {
             (WitnessMessage::Keep { signed, .. }, ..)
                 if from.group == self.group
                     || !self.checked_marks.admit(&self.newest.network, from.group, *signed) => {}
+            (&WitnessMessage::Unprotected(signed), ..) if signed.unprotected_in().is_some() => {
+                self.unprotected.entry(from.group).and_modify(|it| *it = it.later(signed)).or_insert(signed);
+            }
             (&WitnessMessage::Show(shown), ..) => {
                 let is_true =
                     self.marking.check(host, &self.newest.network, &mut self.replica, (route, shown));
@@ -662,6 +668,7 @@ impl<L: Leader> Process for Server<L> {
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
         self.replica.renew_lead_after_sleep(host);
         let Some(done) = self.replica.complete(host, done)? else { return Ok(()) };
+        let Some(done) = self.complete_for_recovery(host, done) else { return Ok(()) };
         match done.downcast::<CheckedHere>() {
             Ok(checked) => self.checked_here(host, *checked),
             Err(done) => {

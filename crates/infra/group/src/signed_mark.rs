@@ -60,6 +60,11 @@ impl SignedMark {
         replica.accounts_for(&self.mark) || self.unprotected_in.is_some_and(|it| it < replica.generation())
     }
 
+    /// Whether `replica` only presumes that, until it has read its disk.
+    pub(crate) fn is_unjudged_by<M: Machine>(&self, replica: &Replica<M>) -> bool {
+        replica.must_look_up(&self.mark) && self.unprotected_in.is_none_or(|it| it >= replica.generation())
+    }
+
     /// The one that has come further, or else the one that is archived.
     pub fn later(self, other: Self) -> Self {
         std::cmp::max_by_key(self, other, |it| (it.mark.progress, it.unprotected_in.is_none()))

@@ -114,11 +114,6 @@ impl Statuses {
         self.in_memory(id).is_none_or(|it| it == Status::Unknown) && !self.is_closed(id)
     }
 
-    /// Whether `id` can get no status any more, and only the disk can tell if it has one.
-    pub(crate) fn is_shelved(&self, id: &BundleId) -> bool {
-        self.in_memory(id).is_none() && self.is_closed(id)
-    }
-
     /// Whether `id` is retired, but a step back of the group's time would let it be saved again.
     pub(crate) fn may_reopen(&self, id: &BundleId) -> bool {
         self.id_index.is_retired(&id.0) && !self.is_closed(id)

@@ -114,6 +114,9 @@ pub enum WitnessMessage {
         /// Whether it is a replica whose log shows that its group has had a leader.
         has_been_led: bool,
     },
+    /// A ledger's leader to the replicas of other groups: it tells its gateways this much, which the archives lack.
+    /// They keep that in memory, and act on none of it.
+    Unprotected(SignedMark),
 }
 
 impl WitnessMessage {
@@ -257,7 +260,7 @@ impl Witness {
                 (None, Some(told)) => WitnessMessage::Show(told).send(host, from),
                 (held, _) => answer(host, held, from, nonce, false),
             },
-            WitnessMessage::Keep { .. } | WitnessMessage::Show(_) | WitnessMessage::Swear { .. } => {}
+            _ => {}
         }
     }
 }
@@ -389,9 +392,13 @@ impl Marking {
             if is_unprotected {
                 let ask =
                     WitnessMessage::Ask { nonce: None, acquaintance: Acquaintance::Stranger, heard_index: 0 };
-                witnesses(network, me.group)
-                    .filter(|it| !it.is_gateway())
-                    .for_each(|it| ask.clone().send(host, it));
+                for replica in witnesses(network, me.group).filter(|it| !it.is_gateway()) {
+                    ask.clone().send(host, replica);
+                    self.sent
+                        .unprotected
+                        .into_iter()
+                        .for_each(|it| WitnessMessage::Unprotected(it).send(host, replica));
+                }
             }
         }
     }
@@ -461,6 +468,11 @@ impl Marking {
         (route, shown): (&Route, SignedMark),
     ) -> Option<bool> {
         let (witness, group, now_ms) = (route.peer, replica.id().group, host.uptime_ms());
+        // The witness keeps the mark, and shows it again, until a leader has answered it.
+        if replica.is_leading() && shown.is_unjudged_by(replica) {
+            replica.look_up(host, &shown.mark);
+            return Some(true);
+        }
         if shown.is_in_the_past_of(replica) {
             let renewal = self
                 .sent_to(witness, replica)

@@ -64,6 +64,8 @@ pub(crate) struct Archival {
     /// The entry of the last restore.
     pub(crate) restored_at: Position,
     pub(crate) tails: Tails,
+    /// The index at which each other group was last heard. One that is silent may hold any mark since about then.
+    pub(crate) heard_at: BTreeMap<Name, u64>,
 }
 
 impl Archival {
@@ -104,6 +106,7 @@ impl Archival {
         let has_room = self.heard.len() < MAX_HEARD;
         if self.heard.get(&heard.group).map_or(has_room, |known| index(known) < index(heard)) {
             self.heard.insert(heard.group, *heard);
+            self.heard_at.insert(heard.group, self.end.index());
         }
     }
 }

@@ -1,12 +1,17 @@
 //! Short forms of a log's running hash, by which marks pin what the log holds.
 //!
-//! Two pasts of one snapshot share a lead, so only their contents tell their marks apart.
+//! Two pasts of one snapshot share a lead, so only their contents tell their marks apart. The store keeps the
+//! fingerprint of every entry, so that a mark can be judged however late it is shown. Memory has only the likely ones.
 
 use std::collections::VecDeque;
 
+use sb_store::{Series, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Mark, archive::End};
+
+/// The log's fingerprints, by index. A [`Machine`](crate::Machine) uses only lower streams.
+pub(crate) const FINGERPRINTS: Series = Series(StreamId(39));
 
 /// So many leads keep the fingerprints of their last entries...
 const MAX_TAILS: usize = 16;
@@ -22,16 +27,25 @@ pub struct Fingerprint(pub(crate) u32);
 impl Fingerprint {
     /// That of the log up to `end`.
     pub fn of(end: &End) -> Self {
-        Self(u32::from_le_bytes(*end.hash.0.first_chunk().expect("a hash is longer")))
+        Self::stored(end.hash.0.first_chunk().copied())
+    }
+
+    /// As it was read from [`FINGERPRINTS`].
+    pub(crate) fn stored(value: Option<[u8; 4]>) -> Self {
+        value.map_or_else(Self::default, |it| Self(u32::from_le_bytes(it)))
+    }
+
+    pub(crate) fn is_known(self) -> bool {
+        self != Self::default()
     }
 
     /// Whether it and `other` are surely of different logs.
     pub fn contradicts(self, other: Self) -> bool {
-        self != other && ![self, other].contains(&Self::default())
+        self != other && self.is_known() && other.is_known()
     }
 }
 
-/// The fingerprints that outlast their entries, oldest lead first.
+/// The fingerprints that outlast their entries in memory, oldest lead first.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tails(VecDeque<Tail>);
 

@@ -6,7 +6,7 @@ use sb_store::{Store, StoreError};
 /// Encodes a copy of a machine's [head](Machine::head).
 pub type EncodeHead = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
-/// A deterministic state machine.
+/// A deterministic state machine. It may use the store's streams below 39.
 pub trait Machine: Sized + Send + 'static {
     /// What is needed to make or restore the machine. It must not make replicas differ.
     type Setup: Send + Sync + 'static;

@@ -1,14 +1,17 @@
 //! Making a replica's disk from a checkpoint and entries that archives have kept.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sb_host::{Disk, Fatal};
-use sb_store::fetch;
+use sb_store::{FrameRange, fetch};
 
 use crate::{
-    Checkpoint, Entry, Fingerprint, Generation, Mark, Membership, ReplicaConfig, archive::End,
-    fingerprint::Tails, log::SnapshotMeta, wal,
+    Checkpoint, Entry, Fingerprint, Generation, Mark, Membership, ReplicaConfig,
+    archive::End,
+    fingerprint::{FINGERPRINTS, Tails},
+    log::SnapshotMeta,
+    wal,
 };
 
 /// What a committed log says about itself.
@@ -19,6 +22,8 @@ pub struct History {
     tails: Tails,
     /// Those of all later entries.
     fingerprints: Vec<Fingerprint>,
+    /// By index, earlier ones that have been read from its frames.
+    recalled: BTreeMap<u64, Fingerprint>,
 }
 
 impl History {
@@ -33,7 +38,23 @@ impl History {
             fingerprints.push(Fingerprint::of(&meta.archival.end));
             entry.payload.members().into_iter().for_each(|members| meta.members.clone_from(members));
         }
-        Self { meta, tails, fingerprints }
+        Self { meta, tails, fingerprints, recalled: BTreeMap::new() }
+    }
+
+    /// Reads from the `frames` of its `checkpoint` what it takes to judge `mark`. If they cannot be had, a mark that
+    /// is too old for its memory is presumed to be of its past.
+    pub fn look_up(
+        &mut self,
+        checkpoint: &Checkpoint,
+        mark: &Mark,
+        mut frames: impl FnMut(FrameRange) -> Option<Bytes>,
+    ) {
+        let index = mark.progress.position.index;
+        if !self.fingerprint_at(mark).is_known()
+            && let Ok(value) = FINGERPRINTS.get(&checkpoint.manifest, index, |range| frames(range).ok_or(()))
+        {
+            self.recalled.insert(index, Fingerprint::stored(value));
+        }
     }
 
     /// Where the log ends.
@@ -50,7 +71,9 @@ impl History {
     fn fingerprint_at(&self, mark: &Mark) -> Fingerprint {
         let age = self.end().index().checked_sub(mark.progress.position.index);
         let own = age.and_then(|age| self.fingerprints.iter().nth_back(usize::try_from(age).ok()?));
-        own.copied().unwrap_or_else(|| self.tails.at(mark))
+        own.or(self.recalled.get(&mark.progress.position.index))
+            .copied()
+            .unwrap_or_else(|| self.tails.at(mark))
     }
 
     fn accounts_for(&self, mark: &Mark) -> bool {

@@ -152,6 +152,18 @@ impl FrameRange {
         pairs.take_while(|(one, other)| one == other).count() * self.frame_bytes()
     }
 
+    /// Whether it shares a frame with `other`.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.stream == other.stream && self.first < other.end && other.first < self.end
+    }
+
+    /// Those of all its `frames` that are also in `other`.
+    pub fn pick(self, frames: &[u8], other: Self) -> &[u8] {
+        let offset =
+            |frame: u64| (frame.clamp(self.first, self.end) - self.first) as usize * self.frame_bytes();
+        if self.overlaps(other) { &frames[offset(other.first)..offset(other.end)] } else { &[] }
+    }
+
     /// Its `frames`, less their checksums.
     pub(crate) fn payloads(self, frames: &[u8]) -> impl Iterator<Item = &[u8]> {
         frames.chunks_exact(self.frame_bytes()).map(|frame| &frame[..frame.len() - CHECKSUM_BYTES])

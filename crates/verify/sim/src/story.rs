@@ -219,9 +219,14 @@ impl Story {
         self.world.node(id).role()?.status()?.recovery
     }
 
-    /// The singles that this recovery lists as lost.
-    pub fn lost_singles(&self, id: NodeId) -> Vec<sb_group::NotedSingle> {
+    /// The singles that this recovery lists.
+    pub fn listed_singles(&self, id: NodeId) -> Vec<sb_group::ListedSingle> {
         self.world.node(id).role().map_or_else(Vec::new, |role| role.lost_singles())
+    }
+
+    /// Those that it lists as lost.
+    pub fn lost_singles(&self, id: NodeId) -> Vec<sb_group::NotedSingle> {
+        self.listed_singles(id).into_iter().filter(|it| it.landed_at.is_none()).map(|it| it.told).collect()
     }
 
     /// What an archive says of itself, if it runs.

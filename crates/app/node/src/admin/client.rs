@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
-use super::{NodeStatus, NotedSingle, Operation, Request, read_line, write_line};
+use super::{ListedSingle, NodeStatus, Operation, Request, read_line, write_line};
 use crate::tls::Purpose;
 use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
 
@@ -109,7 +109,7 @@ impl Admin {
     }
 
     /// The singles that a replica's recovery gives up.
-    pub async fn lost_singles(&self, node: NodeId) -> Result<Vec<NotedSingle>, AdminError> {
+    pub async fn lost_singles(&self, node: NodeId) -> Result<Vec<ListedSingle>, AdminError> {
         let mut singles = Vec::new();
         loop {
             let page: Vec<_> = self.call(node, &Request::LostSingles { skip: singles.len() }).await?;

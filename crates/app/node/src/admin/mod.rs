@@ -10,7 +10,7 @@ use std::io;
 pub use client::{Admin, AdminError, Trap};
 pub use export::{ExportConnection, ExportJob};
 pub use sb_archive::ArchiveStatus;
-pub use sb_group::{NotedSingle, RecoveryStatus};
+pub use sb_group::{ListedSingle, RecoveryStatus};
 use sb_host::Point;
 use sb_protocol::{Name, NodeId};
 pub use sb_replica::{MemberStatus, Operation, Protection, ReplicaStatus, Standing};

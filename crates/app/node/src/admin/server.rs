@@ -52,7 +52,7 @@ impl<P: Hosted> AdminServer<P> {
             }
             Request::LostSingles { skip } => {
                 let page = self.remote.call(move |process, _| {
-                    Vec::from_iter(process.lost_singles().skip(skip).take(LOST_SINGLES_PER_PAGE).cloned())
+                    Vec::from_iter(process.lost_singles().skip(skip).take(LOST_SINGLES_PER_PAGE))
                 });
                 return write_line(&mut stream, &Ok::<_, String>(page.await)).await;
             }

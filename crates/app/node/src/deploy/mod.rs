@@ -42,7 +42,7 @@ pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use milestones::Milestones;
 use overrides::Intent;
 pub use overrides::Override;
-pub use recovery::LostSingles;
+pub use recovery::{LostSingles, Singles};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use setup::{Renewed, Setup};

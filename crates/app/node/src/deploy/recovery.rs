@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use sb_group::{NotedSingle, RecoveryStatus};
+use sb_group::{ListedSingle, RecoveryStatus};
 use sb_protocol::{Hasher, NodeId};
 
 use super::{Deployment, Override, ask, persist};
@@ -13,10 +13,19 @@ use crate::files;
 /// The singles that a recovery would give up. They were told to clients while their ledger could not reach its archives.
 #[derive(Debug)]
 pub struct LostSingles {
-    /// Those that the gateways have noted.
-    pub singles: Vec<NotedSingle>,
+    /// Those that the gateways have noted, and that will fail as `lost`.
+    pub lost: Singles,
+    /// Those that were told otherwise, and have landed since the ledger went on from old disks.
+    pub landed: Singles,
     /// Whether every gateway has answered, so that there are no others.
     pub is_complete: bool,
+}
+
+/// One part of that list.
+#[derive(Debug)]
+pub struct Singles {
+    /// By id.
+    pub singles: Vec<ListedSingle>,
     /// Where they are saved, one to a line, if there are any.
     pub file: Option<PathBuf>,
 }
@@ -37,7 +46,15 @@ impl Deployment {
                 return Ok(Some(self.how_to_start(chosen).unwrap_or(format!("{chosen} to answer"))));
             };
             let awaited = match own.role.recovery.as_ref().filter(|_| asked_run == Some(own.run)) {
-                Some(RecoveryStatus::Done { .. }) => return Ok(None),
+                Some(RecoveryStatus::Done { is_complete, restarted, .. }) => {
+                    if *is_complete && !restarted.is_empty() && self.file.network.ledger(group).is_some() {
+                        tracing::warn!(
+                            "the gateways {restarted:?} have restarted since the last entry of {group}. If a disk of theirs \
+                             is from a copy, singles that it told may be lost without being listed, and read as unknown"
+                        );
+                    }
+                    return Ok(None);
+                }
                 Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
                 // It had finished and restarted, and was asked again before it was elected.
                 Some(RecoveryStatus::Refused(_)) if own.leads_alone_after_a_recovery() => return Ok(None),
@@ -95,8 +112,14 @@ impl Deployment {
     /// The replica has the list only in memory, so it goes to the operator's disk before anything is given up.
     async fn save_lost_singles(&self, chosen: NodeId, is_complete: bool) -> Result<LostSingles> {
         let singles = self.operator.admin()?.lost_singles(chosen).await?;
+        let (lost, landed) = singles.into_iter().partition(|it| it.landed_at.is_none());
+        let (lost, landed) = (self.save_in("lost", chosen, lost)?, self.save_in("landed", chosen, landed)?);
+        Ok(LostSingles { lost, landed, is_complete })
+    }
+
+    fn save_in(&self, folder: &str, chosen: NodeId, singles: Vec<ListedSingle>) -> Result<Singles> {
         if singles.is_empty() {
-            return Ok(LostSingles { singles, is_complete, file: None });
+            return Ok(Singles { singles, file: None });
         }
         let mut lines = Vec::new();
         for single in &singles {
@@ -105,9 +128,9 @@ impl Deployment {
         }
         // Named by its contents, so that a repeated command neither writes it twice nor writes over another.
         let digest = const_hex::encode(&Hasher::new("lost singles").bytes(&lines).finish().0[..4]);
-        let path = self.operator.path().join("lost").join(format!("{}.{digest}.jsonl", chosen.group));
+        let path = self.operator.path().join(folder).join(format!("{}.{digest}.jsonl", chosen.group));
         files::write_public(&path, &lines)?;
-        Ok(LostSingles { singles, is_complete, file: Some(path) })
+        Ok(Singles { singles, file: Some(path) })
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use sb_group::{Reached, SealCheck};
 use sb_protocol::{Name, Network, PublicKey, sabotage::Bug};
 use sb_replica::restore::History;
-use sb_store::fetch;
+use sb_store::{FrameRange, fetch};
 
 use super::{Catalogues, GroupLog, Source, Unrestorable};
 use crate::cut::{Heard, LogSpan, greatest_cut};
@@ -42,12 +43,22 @@ pub struct Known<'a> {
 }
 
 impl Cut {
-    /// The cut of `logs`. Nothing is kept that rests on a group of `network` which has none.
+    /// The cut of `logs`. Nothing is kept that rests on a group of `network` which has none. `frames` reads those
+    /// of a log's checkpoint, for the marks that are older than that.
     pub fn of(
         logs: BTreeMap<Name, GroupLog>,
         Known { network, seal_check, .. }: &Known,
+        frames: impl Fn(Name, FrameRange) -> Option<Bytes>,
     ) -> Result<Self, Unrestorable> {
-        let histories = logs.iter().map(|(&group, log)| (group, log.history_to(u64::MAX))).collect();
+        let mut histories =
+            BTreeMap::from_iter(logs.iter().map(|(&group, log)| (group, log.history_to(u64::MAX))));
+        let mut read = BTreeMap::new();
+        for (_, &sb_replica::Heard { group, mark, .. }) in logs.values().flat_map(heard_in) {
+            let once = |range| read.entry((group, range)).or_insert_with(|| frames(group, range)).clone();
+            if let Some(history) = histories.get_mut(&group) {
+                history.look_up(&logs[&group].checkpoint, &mark, once);
+            }
+        }
         let mut spans = BTreeMap::from_iter(network.groups().map(|group| (group, LogSpan::default())));
         spans.extend(logs.iter().map(|(&group, log)| (group, span(log, &histories, network))));
         let (cut, mut groups) = (greatest_cut(&spans), BTreeMap::new());
@@ -72,12 +83,17 @@ impl Cut {
     }
 }
 
-fn span(log: &GroupLog, histories: &BTreeMap<Name, History>, network: &Network) -> LogSpan {
+/// The marks of other groups in `log`, each with the index at which it has them.
+fn heard_in(log: &GroupLog) -> impl Iterator<Item = (u64, &sb_replica::Heard)> {
     let before = log.checkpoint.heard().map(|heard| (log.checkpoint.index(), heard));
     let entries = log.entries_to(u64::MAX);
-    let since =
-        entries.flat_map(|entry| entry.payload.heard().iter().map(|heard| (entry.position.index, heard)));
-    let heard = before.chain(since).filter_map(|(at, &sb_replica::Heard { group, mark, signature })| {
+    before.chain(
+        entries.flat_map(|entry| entry.payload.heard().iter().map(|heard| (entry.position.index, heard))),
+    )
+}
+
+fn span(log: &GroupLog, histories: &BTreeMap<Name, History>, network: &Network) -> LogSpan {
+    let heard = heard_in(log).filter_map(|(at, &sb_replica::Heard { group, mark, signature })| {
         let needed = histories.get(&group).and_then(|history| history.needed_for(&mark));
         // No length of a log is enough for a mark that it lacks, unless its group never made that mark.
         let is_signed = |key: &PublicKey| key.signed(&mark.digest(network.name, group), &signature);
@@ -121,7 +137,9 @@ impl<'a, S: Source> Survivors<'a, S> {
             logs.insert(group, log);
             holders.insert(group, candidates);
         }
-        let (mut cut, mut sources) = (Cut::of(logs, known)?, BTreeMap::new());
+        let frames =
+            |group, range| holders[&group].iter().find_map(|(source, _)| source.frames(group, range).ok());
+        let (mut cut, mut sources) = (Cut::of(logs, known, frames)?, BTreeMap::new());
         for (&group, kept) in &mut cut.groups {
             sources.insert(group, kept.move_to_intact_checkpoint(group, &holders[&group])?);
         }

@@ -170,6 +170,7 @@ impl History {
             Vec::from_iter((self.end().generation > 0).then_some(THIEF_LEAD)),
             Position::default(),
             Vec::<()>::new(),
+            Vec::<()>::new(),
         );
         let metadata = wire::encode(&(self.end().position, members(), leads, archival));
         let head = self.end().hash.0.repeat(1500);

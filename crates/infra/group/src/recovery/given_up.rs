@@ -15,7 +15,7 @@ const MAX_SPANS: usize = 64;
 
 /// The command that a restore appends to each group's log, of whatever role.
 pub fn restored_command() -> Vec<u8> {
-    wire::encode(&(0u64, Command::<()>::Lost { singles: Vec::new(), is_complete: false }))
+    wire::encode(&(0u64, Command::<()>::Lost { singles: Vec::new(), is_complete: false, has_forked: false }))
 }
 
 pub(crate) fn unfenced_command(gateways: Vec<u16>) -> Vec<u8> {

@@ -1,100 +1,183 @@
 //! The singles that gateways have told of, and a recovered log does not bear out.
+//!
+//! Each is compared with its status in that log, which may have gone on from old disks and decided it again. One that
+//! differs is listed. It then fails as `lost`, unless it has landed there: the list and the statuses never disagree.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use sb_protocol::{BundleId, Network, wire};
+use sb_host::{Host, Lane};
+use sb_protocol::{BundleId, Network, Status, WaitingFor, wire};
 use sb_replica::Replica;
+use sb_store::StoreError;
 
-use crate::{Command, GroupMachine, Note, NotedSingle, RoleState};
+use crate::{Command, GroupMachine, ListedSingle, Note, NotedSingle, RoleState};
 
-/// The most that are listed. Their ids must fit in one entry of the log.
+/// The most that are compared. Their ids must fit in one entry of the log.
 const MAX_SINGLES: usize = 1 << 20;
+
+/// All that the notes say of one single.
+struct Noted {
+    told: NotedSingle,
+    /// Whether two outcomes were told, of which one must be wrong.
+    is_disputed: bool,
+    /// Its status in the log. `None` until it has been read from the disk.
+    logged: Option<Status>,
+}
+
+impl Noted {
+    fn is_listed(&self) -> bool {
+        match self.logged {
+            None | Some(Status::Pruned) => false,
+            Some(Status::Unknown) => true,
+            // That goes for a pending one too, since a second run might end differently.
+            Some(logged) => self.told.status.is_final() && (self.told.status != logged || self.is_disputed),
+        }
+    }
+
+    fn landed_at(&self) -> Option<u64> {
+        if let Some(Status::Applied { at }) = self.logged { Some(at) } else { None }
+    }
+}
+
+/// What a job has read for the recovery with this `nonce`.
+pub(crate) struct StatusesRead {
+    pub(super) nonce: u64,
+    statuses: Vec<(BundleId, Result<Status, StoreError>)>,
+}
 
 #[derive(Default)]
 pub(crate) struct Losses {
-    pub(crate) singles: BTreeMap<BundleId, NotedSingle>,
+    noted: BTreeMap<BundleId, Noted>,
+    /// How many are listed.
+    pub(crate) count: usize,
+    /// How many of those are pending in the log.
+    listed_pending: u64,
+    /// How many have a status that is still to be read, and how many one that is pruned.
+    pub(super) unread: usize,
+    pruned: usize,
+    pub(super) is_reading: bool,
     /// Whether no other single can have been told, and lost.
     pub(crate) is_complete: bool,
+    /// Whether the log has gone on past a place at which the ledger told something else. A gateway that has lost its
+    /// notes since then holds marks of this log, and so cannot be told from one that has them.
+    pub(super) has_forked: bool,
     /// Whether a gateway has passed on a read, such as a block, of a state that the log lacks.
     has_lost_reads: bool,
-    /// How many of `singles` are pending in the log.
-    listed_pending: u64,
 }
 
 impl Losses {
-    /// Lists those singles of `notes` that are lost. Says whether it could list them all.
+    /// Takes the singles of `notes`. Says whether it had room for them all.
     pub(crate) fn add<C: RoleState>(
         &mut self,
         network: &Network,
         replica: &Replica<GroupMachine<C>>,
-        mut notes: Vec<Note>,
+        notes: Vec<Note>,
     ) -> bool {
         let Some((machine, _)) = replica.machine() else { return false };
-        notes.retain(|it| !it.mark.is_in_the_past_of(replica));
-        self.has_lost_reads |= notes.iter().any(|it| it.singles.is_empty());
-        let end = replica.applied_mark().map(|it| it.progress.position);
-        let has_forked = notes.iter().any(|it| Some(it.mark.position()) <= end);
-        let told = notes.into_iter().flat_map(|it| it.singles);
-        let own =
-            told.filter(|it| network.home(&it.id) == Some(replica.id().group) && it.id.single_on().is_some());
-        let mut is_sure = true;
-        for single in own {
-            // A log that went on from old disks may have closed its second. Only the disk could say how it ended there.
-            let is_out_of_reach = has_forked && is_shelved(machine, &single.id);
-            is_sure &= !is_out_of_reach;
-            let was_saved = !single.status.is_final() || self.singles.contains_key(&single.id);
-            if !(is_lost(machine, &single) || is_out_of_reach && was_saved) {
+        let mut has_room = true;
+        for Note { mark, singles } in notes {
+            if mark.is_in_the_past_of(replica) && !mark.is_unjudged_by(replica) {
                 continue;
             }
-            let is_full = self.singles.len() == MAX_SINGLES;
-            match self.singles.entry(single.id) {
-                Entry::Vacant(_) if is_full => return false,
-                Entry::Vacant(place) => {
-                    self.listed_pending += u64::from(machine.core.pending(&single.id).is_some());
-                    place.insert(single);
-                }
-                Entry::Occupied(place) => {
-                    let listed = place.into_mut();
-                    listed.body = listed.body.take().or(single.body);
-                    listed.status = if listed.status.is_final() { listed.status } else { single.status };
+            self.has_lost_reads |= singles.is_empty() && !mark.is_in_the_past_of(replica);
+            let is_own = |it: &NotedSingle| {
+                network.home(&it.id) == Some(replica.id().group) && it.id.single_on().is_some()
+            };
+            for told in singles.into_iter().filter(is_own) {
+                let is_full = self.noted.len() == MAX_SINGLES;
+                match self.noted.entry(told.id) {
+                    Entry::Vacant(_) if is_full => has_room = false,
+                    Entry::Vacant(place) => {
+                        place.insert(Noted {
+                            logged: status_in_memory(machine, &told.id),
+                            told,
+                            is_disputed: false,
+                        });
+                    }
+                    Entry::Occupied(place) => {
+                        let Noted { told: known, is_disputed, .. } = place.into_mut();
+                        known.body = known.body.take().or(told.body);
+                        known.status = if known.status.is_final() { known.status } else { told.status };
+                        *is_disputed |= told.status.is_final() && told.status != known.status;
+                    }
                 }
             }
         }
-        is_sure
+        self.recount();
+        has_room
     }
 
-    /// Whether a read may have shown the outcome of one of the log's `pending` singles that is not listed.
-    pub(crate) fn may_have_shown_more(&self, pending: u64) -> bool {
-        self.has_lost_reads && self.listed_pending < pending
+    fn recount(&mut self) {
+        let count = |is_so: fn(&Noted) -> bool| self.noted.values().filter(|it| is_so(it)).count();
+        self.count = count(Noted::is_listed);
+        self.listed_pending =
+            count(|it| it.is_listed() && matches!(it.logged, Some(Status::Pending(_)))) as u64;
+        self.unread = count(|it| it.logged.is_none());
+        self.pruned = count(|it| it.logged == Some(Status::Pruned));
+    }
+
+    /// Begins to read the statuses that only the disk has.
+    pub(super) fn read<C: RoleState>(
+        &mut self,
+        host: &mut dyn Host,
+        replica: &Replica<GroupMachine<C>>,
+        nonce: u64,
+    ) {
+        let Some((machine, store)) = replica.machine().filter(|_| self.unread > 0 && !self.is_reading) else {
+            return;
+        };
+        let ids = Vec::from_iter(self.noted.iter().filter(|(_, it)| it.logged.is_none()).map(|(&id, _)| id));
+        let reader = machine.statuses.reader(store);
+        self.is_reading = true;
+        let read = move || ids.into_iter().map(|id| (id, reader.get(&id, None))).collect();
+        host.spawn(Lane::Read, Box::new(move || Box::new(StatusesRead { nonce, statuses: read() })));
+    }
+
+    /// Returns why some could not be read.
+    pub(super) fn hear_statuses(&mut self, read: StatusesRead) -> Vec<StoreError> {
+        let mut errors = Vec::new();
+        for (id, status) in read.statuses {
+            match status {
+                Ok(status) => _ = self.noted.entry(id).and_modify(|it| it.logged = Some(status)),
+                Err(error) => errors.push(error),
+            }
+        }
+        self.is_reading = false;
+        self.recount();
+        errors
+    }
+
+    pub(crate) fn listed(&self) -> impl Iterator<Item = ListedSingle> {
+        let listed = self.noted.values().filter(|it| it.is_listed());
+        listed.map(|it| ListedSingle { told: it.told.clone(), landed_at: it.landed_at() })
+    }
+
+    /// Whether it could judge every single, and no read may have shown the outcome of another of the log's `pending` ones.
+    pub(super) fn covers_all(&self, pending: u64) -> bool {
+        !self.has_forked
+            && self.unread + self.pruned == 0
+            && !(self.has_lost_reads && self.listed_pending < pending)
     }
 
     /// What the recovery is to log.
     pub(crate) fn commands(&self) -> Vec<Vec<u8>> {
+        let lost = self.noted.iter().filter(|(_, it)| it.is_listed() && it.landed_at().is_none());
         let command = Command::<()>::Lost {
-            singles: self.singles.keys().copied().collect(),
+            singles: lost.map(|(&id, _)| id).collect(),
             is_complete: self.is_complete,
+            has_forked: self.has_forked || self.unread > 0,
         };
         Vec::from_iter(self.needs_consent().then(|| wire::encode(&(0u64, command))))
     }
 
     pub(crate) fn needs_consent(&self) -> bool {
-        !self.singles.is_empty() || !self.is_complete
+        self.count > 0 || !self.is_complete
     }
 }
 
-fn is_shelved<C: RoleState>(machine: &GroupMachine<C>, id: &BundleId) -> bool {
-    machine.core.pending(id).is_none() && machine.statuses.is_shelved(id)
-}
-
-/// One that is pending in the log, and was told as final, is lost too: a second run might end differently.
-fn is_lost<C: RoleState>(
-    machine: &GroupMachine<C>,
-    NotedSingle { id, status: told, .. }: &NotedSingle,
-) -> bool {
+fn status_in_memory<C: RoleState>(machine: &GroupMachine<C>, id: &BundleId) -> Option<Status> {
     if machine.core.pending(id).is_some() {
-        return told.is_final();
+        return Some(Status::Pending(WaitingFor::Slot));
     }
-    // A log that had forked may have another outcome. That one stands, and the operator hears of it.
-    let differs = || told.is_final() && machine.statuses.in_memory(id).is_some_and(|logged| logged != *told);
-    machine.statuses.is_open_to(id) || differs()
+    machine.statuses.in_memory(id).or(machine.statuses.is_open_to(id).then_some(Status::Unknown))
 }

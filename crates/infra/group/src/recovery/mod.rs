@@ -1,7 +1,7 @@
 //! The group layer's part of a recovery, and of a restore.
 
 pub(crate) mod given_up;
-mod losses;
+pub(crate) mod losses;
 pub(crate) mod message;
 pub(crate) mod status;
 pub(crate) mod survey;

@@ -15,7 +15,8 @@ pub enum RecoveryStatus {
     /// It will not go on, for this reason.
     Refused(String),
     /// The group goes on in this `generation`, without `lost` singles, or perhaps more, unless the list `is_complete`.
-    Done { generation: u64, lost: usize, is_complete: bool },
+    /// That takes the disks of the `restarted` gateways to be their latest, which no node can know.
+    Done { generation: u64, lost: usize, is_complete: bool, restarted: Vec<u16> },
 }
 
 /// What a gateway has told a client of a single, before the archives had it.
@@ -27,4 +28,15 @@ pub struct NotedSingle {
     pub status: Status,
     /// Missing if the gateway has passed on only its status unprotected.
     pub body: Option<SignedBundle>,
+}
+
+/// A single that does not end as a client was told.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedSingle {
+    /// What was told.
+    #[serde(flatten)]
+    pub told: NotedSingle,
+    /// The block that has it, if its ledger went on from old disks and ran it again. Otherwise it fails as `lost`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub landed_at: Option<u64>,
 }

@@ -3,13 +3,20 @@
 //! An archived mark that the log lacks shows that the archives have gone back too, so the recovery is refused. A
 //! witness that is down shows its marks when it returns, and that stops the group as it would after any other loss.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use sb_host::Host;
 use sb_protocol::{Network, NodeId, wire};
 use sb_replica::Replica;
+use sb_store::StoreError;
 
-use super::{given_up::unfenced_command, losses::Losses};
+use super::{
+    given_up::unfenced_command,
+    losses::{Losses, StatusesRead},
+};
 use crate::{
     Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer,
     witness::{MAX_UNCHECKED_LEADS, witnesses},
@@ -32,8 +39,6 @@ struct Reading {
     has_gap: bool,
     /// Whether it has started since the log's end, and so may be on an old disk.
     has_restarted: bool,
-    /// Whether it has heard the ledger go on unprotected beyond the log's end.
-    has_heard_more: bool,
 }
 
 pub(crate) struct Survey {
@@ -45,6 +50,10 @@ pub(crate) struct Survey {
     /// The witnesses that have said all that they know.
     heard: BTreeSet<NodeId>,
     readings: BTreeMap<NodeId, Reading>,
+    /// By witness, the marks that are still being looked up.
+    unjudged: BTreeMap<NodeId, Vec<SignedMark>>,
+    /// Whether any witness has heard the ledger go on unprotected beyond the log's end.
+    was_unprotected: bool,
     pub(crate) losses: Losses,
     /// Whether it waits no longer. Those that are silent are still asked.
     pub(crate) is_over: bool,
@@ -59,19 +68,25 @@ impl Survey {
             progressed_ms: host.uptime_ms(),
             heard: BTreeSet::new(),
             readings: BTreeMap::new(),
+            unjudged: BTreeMap::new(),
+            was_unprotected: false,
             losses: Losses::default(),
             is_over: false,
         }
     }
 
     /// Asks those that have yet to answer, and draws the conclusions so far. The replica's pings wake it often enough.
+    /// The error is the reason to refuse the recovery.
     pub(crate) fn advance<C: RoleState>(
         &mut self,
         host: &mut dyn Host,
         network: &Network,
-        replica: &Replica<GroupMachine<C>>,
+        replica: &mut Replica<GroupMachine<C>>,
         pending: u64,
-    ) {
+    ) -> Result<(), String> {
+        for (witness, marks) in mem::take(&mut self.unjudged) {
+            self.judge(network, replica, witness, marks)?;
+        }
         let (group, now_ms) = (replica.id().group, host.uptime_ms());
         let silent = Vec::from_iter(witnesses(network, group).filter(|it| !self.heard.contains(it)));
         if now_ms >= self.ask_at_ms {
@@ -81,18 +96,41 @@ impl Survey {
             }
             self.ask_at_ms = now_ms + ASK_EVERY_MS + 2 * network.delay_ms;
             silent.iter().for_each(|&witness| self.ask(host, witness));
+            self.unjudged.values().flatten().for_each(|it| replica.look_up(host, &it.mark()));
+            self.losses.read(host, replica, self.nonce);
         }
-        self.is_over = silent.is_empty() || now_ms >= self.progressed_ms + PATIENCE_MS + 4 * network.delay_ms;
+        let is_out_of_patience = now_ms >= self.progressed_ms + PATIENCE_MS + 4 * network.delay_ms;
+        let is_reading = self.losses.is_reading || !self.unjudged.is_empty();
+        self.is_over = !is_reading && (silent.is_empty() && self.losses.unread == 0 || is_out_of_patience);
         // A gateway that has been removed since the log's end has taken its notes with it.
         let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
         let gateways = logged.into_iter().flat_map(|it| &it.network.gateways).chain(&network.gateways);
         // Doubting every restart would have a recovery after any power cut need consent.
-        let was_unprotected = self.readings.values().any(|it| it.has_heard_more);
-        let is_doubted = |it: &Reading| it.has_gap || it.has_restarted && was_unprotected;
+        let is_doubted = |it: &Reading| it.has_gap || it.has_restarted && self.was_unprotected;
         let is_whole = |it| self.heard.contains(&it) && !is_doubted(&self.readings[&it]);
         self.losses.is_complete = network.ledger(group).is_none()
-            || gateways.copied().map(NodeId::gateway).all(is_whole)
-                && !self.losses.may_have_shown_more(pending);
+            || gateways.copied().map(NodeId::gateway).all(is_whole) && self.losses.covers_all(pending);
+        Ok(())
+    }
+
+    /// Those that have started since the log's end.
+    pub(crate) fn restarted_gateways(&self) -> impl Iterator<Item = u16> {
+        self.readings
+            .iter()
+            .filter(|(_, it)| it.has_restarted && !it.has_gap)
+            .map(|(gateway, _)| gateway.number)
+    }
+
+    /// Returns why some could not be read.
+    pub(crate) fn hear_statuses(&mut self, now_ms: u64, read: StatusesRead) -> Vec<StoreError> {
+        if read.nonce != self.nonce {
+            return Vec::new();
+        }
+        let (unread, errors) = (self.losses.unread, self.losses.hear_statuses(read));
+        if self.losses.unread < unread {
+            self.progressed_ms = now_ms;
+        }
+        errors
     }
 
     /// What the recovery is to log.
@@ -150,17 +188,41 @@ impl Survey {
             }
             _ => return Ok(()),
         };
-        let can_be_given_up =
-            |it: &SignedMark| it.unprotected_in().is_some_and(|it| it < self.fence.generation);
-        let lacked = marks.iter().filter(|it| !can_be_given_up(it) && !it.is_in_the_past_of(replica));
-        lacked.take(MAX_UNCHECKED_LEADS).find(|it| it.is_signed_by(network, group)).map_or(Ok(()), |mark| {
-            Err(format!(
-                "{from} has heard of entry {} of {group} (lead {}), which the archives lack. They have gone back too, \
-                 so only `superbuilder restore` is safe",
-                mark.position().index,
-                mark.lead()
-            ))
-        })
+        self.judge(network, replica, from, marks)
+    }
+
+    /// Draws the conclusions from the `marks` that `witness` holds, or keeps them until they have been looked up.
+    fn judge<C: RoleState>(
+        &mut self,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        witness: NodeId,
+        marks: Vec<SignedMark>,
+    ) -> Result<(), String> {
+        let (group, end) = (replica.id().group, replica.applied_mark());
+        let doubted =
+            marks.into_iter().filter(|it| !it.is_in_the_past_of(replica) || it.is_unjudged_by(replica));
+        for mark in doubted.take(2 * MAX_UNCHECKED_LEADS).filter(|it| it.is_signed_by(network, group)) {
+            if mark.is_unjudged_by(replica) {
+                let unjudged = self.unjudged.entry(witness).or_default();
+                unjudged.extend((unjudged.len() < MAX_UNCHECKED_LEADS).then_some(mark));
+            } else if mark.unprotected_in().is_some_and(|it| it < self.fence.generation) {
+                self.was_unprotected = true;
+                self.losses.has_forked |= end.is_some_and(|end| {
+                    let position = end.progress.position;
+                    mark.position() <= position
+                        || mark.position().term == position.term && mark.lead() != end.lead
+                });
+            } else {
+                return Err(format!(
+                    "{witness} has heard of entry {} of {group} (lead {}), which the archives lack. They have gone back \
+                     too, so only `superbuilder restore` is safe",
+                    mark.position().index,
+                    mark.lead()
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Takes a `page`, if it is the next one of `gateway`. Says whether there is now another to ask for.
@@ -186,8 +248,6 @@ impl Survey {
             || next != page.next
             || !page.complete_after.is_some_and(|it| it.is_in_the_past_of(replica));
         reading.has_restarted |= !page.running_since.is_some_and(|it| it.is_in_the_past_of(replica));
-        reading.has_heard_more |=
-            page.marks.iter().any(|it| it.unprotected_in().is_some() && !it.is_in_the_past_of(replica));
         match next {
             Some(next) => reading.next_page = next,
             None => _ = self.heard.insert(gateway),

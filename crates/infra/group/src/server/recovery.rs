@@ -1,37 +1,50 @@
 //! A node's part in the recovery of its own group, and in that of another.
 
-use sb_host::Host;
+use sb_host::{Done, Host};
 use sb_protocol::NodeId;
 use sb_replica::{Recovery, RecoveryStep};
 
 use super::Server;
 use crate::{
-    Fence, Leader, NotedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
-    recovery::{given_up::unfenced_command, survey::Survey},
+    Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
+    recovery::{given_up::unfenced_command, losses::StatusesRead, survey::Survey},
 };
 
 /// Between a leader's attempts to fence the gateways that a recovery did not reach.
 const FENCE_EVERY_MS: u64 = 500;
 
 impl<L: Leader> Server<L> {
-    /// The singles that its recovery counts as lost, by id.
-    pub fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
-        self.survey.iter().flat_map(|it| it.losses.singles.values())
+    /// The singles that its recovery lists, by id.
+    pub fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
+        self.survey.iter().flat_map(|it| it.losses.listed())
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
         let &Recovery { generation, ref step, is_loss_accepted } = self.replica.recovery()?;
-        let losses = self.survey.as_ref().filter(|it| it.is_over).map(|it| &it.losses);
-        Some(match (step, losses.map(|it| (it.singles.len(), it.is_complete))) {
+        let survey = self.survey.as_ref().filter(|it| it.is_over);
+        let losses = survey.map(|it| (it.losses.count, it.losses.is_complete));
+        Some(match (step, losses) {
             (RecoveryStep::Refused(reason), _) => RecoveryStatus::Refused(reason.clone()),
             (RecoveryStep::Ready, Some((lost, is_complete))) if !is_loss_accepted => {
                 RecoveryStatus::NeedsConsent { lost, is_complete }
             }
             (RecoveryStep::Done, Some((lost, is_complete))) => {
-                RecoveryStatus::Done { generation, lost, is_complete }
+                let restarted = survey.into_iter().flat_map(Survey::restarted_gateways).collect();
+                RecoveryStatus::Done { generation, lost, is_complete, restarted }
             }
             (step, _) => RecoveryStatus::Working(step.to_string()),
         })
+    }
+
+    /// Takes the result of a job, and gives it back if the job was not a recovery's.
+    pub(super) fn complete_for_recovery(&mut self, host: &dyn Host, done: Done) -> Option<Done> {
+        let read = match done.downcast::<StatusesRead>() {
+            Ok(read) => *read,
+            Err(done) => return Some(done),
+        };
+        let errors = self.survey.as_mut().map(|it| it.hear_statuses(host.uptime_ms(), read));
+        errors.into_iter().flatten().for_each(|error| self.replica.report(error));
+        None
     }
 
     /// The gateways that it has yet to fence, if it leads.
@@ -69,8 +82,9 @@ impl<L: Leader> Server<L> {
         let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
         self.survey.take_if(|it| it.fence.generation != generation);
         let survey = self.survey.get_or_insert_with(|| Survey::begin(host, signer, generation));
-        survey.advance(host, signer.network, &self.replica, pending);
-        if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
+        if let Err(reason) = survey.advance(host, signer.network, &mut self.replica, pending) {
+            self.replica.refuse_recovery(reason);
+        } else if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
             self.replica.finish_recovery(survey.commands(signer.network));
         }
     }
@@ -99,7 +113,8 @@ impl<L: Leader> Server<L> {
             let logged = Witness::logged(&self.newest.network, &self.replica, [to.group]);
             let in_memory = self.lead.as_ref().map_or(&self.witnessed, |(lead, _)| &lead.witness);
             let unchecked = self.lead.as_ref().and_then(|(lead, _)| lead.silences.unchecked(to.group));
-            let marks = logged.all(to.group).chain(in_memory.all(to.group)).chain(unchecked).collect();
+            let others = unchecked.into_iter().chain(self.unprotected.get(&to.group).copied());
+            let marks = logged.all(to.group).chain(in_memory.all(to.group)).chain(others).collect();
             RecoveryMessage::Marks {
                 nonce,
                 marks,

@@ -9,6 +9,7 @@ mod diverged;
 mod download;
 mod fetch;
 mod head;
+mod recall;
 mod running;
 mod scrub;
 mod signing;
@@ -36,11 +37,11 @@ use self::{
     transfer::OfferedHead,
 };
 use crate::{
-    Machine, ReplicaConfig, Standing,
+    Fingerprint, Machine, ReplicaConfig, Standing,
     archive::End,
     consensus::{Consensus, Local},
     job::{self, Finished, Started},
-    log::{Entry, Payload, Position, SnapshotMeta},
+    log::{Entry, Position, SnapshotMeta},
 };
 
 /// A checkpoint is made without waiting for a quiet moment once it is this many times overdue.
@@ -70,6 +71,8 @@ pub(crate) enum StoreNews {
     /// What a recovery has fetched is not what its group signed.
     Forged,
     Signed(Result<(Checkpoint, RangeHashes), FrameRange>),
+    /// The log's fingerprint at an index, or the range that could not be read.
+    Recalled(u64, Result<Fingerprint, FrameRange>),
     Served {
         to: NodeId,
         message: Bytes,
@@ -223,6 +226,7 @@ impl<M: Machine> Applier<M> {
                 self.rebuild(host);
             }
             StoreNews::Signed(result) => self.signed(host, result),
+            StoreNews::Recalled(index, result) => self.hear_recalled(host, consensus, index, result),
             StoreNews::Served { to, message, lacking } => {
                 self.serving -= 1;
                 host.send(to, Channel::Replication, message);
@@ -333,25 +337,8 @@ impl<M: Machine> Applier<M> {
     pub(crate) fn apply(&mut self, entry: &Entry, end: Option<End>) -> Option<M::Applied> {
         let State::Running(running) = &mut self.state else { unreachable!("`next_index` named the entry") };
         assert_eq!(entry.previous(), running.applied.position, "entries are applied in order");
-        running.applied.position = entry.position;
-        running.applied.lineage.extend(entry);
         let end = end.unwrap_or_else(|| running.applied.archival.end.then(entry));
-        if end.is_hashed() && !running.applied.archival.end.is_hashed() {
-            running.store.begin_hashing();
-        }
-        running.applied.archival.extend(entry, end);
-        running.fresh_bytes += entry.bytes();
-        if let Some(members) = entry.payload.members() {
-            running.applied.members = members.clone();
-        }
-        match &entry.payload {
-            Payload::Command(command) => return Some(running.apply(command)),
-            Payload::Generation(generation) => {
-                generation.commands.iter().for_each(|command| drop(running.apply(command)));
-            }
-            _ => {}
-        }
-        None
+        running.apply(entry, end)
     }
 
     pub(crate) fn checkpoint_if_due(&mut self, host: &mut dyn Host, consensus: &Consensus) {

@@ -6,8 +6,11 @@ use sb_host::{Disk, Host, Lane};
 use sb_protocol::wire;
 use sb_store::{Gap, Store, StoreError};
 
-use super::{Checkpoint, StoreNews, backfill::Backfill, scrub::Scrub, spawn};
-use crate::{Machine, ReplicaConfig, consensus::Consensus, log::SnapshotMeta};
+use super::{Checkpoint, StoreNews, backfill::Backfill, recall::Recalled, scrub::Scrub, spawn};
+use crate::{
+    Entry, Fingerprint, Machine, Payload, ReplicaConfig, archive::End, consensus::Consensus,
+    fingerprint::FINGERPRINTS, log::SnapshotMeta,
+};
 
 pub(super) struct Running<M> {
     pub(super) machine: M,
@@ -20,6 +23,7 @@ pub(super) struct Running<M> {
     pub(super) checkpointed_at_ms: u64,
     pub(super) is_checkpointing: bool,
     pub(super) scrub: Scrub,
+    pub(super) recalled: Recalled,
     /// Present while the disk lacks history that the checkpoint names.
     pub(super) backfill: Option<Backfill>,
 }
@@ -57,15 +61,33 @@ impl<M: Machine> Running<M> {
             checkpointed_at_ms: 0,
             is_checkpointing: false,
             scrub,
+            recalled: Recalled::default(),
             backfill: Gap::read(&*disk)?.map(|gap| Backfill::new(gap, &checkpoint.manifest)),
         };
         Ok((running, checkpoint))
     }
 
-    pub(super) fn apply(&mut self, command: &[u8]) -> M::Applied {
-        let applied = self.machine.apply(&mut self.store, command);
-        self.digest = self.machine.digest() ^ self.store.digest();
-        applied
+    /// Applies the `entry` with which the log has this `end`. Returns the machine's answer if it was a command.
+    pub(super) fn apply(&mut self, entry: &Entry, end: End) -> Option<M::Applied> {
+        let Self { machine, store, applied, .. } = self;
+        if end.is_hashed() && !applied.archival.end.is_hashed() {
+            store.begin_hashing();
+        }
+        applied.position = entry.position;
+        applied.lineage.extend(entry);
+        applied.archival.extend(entry, end);
+        entry.payload.members().into_iter().for_each(|members| applied.members.clone_from(members));
+        if end.is_hashed() {
+            let needed = applied.archival.heard_at.values().copied().min().unwrap_or(end.index());
+            FINGERPRINTS.push(store, end.index(), Fingerprint::of(&end).0.to_le_bytes(), needed);
+        }
+        let mut answer = None;
+        for command in entry.payload.commands() {
+            answer = Some(machine.apply(store, command));
+        }
+        self.fresh_bytes += entry.bytes();
+        self.digest = machine.digest() ^ store.digest();
+        answer.filter(|_| matches!(entry.payload, Payload::Command(_)))
     }
 
     /// A state that is in dispute is not kept, so that a corrected program can apply the log again.

@@ -19,12 +19,29 @@ impl<M: Machine> Replica<M> {
         Some(Mark { fingerprint: applied.archival.tails.at(&mark), ..mark })
     }
 
-    /// Whether `mark` is of the past that this replica has applied, or no longer counts.
+    /// Whether `mark` is of the past that this replica has applied, or no longer counts. One that it has yet to
+    /// [look up](Self::must_look_up) is presumed to be.
     pub fn accounts_for(&self, mark: &Mark) -> bool {
+        let recalled = self.applier.recalled(mark.progress.position.index).unwrap_or_default();
+        let is_contradicted = self.consensus.contradicts(mark) || recalled.contradicts(mark.fingerprint);
         self.applier.applied().is_some_and(|applied| {
-            applied.lineage.accounts_for(mark, applied.members.epoch) && !self.consensus.contradicts(mark)
+            applied.lineage.accounts_for(mark, applied.members.epoch) && !is_contradicted
                 || self.consensus.disowns(mark)
         })
+    }
+
+    /// Whether only its disk can tell if `mark` is of its past, and it has not read that yet.
+    pub fn must_look_up(&self, mark: &Mark) -> bool {
+        mark.fingerprint.is_known()
+            && !self.consensus.fingerprint_at(mark).is_known()
+            && self.applier.recalled(mark.progress.position.index).is_none()
+            && self.accounts_for(mark)
+            && !self.consensus.disowns(mark)
+    }
+
+    /// Begins to read what it [must](Self::must_look_up) of `mark`. Repeat it until that is over.
+    pub fn look_up(&mut self, host: &mut dyn Host, mark: &Mark) {
+        self.applier.recall(host, mark.progress.position.index);
     }
 
     /// Whether its group still has all that it had when it made `mark`.

@@ -100,7 +100,7 @@ impl Override {
         let Some(from_ms) = self.archived_until_ms else { return };
         if world.network.ledger(self.chosen.group).is_some() {
             let lost = world.node(self.chosen).role().map(|role| role.lost_singles()).unwrap_or_default();
-            let listed = lost.iter().map(|single| single.id).filter(|_| self.may_be_unprotected);
+            let listed = lost.iter().map(|single| single.told.id).filter(|_| self.may_be_unprotected);
             world.given_up.recovery(self.chosen.group, from_ms).listed.extend(listed);
         }
         if self.interrupted_after_ms.take_if(|after_ms| self.begin_ms + *after_ms <= now_ms).is_some() {

@@ -57,7 +57,7 @@ fn an_override_that_loses_nothing_says_so() {
     sale.assert_whole();
     assert_eq!(
         sale.story.recovery(survivor),
-        Some(RecoveryStatus::Done { generation: 1, lost: 0, is_complete: true })
+        Some(RecoveryStatus::Done { generation: 1, lost: 0, is_complete: true, restarted: Vec::new() })
     );
 }
 

@@ -502,7 +502,7 @@ fn a_second_decision_ends_in_a_stop_and_a_restore_though_the_archives_go_on_from
 fn stop_long_after_a_second_decision(strike: Strike) {
     let (mut scene, _) = go_back_into_a_link(Setback::Snapshots(ResumedClocks::Stale), strike, 0, &[CASH]);
     scene.story.wait_ms(600_000);
-    stop_when_cash_returns(scene);
+    assert_whole_after_a_restore(stop_when_cash_returns(scene));
 }
 
 #[test]
@@ -510,9 +510,7 @@ fn a_second_decision_is_noticed_after_checkpoints_have_replaced_it() {
     stop_long_after_a_second_decision(Strike::PutBack(3));
 }
 
-// Known issue: if the archives go on from snapshots too, a second decision goes unnoticed once checkpoints have replaced it.
 #[test]
-#[should_panic(expected = "it goes on")]
 fn a_second_decision_in_the_middle_of_a_lead_is_noticed_after_checkpoints_have_replaced_it() {
     stop_long_after_a_second_decision(Strike::Resumed(3));
 }
@@ -530,9 +528,7 @@ fn a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_ba
     scene.assert_no_status(&singles);
 }
 
-// Known issue: a builder group that is put back with all archives is never stopped by a ledger that stays down for 128 leads.
 #[test]
-#[should_panic(expected = "it goes on")]
 fn a_link_that_was_decided_again_ends_in_a_stop_though_its_ledger_is_down_for_many_leads() {
     let (Scene { mut story, .. }, _) = go_back_into_a_link(Setback::OldDisks, Strike::PutBack(3), 0, &[CASH]);
     outlast_the_remembered_leads(&mut story);

@@ -178,8 +178,9 @@ fn the_list_is_incomplete_if_only_a_block_has_shown_the_outcome_of_an_archived_s
     );
 }
 
-#[test]
-fn a_lost_single_is_not_called_never_though_its_ledger_has_gone_on_from_old_disks_until_it_expired() {
+/// A payment is told unprotected through gateway 1. Its ledger is then put back, and serves gateway 0 until the payment's
+/// second of expiry is closed. The client may have sent it there again.
+fn go_on_until_a_lost_single_has_expired(is_sent_again: bool) -> (Story, NotedSingle) {
     let mut story = start(10);
     switch_off(&mut story, &[ARCHIVES]);
     story.wait_ms(1000);
@@ -191,26 +192,40 @@ fn a_lost_single_is_not_called_never_though_its_ledger_has_gone_on_from_old_disk
         story.lose(move |_, from, to, _| [from, to].contains(&gateway));
     };
     hide_from(&mut story, 0);
-    let lost = land(&mut story, 1, signed);
+    let lost = land(&mut story, 1, signed.clone());
 
     switch_off(&mut story, &[CASH]);
     hide_from(&mut story, 1);
     put_back(&mut story, &backups);
     boot(&mut story, &[CASH, ARCHIVES]);
     story.wait_ms(5000);
-    land(&mut story, 0, of_the_same_expiry);
+    land(&mut story, 0, if is_sent_again { signed } else { of_the_same_expiry });
     story.wait_ms(80_000);
     story.heal();
     story.wait_ms(3000);
     assert!(has_stopped(&story, CASH));
-
     assert_eq!(
         try_recovery(&mut story, CASH_0),
         RecoveryStatus::NeedsConsent { lost: 1, is_complete: false }
     );
+    (story, lost)
+}
+
+#[test]
+fn a_lost_single_is_not_called_never_though_its_ledger_has_gone_on_from_old_disks_until_it_expired() {
+    let (mut story, lost) = go_on_until_a_lost_single_has_expired(false);
     assert_eq!(story.lost_singles(CASH_0)[0], lost);
     consent(&mut story, CASH_0);
-    assert_eq!(story.ask(0, GetStatus { id: lost.id }), Err(ApiError::InDoubt));
+    assert_eq!(story.tally(&[lost.id]), [("lost", 1)].into());
+}
+
+#[test]
+fn a_single_that_old_disks_have_landed_in_another_block_is_listed_with_that_and_not_as_lost() {
+    let (mut story, told) = go_on_until_a_lost_single_has_expired(true);
+    let [listed] = &story.listed_singles(CASH_0)[..] else { panic!("one is listed") };
+    assert_eq!((&listed.told, story.lost_singles(CASH_0)), (&told, Vec::new()));
+    consent(&mut story, CASH_0);
+    assert_eq!(story.status(told.id), Status::Applied { at: listed.landed_at.unwrap() });
 }
 
 #[test]
@@ -283,20 +298,79 @@ fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_d
     }
 }
 
-// Known issue: a list of lost singles is called complete if every gateway that has heard the ledger unprotected is put back.
-#[test]
-#[should_panic(expected = "it says that nothing is lost")]
-fn the_list_is_incomplete_though_every_gateway_is_put_back() {
+/// A payment is told unprotected while its ledger reaches only the groups that `hear` it. All gateways are then put back.
+fn override_with_gateways_put_back(hear: &'static [Name]) -> RecoveryStatus {
     let mut story = start(11);
     let backups = back_up(&story, &[GATEWAYS]);
-    cut_off_from_archives(&mut story, CASH);
+    story.lose(|_, from, to, _| from.group == CASH && !hear.contains(&to.group));
     pay(&mut story, 0, 1);
     switch_off(&mut story, &[GATEWAYS]);
     lose_every_disk(&mut story, CASH);
     put_back(&mut story, &backups);
     restart(&mut story, &[GATEWAYS]);
+    try_recovery(&mut story, CASH_0)
+}
+
+#[test]
+fn the_list_is_incomplete_though_every_gateway_is_put_back() {
     let asks = RecoveryStatus::NeedsConsent { lost: 0, is_complete: false };
-    assert_eq!(try_recovery(&mut story, CASH_0), asks, "it says that nothing is lost");
+    assert_eq!(override_with_gateways_put_back(&[CASH, GATEWAYS, BUILDER]), asks);
+}
+
+/// Every node sees what it would if the ledger and the gateways had died when they were cut off.
+#[test]
+fn a_list_that_rests_on_the_disks_of_restarted_gateways_names_them() {
+    let done = RecoveryStatus::Done { generation: 1, lost: 0, is_complete: true, restarted: vec![0, 1] };
+    assert_eq!(override_with_gateways_put_back(&[CASH, GATEWAYS]), done);
+}
+
+/// An archived payment is applied unprotected. Its ledger is then put back, and decides it again `after_ms`, unknown to
+/// the gateway that told it. That gateway stops the ledger `later_ms` after.
+fn decide_again(after_ms: u64, later_ms: u64) -> (Story, NotedSingle) {
+    let mut story = start(12);
+    story.wait_until_slot_age(100);
+    let signed = payment(&mut story, 1);
+    let id = story.send(&signed).unwrap();
+    story.wait_ms(200);
+    let backups = back_up(&story, &[CASH]);
+    story.lose(|_, from, to, _| from.group == CASH && (to.group == ARCHIVES || to == NodeId::gateway(1)));
+    let told = NotedSingle { id, status: outcome(&mut story, 0, id), body: None };
+    switch_off(&mut story, &[CASH, GATEWAYS]);
+    story.heal();
+    put_back(&mut story, &backups);
+    story.wait_ms(after_ms);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(later_ms);
+    boot(&mut story, &[GATEWAYS]);
+    story.wait_ms(3000);
+    assert!(has_stopped(&story, CASH));
+    (story, told)
+}
+
+#[test]
+fn a_listed_single_reads_as_lost_though_old_disks_have_let_it_expire() {
+    // At first its status is in memory, and then only on the disk.
+    for later_ms in [3000, 120_000] {
+        let (mut story, told) = decide_again(61_000, later_ms);
+        assert!(matches!(try_recovery(&mut story, CASH_0), RecoveryStatus::NeedsConsent { lost: 1, .. }));
+        assert_eq!(story.lost_singles(CASH_0), std::slice::from_ref(&told));
+        consent(&mut story, CASH_0);
+        assert_eq!((story.tally(&[told.id]), story.balance(CASH, SHOP)), ([("lost", 1)].into(), Ok(0)));
+        restart(&mut story, &[CASH]);
+        assert_eq!(story.tally(&[told.id]), [("lost", 1)].into());
+    }
+}
+
+#[test]
+fn a_single_that_old_disks_have_landed_as_it_was_told_is_not_listed() {
+    for later_ms in [3000, 120_000] {
+        let (mut story, told) = decide_again(0, later_ms);
+        let status = try_recovery(&mut story, CASH_0);
+        assert_eq!(story.listed_singles(CASH_0), []);
+        assert_eq!(status, RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
+        consent(&mut story, CASH_0);
+        assert_eq!((story.status(told.id), story.balance(CASH, SHOP)), (told.status, Ok(1)));
+    }
 }
 
 #[test]

@@ -45,11 +45,15 @@ impl Consensus {
         }
     }
 
-    /// Whether the committed log is known to have other entries in the lead and up to the index of `mark`.
+    /// The committed log's fingerprint at the index of `mark`, or the default if that has left memory.
+    pub(crate) fn fingerprint_at(&self, mark: &Mark) -> Fingerprint {
+        let end = self.end_at(mark.progress.position.index);
+        end.map_or_else(|| self.archival.tails.at(mark), |end| Fingerprint::of(&end))
+    }
+
+    /// Whether the committed log is known to have other entries up to the index of `mark`.
     pub(crate) fn contradicts(&self, mark: &Mark) -> bool {
-        let end = self.end_at(mark.progress.position.index).filter(|end| end.lead == mark.lead);
-        let own = end.map_or_else(|| self.archival.tails.at(mark), |end| Fingerprint::of(&end));
-        own.contradicts(mark.fingerprint)
+        self.fingerprint_at(mark).contradicts(mark.fingerprint)
     }
 
     /// Whether the committed log lacks what `mark` marks.
