@@ -5,23 +5,34 @@ use std::rc::Rc;
 use hashbrown::HashMap;
 use indexmap::{IndexMap, IndexSet};
 use sb_protocol::{BundleId, Certificate, LinkAt, Name, Vote};
+use serde::Serialize;
 
 use crate::{Promise, promises::Fate, scenario::Stance};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Message {
+    /// The places of a candidate from `first` on.
     Offer {
         link: LinkAt,
+        first: u32,
         parts: Vec<BundleId>,
         chained: u32,
     },
-    /// With the number of the link that it is on, or with no vote if the ledger sealed none of that group.
+    /// With no vote if the ledger sealed no link of that group.
     Vote {
         slot: u64,
         ledger: Name,
-        vote: Option<(u64, Vote)>,
+        vote: Option<Ballot>,
     },
     Certificate(Certificate),
+}
+
+/// A vote on so many places of the link with this `number`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize)]
+pub(crate) struct Ballot {
+    pub(crate) number: u64,
+    pub(crate) covers: u32,
+    pub(crate) vote: Vote,
 }
 
 /// Something that a group's leader may do. Bundles go by their place in the scenario.
@@ -32,6 +43,11 @@ pub(crate) enum Move {
     Cut {
         single: usize,
     },
+    /// A ledger logs a batch for the next block, having cut it if it had not.
+    Hold {
+        offer: Rc<Message>,
+        stance: Stance,
+    },
     /// A ledger seals the next block, having cut it if it had not.
     Seal {
         offers: Vec<Rc<Message>>,
@@ -40,6 +56,18 @@ pub(crate) enum Move {
     Open {
         slot: u64,
         bundles: Vec<usize>,
+    },
+    /// A builder logs one more batch of that slot's link.
+    Extend {
+        slot: u64,
+        bundles: Vec<usize>,
+        is_chained: bool,
+    },
+    /// A builder logs several votes in one entry.
+    Count(Vec<Rc<Message>>),
+    /// A builder does the bookkeeping for what it has told.
+    Book {
+        slot: u64,
     },
     Close {
         slot: u64,

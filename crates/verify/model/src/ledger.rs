@@ -1,4 +1,5 @@
-//! A ledger: the real [`LedgerState`], under a leader who may seal with any of the offers that it has.
+//! A ledger: the real [`LedgerState`], under a leader who may hold any of the offers that it has, and seal
+//! at any moment.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,15 +7,17 @@ use std::{
     sync::Arc,
 };
 
-use sb_execution::{Footprint, Verdict, View, run};
+use sb_execution::{Footprint, Key, Verdict, View, run};
 use sb_group::{Command, RoleState};
-use sb_ledger::{BadCertificate, Batch, BuiltIn, Delivery, LedgerCommand, LedgerSetup, LedgerState};
-use sb_protocol::{CheckedBundle, LinkAt, Name, Vote, wire};
+use sb_ledger::{
+    BadCertificate, Batch, BuiltIn, Delivery, HeldCandidate, LedgerCommand, LedgerSetup, LedgerState,
+};
+use sb_protocol::{CheckedBundle, LinkAt, Name, wire};
 use serde::Serialize;
 
 use crate::{
     Promise, Scenario,
-    group::{Message, Move, Role, Sent, subsets},
+    group::{Ballot, Message, Move, Role, Sent, subsets},
     log::Log,
     promises::Fate,
     scenario::{GENESIS, LAST_SLOT, SLOT_MS, Stance, key_of},
@@ -45,6 +48,15 @@ pub(crate) struct Ledger {
     log: Log<LedgerState>,
     /// In the order of replay.
     entries: Vec<Entry>,
+    /// The batches that the unsealed block has taken.
+    held: Vec<Batch>,
+}
+
+/// What a seal adds to the chain, and the vote for each builder group that has a link in it.
+#[derive(Default, Serialize)]
+struct Sealed {
+    entries: Vec<Entry>,
+    votes: BTreeMap<Name, Ballot>,
 }
 
 impl Ledger {
@@ -77,15 +89,19 @@ impl Ledger {
             deliveries.entry(home).or_default().bundles.push(part.clone());
         }
         let log = log.with(0, [Command::Own(LedgerCommand::Stage(deliveries))]);
-        Self { fixed: Rc::new(Fixed { scenario, name, opening }), log, entries: Vec::new() }
+        Self { fixed: Rc::new(Fixed { scenario, name, opening }), log, entries: Vec::new(), held: Vec::new() }
     }
 
     fn next_slot(&self) -> u64 {
         self.log.core().height() + 1
     }
 
+    fn keys(&self) -> Vec<Key> {
+        self.fixed.opening.0.keys().copied().collect()
+    }
+
     fn views(&self) -> Vec<View> {
-        self.log.core().views(&self.fixed.opening.0.keys().copied().collect::<Vec<_>>())
+        self.log.core().views(&self.keys())
     }
 
     /// Logs `commands` after a cut, which changes nothing if there has been one. No single waits.
@@ -106,35 +122,61 @@ impl Ledger {
             .with(slot * SLOT_MS, before.into_iter().chain([cut].into_iter().chain(after).map(Command::Own)))
     }
 
-    fn seal(&self, offers: &[Rc<Message>], stance: Stance) -> (Log<LedgerState>, Vec<Entry>, Sent) {
-        let (slot, Fixed { scenario, name, .. }) = (self.next_slot(), &*self.fixed);
-        let mut candidates: Vec<_> = offers.iter().map(|offer| candidate(offer, stance)).collect();
-        let groups: Vec<_> = scenario.network.builders.iter().map(|builder| builder.name).collect();
-        // As real leaders do, take the groups in an order that rotates with the slot.
-        candidates
-            .sort_by_key(|it| groups.iter().cycle().skip(slot as usize).position(|&group| group == it.group));
-        let seal = LedgerCommand::Seal { height: slot, batches: candidates.clone() };
-        let log = self.after_cut(None, Some(seal));
+    /// Logs `batch`, whether or not it goes on where the block's last section ends. That is for the machine to check.
+    fn hold(&self, batch: Batch) -> Self {
+        let hold = LedgerCommand::Hold { height: self.next_slot(), batches: vec![batch.clone()] };
+        let log = self.after_cut(None, Some(hold));
+        let is_taken = !log.core().held_candidates().eq(self.log.core().held_candidates());
+        let held = self.held.iter().cloned().chain(is_taken.then_some(batch)).collect();
+        Self { fixed: self.fixed.clone(), log, entries: self.entries.clone(), held }
+    }
 
-        let base = self.after_cut(None, None).core().base().expect("it has been cut");
-        let (mut accepted, mut votes) = (Vec::new(), BTreeMap::new());
-        for Batch { group, number, parts, order, chained, .. } in candidates {
-            let link = LinkAt::on(&base, group, number);
-            let vote = log.core().vote(group, number, base).expect("a vote on each candidate");
-            let Vote { vetoes, after, .. } = vote;
-            votes.insert(group, (number, vote.clone()));
-            let bundle_at = |index: u32| scenario.place_of(&parts[index as usize]);
-            for index in
-                order.into_iter().chain(chained).filter(|&index| vetoes.iter().all(|veto| veto.0 != index))
-            {
-                let after =
-                    after.iter().filter(|pair| pair.0 == index).map(|pair| 1 << bundle_at(pair.1)).sum();
-                accepted.push(Entry { bundle: bundle_at(index), slot, open: Some((link, index)), after });
+    /// Seals with these last `batches`.
+    fn seal(&self, batches: Vec<Batch>) -> (Log<LedgerState>, Sealed) {
+        let (slot, scenario) = (self.next_slot(), &self.fixed.scenario);
+        let log = self.after_cut(None, Some(LedgerCommand::Seal { height: slot, batches: batches.clone() }));
+        // A sealed block does not say which of those it took, so they are also tried one at a time.
+        let tried = batches
+            .into_iter()
+            .fold(None, |it: Option<Self>, batch| Some(it.as_ref().unwrap_or(self).hold(batch)));
+        let (unsealed, mut sealed) = (tried.as_ref().unwrap_or(self), Sealed::default());
+        for HeldCandidate { link, covers, .. } in unsealed.log.core().held_candidates() {
+            let base = unsealed.log.core().base().expect("it has been cut");
+            let vote =
+                log.core().vote(link.group, link.number, base).expect("a vote on each candidate").clone();
+            let (mut bundles, mut places) = (BTreeMap::new(), Vec::new());
+            for batch in unsealed.held.iter().filter(|batch| batch.group == link.group) {
+                bundles.extend((batch.first..).zip(batch.parts.iter().map(|id| scenario.place_of(id))));
+                places.extend(batch.order.iter().chain(&batch.chained).map(|index| batch.first + index));
             }
+            for place in places.into_iter().filter(|&place| vote.vetoes.iter().all(|veto| veto.0 != place)) {
+                let lenders = vote.after.iter().filter(|pair| pair.0 == place);
+                let after = lenders.map(|pair| 1 << bundles[&pair.1]).sum();
+                sealed.entries.push(Entry {
+                    bundle: bundles[&place],
+                    slot,
+                    open: Some((link, place)),
+                    after,
+                });
+            }
+            sealed.votes.insert(link.group, Ballot { number: link.number, covers, vote });
         }
-        let vote = |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).cloned() };
-        let votes = groups.iter().map(|&group| (group, Rc::new(vote(group)))).collect();
-        (log, accepted, votes)
+        (log, sealed)
+    }
+
+    /// The state that `log` gives, whose last entries have `added` these to the chain, unless that breaks a promise.
+    fn successor(&self, log: Log<LedgerState>, added: &[Entry]) -> Result<Self, Promise> {
+        let entries: Vec<_> =
+            self.entries.iter().chain(added).filter_map(|&it| self.follow(&log, it)).collect();
+        if (1..entries.len())
+            .any(|place| entries[..place].iter().any(|it| it.bundle == entries[place].bundle))
+        {
+            return Err(Promise::Once);
+        }
+        let held = if log.core().base().is_some() { self.held.clone() } else { Vec::new() };
+        let next = Self { fixed: self.fixed.clone(), log, entries, held };
+        next.check_replay()?;
+        Ok(next)
     }
 
     fn receive(&self, message: &Message) -> Result<Log<LedgerState>, Promise> {
@@ -184,9 +226,15 @@ impl Ledger {
 }
 
 impl Role for Ledger {
-    /// Leaves out the blocks' hashes, which record the order of past settlements and decide nothing.
+    /// Leaves out the blocks' hashes, which record the order of past settlements and decide nothing. Held
+    /// batches count by what a seal would make of them, and not by their bounds.
     fn fingerprint(&self) -> Vec<u8> {
-        wire::encode(&(self.log.core().as_of(), &self.entries, self.views(), self.fates()))
+        let chain = self.log.core();
+        let held = (!self.held.is_empty()).then(|| {
+            let order = Vec::from_iter(chain.held_candidates().map(|it| it.link));
+            (order, self.seal(Vec::new()).1, chain.views_for_batch(&self.keys()))
+        });
+        wire::encode(&(chain.as_of(), &self.entries, self.views(), self.fates(), held))
     }
 
     fn fates(&self) -> Vec<Fate> {
@@ -218,51 +266,70 @@ impl Role for Ledger {
         let singles = scenario.saved_by(*name).filter(|_| self.log.core().base().is_none());
         let mut moves: Vec<_> = singles.map(|(single, _)| Move::Cut { single }).collect();
         let is_due = |it: &&Rc<Message>| matches!(***it, Message::Offer { link, .. } if link.height == slot);
-        let stances = scenario.stances.iter().filter(|(ledger, _)| ledger == name).map(|&(_, stance)| stance);
-        for offers in subsets(&inbox.iter().filter(is_due).cloned().collect::<Vec<_>>()) {
-            let groups: BTreeSet<_> =
-                offers.iter().map(|it| candidate(it, Stance::AsOffered).group).collect();
-            if groups.len() < offers.len() {
-                // A leader takes one offer from each group.
-                continue;
+        let due: Vec<_> = inbox.iter().filter(is_due).cloned().collect();
+        let own = scenario.stances.iter().filter(|(ledger, _)| ledger == name).map(|&(_, stance)| stance);
+        let stances: Vec<_> = own.chain([Stance::AsOffered]).collect();
+        let with_the_seal: Vec<Vec<_>> = if scenario.batches {
+            for offer in &due {
+                moves.extend(stances.iter().map(|&stance| Move::Hold { offer: offer.clone(), stance }));
             }
-            let stances = stances.clone().chain([Stance::AsOffered]);
-            moves.extend(stances.map(|stance| Move::Seal { offers: offers.clone(), stance }));
+            due.into_iter().map(|offer| vec![offer]).chain([Vec::new()]).collect()
+        } else {
+            // A leader takes one offer from each group.
+            let groups = |offers: &[Rc<Message>]| {
+                BTreeSet::from_iter(offers.iter().map(|it| batch(it, Stance::AsOffered).group))
+            };
+            subsets(&due).filter(|offers| groups(offers).len() == offers.len()).collect()
+        };
+        for offers in with_the_seal {
+            moves.extend(stances.iter().map(|&stance| Move::Seal { offers: offers.clone(), stance }));
         }
         moves
     }
 
     fn after(&self, made: &Move) -> Result<(Rc<dyn Role>, Sent), Promise> {
-        let (log, added, sent) = match made {
-            Move::Receive(message) => (self.receive(message)?, Vec::new(), Sent::new()),
-            Move::Seal { offers, stance } => self.seal(offers, *stance),
-            &Move::Cut { single } => {
-                let log =
-                    self.after_cut(Some(Command::Save(vec![self.fixed.scenario.sent[single].clone()])), None);
+        let (slot, Fixed { scenario, name, .. }) = (self.next_slot(), &*self.fixed);
+        let (next, sent) = match made {
+            Move::Receive(message) => (self.successor(self.receive(message)?, &[])?, Sent::new()),
+            Move::Hold { offer, stance } => {
+                let next = self.hold(batch(offer, *stance));
+                next.check_replay()?;
+                (next, Sent::new())
+            }
+            Move::Seal { offers, stance } => {
+                let mut batches: Vec<_> = offers.iter().map(|offer| batch(offer, *stance)).collect();
+                let groups: Vec<_> = scenario.network.builders.iter().map(|builder| builder.name).collect();
+                // As real leaders do, take the groups in an order that rotates with the slot.
+                batches.sort_by_key(|it| {
+                    groups.iter().cycle().skip(slot as usize).position(|&group| group == it.group)
+                });
+                let (log, Sealed { entries, votes }) = self.seal(batches);
+                let vote = |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).cloned() };
                 (
-                    log,
-                    vec![Entry { bundle: single, slot: self.next_slot(), open: None, after: 0 }],
-                    Sent::new(),
+                    self.successor(log, &entries)?,
+                    groups.iter().map(|&group| (group, Rc::new(vote(group)))).collect(),
                 )
+            }
+            &Move::Cut { single } => {
+                let log = self.after_cut(Some(Command::Save(vec![scenario.sent[single].clone()])), None);
+                (self.successor(log, &[Entry { bundle: single, slot, open: None, after: 0 }])?, Sent::new())
             }
             _ => unreachable!("those are a builder's moves"),
         };
-        let entries: Vec<_> =
-            self.entries.iter().chain(&added).filter_map(|&it| self.follow(&log, it)).collect();
-        if (1..entries.len())
-            .any(|place| entries[..place].iter().any(|it| it.bundle == entries[place].bundle))
-        {
-            return Err(Promise::Once);
+        if !next.held.is_empty() {
+            // It may have to seal at any moment.
+            let (log, sealed) = next.seal(Vec::new());
+            next.successor(log, &sealed.entries)?;
         }
-        let next = Self { fixed: self.fixed.clone(), log, entries };
-        next.check_replay()?;
+        let keys = self.keys();
+        next.log.check_restart(|chain| (chain.views(&keys), chain.views_for_batch(&keys)))?;
         Ok((Rc::new(next), sent))
     }
 }
 
-fn candidate(offer: &Message, stance: Stance) -> Batch {
-    let Message::Offer { link, parts, chained } = offer.clone() else {
-        unreachable!("only offers are sealed")
+fn batch(offer: &Message, stance: Stance) -> Batch {
+    let Message::Offer { link, first, parts, chained } = offer.clone() else {
+        unreachable!("only offers are held")
     };
     let (mut vetoes, mut order) = (Vec::new(), Vec::from_iter(0..parts.len() as u32));
     let mut chained = order.split_off(parts.len() - chained as usize);
@@ -275,7 +342,7 @@ fn candidate(offer: &Message, stance: Stance) -> Batch {
     Batch {
         group: link.group,
         number: link.number,
-        first: 0,
+        first,
         parts,
         vetoes,
         order,

@@ -3,12 +3,15 @@
 //! [`check`] visits every state that three ledgers and two builder groups can reach in a [`Scenario`].
 //! Every command is applied by the real `LedgerState` or `BuilderState`, with real votes and certificates.
 //!
-//! - **Groups** do not fail here. To the others, a crash or a change of leader is a delay.
+//! - **Groups** do not fail here. To the others, a crash or a change of leader is a delay. Each step is also taken
+//!   by a replica that has just restarted from a checkpoint.
 //! - **Messages** stay in their recipient's inbox for as long as they could change anything, and are
 //!   delivered at any time, any number of times, or never.
 //! - **Leaders** are replaced by choice. A builder links any of its free bundles without simulating
 //!   them, and closes a link or fails a bundle at any moment. A ledger seals with any of the offers
 //!   that it has. So the real leaders' behaviours are among those checked.
+//! - **Batches**, where a scenario has them, are logged at any moment, also after a vote. Every run of a candidate's
+//!   places is offered, as new leaders may, and a ledger logs any of them in any order.
 //!
 //! What must hold is listed in [`Promise`]. [`rejoin`] is a second model, of one group whose disks fail.
 

@@ -21,9 +21,11 @@ pub enum Promise {
     NoReverts,
     /// A key is shown as certain only if it has that value whichever way the open parts go.
     NoReaderSeesHalf,
-    /// No ledger refuses an honest certificate, and when nothing more can happen, no part is open
+    /// No honest vote or certificate is refused, and when nothing more can happen, no part is open
     /// and no bundle pending.
     Settles,
+    /// A replica that restarts from a checkpoint goes on as one that has kept running.
+    RestartsAlike,
 }
 
 /// A broken promise, and a shortest way to it.

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub(crate) time_goes_back: bool,
     /// Whether all but the first bundle of a link are offered as chained.
     pub(crate) chains: bool,
+    /// Whether links grow, any run of a candidate's places is offered, and outcomes are told before they are stored.
+    pub(crate) batches: bool,
 }
 
 impl Scenario {
@@ -99,6 +101,30 @@ impl Scenario {
             .with(BUILDERS[0], &bob(), vec![tip(CASH, &bob()), pay(POINTS, bob(), alice(), 160)])
     }
 
+    /// Alice pays the shop, and two bundles each spend all of that.
+    pub fn two_refunds() -> Self {
+        let refund = |to: Wallet| {
+            vec![Step::transfer(CASH, shop().address(), to.address(), SEAT_PRICE), tip(POINTS, &shop())]
+        };
+        Self { chains: true, ..Self::new(Vec::new()) }
+            .with(BUILDERS[0], &alice(), spend(&alice()))
+            .with(BUILDERS[0], &shop(), refund(alice()))
+            .with(BUILDERS[0], &shop(), refund(bob()))
+    }
+
+    /// Two groups want Alice's cash, and one of their links also holds a bundle of Bob's.
+    pub fn rival_payments() -> Self {
+        Self::new(Vec::new())
+            .with(BUILDERS[0], &bob(), spend(&bob()))
+            .with(BUILDERS[0], &alice(), spend(&alice()))
+            .with(BUILDERS[1], &alice(), spend(&alice()))
+    }
+
+    /// The same, with links that grow by batches.
+    pub fn in_batches(self) -> Self {
+        Self { batches: true, ..self }
+    }
+
     /// The same, while every group's time keeps going back.
     pub fn as_time_goes_back(self) -> Self {
         Self { time_goes_back: true, ..self }
@@ -125,7 +151,7 @@ impl Scenario {
             builders: BUILDERS.map(builder).into(),
             gateways: Vec::new(),
         };
-        Self { network, sent: Vec::new(), stances, time_goes_back: false, chains: false }
+        Self { network, sent: Vec::new(), stances, time_goes_back: false, chains: false, batches: false }
     }
 
     /// Adds a bundle, with a salt that makes `home` the group that saves it.
@@ -182,6 +208,11 @@ fn shop() -> Wallet {
 fn checkout(buyer: &Wallet) -> Vec<Step> {
     let payment = Step::transfer(CASH, buyer.address(), shop().address(), SEAT_PRICE);
     vec![payment, Step { seat: 1, ..Step::buy_ticket(TICKETS, buyer.address(), OPERA, 1, 1) }]
+}
+
+/// Pays the shop more than half of the payer's cash, and a point.
+fn spend(payer: &Wallet) -> Vec<Step> {
+    vec![Step::transfer(CASH, payer.address(), shop().address(), SEAT_PRICE), tip(POINTS, payer)]
 }
 
 /// So little that it could land twice.

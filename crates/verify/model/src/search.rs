@@ -7,7 +7,7 @@ use indexmap::{IndexMap, IndexSet};
 use crate::{
     Promise, Scenario, Violation,
     builder::Builder,
-    group::{Group, Message, Move, Post, Role, Situation, Transition},
+    group::{Ballot, Group, Message, Move, Post, Role, Situation, Transition},
     ledger::Ledger,
     promises::Fate,
 };
@@ -35,7 +35,7 @@ pub struct Explored {
 struct Origin {
     state: u32,
     group: u8,
-    transition: u8,
+    transition: u16,
 }
 
 struct Search {
@@ -143,13 +143,13 @@ impl Search {
 
 fn in_words(scenario: &Scenario, made: &Move) -> String {
     let message = |message: &Rc<Message>| match &**message {
-        Message::Offer { link, parts, .. } => {
+        Message::Offer { link, first, parts, .. } => {
             let places: Vec<_> = parts.iter().map(|id| scenario.place_of(id)).collect();
-            format!("{}'s offer of {places:?} for slot {}", link.group, link.height)
+            format!("{}'s offer of {places:?} from place {first} for slot {}", link.group, link.height)
         }
         Message::Vote { slot, ledger, vote: None } => format!("word that {ledger} missed slot {slot}"),
-        Message::Vote { slot, ledger, vote: Some((_, vote)) } => {
-            format!("{ledger}'s vote in slot {slot}, with the vetoes {:?}", vote.vetoes)
+        Message::Vote { slot, ledger, vote: Some(Ballot { covers, vote, .. }) } => {
+            format!("{ledger}'s vote on {covers} places in slot {slot}, with the vetoes {:?}", vote.vetoes)
         }
         Message::Certificate(it) => {
             let parts: Vec<_> =
@@ -157,11 +157,12 @@ fn in_words(scenario: &Scenario, made: &Move) -> String {
             format!("{}'s certificate for slot {}: {parts:?}", it.link.group, it.link.height)
         }
     };
+    let messages = |all: &[Rc<Message>]| all.iter().map(message).collect::<Vec<_>>().join("; ");
     match made {
         Move::Receive(received) => format!("receives {}", message(received)),
-        Move::Seal { offers, stance } => {
-            format!("seals [{}], {stance:?}", offers.iter().map(message).collect::<Vec<_>>().join("; "))
-        }
+        Move::Count(votes) => format!("counts [{}]", messages(votes)),
+        Move::Hold { offer, stance } => format!("holds {}, {stance:?}", message(offer)),
+        Move::Seal { offers, stance } => format!("seals [{}], {stance:?}", messages(offers)),
         other => format!("{other:?}"),
     }
 }

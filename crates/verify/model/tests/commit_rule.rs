@@ -46,6 +46,31 @@ fn a_refund_that_is_chained_to_its_sale_never_lands_without_it() {
     holds(Scenario::chained_refund(), &["000", "100", "101", "110"]);
 }
 
+#[test]
+fn each_bundle_has_a_fate_of_its_own_whichever_batches_reach_its_ledgers() {
+    holds(Scenario::instalments().in_batches(), &["00", "01", "10", "11"]);
+}
+
+#[test]
+fn a_credit_is_spent_once_across_batches() {
+    holds(Scenario::two_refunds().in_batches(), &["000", "100", "101", "110"]);
+}
+
+#[test]
+fn a_single_and_a_later_batch_do_not_both_spend_a_credit() {
+    holds(Scenario::chained_refund().in_batches(), &["000", "100", "101", "110"]);
+}
+
+#[test]
+fn money_goes_once_however_the_batches_of_two_groups_are_mixed() {
+    holds(Scenario::rival_payments().in_batches(), &["000", "001", "010", "100", "101", "110"]);
+}
+
+#[test]
+fn the_batches_of_two_links_on_one_block_are_never_mixed() {
+    holds(Scenario::refund().in_batches().as_time_goes_back(), &["000", "100", "101", "110"]);
+}
+
 /// There are only two slots, so all three land only as a chain.
 #[test]
 fn a_chain_lands_from_its_start_up_to_any_point() {
