@@ -65,11 +65,23 @@ pub enum Bug {
     BelieveAnyKey,
     /// A ledger takes every signature whose hint names the signer's key.
     BelieveHints,
+    /// A ledger holds a batch that repeats places of its candidate, or skips some.
+    HoldAnyBatch,
+    /// A vote counts for the places that it does not cover too.
+    CommitBeyondVote,
+    /// A link takes another batch after a vote or a miss has been logged.
+    GrowAfterVote,
+    /// A ledger forgets between two batches which credits it has lent.
+    LendTwice,
+    /// A replica that restarts between two batches forgets their holds.
+    ForgetHeldBatches,
+    /// A bundle whose outcome has been told reads as pending until it is booked.
+    PendingAfterTold,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 34] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -98,6 +110,12 @@ impl Bug {
         Self::RestoreIgnoresHeard,
         Self::BelieveAnyKey,
         Self::BelieveHints,
+        Self::HoldAnyBatch,
+        Self::CommitBeyondVote,
+        Self::GrowAfterVote,
+        Self::LendTwice,
+        Self::ForgetHeldBatches,
+        Self::PendingAfterTold,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

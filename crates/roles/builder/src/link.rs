@@ -159,7 +159,7 @@ impl Link {
 
     /// Whether it may take another batch. Nothing of it is decided until it may not.
     pub(crate) fn may_grow(&self) -> bool {
-        self.candidates.iter().all(Candidate::is_awaited)
+        self.candidates.iter().all(Candidate::is_awaited) || Bug::GrowAfterVote.is_planted()
     }
 
     /// Gives `ledger` a candidate on `base`, and says whether it had none.
@@ -343,7 +343,8 @@ impl Link {
             self.after.entry(parts[part as usize]).or_default().push(parts[earlier as usize]);
         }
         let mut vetoes = vote.iter().flat_map(CheckedVote::vetoes).peekable();
-        let covers = vote.as_ref().map_or(0, |it| it.covers as usize);
+        let covers = |it: &CheckedVote| if Bug::CommitBeyondVote.is_planted() { u32::MAX } else { it.covers };
+        let covers = vote.as_ref().map_or(0, covers) as usize;
         for part in 0..self.candidates[place].parts.len() {
             let index = self.candidates[place].parts[part] as usize;
             let bundle = &mut self.bundles[index];

@@ -20,7 +20,7 @@ use crate::{
     group::{Ballot, Message, Move, Role, Sent, subsets},
     log::Log,
     promises::Fate,
-    scenario::{GENESIS, LAST_SLOT, SLOT_MS, Stance, key_of},
+    scenario::{GENESIS, SLOT_MS, Stance, key_of},
     values::Values,
 };
 
@@ -260,7 +260,7 @@ impl Role for Ledger {
 
     fn moves(&self, inbox: &[Rc<Message>]) -> Vec<Move> {
         let (slot, Fixed { scenario, name, .. }) = (self.next_slot(), &*self.fixed);
-        if slot > LAST_SLOT {
+        if slot > scenario.last_slot {
             return Vec::new();
         }
         let singles = scenario.saved_by(*name).filter(|_| self.log.core().base().is_none());

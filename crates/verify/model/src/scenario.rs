@@ -9,8 +9,8 @@ use sb_protocol::{
 };
 
 pub(crate) const SLOT_MS: u64 = 1000;
-/// Slots run from 1 to this. The model names each by the height of its blocks.
-pub(crate) const LAST_SLOT: u64 = 2;
+/// Slots run from 1 to this at most. The model names each by the height of its blocks.
+const LAST_SLOT: u64 = 2;
 /// Every bundle expires just after the last slot.
 pub(crate) const EXPIRY_S: u32 = LAST_SLOT as u32 + 1;
 
@@ -45,6 +45,7 @@ pub struct Scenario {
     pub(crate) chains: bool,
     /// Whether links grow, any run of a candidate's places is offered, and outcomes are told before they are stored.
     pub(crate) batches: bool,
+    pub(crate) last_slot: u64,
 }
 
 impl Scenario {
@@ -125,6 +126,11 @@ impl Scenario {
         Self { batches: true, ..self }
     }
 
+    /// The same, for one slot only.
+    pub fn in_one_slot(self) -> Self {
+        Self { last_slot: 1, ..self }
+    }
+
     /// The same, while every group's time keeps going back.
     pub fn as_time_goes_back(self) -> Self {
         Self { time_goes_back: true, ..self }
@@ -151,7 +157,15 @@ impl Scenario {
             builders: BUILDERS.map(builder).into(),
             gateways: Vec::new(),
         };
-        Self { network, sent: Vec::new(), stances, time_goes_back: false, chains: false, batches: false }
+        Self {
+            network,
+            sent: Vec::new(),
+            stances,
+            time_goes_back: false,
+            chains: false,
+            batches: false,
+            last_slot: LAST_SLOT,
+        }
     }
 
     /// Adds a bundle, with a salt that makes `home` the group that saves it.

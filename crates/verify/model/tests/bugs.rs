@@ -62,3 +62,33 @@ fn inclusion_only() {
 fn commit_without_credit() {
     breaks(Scenario::chained_refund(), Promise::NoReverts);
 }
+
+#[test]
+fn hold_any_batch() {
+    breaks(Scenario::instalments().in_batches(), Promise::Settles);
+}
+
+#[test]
+fn commit_beyond_vote() {
+    breaks(Scenario::instalments().in_batches(), Promise::NeverHalf);
+}
+
+#[test]
+fn grow_after_vote() {
+    breaks(Scenario::instalments().in_batches(), Promise::Settles);
+}
+
+#[test]
+fn lend_twice() {
+    breaks(Scenario::two_refunds().in_batches(), Promise::NoReverts);
+}
+
+#[test]
+fn forget_held_batches() {
+    breaks(Scenario::instalments().in_batches(), Promise::RestartsAlike);
+}
+
+#[test]
+fn pending_after_told() {
+    breaks(Scenario::instalments().in_batches(), Promise::StatusAgrees);
+}

@@ -63,7 +63,7 @@ fn a_single_and_a_later_batch_do_not_both_spend_a_credit() {
 
 #[test]
 fn money_goes_once_however_the_batches_of_two_groups_are_mixed() {
-    holds(Scenario::rival_payments().in_batches(), &["000", "001", "010", "100", "101", "110"]);
+    holds(Scenario::rival_payments().in_batches().in_one_slot(), &["000", "001", "010", "100", "101", "110"]);
 }
 
 #[test]

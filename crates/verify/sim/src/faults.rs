@@ -28,6 +28,14 @@ const SLOT_STEPS: [Point; 6] = [
     Point::AfterDecide,
 ];
 
+/// The same for a link that grows by batches.
+const BATCH_STEPS: [Point; 3] = [Point::AfterHold, Point::AfterBatch, Point::AfterTell];
+
+fn draw_step(world: &World, dice: &mut Dice) -> Point {
+    let has_batches = world.plan.min_close_ms > 0;
+    if has_batches && dice.percent(40) { dice.pick(&BATCH_STEPS) } else { dice.pick(&SLOT_STEPS) }
+}
+
 /// Whether a cut loses what its nodes send, and what they are sent.
 const CUT_WAYS: [(bool, bool); 4] = [(true, true), (true, true), (true, false), (false, true)];
 
@@ -172,7 +180,7 @@ impl Faults {
             self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
             let kind = self.dice.pick(&world.plan.faults);
             if self.dice.percent(50) && self.ambush.is_none() {
-                let step = self.dice.pick(&SLOT_STEPS);
+                let step = draw_step(world, &mut self.dice);
                 self.ambush = Some((kind, step, world.times_reached(step)));
             } else {
                 self.strike(world, kind);
@@ -234,7 +242,7 @@ impl Faults {
             }
             FaultKind::CrashAtPoint => {
                 world.trap =
-                    Some(if dice.percent(50) { dice.pick(Point::ALL) } else { dice.pick(&SLOT_STEPS) });
+                    Some(if dice.percent(50) { dice.pick(Point::ALL) } else { draw_step(world, dice) });
                 return tracing::info!("{} ms: a trap at {:?}", world.now_ms, world.trap);
             }
             FaultKind::Pause => Ailment::Paused,

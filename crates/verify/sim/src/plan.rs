@@ -49,6 +49,10 @@ pub struct Focus {
     /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
     #[arg(long)]
     pub delay_ms: Option<u64>,
+    /// Give every seed's builders this least close, as a percentage of a slot, instead of the one that it draws. With 0,
+    /// a link is one batch.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(..=100))]
+    pub close_percent: Option<u64>,
     /// Give every seed this retention, instead of the one that it draws.
     #[arg(long)]
     pub retention_s: Option<u32>,
@@ -104,6 +108,8 @@ pub(crate) struct Plan {
     pub(crate) policies: BTreeMap<Name, StandardPolicy>,
     /// Whether logs, checkpoints and stores are so small that a little traffic reaches all their paths.
     pub(crate) has_tiny_files: bool,
+    /// Of every builder. No seed has so much load that a link would grow by batches without it.
+    pub(crate) min_close_ms: u64,
     /// The longest that a healthy disk takes over a job.
     pub(crate) disk_ms: u64,
     /// Every process stalls briefly before one call on its host in so many.
@@ -171,6 +177,7 @@ impl Plan {
             genesis: Arc::new(genesis),
             wallets,
             has_tiny_files: dice.percent(85),
+            min_close_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
             storm_ms: dice.within(10_000..=22_000),
@@ -194,6 +201,7 @@ impl Plan {
         .narrowed(focus)
         .with_episode(focus)
         .with_later_changes(focus)
+        .with_close(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -207,6 +215,7 @@ impl Plan {
             wallets: Vec::new(),
             policies: BTreeMap::new(),
             has_tiny_files: false,
+            min_close_ms: 0,
             disk_ms: 2,
             short_stalls_one_in: None,
             storm_ms: 0,
@@ -293,6 +302,13 @@ impl Plan {
         self
     }
 
+    /// So has the close. A seed that is run as it was found has none.
+    fn with_close(self, focus: &Focus) -> Self {
+        let drawn = Dice::new(self.seed, "close").pick(&[0, 0, 0, 0, 10, 25, 40, 55]);
+        let percent = focus.close_percent.unwrap_or(if focus.fault_kinds.is_none() { drawn } else { 0 });
+        Self { min_close_ms: self.network.slot_ms * percent / 100, ..self }
+    }
+
     fn narrowed(mut self, focus: &Focus) -> Self {
         let Focus { faults, changes, delay_ms, .. } = focus.clone();
         if let Some(delay_ms) = delay_ms {
@@ -347,6 +363,7 @@ impl fmt::Display for Plan {
             groups.join(", "),
             gateways.len()
         )?;
+        write!(f, "close {} ms, ", self.min_close_ms)?;
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
         for ArchiveSet { name, members, groups } in &self.archives.0 {
             write!(f, "{name} x{} for {groups:?}; ", members.len())?;

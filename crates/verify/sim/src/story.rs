@@ -3,7 +3,7 @@
 //! A seed stops telling its story whenever the simulator changes, so a bug is kept as one of these.
 //! Nothing fails unless the test makes it, and any breach that the world notices panics at once.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, sync::Arc};
+use std::{collections::BTreeMap, env, net::Ipv4Addr, sync::Arc};
 
 use sb_client::{
     ApiError,
@@ -41,6 +41,16 @@ pub struct Story {
     answers: BTreeMap<CallId, Result<Reply, ApiError>>,
     /// The outcomes that the client has been told.
     outcomes: BTreeMap<BundleId, Status>,
+}
+
+/// A story's links are one batch each, unless it asks for a close. `STORY_CLOSE_PERCENT=30` gives one to all the others.
+fn shaped(plan: Plan) -> Arc<Plan> {
+    let percent = env::var("STORY_CLOSE_PERCENT").map_or(0, |it| it.parse().expect("a percentage"));
+    let otherwise_ms = plan.network.slot_ms * percent / 100;
+    Arc::new(Plan {
+        min_close_ms: if plan.min_close_ms > 0 { plan.min_close_ms } else { otherwise_ms },
+        ..plan
+    })
 }
 
 /// Setting the scene.
@@ -89,6 +99,11 @@ impl Story {
         Self::of(Plan::calm(seed, network, genesis))
     }
 
+    /// The same, with links that grow by batches until `close_ms` into each slot, and with frequent checkpoints.
+    pub fn start_with_close(seed: u64, network: Network, genesis: Genesis, close_ms: u64) -> Self {
+        Self::of(Plan { min_close_ms: close_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    }
+
     /// The same, with a policy of its own on `ledger`.
     pub fn start_with_policy(
         seed: u64,
@@ -111,7 +126,7 @@ impl Story {
 
     /// The same, on a program with these rules.
     pub fn start_with_rules(seed: u64, network: Network, genesis: Genesis, rulebook: Rulebook) -> Self {
-        let world = World::with_rules(Arc::new(Plan::calm(seed, network, genesis)), rulebook);
+        let world = World::with_rules(shaped(Plan::calm(seed, network, genesis)), rulebook);
         let mut story = Self { world, counter: 0, answers: BTreeMap::new(), outcomes: BTreeMap::new() };
         story.wait_ms(START_MS);
         story
@@ -135,7 +150,7 @@ impl Story {
 
     fn new(plan: Plan) -> Self {
         Self {
-            world: World::new(Arc::new(plan)),
+            world: World::new(shaped(plan)),
             counter: 0,
             answers: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -172,6 +187,18 @@ impl Story {
     pub fn wait_until_slot_age(&mut self, age_ms: u64) {
         let slot_ms = self.world.network.slot_ms;
         self.wait_ms((slot_ms + age_ms - self.now_ms() % slot_ms) % slot_ms);
+    }
+
+    /// Waits until it is next `after_ms` past a slot's close. What is sent from then on is for the next slot's link.
+    pub fn wait_past_close(&mut self, after_ms: u64) {
+        self.wait_until_slot_age(self.world.plan.min_close_ms + after_ms);
+    }
+
+    /// Waits until some node next reaches `point`.
+    #[track_caller]
+    pub fn wait_for_step(&mut self, point: Point) {
+        let before = self.times_reached(point);
+        self.wait_for(point.name(), |story| story.times_reached(point) > before);
     }
 
     /// Waits until `is_done`, and panics if that never comes.

@@ -40,11 +40,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass_and_reach(400, &Focus::default(), |tally| {
         [
             // Only a network from before archives has lost links, or bundles that failed as `overridden`.
-            lacking(
-                Point::ALL,
-                &[Point::LostLink, Point::AfterHold, Point::AfterBatch, Point::ShortVote, Point::AfterTell],
-                &tally.points,
-            ),
+            lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
             lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),

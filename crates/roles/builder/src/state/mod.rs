@@ -154,7 +154,8 @@ impl RoleState for BuilderState {
     fn told(&self, id: &BundleId) -> Option<Status> {
         let link = self.head.unbooked.keys().next_back().map(|number| &self.head.open[number])?;
         let place = self.head.line[self.turns.get(id)?].place;
-        link.has_committed(place, id).then_some(Status::Applied { at: link.number })
+        let is_told = link.has_committed(place, id) && !Bug::PendingAfterTold.is_planted();
+        is_told.then_some(Status::Applied { at: link.number })
     }
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {

@@ -102,7 +102,8 @@ impl Unsealed {
     fn take_section_for(&mut self, batch: &Batch) -> Option<Growing> {
         let link = LinkAt::on(&self.base, batch.group, batch.number);
         if self.sections.iter().any(|section| section.link.group == batch.group) {
-            return self.sections.pop_if(|last| last.link == link && last.covers == batch.first);
+            let goes_on = |covers| covers == batch.first || Bug::HoldAnyBatch.is_planted();
+            return self.sections.pop_if(|last| last.link == link && goes_on(last.covers));
         }
         let (parts, accepted, shared, vetoes, after) = Default::default();
         (batch.first == 0).then_some(Growing {

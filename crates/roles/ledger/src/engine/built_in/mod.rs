@@ -13,7 +13,7 @@ use sb_execution::{
     size::{Room, SizedState, cap_bytes},
 };
 use sb_group::Change;
-use sb_protocol::{CheckedBundle, Decision, Genesis, Hash, LinkAt, Name, wire};
+use sb_protocol::{CheckedBundle, Decision, Genesis, Hash, LinkAt, Name, sabotage::Bug, wire};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +123,8 @@ impl RulesEngine {
         let (mut holds, mut credits) = (Holds::default(), Credits::default());
         head.sealed.iter().for_each(|link| link.hold_in(&mut holds));
         let sealed_holds = head.room.is_some().then(|| holds.clone());
-        head.unsealed.iter().for_each(|link| link.hold_in(&mut holds));
+        let unsealed = head.unsealed.iter().filter(|_| !Bug::ForgetHeldBatches.is_planted());
+        unsealed.for_each(|link| link.hold_in(&mut holds));
         for part in head.unsealed.last().iter().flat_map(|link| &link.parts) {
             credits.lend_again(&part.loans);
             credits.add(&part.effects);
@@ -175,6 +176,8 @@ impl Engine for RulesEngine {
         let room = self.head.room.get_or_insert_with(|| Room::for_links(&self.state)).clone();
         if self.head.unsealed.last().is_none_or(|last| last.link != link) {
             self.head.unsealed.push(HeldLink { link, parts: Vec::new() });
+            self.credits = Credits::default();
+        } else if Bug::LendTwice.is_planted() {
             self.credits = Credits::default();
         }
         self.before_batch = self.head.unsealed.last().map(|last| (last.parts.len(), room));
