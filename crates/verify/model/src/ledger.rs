@@ -48,6 +48,8 @@ pub(crate) struct Ledger {
     log: Log<LedgerState>,
     /// In the order of replay.
     entries: Vec<Entry>,
+    /// All that the open links had at their seals. A certificate must list the void parts too.
+    sealed: Vec<Entry>,
     /// The batches that the unsealed block has taken.
     held: Vec<Batch>,
 }
@@ -89,7 +91,13 @@ impl Ledger {
             deliveries.entry(home).or_default().bundles.push(part.clone());
         }
         let log = log.with(0, [Command::Own(LedgerCommand::Stage(deliveries))]);
-        Self { fixed: Rc::new(Fixed { scenario, name, opening }), log, entries: Vec::new(), held: Vec::new() }
+        Self {
+            fixed: Rc::new(Fixed { scenario, name, opening }),
+            log,
+            entries: Vec::new(),
+            sealed: Vec::new(),
+            held: Vec::new(),
+        }
     }
 
     fn next_slot(&self) -> u64 {
@@ -128,7 +136,13 @@ impl Ledger {
         let log = self.after_cut(None, Some(hold));
         let is_taken = !log.core().held_candidates().eq(self.log.core().held_candidates());
         let held = self.held.iter().cloned().chain(is_taken.then_some(batch)).collect();
-        Self { fixed: self.fixed.clone(), log, entries: self.entries.clone(), held }
+        Self {
+            fixed: self.fixed.clone(),
+            log,
+            entries: self.entries.clone(),
+            sealed: self.sealed.clone(),
+            held,
+        }
     }
 
     /// Seals with these last `batches`.
@@ -174,7 +188,10 @@ impl Ledger {
             return Err(Promise::Once);
         }
         let held = if log.core().base().is_some() { self.held.clone() } else { Vec::new() };
-        let next = Self { fixed: self.fixed.clone(), log, entries, held };
+        let is_of_open_link =
+            |it: &&Entry| log.core().open_links().any(|link| it.open.is_some_and(|own| own.0 == link));
+        let sealed = self.sealed.iter().chain(added).filter(is_of_open_link).copied().collect();
+        let next = Self { fixed: self.fixed.clone(), log, entries, sealed, held };
         next.check_replay()?;
         Ok(next)
     }
@@ -234,7 +251,7 @@ impl Role for Ledger {
             let order = Vec::from_iter(chain.held_candidates().map(|it| it.link));
             (order, self.seal(Vec::new()).1, chain.views_for_batch(&self.keys()))
         });
-        wire::encode(&(chain.as_of(), &self.entries, self.views(), self.fates(), held))
+        wire::encode(&(chain.as_of(), &self.entries, &self.sealed, self.views(), self.fates(), held))
     }
 
     fn fates(&self) -> Vec<Fate> {

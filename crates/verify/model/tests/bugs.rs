@@ -80,7 +80,7 @@ fn grow_after_vote() {
 
 #[test]
 fn lend_twice() {
-    breaks(Scenario::two_refunds().in_batches(), Promise::NoReverts);
+    breaks(Scenario::two_refunds().in_batches().in_one_slot(), Promise::NoReverts);
 }
 
 #[test]

@@ -53,7 +53,7 @@ fn each_bundle_has_a_fate_of_its_own_whichever_batches_reach_its_ledgers() {
 
 #[test]
 fn a_credit_is_spent_once_across_batches() {
-    holds(Scenario::two_refunds().in_batches(), &["000", "100", "101", "110"]);
+    holds(Scenario::two_refunds().in_batches().in_one_slot(), &["000", "100", "101", "110"]);
 }
 
 #[test]

@@ -103,8 +103,7 @@ impl Scripts {
         }
     }
 
-    /// Replaces a vote by one that is sound in itself, and has nothing to do with the block. It may come before
-    /// the last batch, and may cover less than was offered.
+    /// Replaces a vote by one that is sound in itself, and has nothing to do with the block. It may cover less than was offered.
     pub(super) fn vote_at_random(
         &self,
         network: &Network,
@@ -113,6 +112,10 @@ impl Scripts {
         dice: &mut Dice,
     ) {
         let Message::Answer { serial, response, .. } = message else { return };
+        if matches!(response, Response::Held { .. }) {
+            // A builder could not tell this from an early seal. It would only belie the liar's own reads after the healing.
+            return;
+        }
         let Some(offered @ (link, _)) = self.offers.get(&(to, *serial)) else { return };
         let mut parts = dice.pick(&self.batches[offered].candidates());
         if dice.percent(25) {
