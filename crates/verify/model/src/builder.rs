@@ -66,10 +66,8 @@ impl Builder {
             checked.push((ledger, vote.filter(|it| it.number == number).zip(open).map(check).transpose()?));
             is_news |= open.is_some_and(|link| link.offers().any(|it| it.ledger == ledger));
         }
-        Ok((
-            BuilderCommand::Votes { number, votes: checked, tells_first: self.scenario.batches && is_news },
-            slot,
-        ))
+        let tells_first = self.scenario.batched_slot == Some(slot) && is_news;
+        Ok((BuilderCommand::Votes { number, votes: checked, tells_first }, slot))
     }
 
     /// Whether it may yet open a link in `slot`.
@@ -92,13 +90,20 @@ impl Builder {
         let offers = link.offers().flat_map(|Offer { ledger, base, parts, chained }| {
             let (at, size) = (LinkAt::on(&base, self.name, link.number), parts.len());
             let runs = (0..size).flat_map(move |first| (first + 1..=size).map(move |end| first..end));
-            runs.filter(move |run| self.scenario.batches || run.len() == size).map(move |run| {
-                let chained = run.clone().filter(|place| place + chained as usize >= size).count() as u32;
-                (
-                    ledger,
-                    Message::Offer { link: at, first: run.start as u32, parts: parts[run].to_vec(), chained },
-                )
-            })
+            runs.filter(move |run| self.scenario.batched_slot == Some(base.height) || run.len() == size).map(
+                move |run| {
+                    let chained = run.clone().filter(|place| place + chained as usize >= size).count() as u32;
+                    (
+                        ledger,
+                        Message::Offer {
+                            link: at,
+                            first: run.start as u32,
+                            parts: parts[run].to_vec(),
+                            chained,
+                        },
+                    )
+                },
+            )
         });
         let certificate = |ledger| link.certificate(ledger).or_else(|| link.sign(network.name, &key, ledger));
         let certificates = network.ledgers.iter().filter_map(|it| certificate(it.name));
@@ -134,11 +139,15 @@ impl Role for Builder {
         let mut moves = vec![Move::Expire, Move::Resend];
         moves.extend(own.iter().map(|&bundle| Move::Fail { bundle }));
         let slots = 1..=self.scenario.last_slot;
+        let free = Vec::from_iter(self.log.core().free_from(0).map(|(_, it)| self.scenario.place_of(&it.id)));
+        let batches = || subsets(&free).filter(|bundles| !bundles.is_empty());
         moves.extend(slots.clone().map(|slot| Move::Close { slot }));
-        for slot in slots.clone().filter(|_| self.scenario.batches) {
+        let is_open =
+            |&slot: &u64| self.log.core().undecided().is_some_and(|it| it.number == self.number_in(slot));
+        if let Some(slot) = self.scenario.batched_slot.filter(is_open) {
             moves.push(Move::Book { slot });
             for is_chained in BTreeSet::from([false, self.scenario.chains]) {
-                moves.extend(subsets(&own).map(|bundles| Move::Extend { slot, bundles, is_chained }));
+                moves.extend(batches().map(|bundles| Move::Extend { slot, bundles, is_chained }));
             }
             let is_of_slot =
                 |it: &&Rc<Message>| matches!(***it, Message::Vote { slot: its, .. } if its == slot);
@@ -146,7 +155,7 @@ impl Role for Builder {
             moves.extend(subsets(&votes).filter(|some| some.len() > 1).map(Move::Count));
         }
         for slot in slots.filter(|&slot| self.may_link_in(slot)) {
-            moves.extend(subsets(&own).map(|bundles| Move::Open { slot, bundles }));
+            moves.extend(batches().map(|bundles| Move::Open { slot, bundles }));
         }
         moves
     }

@@ -286,7 +286,7 @@ impl Role for Ledger {
         let due: Vec<_> = inbox.iter().filter(is_due).cloned().collect();
         let own = scenario.stances.iter().filter(|(ledger, _)| ledger == name).map(|&(_, stance)| stance);
         let stances: Vec<_> = own.chain([Stance::AsOffered]).collect();
-        let with_the_seal: Vec<Vec<_>> = if scenario.batches {
+        let with_the_seal: Vec<Vec<_>> = if scenario.batched_slot == Some(slot) {
             for offer in &due {
                 moves.extend(stances.iter().map(|&stance| Move::Hold { offer: offer.clone(), stance }));
             }

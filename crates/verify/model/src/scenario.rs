@@ -43,8 +43,9 @@ pub struct Scenario {
     pub(crate) time_goes_back: bool,
     /// Whether all but the first bundle of a link are offered as chained.
     pub(crate) chains: bool,
-    /// Whether links grow, any run of a candidate's places is offered, and outcomes are told before they are stored.
-    pub(crate) batches: bool,
+    /// The slot in which links grow, any run of a candidate's places is offered, and outcomes are told before they are
+    /// stored. With batches in both slots, a search takes many minutes.
+    pub(crate) batched_slot: Option<u64>,
     pub(crate) last_slot: u64,
 }
 
@@ -102,15 +103,22 @@ impl Scenario {
             .with(BUILDERS[0], &bob(), vec![tip(CASH, &bob()), pay(POINTS, bob(), alice(), 160)])
     }
 
-    /// Alice pays the shop, and two bundles each spend all of that.
+    /// Alice pays the shop on two ledgers, and a bundle that may be chained spends all of that. So does a single.
+    pub fn plain_refund() -> Self {
+        Self::paid_and_refunded().with(CASH, &shop(), vec![refund_to(&bob())])
+    }
+
+    /// The same, with a second bundle in place of the single.
     pub fn two_refunds() -> Self {
-        let refund = |to: Wallet| {
-            vec![Step::transfer(CASH, shop().address(), to.address(), SEAT_PRICE), tip(POINTS, &shop())]
-        };
-        Self { chains: true, ..Self::new(Vec::new()) }
-            .with(BUILDERS[0], &alice(), spend(&alice()))
-            .with(BUILDERS[0], &shop(), refund(alice()))
-            .with(BUILDERS[0], &shop(), refund(bob()))
+        Self::paid_and_refunded().with(BUILDERS[0], &shop(), vec![refund_to(&bob()), tip(POINTS, &shop())])
+    }
+
+    fn paid_and_refunded() -> Self {
+        Self { chains: true, ..Self::new(Vec::new()) }.with(BUILDERS[0], &alice(), spend(&alice())).with(
+            BUILDERS[0],
+            &shop(),
+            vec![refund_to(&alice()), tip(POINTS, &shop())],
+        )
     }
 
     /// Two groups want Alice's cash, and one of their links also holds a bundle of Bob's.
@@ -121,9 +129,9 @@ impl Scenario {
             .with(BUILDERS[1], &alice(), spend(&alice()))
     }
 
-    /// The same, with links that grow by batches.
-    pub fn in_batches(self) -> Self {
-        Self { batches: true, ..self }
+    /// The same, with links that grow by batches in this `slot`.
+    pub fn with_batches_in(self, slot: u64) -> Self {
+        Self { batched_slot: Some(slot), ..self }
     }
 
     /// The same, for one slot only.
@@ -163,7 +171,7 @@ impl Scenario {
             stances,
             time_goes_back: false,
             chains: false,
-            batches: false,
+            batched_slot: None,
             last_slot: LAST_SLOT,
         }
     }
@@ -227,6 +235,11 @@ fn checkout(buyer: &Wallet) -> Vec<Step> {
 /// Pays the shop more than half of the payer's cash, and a point.
 fn spend(payer: &Wallet) -> Vec<Step> {
     vec![Step::transfer(CASH, payer.address(), shop().address(), SEAT_PRICE), tip(POINTS, payer)]
+}
+
+/// The shop pays back all that one sale brings.
+fn refund_to(payee: &Wallet) -> Step {
+    Step::transfer(CASH, shop().address(), payee.address(), SEAT_PRICE)
 }
 
 /// So little that it could land twice.

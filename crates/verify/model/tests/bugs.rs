@@ -65,30 +65,30 @@ fn commit_without_credit() {
 
 #[test]
 fn hold_any_batch() {
-    breaks(Scenario::instalments().in_batches(), Promise::Settles);
+    breaks(Scenario::instalments().with_batches_in(1), Promise::Settles);
 }
 
 #[test]
 fn commit_beyond_vote() {
-    breaks(Scenario::instalments().in_batches(), Promise::NeverHalf);
+    breaks(Scenario::instalments().with_batches_in(1), Promise::NeverHalf);
 }
 
 #[test]
 fn grow_after_vote() {
-    breaks(Scenario::instalments().in_batches(), Promise::Settles);
+    breaks(Scenario::instalments().with_batches_in(1), Promise::Settles);
 }
 
 #[test]
 fn lend_twice() {
-    breaks(Scenario::two_refunds().in_batches().in_one_slot(), Promise::NoReverts);
+    breaks(Scenario::two_refunds().with_batches_in(1).in_one_slot(), Promise::NoReverts);
 }
 
 #[test]
 fn forget_held_batches() {
-    breaks(Scenario::instalments().in_batches(), Promise::RestartsAlike);
+    breaks(Scenario::instalments().with_batches_in(1), Promise::RestartsAlike);
 }
 
 #[test]
 fn pending_after_told() {
-    breaks(Scenario::instalments().in_batches(), Promise::StatusAgrees);
+    breaks(Scenario::instalments().with_batches_in(1), Promise::StatusAgrees);
 }

@@ -48,27 +48,30 @@ fn a_refund_that_is_chained_to_its_sale_never_lands_without_it() {
 
 #[test]
 fn each_bundle_has_a_fate_of_its_own_whichever_batches_reach_its_ledgers() {
-    holds(Scenario::instalments().in_batches(), &["00", "01", "10", "11"]);
+    holds(Scenario::instalments().with_batches_in(1), &["00", "01", "10", "11"]);
 }
 
 #[test]
 fn a_credit_is_spent_once_across_batches() {
-    holds(Scenario::two_refunds().in_batches().in_one_slot(), &["000", "100", "101", "110"]);
+    holds(Scenario::two_refunds().with_batches_in(1).in_one_slot(), &["000", "100", "101", "110"]);
 }
 
 #[test]
-fn a_single_and_a_later_batch_do_not_both_spend_a_credit() {
-    holds(Scenario::chained_refund().in_batches(), &["000", "100", "101", "110"]);
+fn a_credit_is_spent_once_though_an_earlier_link_is_settled_between_two_batches() {
+    holds(Scenario::plain_refund().with_batches_in(2), &["000", "100", "101", "110"]);
 }
 
 #[test]
 fn money_goes_once_however_the_batches_of_two_groups_are_mixed() {
-    holds(Scenario::rival_payments().in_batches().in_one_slot(), &["000", "001", "010", "100", "101", "110"]);
+    holds(
+        Scenario::rival_payments().with_batches_in(1).in_one_slot(),
+        &["000", "001", "010", "100", "101", "110"],
+    );
 }
 
 #[test]
 fn the_batches_of_two_links_on_one_block_are_never_mixed() {
-    holds(Scenario::refund().in_batches().as_time_goes_back(), &["000", "100", "101", "110"]);
+    holds(Scenario::plain_refund().with_batches_in(1).as_time_goes_back(), &["000", "100", "101", "110"]);
 }
 
 /// There are only two slots, so all three land only as a chain.

@@ -2,6 +2,7 @@
 
 mod after_overrides;
 mod archives;
+mod batches;
 mod chains;
 mod chance;
 mod clock_steps;

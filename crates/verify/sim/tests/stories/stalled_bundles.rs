@@ -213,7 +213,7 @@ fn a_chain_outlasts_blocks_that_are_too_small_for_its_lenders() {
 }
 
 /// The first bundle that `sign` makes whose home is the first builder group, or else the second.
-fn at_home(network: &Network, is_first: bool, sign: impl FnMut() -> SignedBundle) -> SignedBundle {
+pub(crate) fn at_home(network: &Network, is_first: bool, sign: impl FnMut() -> SignedBundle) -> SignedBundle {
     let is_wanted =
         |it: &SignedBundle| (network.home(&it.bundle.id(network).unwrap()) == Some(BUILDER)) == is_first;
     std::iter::repeat_with(sign).find(is_wanted).unwrap()

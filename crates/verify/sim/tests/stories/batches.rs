@@ -1,0 +1,337 @@
+//! Links that grow by batches, and faults that strike between two of them.
+
+use std::collections::BTreeSet;
+
+use sb_client::api::{Cancel, GetStatus, WaitForOutcome};
+use sb_host::Point;
+use sb_protocol::{BundleId, Name, Network, Status, Step};
+use sb_sim::{Auditor, Story};
+
+use crate::{
+    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    chance::tell_each,
+    genesis,
+    machines::{boot, follower, kill},
+    messages::{is_later_offer, is_read, is_vote},
+    stalled_bundles::at_home,
+};
+
+const CLOSE_MS: u64 = 400;
+const BALANCE: u64 = 100;
+/// The users before this one trade, and those from it on buy seats.
+const FIRST_BUYER: u64 = 20;
+
+/// Each trader passes on all that he has and has been given, so every trade is chained to the one before.
+struct Market {
+    story: Story,
+    auditor: Auditor,
+    trades: Vec<BundleId>,
+    purchases: Vec<BundleId>,
+}
+
+impl Market {
+    /// Returns once the link's first batch is held, with two trades and two purchases.
+    fn open(seed: u64) -> Self {
+        let story = start(seed, Story::network(&THREE_LEDGERS));
+        let mut market =
+            Self { story, auditor: Auditor::default(), trades: Vec::new(), purchases: Vec::new() };
+        market.send_more();
+        market.story.wait_for_step(Point::AfterHold);
+        market
+    }
+
+    /// Sends two more trades, and two more purchases.
+    fn send_more(&mut self) {
+        for _ in 0..2 {
+            let number = self.trades.len() as u64;
+            let [trader, next, buyer] = [number, number + 1, FIRST_BUYER + number].map(Story::user);
+            let steps = vec![
+                Step::transfer(CASH, trader.address(), next.address(), BALANCE * (number + 1)),
+                Step::transfer(FEES, trader.address(), SHOP, 1),
+            ];
+            let trade = self.story.sign(&trader, 60, steps);
+            self.trades.push(self.auditor.send(&mut self.story, trade));
+            let purchase =
+                self.story.sign(&buyer, 60, buy_seats(buyer.address(), FEES, number as u32 + 1, 1));
+            self.purchases.push(self.auditor.send(&mut self.story, purchase));
+        }
+    }
+
+    /// The link that each of `ids` has landed in, if it has.
+    fn links(&mut self, ids: &[BundleId]) -> Vec<Option<u64>> {
+        let link = |&id: &BundleId| match self.story.status(id) {
+            Status::Applied { at } => Some(at),
+            _ => None,
+        };
+        ids.iter().map(link).collect()
+    }
+
+    fn ids(&self) -> Vec<BundleId> {
+        [&self.trades[..], &self.purchases].concat()
+    }
+
+    #[track_caller]
+    fn assert_all_applied(&mut self) {
+        let ids = self.ids();
+        assert_eq!(self.story.tally(&ids), [("applied", ids.len())].into());
+    }
+
+    /// Checks the whole record, and that nothing is held any more.
+    #[track_caller]
+    fn audit(mut self) {
+        self.assert_all_applied();
+        self.story.wait_ms(2000);
+        self.ids().into_iter().for_each(|id| self.auditor.ask_status(&mut self.story, id));
+        let trades = self.trades.len() as u64;
+        assert_eq!(self.story.balance(CASH, Story::user(trades).address()), Ok(BALANCE * (trades + 1)));
+        assert_eq!(self.story.balance(FEES, SHOP), Ok(2 * trades));
+        assert_eq!(self.auditor.check(&mut self.story), []);
+    }
+}
+
+/// What is sent from now on is for a link's first batch.
+fn start(seed: u64, network: Network) -> Story {
+    let mut story = Story::start_with_close(seed, network, genesis(2 * FIRST_BUYER, BALANCE), CLOSE_MS);
+    story.wait_past_close(100);
+    story
+}
+
+#[test]
+fn a_chain_that_is_sent_during_a_slot_lands_in_that_slot() {
+    let mut market = Market::open(0);
+    for _ in 0..2 {
+        market.send_more();
+        market.story.wait_for_step(Point::AfterBatch);
+    }
+    market.story.wait_past_close(100);
+    let links = BTreeSet::from_iter(market.links(&market.ids()));
+    assert_eq!(links, [Some(1)].into());
+    assert_eq!(market.story.times_reached(Point::Chained), market.trades.len() as u64 - 1);
+    market.audit();
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Moment {
+    /// The first batch is held, and bundles wait for the second.
+    Gathering,
+    /// The second is in the builder's log, and has not been offered.
+    Logged,
+    Held,
+    Sealed,
+    /// The outcomes are told, and not yet booked.
+    Told,
+}
+
+impl Moment {
+    const ALL: [Self; 5] = [Self::Gathering, Self::Logged, Self::Held, Self::Sealed, Self::Told];
+
+    fn reach(self, seed: u64) -> Market {
+        let mut market = Market::open(seed);
+        market.send_more();
+        let steps: &[Point] = match self {
+            Self::Gathering => &[],
+            Self::Logged => &[Point::AfterBatch],
+            Self::Held => &[Point::AfterBatch, Point::AfterHold],
+            Self::Sealed => &[Point::AfterSeal],
+            Self::Told => &[Point::AfterTell],
+        };
+        steps.iter().for_each(|&step| market.story.wait_for_step(step));
+        market
+    }
+}
+
+/// Tells a story at each moment, once of the builder group and once of a ledger that every bundle touches.
+fn strike_at_each_moment(strike: impl Fn(&mut Market, Name)) {
+    let cases = Moment::ALL.into_iter().flat_map(|moment| [(moment, BUILDER), (moment, FEES)]);
+    tell_each((0..).zip(cases), |(seed, (moment, group))| {
+        let mut market = moment.reach(seed);
+        strike(&mut market, group);
+        market.audit();
+    });
+}
+
+#[test]
+fn a_leader_that_dies_between_batches_costs_one_slot_at_most() {
+    strike_at_each_moment(|market, group| {
+        let leader = market.story.leader(group);
+        market.story.kill(leader);
+        market.story.wait_until_slot_age(0);
+        market.story.wait_past_close(200);
+        market.assert_all_applied();
+        market.story.boot(leader);
+    });
+}
+
+#[test]
+fn a_leader_that_wakes_up_with_half_a_link_does_no_harm() {
+    for pause_ms in [150, 450, 1300] {
+        strike_at_each_moment(|market, group| {
+            let leader = market.story.leader(group);
+            market.story.pause(leader, pause_ms);
+            market.story.wait_ms(2000);
+        });
+    }
+}
+
+/// Cut off from its followers alone, it still hears and is heard by the other groups.
+#[test]
+fn a_leader_that_is_cut_off_between_batches_does_no_harm() {
+    for is_only_from_followers in [true, false] {
+        strike_at_each_moment(|market, group| {
+            let leader = market.story.leader(group);
+            market.story.lose(move |_, from, to, _| {
+                [from, to].contains(&leader) && (from.group == to.group || !is_only_from_followers)
+            });
+            market.story.wait_ms(3000);
+            market.assert_all_applied();
+            market.story.heal();
+        });
+    }
+}
+
+#[test]
+fn a_whole_group_restarts_with_half_a_link() {
+    strike_at_each_moment(|market, group| {
+        kill(&mut market.story, &[group]);
+        market.story.wait_ms(1);
+        boot(&mut market.story, &[group]);
+        market.story.wait_ms(4000);
+    });
+}
+
+#[test]
+fn a_group_that_loses_every_disk_with_half_a_link_is_recovered_whole() {
+    strike_at_each_moment(|Market { story, .. }, group| {
+        let survivor = story.members(group)[0];
+        kill(story, &[group]);
+        story.wipe(survivor);
+        story.boot(survivor);
+        story.wait_ms(3000);
+        story.recover(survivor);
+        story.wait_ms(4000);
+    });
+}
+
+/// The next batch spends a credit of the held one, and so runs differently on a replica that has forgotten either.
+#[test]
+fn a_replica_that_restarts_from_a_checkpoint_with_held_batches_runs_the_next_batch_alike() {
+    let mut market = Market::open(0);
+    let replica = follower(&mut market.story, CASH);
+    market.story.lose(|_, _, to, message| to.group == CASH && is_later_offer(message));
+    market.send_more();
+    let held_at = market.story.replica(replica).unwrap().applied_index;
+    market.story.wait_for("a checkpoint", |story| story.replica(replica).unwrap().checkpoint_index > held_at);
+    assert_eq!(market.story.times_reached(Point::AfterDecide), 0, "the story needs the link to be open");
+    market.story.kill(replica);
+    market.story.heal();
+    market.story.wait_ms(1000);
+    let trades = market.trades.clone();
+    assert_eq!(market.links(&trades), [Some(1); 4], "the story needs a later batch in that block");
+
+    market.story.boot(replica);
+    market.story.wait_ms(2000);
+    market.story.make_leader(replica);
+    market.audit();
+}
+
+#[test]
+fn a_ledger_that_misses_later_batches_still_commits_the_first() {
+    let mut market = Market::open(0);
+    market.story.lose(|_, _, to, message| to.group == TICKETS && is_later_offer(message));
+    market.send_more();
+    market.story.wait_for("every seal", |story| story.times_reached(Point::AfterSeal) == 3);
+    market.story.heal();
+    market.story.wait_ms(2000);
+
+    assert_eq!(market.story.times_reached(Point::ShortVote), 1);
+    let (trades, purchases) = (market.trades.clone(), market.purchases.clone());
+    assert_eq!(market.links(&trades), [Some(1); 4]);
+    assert_eq!(market.links(&purchases), [Some(1), Some(1), Some(2), Some(2)]);
+    market.audit();
+}
+
+#[test]
+fn no_batch_waits_for_a_ledger_that_stops_answering_reads() {
+    let mut market = Market::open(0);
+    market.story.lose(|_, _, to, message| to.group == TICKETS && is_read(message));
+    market.send_more();
+    market.story.wait_past_close(100);
+    let (trades, purchases) = (market.trades.clone(), market.purchases.clone());
+    assert_eq!(market.links(&trades), [Some(1); 4]);
+    assert_eq!(market.links(&purchases), [Some(1), Some(1), None, None]);
+
+    market.story.heal();
+    market.story.wait_ms(2000);
+    market.audit();
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_hold_that_is_not_sealed() {
+    let mut market = Market::open(0);
+    market.story.wait_ms(20);
+    assert_eq!(market.story.balance(CASH, Story::user(0).address()), Ok(BALANCE));
+    assert_eq!(market.story.times_reached(Point::AfterSeal), 0, "it waited for the seal");
+}
+
+/// Both are sent after the cut, so the bundle meets a copy without the gift.
+#[test]
+fn a_late_bundle_does_not_fail_for_what_a_saved_single_will_bring() {
+    let mut market = Market::open(0);
+    let (donor, buyer) = (Story::user(FIRST_BUYER - 1), Story::user(1000));
+    let story = &mut market.story;
+    let gift = story.sign(&donor, 60, vec![Step::transfer(CASH, donor.address(), buyer.address(), 1)]);
+    let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
+    let ids = [gift, purchase].map(|signed| story.send(&signed).unwrap());
+    assert_eq!(story.times_reached(Point::AfterSeal), 0, "the story needs the link to be growing");
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+}
+
+/// The vote that is lost has the builder put off booking the others' bundles.
+#[test]
+fn a_bundle_that_is_told_and_not_booked_is_applied_however_it_is_asked_about() {
+    let mut market = Market::open(0);
+    let (story, payer) = (&mut market.story, Story::user(FIRST_BUYER - 1));
+    story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+    let payment =
+        story.sign(&payer, 60, [CASH, FEES].map(|it| Step::transfer(it, payer.address(), SHOP, 1)).into());
+    let id = story.send(&payment).unwrap();
+    let told = story.ask(0, WaitForOutcome { id, timeout_ms: None }).unwrap().status;
+    assert_eq!(told, Status::Applied { at: 1 });
+
+    assert_eq!(story.ask(1, GetStatus { id }).unwrap().status, told);
+    let cancellation = payer.cancel(Story::network(&THREE_LEDGERS).name, id);
+    assert_eq!(story.ask(1, Cancel { cancellation }).unwrap().status, told);
+    assert_eq!(story.send(&payment), Ok(id));
+    assert_eq!(story.times_reached(Point::AfterTell), 0, "the story needs it to be unbooked");
+
+    let leader = story.leader(BUILDER);
+    story.kill(leader);
+    story.heal();
+    story.wait_ms(3000);
+    assert_eq!(story.status(id), told);
+    assert_eq!(story.balance(CASH, SHOP), Ok(1));
+}
+
+/// Each group is nearer to another of the two ledgers, so that its batches reach that one first.
+#[test]
+fn one_of_two_rivals_lands_at_once_though_their_batches_arrive_in_opposite_orders() {
+    let mut network = Story::network(&THREE_LEDGERS);
+    network.builders.push(Story::builder(1, 0));
+    let (mut story, payer, other) = (start(0, network.clone()), Story::user(1), network.builders[1].name);
+    story.delay_by(
+        move |from, to| {
+            if [(BUILDER, CASH), (other, FEES)].contains(&(from.group, to.group)) { 25 } else { 1 }
+        },
+    );
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, BALANCE));
+    let rivals = [true, false].map(|is_first| {
+        let rival = at_home(&network, is_first, || story.sign(&payer, 60, steps.to_vec()));
+        story.send(&rival).unwrap()
+    });
+    story.wait_until_slot_age(0);
+    story.wait_past_close(300);
+    assert_eq!(story.tally(&rivals).get("applied"), Some(&1));
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&rivals), [("applied", 1), ("insufficient_funds", 1)].into());
+}
