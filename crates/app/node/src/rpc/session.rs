@@ -32,6 +32,7 @@ use super::{
 const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(650);
 /// A WebSocket with more than this unwritten is not read, and given no long answers.
 const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 16 << 10;
 /// What a block is taken to weigh before it has been read.
 const USUAL_BLOCK_BYTES: usize = 1 << 20;
 /// How often a call for a block looks whether its address has read enough.
@@ -317,7 +318,8 @@ impl Client {
             return Err(Cause::NoMemory.because("too many answers are unread"));
         }
         let claim = memory.incoming.claim(self.origin);
-        let mut message = PartialMessage { client: self, text: Vec::new(), claim, is_stream };
+        let mut message =
+            PartialMessage { client: self, full: Vec::new(), last: Vec::new(), claim, is_stream };
         message.extend(&[]).map(|()| message)
     }
 
@@ -394,7 +396,9 @@ impl Drop for Charge<'_> {
 /// A message that has only partly come.
 pub(super) struct PartialMessage<'a> {
     client: &'a Client,
-    text: Vec<u8>,
+    /// It is kept in chunks of one size, which the allocator can reuse. One buffer that doubles leaves as much again behind.
+    full: Vec<Vec<u8>>,
+    last: Vec<u8>,
     claim: Claim,
     /// Whether its connection may have others. One that is alone can use the connection's reserve with no lock.
     is_stream: bool,
@@ -402,11 +406,11 @@ pub(super) struct PartialMessage<'a> {
 
 impl PartialMessage<'_> {
     pub(super) fn len(&self) -> usize {
-        self.text.len()
+        self.full.len() * CHUNK_BYTES + self.last.len()
     }
 
-    pub(super) fn extend(&mut self, piece: &[u8]) -> Result<(), Fault> {
-        let (Client { session, origin }, bytes) = (self.client, self.text.len() + piece.len());
+    pub(super) fn extend(&mut self, mut piece: &[u8]) -> Result<(), Fault> {
+        let (Client { session, origin }, bytes) = (self.client, self.len() + piece.len());
         // Its answer may be as long, since that repeats its id.
         if bytes > RESERVE_BYTES && !session.port.memory.unread.has_room(*origin, bytes) {
             return Err(Cause::NoMemory.because("a long message came while too many answers are unread"));
@@ -416,18 +420,21 @@ impl PartialMessage<'_> {
         if !self.claim.grow_to(counted) {
             return Err(Cause::NoMemory.because("too many long messages are half sent"));
         }
-        self.text.extend_from_slice(piece);
+        while let Some(filling) = piece.split_off(..CHUNK_BYTES - self.last.len()) {
+            self.last.reserve_exact(filling.len());
+            self.last.extend_from_slice(filling);
+            self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES)));
+        }
+        self.last.extend_from_slice(piece);
         Ok(())
     }
 
-    /// The last `bytes` that have come.
-    pub(super) fn last_mut(&mut self, bytes: usize) -> &mut [u8] {
-        let start = self.text.len() - bytes;
-        &mut self.text[start..]
-    }
-
-    pub(super) fn finish(self) -> Message {
-        Message::new(self.text)
+    pub(super) fn finish(mut self) -> Message {
+        if self.full.is_empty() {
+            return Message::new(self.last);
+        }
+        self.full.push(self.last);
+        Message::new(self.full.concat())
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use sb_client::api::MAX_REQUEST_BYTES;
 use soketto::{
     Parsing,
@@ -196,10 +196,9 @@ impl<'a> Reader<'a> {
     async fn read_control(&mut self, header: &Header) -> Result<(), Fault> {
         let mut payload = Vec::new();
         while payload.len() < header.payload_len() {
-            payload.extend(self.next_piece(header.payload_len() - payload.len()).await?);
+            payload.extend(self.next_piece(header, header.payload_len() - payload.len()).await?);
         }
         if header.opcode() == OpCode::Ping {
-            unmask(header, &mut payload);
             self.outbox.send_frame(OpCode::Pong, payload);
         }
         Ok(())
@@ -212,23 +211,23 @@ impl<'a> Reader<'a> {
             begun => begun,
         };
         while missing > 0 {
-            let piece = self.next_piece(missing).await?;
+            let piece = self.next_piece(header, missing).await?;
             missing -= piece.len();
             if let Begun::Kept(message) = &mut begun {
                 message.extend(&piece)?;
             }
         }
-        if let Begun::Kept(message) = &mut begun {
-            unmask(header, message.last_mut(header.payload_len()));
-        }
         Ok(begun)
     }
 
-    async fn next_piece(&mut self, most: usize) -> Result<Bytes, Fault> {
+    /// Some more of a frame's payload, of which so many bytes are `missing`.
+    async fn next_piece(&mut self, header: &Header, missing: usize) -> Result<Vec<u8>, Fault> {
         if self.wire.unused.is_empty() && !self.fill().await? {
             return Err(Cause::Broken.because("it ended within a frame"));
         }
-        Ok(self.wire.unused.split_to(most.min(self.wire.unused.len())))
+        let mut piece = Vec::from(self.wire.unused.split_to(missing.min(self.wire.unused.len())));
+        unmask(header.mask().rotate_left((header.payload_len() - missing) as u32 % 4 * 8), &mut piece);
+        Ok(piece)
     }
 
     async fn fill(&mut self) -> Result<bool, Fault> {
@@ -236,9 +235,9 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// The library goes byte by byte, which costs a sixth as much as parsing does.
-fn unmask(header: &Header, payload: &mut [u8]) {
-    let (mask, (words, rest)) = (header.mask(), payload.as_chunks_mut());
+/// The library unmasks only whole payloads, and byte by byte.
+fn unmask(mask: u32, payload: &mut [u8]) {
+    let (words, rest) = payload.as_chunks_mut();
     words.iter_mut().for_each(|word| *word = (u32::from_be_bytes(*word) ^ mask).to_be_bytes());
     rest.iter_mut().zip(mask.to_be_bytes()).for_each(|(byte, key)| *byte ^= key);
 }

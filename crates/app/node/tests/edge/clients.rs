@@ -101,6 +101,26 @@ async fn a_send_is_read_alike_whichever_member_comes_first_and_a_malformed_bundl
 }
 
 #[tokio::test]
+async fn a_masked_frame_arrives_however_it_is_split_and_a_ping_gets_its_own_payload_back() {
+    let (port, mask) = (Port::with_limits(Limits::default()).await, [1, 2, 3, 4]);
+    let masked = |first: u8, text: &str| {
+        let payload = text.bytes().zip(mask.into_iter().cycle()).map(|(byte, key)| byte ^ key);
+        [first, 0x80 | text.len() as u8].into_iter().chain(mask).chain(payload).collect::<Vec<_>>()
+    };
+    let mut socket = port.bare_websocket().await;
+    socket.set_nodelay(true).unwrap();
+    for (frame, answer) in
+        [(masked(0x81, &traffic()), "result"), (masked(0x89, "are you there"), "are you there")]
+    {
+        for piece in frame.chunks(3) {
+            socket.write_all(piece).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        hear(&mut socket, answer).await;
+    }
+}
+
+#[tokio::test]
 async fn the_calls_of_a_batch_start_together() {
     let port = far_port(Limits::default()).await;
     let mut socket = port.connect().await;

@@ -35,7 +35,9 @@ impl Holding {
 pub struct Space<P> {
     total: usize,
     reserve: usize,
+    /// What is kept for a late party, and for all of them together.
     party_reserve: usize,
+    kept: usize,
     held: usize,
     flows: BTreeMap<u64, (P, usize)>,
     parties: BTreeMap<P, usize>,
@@ -45,12 +47,20 @@ impl<P: Ord + Copy> Space<P> {
     /// Each flow may hold `reserve` whatever the others do, so the owner must bound the number of flows.
     pub fn new(total: usize, reserve: usize) -> Self {
         let party_reserve = total / RESERVED_PARTIES;
-        Self { total, reserve, party_reserve, held: 0, flows: BTreeMap::new(), parties: BTreeMap::new() }
+        Self {
+            total,
+            reserve,
+            party_reserve,
+            kept: total,
+            held: 0,
+            flows: BTreeMap::new(),
+            parties: BTreeMap::new(),
+        }
     }
 
-    /// Divides the room that is kept for late parties into parts of this size, where the usual ones are too small to use.
-    pub fn with_party_reserve(self, party_reserve: usize) -> Self {
-        Self { party_reserve, ..self }
+    /// Keeps so much for each of so many late parties instead, where the usual parts are too small to be of use.
+    pub fn keeping_for(self, parties: usize, each: usize) -> Self {
+        Self { party_reserve: each, kept: parties * each, ..self }
     }
 
     /// What everyone holds.
@@ -71,7 +81,7 @@ impl<P: Ord + Copy> Space<P> {
     pub fn has_room(&self, party: P, flow: u64, more: usize) -> bool {
         let (holding, all) = (self.holding(party, flow), self.held + more);
         holding.flow as usize + more <= self.reserve
-            || (holding.party as usize + more <= self.party_reserve && all <= 2 * self.total)
+            || (holding.party as usize + more <= self.party_reserve && all <= self.total + self.kept)
             || leaves_enough(holding.counted() + 2 * more, all, self.total)
     }
 

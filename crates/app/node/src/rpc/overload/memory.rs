@@ -29,11 +29,13 @@ pub(crate) struct Memory {
 impl Default for Memory {
     fn default() -> Self {
         // An address that holds nothing has room for the longest message, even after others have had their shares.
-        let bytes = |total| Space::new(total, RESERVE_BYTES).with_party_reserve(MAX_REQUEST_BYTES as usize);
+        let bytes = |total, late_addresses| {
+            Space::new(total, RESERVE_BYTES).keeping_for(late_addresses, MAX_REQUEST_BYTES as usize)
+        };
         Self {
-            incoming: Pool::new(bytes(320 << 20)),
-            unanswered: Pool::new(bytes(512 << 20)),
-            unread: Pool::new(bytes(256 << 20)),
+            incoming: Pool::new(bytes(128 << 20, 96)),
+            unanswered: Pool::new(bytes(512 << 20, 128)),
+            unread: Pool::new(bytes(256 << 20, 192)),
             followers: Pool::new(Space::new(16_384, 0)),
         }
     }

@@ -14,7 +14,7 @@ fn fill(pool: &Pool, address: usize, amount: usize) -> Vec<Claim> {
 /// address with the number `honest` then has room to come, and to wait for its answer.
 fn has_room_beside(strangers: usize, honest: usize) -> [bool; 2] {
     let Memory { incoming, unanswered, .. } = Memory::default();
-    [(incoming, 640), (unanswered, 1024)].map(|(pool, most_mib)| {
+    [(incoming, 512), (unanswered, 1024)].map(|(pool, most_mib)| {
         let held: Vec<_> = (0..strangers).flat_map(|address| fill(&pool, address, 1 << 20)).collect();
         assert!(held.len() <= most_mib);
         pool.take(origin(honest, 0), MAX_REQUEST_BYTES as usize).is_some()
@@ -22,15 +22,15 @@ fn has_room_beside(strangers: usize, honest: usize) -> [bool; 2] {
 }
 
 #[test]
-fn strangers_at_70_addresses_leave_another_room_for_the_longest_message() {
-    assert_eq!(has_room_beside(70, 70), [true; 2]);
+fn strangers_at_90_addresses_leave_another_room_for_the_longest_message() {
+    assert_eq!(has_room_beside(90, 90), [true; 2]);
 }
 
 // Known issue: a stranger can have long messages refused.
 #[test]
 #[should_panic(expected = "a long message has no room")]
-fn strangers_at_90_addresses_leave_another_room_for_the_longest_message() {
-    assert_eq!(has_room_beside(90, 90), [true; 2], "a long message has no room");
+fn strangers_at_110_addresses_leave_another_room_for_the_longest_message() {
+    assert_eq!(has_room_beside(110, 110), [true; 2], "a long message has no room");
 }
 
 // Known issue: a stranger can have long messages refused.
