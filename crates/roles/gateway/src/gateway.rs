@@ -18,6 +18,7 @@ use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
     feeds::Feeds,
     group::Group,
+    merged_reads::Merged,
     notes::{Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
     overload::{intake::Intake, waste::Waste},
@@ -45,6 +46,7 @@ pub(crate) enum Purpose {
     Save(Save),
     Watch(Question),
     Query(Read),
+    Merged(Merged),
 }
 
 /// The result of a job.
@@ -281,6 +283,7 @@ impl Gateway {
             Purpose::Save(save) => self.saved(group, save, response, unsure),
             Purpose::Watch(question) => self.watched(host, group, &question, response),
             Purpose::Query(read) => self.inquired(host, group, read, response),
+            Purpose::Merged(merged) => self.split_answer(host, group, merged, response),
         }
     }
 
@@ -387,7 +390,13 @@ impl Process for Gateway {
                 Released::GivenUp(event) => self.give_up(host, event),
             }
         }
-        while let Some(event) = self.caller.next_event() {
+        while let Some(mut event) = self.caller.next_event() {
+            if let CallEvent::Answer { group, tag: Purpose::Save(save), response, .. } = &mut event
+                && !save.has_true_ids(response)
+            {
+                tracing::warn!(%group, "an answer names other bundles than were sent");
+                *response = Response::Trouble(Trouble::Unavailable);
+            }
             self.notes.pass(event, self.advanced_ms).into_iter().for_each(|event| self.hear(host, event));
         }
         self.notes.advance(host, &self.witness);
@@ -395,13 +404,13 @@ impl Process for Gateway {
         self.end_overdue_waits(host);
         self.waste.advance(self.advanced_ms);
         self.renew_watches(host);
-        self.send_reads(host);
+        let reads_due_ms = self.send_reads(host);
         self.serve_queues(host);
         let batch_due_ms = self.send_due_batches(host);
         self.give_up_overdue_calls(host);
         let (network, reading) = (&self.config.network, reading(host));
         self.teller.advance(host, network, network.groups(), reading);
-        Ok(batch_due_ms.min(self.caller.advance(host)))
+        Ok(batch_due_ms.min(reads_due_ms).min(self.caller.advance(host)))
     }
 }
 

@@ -19,11 +19,12 @@
 //!   refused. Senders whose bundles are mostly wrongly signed or unfunded share one small rate.
 //! - **No client takes all.** Waits are held for long, so each client has a share of the room for them.
 //!   Reads are brief, so they queue for a window at each leader, and clients take turns by their cost.
-//!   Those who ask for the same header or block, as a chain's subscribers do, share one read of it.
+//!   Those who ask for the same header, block or keys share one read of it, and small reads share one message.
 
 mod feeds;
 mod gateway;
 mod group;
+mod merged_reads;
 mod notes;
 mod outcomes;
 mod overload;

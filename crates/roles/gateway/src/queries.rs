@@ -9,6 +9,7 @@ use crate::{
     CallId, Gateway, Origin,
     gateway::{Finished, Purpose},
     group::Group,
+    merged_reads::{Merged, Share},
     plans::{Heard, Plan, Sequel},
     reads::{Question, Read, Topic},
 };
@@ -63,17 +64,35 @@ impl Gateway {
     }
 
     /// Puts to each leader the reads that its window has room for, and fails those that cannot wait.
-    pub(crate) fn send_reads(&mut self, host: &mut dyn Host) {
+    /// Returns when more are due.
+    pub(crate) fn send_reads(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
+        let time_ms = host.wall_ms();
         for (&name, Group { reads, reach, .. }) in &mut self.groups {
             let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
-            sent.extend(std::iter::from_fn(|| reads.start_next()).map(|started| (name, started)));
+            sent.extend(reads.start(now_ms, time_ms).into_iter().map(|started| (name, started)));
             failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
         }
-        for (name, (request, read)) in sent {
-            self.ask(host, name, request, Purpose::Query(read));
+        for (name, (request, purpose)) in sent {
+            self.ask(host, name, request, purpose);
         }
         failed.into_iter().for_each(|(name, place)| self.take_answer(host, name, &place, None));
+        self.groups.values().map(|group| group.reads.flush_at_ms()).min().unwrap_or(u64::MAX)
+    }
+
+    pub(crate) fn split_answer(
+        &mut self,
+        host: &mut dyn Host,
+        group: Name,
+        merged: Merged,
+        response: Option<Response>,
+    ) {
+        for (read, share) in merged.split(response) {
+            match share {
+                Share::Answer(response) => self.inquired(host, group, read, response),
+                Share::AskAlone(request) => self.ask(host, group, request, Purpose::Query(read)),
+            }
+        }
     }
 
     pub(crate) fn inquired(

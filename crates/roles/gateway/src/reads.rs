@@ -1,22 +1,35 @@
 //! The reads of one group: a fair queue, before a window of those that its leader has been asked.
 //!
-//! A chain's subscribers all ask for each header or block at the same moment. Calls with the same
-//! [`Topic`] share one read, so that they take one place in the queue however many they are.
+//! A chain's subscribers all ask for each header or block at the same moment, and a crowd for the same event.
+//! Calls with the same [`Topic`] share one read, so that they take one place in the queue however many they are.
+//! While small reads come fast, they are gathered for a moment and then [`Merged`].
 
 use std::{collections::BTreeMap, net::IpAddr};
 
+use sb_execution::Key;
 use sb_group::{FairQueue, Request, Turn};
 
-use crate::{Origin, queries::Place};
+use crate::{
+    Origin,
+    gateway::Purpose,
+    merged_reads::{FEW_KEYS, Kind, Merged},
+    queries::Place,
+};
 
 /// The most reads that wait for their turn at one group. Beyond that, the clients who have queued most lose their newest.
 const MAX_QUEUED: usize = 8_192;
+/// The most calls that share one read. Those beyond it queue like any other, which bounds what they hold.
+const MAX_SHARERS: usize = 1 << 16;
+/// For how long small reads are gathered. A client that reads one thing after another by itself is never held.
+const GATHER_MS: u64 = 4;
+/// The most reads in one message.
+const MAX_MERGED: usize = 1_000;
 
 /// What several calls can share a read of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Topic {
-    /// It changes, so a call may join its read only until that is sent.
     Head,
+    Keys([Option<Key>; FEW_KEYS]),
     Header(u64),
     Block(u64),
 }
@@ -26,10 +39,19 @@ impl Topic {
     pub(crate) fn of(request: &Request, sealed_height: u64) -> Option<Self> {
         match *request {
             Request::Header(None) => Some(Self::Head),
+            Request::Look { ref keys, patient: true } if keys.len() <= FEW_KEYS => {
+                Some(Self::Keys(std::array::from_fn(|place| keys.get(place).copied())))
+            }
             Request::Header(Some(height)) if height <= sealed_height => Some(Self::Header(height)),
             Request::Block(height) if height <= sealed_height => Some(Self::Block(height)),
             _ => None,
         }
+    }
+
+    /// If it does, a call may join its read only until that is sent. The leader might otherwise have read it
+    /// before the call was made, and so have missed a write that the caller knows of.
+    fn changes(self) -> bool {
+        matches!(self, Self::Head | Self::Keys(_))
     }
 }
 
@@ -41,7 +63,7 @@ pub(crate) struct Question {
     pub(crate) deadline_ms: u64,
 }
 
-/// A read that the leader has been asked and has not answered.
+/// A read that has had its turn and has no answer yet.
 pub(crate) struct Read {
     cost: usize,
     askers: Askers,
@@ -58,7 +80,7 @@ enum Askers {
 #[derive(Default)]
 struct Shared {
     places: Vec<Place>,
-    /// Its place in the queue, until it is sent.
+    /// Its place in the queue, until its turn has come.
     turn: Option<Turn>,
 }
 
@@ -66,19 +88,24 @@ struct Shared {
 pub(crate) struct Reads {
     queued: FairQueue<IpAddr, (Question, Askers)>,
     shared: BTreeMap<Topic, Shared>,
-    /// The cost of those that the leader has been asked and has not answered.
+    /// The cost of those that have had their turn and have no answer yet.
     under_way: usize,
+    /// Those of them that are small and have yet to be sent.
+    gathered: Vec<(Kind, Request, Read)>,
+    /// When small ones were last sent, and whether there were several.
+    flushed_ms: u64,
+    is_crowded: bool,
 }
 
 impl Reads {
     pub(crate) fn push(&mut self, origin: Origin, question: Question, place: Place) {
         let (topic, cost) = (question.topic, question.cost);
         let enqueue = |askers| self.queued.push(origin.address, origin.connection, cost, (question, askers));
-        let Some(topic) = topic else {
+        let shared = topic.map(|topic| (topic, self.shared.entry(topic).or_default()));
+        let Some((topic, shared)) = shared.filter(|(_, shared)| shared.places.len() < MAX_SHARERS) else {
             enqueue(Askers::These(vec![place]));
             return;
         };
-        let shared = self.shared.entry(topic).or_default();
         if shared.places.is_empty() {
             shared.turn = Some(enqueue(Askers::AllOf(topic)));
         } else if let Some(turn) = &mut shared.turn {
@@ -90,19 +117,61 @@ impl Reads {
         shared.places.push(place);
     }
 
-    /// Takes the read whose turn it is, if the window has room.
-    pub(crate) fn start_next(&mut self) -> Option<(Request, Read)> {
-        if self.under_way >= Request::READ_WINDOW {
-            return None;
+    /// Takes the reads whose turn it is, as far as the window has room. Returns what to ask the leader now.
+    pub(crate) fn start(&mut self, now_ms: u64, time_ms: u64) -> Vec<(Request, Purpose)> {
+        let mut asked = Vec::new();
+        while self.under_way < Request::READ_WINDOW
+            && let Some((Question { request, cost, .. }, askers)) = self.queued.pop()
+        {
+            if let Askers::AllOf(topic) = askers {
+                self.shared.get_mut(&topic).expect("a queued read is listed").turn = None;
+            }
+            self.under_way += cost;
+            match (Kind::of(&request, time_ms), Read { cost, askers }) {
+                (Some(kind), read) => self.gathered.push((kind, request, read)),
+                (None, read) => asked.push((request, Purpose::Query(self.close(read)))),
+            }
         }
-        let (Question { request, cost, .. }, mut askers) = self.queued.pop()?;
-        match askers {
-            Askers::AllOf(Topic::Head) => askers = Askers::These(self.places_of(askers)),
-            Askers::AllOf(topic) => self.shared.get_mut(&topic).expect("a queued read is listed").turn = None,
-            Askers::These(_) => {}
+        if self.flush_at_ms() <= now_ms {
+            self.flush(now_ms, &mut asked);
         }
-        self.under_way += cost;
-        Some((request, Read { cost, askers }))
+        asked
+    }
+
+    /// When the reads that have been gathered are due.
+    pub(crate) fn flush_at_ms(&self) -> u64 {
+        match &self.gathered[..] {
+            [] => u64::MAX,
+            [(.., only)] if only.cost == self.under_way && !self.is_crowded => 0,
+            _ => self.flushed_ms + GATHER_MS,
+        }
+    }
+
+    fn flush(&mut self, now_ms: u64, asked: &mut Vec<(Request, Purpose)>) {
+        let mut gathered = std::mem::take(&mut self.gathered);
+        let mut calls = 0;
+        for kind in [Kind::Keys, Kind::Statuses] {
+            let of_kind = gathered.extract_if(.., |it| it.0 == kind);
+            let mut reads: Vec<_> = of_kind.map(|(_, request, read)| (request, self.close(read))).collect();
+            calls += reads.iter().map(|(_, read)| read.askers.count()).sum::<usize>();
+            while reads.len() > 1 {
+                let (request, merged) =
+                    Merged::new(kind, reads.drain(..reads.len().min(MAX_MERGED)).collect());
+                asked.push((request, Purpose::Merged(merged)));
+            }
+            asked.extend(reads.pop().map(|(request, read)| (request, Purpose::Query(read))));
+        }
+        (self.flushed_ms, self.is_crowded) = (now_ms, calls > 1);
+    }
+
+    /// Readies a read to be sent.
+    fn close(&mut self, read: Read) -> Read {
+        match read.askers {
+            Askers::AllOf(topic) if topic.changes() => {
+                Read { askers: Askers::These(self.places_of(read.askers)), ..read }
+            }
+            _ => read,
+        }
     }
 
     /// Ends a read that was started, and says where its answer goes.
@@ -129,5 +198,12 @@ impl Reads {
             Askers::These(places) => places,
             Askers::AllOf(topic) => self.shared.remove(&topic).expect("a shared read is listed").places,
         }
+    }
+}
+
+impl Askers {
+    /// How many they are, once no more can join.
+    fn count(&self) -> usize {
+        if let Self::These(places) = self { places.len() } else { 1 }
     }
 }

@@ -3,7 +3,7 @@
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
 use sb_group::{Request, Response, Rule};
 use sb_host::{Host, Point};
-use sb_protocol::{Bundle, Name, Network, Refusal, SignedBundle, Status};
+use sb_protocol::{BundleId, Name, Network, Refusal, SignedBundle, Status, sabotage::Bug};
 
 use crate::{
     CallId, FeedId, Gateway, Origin,
@@ -68,6 +68,7 @@ impl Sending {
 pub(crate) struct SendTag {
     call: CallId,
     index: usize,
+    id: BundleId,
     pub(crate) origin: Origin,
     feed: Option<FeedId>,
     arrived_ms: u64,
@@ -81,6 +82,16 @@ pub(crate) struct SendTag {
 pub(crate) struct Save {
     send_tags: Vec<SendTag>,
     departure: Departure,
+}
+
+impl Save {
+    /// A gateway goes on to believe the group about each id that it says it has saved.
+    pub(crate) fn has_true_ids(&self, response: &Response) -> bool {
+        let Response::Saved(verdicts) = response else { return true };
+        let mut told = self.send_tags.iter().zip(verdicts);
+        told.all(|(sent, verdict)| verdict.as_ref().ok().is_none_or(|(id, _)| *id == sent.id))
+            || Bug::BelieveAnyId.is_planted()
+    }
 }
 
 /// Bundles on their way to one group.
@@ -106,7 +117,17 @@ impl Gateway {
         sending.items.reserve_exact(submissions.len());
         let (call, queued_ms, arrived_ms) = (sending.call, sending.queued_ms, host.uptime_ms());
         for (index, submission) in submissions.into_iter().enumerate() {
-            let send_tag = SendTag { call, index, origin, feed, arrived_ms, queued_ms, weight: 0, led_ms: 0 };
+            let send_tag = SendTag {
+                call,
+                index,
+                id: BundleId::default(),
+                origin,
+                feed,
+                arrived_ms,
+                queued_ms,
+                weight: 0,
+                led_ms: 0,
+            };
             let error = match self.enqueue(host, submission, send_tag) {
                 Ok(()) => {
                     sending.missing += 1;
@@ -133,8 +154,13 @@ impl Gateway {
         submission: Submission,
         mut send_tag: SendTag,
     ) -> Result<(), ApiError> {
-        let (signed, _) = submission.parse()?;
-        let home = self.check(&signed)?;
+        let (signed, digest) = submission.parse()?;
+        self.check(&signed)?;
+        let network = &self.config.network;
+        send_tag.id =
+            signed.bundle.id_from(&digest.or_compute(&signed.bundle), network).expect("the form was checked");
+        let home = network.home(&send_tag.id);
+        let home = home.ok_or_else(|| Refusal::Malformed { detail: "no builder group takes it".into() })?;
         let group = self.groups.get_mut(&home).expect("a group of the network");
         if group.reach.is_lost() {
             return Err(ApiError::Unavailable);
@@ -197,23 +223,14 @@ impl Gateway {
         batch.send_tags.push(send_tag);
     }
 
-    /// Makes the checks that are cheap, and returns the bundle's home. Expiry is not one of them:
+    /// Makes the checks that are cheap. Expiry is not one of them:
     /// only the home knows whether it saved the bundle in time.
-    fn check(&self, signed: &SignedBundle) -> Result<Name, Refusal> {
+    fn check(&self, signed: &SignedBundle) -> Result<(), Refusal> {
         let bundle = &signed.bundle;
         bundle.check_form(&self.config.network)?;
         self.config.rulebook.check(&self.config.network, bundle)?;
         signed.check_counts()?;
-        self.home_of(bundle).ok_or_else(|| Refusal::Malformed { detail: "no builder group takes it".into() })
-    }
-
-    fn home_of(&self, bundle: &Bundle) -> Option<Name> {
-        let network = &self.config.network;
-        bundle.only_ledger().or_else(|| match &network.builders[..] {
-            // The id costs more than all else that a gateway does for a bundle.
-            [only] => Some(only.name),
-            _ => network.home(&bundle.id(network)?),
-        })
+        Ok(())
     }
 
     /// Returns when the next batch is due.

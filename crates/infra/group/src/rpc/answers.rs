@@ -1,11 +1,8 @@
 //! What a caller checks of another group's answers and pulses, before anyone acts on them.
 
-use std::{collections::BTreeMap, iter};
+use std::collections::BTreeMap;
 
-use sb_protocol::{
-    BundleId, MAX_AMOUNT, MAX_PARTS, Network, Pulse, Refusal, SignatureCode, SignedBundle, Status, eip712,
-    sabotage::Bug,
-};
+use sb_protocol::{MAX_AMOUNT, MAX_PARTS, Network, Pulse};
 
 use crate::{Request, Response};
 
@@ -18,12 +15,9 @@ const MAX_REPLICAS: usize = 64;
 
 impl Response {
     /// Whether it can be an answer to `request`. It may still be untrue, but only of what was asked.
-    pub(crate) fn fits(&self, request: &Request, network: &Network, code: SignatureCode) -> bool {
+    pub(crate) fn fits(&self, request: &Request, network: &Network) -> bool {
         match (request, self) {
-            (Request::Save { bundles, .. }, Self::Saved(verdicts)) => {
-                verdicts.len() == bundles.len()
-                    && (has_true_ids(bundles, verdicts, network, code) || Bug::BelieveAnyId.is_planted())
-            }
+            (Request::Save { bundles, .. }, Self::Saved(verdicts)) => verdicts.len() == bundles.len(),
             (Request::Block(height), Self::Block(_)) => *height <= MAX_HEIGHT,
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
             (_, Self::Base { base, .. }) => base.height <= MAX_HEIGHT,
@@ -46,20 +40,4 @@ pub(crate) fn trim(pulse: &mut Pulse, network: &Network) {
     pulse.open.shrink_to_fit();
     pulse.healthy.truncate(MAX_REPLICAS);
     pulse.healthy.shrink_to_fit();
-}
-
-/// A gateway goes on to believe the group about each id that it says it has saved.
-fn has_true_ids(
-    bundles: &[SignedBundle],
-    verdicts: &[Result<(BundleId, Status), Refusal>],
-    network: &Network,
-    code: SignatureCode,
-) -> bool {
-    let saved =
-        iter::zip(bundles, verdicts).filter_map(|(it, verdict)| Some((&it.bundle, verdict.as_ref().ok()?.0)));
-    let (bundles, ids): (Vec<_>, Vec<_>) = saved.unzip();
-    let digests = eip712::bundle_digests(&bundles, code);
-    iter::zip(bundles, &digests)
-        .map(|(bundle, digest)| bundle.id_from(digest, network))
-        .eq(ids.into_iter().map(Some))
 }

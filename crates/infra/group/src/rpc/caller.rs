@@ -289,7 +289,7 @@ impl<T> Caller<T> {
                 // A notice that overtook this answer may have been about a bundle that it names.
                 group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
                 let repeated = attempts > 1;
-                if !response.fits(&request, &self.network, host.signature_code()) {
+                if !response.fits(&request, &self.network) {
                     tracing::warn!(%from, "an answer does not fit its question");
                     response = Response::Trouble(Trouble::Unavailable);
                 }

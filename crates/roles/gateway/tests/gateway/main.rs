@@ -1,6 +1,7 @@
 //! Transcripts between a gateway, its clients, and leaders whom each test plays itself.
 
 mod bursts;
+mod crowds;
 mod faulty_groups;
 mod floods;
 mod notes;

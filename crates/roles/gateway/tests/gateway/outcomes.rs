@@ -86,6 +86,32 @@ fn a_call_that_has_saved_its_bundle_never_ends_in_an_error() {
 }
 
 #[test]
+fn a_wait_that_must_make_way_ends_as_if_its_time_were_up() {
+    let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
+    let pending = Some(Ok(Report { id, status: PENDING }));
+    let unsaved = stage.call(SendAndWait { bundle: payment(1).into(), timeout_ms: None });
+    stage.hurry(&unsaved);
+    assert_eq!(stage.answer(&unsaved), None, "it was not saved yet");
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    assert_eq!(stage.answer(&unsaved), pending);
+
+    let saved = send_and_wait(&mut stage, &Ok(PENDING));
+    stage.hurry(&saved);
+    assert_eq!(stage.answer(&saved), pending);
+
+    let wait = stage.call(WaitForOutcome { id, timeout_ms: None });
+    stage.hurry(&wait);
+    let asked = stage.asked(MONEY);
+    stage.respond(&asked, Response::Statuses(vec![Ok(PENDING)]));
+    assert_eq!(stage.answer(&wait), pending);
+
+    let height = stage.call(WaitForHeight { ledger: MONEY, height: 9 });
+    stage.hurry(&height);
+    assert_eq!(stage.answer(&height), Some(Ok(0)));
+}
+
+#[test]
 fn a_wait_is_counted_once_from_the_first_arrival_and_rounded_up() {
     let (mut stage, _, id) = watching();
     stage.pass(500);

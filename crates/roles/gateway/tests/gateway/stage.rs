@@ -250,6 +250,11 @@ impl Stage {
         Ticket(CallId(self.calls), M::output)
     }
 
+    pub(crate) fn hurry<M: Method>(&mut self, ticket: &Ticket<M>) {
+        self.gateway.hurry(ticket.0);
+        self.settle();
+    }
+
     pub(crate) fn send(
         &mut self,
         bundles: impl IntoIterator<Item = SignedBundle>,
