@@ -29,6 +29,7 @@ mod summary;
 pub mod text;
 mod timing;
 mod wallet;
+mod warm;
 mod weight;
 pub mod wire;
 

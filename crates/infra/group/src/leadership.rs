@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
+use sb_protocol::{BundleId, Cancellation, CheckedBundle, Refusal, SignedBundle, Status, eip712};
 use sb_replica::{Barrier, ProposalId};
 
 use crate::{
@@ -216,6 +216,8 @@ impl<L: Leader> Leadership<L> {
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
+        // Another processor has made them.
+        CheckedBundle::warm(verdicts.iter().flatten().map(|it| &**it));
         let ToSave { call, watch, arrived_ms, terms, taken } = match purpose {
             Checking::ToSave(to_save) => to_save,
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),

@@ -23,7 +23,7 @@ use super::{
 };
 
 /// Running a part mostly waits for memory, so the keys of this many are fetched together first.
-const WARM_BATCH: usize = 64;
+const WARM_BATCH: usize = CheckedBundle::WARM_BATCH;
 
 /// The kind of engine that runs these rules.
 pub struct BuiltIn(Arc<dyn Rules>);
@@ -135,8 +135,7 @@ impl RulesEngine {
 
     /// Finds the keys of the parts of `bundles`, and fetches their values.
     fn prepare<'a>(&self, bundles: impl Iterator<Item = &'a CheckedBundle> + Clone) -> Prepared {
-        let steps = bundles.clone().flat_map(|it| &it.bundle.steps);
-        std::hint::black_box(steps.fold(0, |sum, step| sum ^ step.amount ^ u64::from(step.from.0[0])));
+        CheckedBundle::warm(bundles.clone());
         let mut prepared = Prepared { keys: Vec::with_capacity(2 * WARM_BATCH), starts: vec![0] };
         for CheckedBundle { bundle, .. } in bundles {
             let steps = bundle.part(self.ledger);
