@@ -30,8 +30,8 @@ pub trait Policy: Send {
     /// Whether to keep the part of this bundle out of the block of `ledger`.
     fn review(&mut self, ledger: Name, link: LinkAt, bundle: &CheckedBundle) -> Option<Veto>;
 
-    /// Sorts `order`, which holds indices into `parts`, into the order in which to run them. Chained parts are
-    /// not among them: they come last, as offered.
+    /// Sorts `order`, which holds indices into the `parts` of one batch, into the order in which to run them. Chained
+    /// parts are not among them: they come last, as offered.
     fn order(&mut self, _parts: &[BundleId], _order: &mut [u32]) {}
 
     /// How much the next block may hold.
@@ -40,7 +40,7 @@ pub trait Policy: Send {
     }
 }
 
-/// The order of a link's parts in a block.
+/// The order of each batch's parts in a block.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
@@ -63,7 +63,7 @@ pub struct StandardPolicy {
     pub deny_assets: BTreeSet<Name>,
     /// How much a block may hold.
     pub block_size: BlockSize,
-    /// The order of each link's parts.
+    /// The order of the parts in each batch of a link.
     pub order: Order,
     // Gain: shows how the network copes with a ledger that vetoes at random. Not measured. Off because it only
     // delays good bundles. Turn it on in tests and rehearsals. It has no journal entry.

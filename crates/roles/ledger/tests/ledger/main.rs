@@ -6,6 +6,7 @@ mod chains;
 mod clocks;
 mod crowded_checks;
 mod divergence;
+mod engine;
 mod evidence;
 mod faulty_certificates;
 mod faulty_offers;
