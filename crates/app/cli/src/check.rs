@@ -36,7 +36,11 @@ pub(crate) fn run(
         record.merge(Record::load(other)?);
     }
     if !gateway_urls.is_empty() {
-        on_all_cores(sb_lab::chains::fetch(&gateway_urls, &setting.network, &directory))?;
+        on_all_cores(sb_lab::chains::fetch(
+            &sb_lab::Entrances::at(&gateway_urls),
+            &setting.network,
+            &directory,
+        ))?;
     }
     let chains = SavedChains::in_directory(&directory);
     ensure!(chains.exist(), "{} holds no chains: fetch them with --gateway", directory.display());

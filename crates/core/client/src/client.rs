@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    CallError, Connection,
+    CallError, Connection, TlsConfig,
     api::{ApiError, Cancel, Item, Method, Report, SendAndWait, SendBundle, SendBundles, WaitForOutcome},
     backoff::Backoff,
 };
@@ -38,6 +38,7 @@ pub struct Client {
     preferred: Arc<AtomicUsize>,
     patience: Duration,
     ask_another_after: Duration,
+    tls: Option<Arc<TlsConfig>>,
 }
 
 #[derive(Debug)]
@@ -64,7 +65,13 @@ impl Client {
             preferred: Arc::default(),
             patience: DEFAULT_PATIENCE,
             ask_another_after: DEFAULT_ASK_ANOTHER_AFTER,
+            tls: None,
         }
+    }
+
+    /// Sets how the gateways' certificates are checked: against the system's authorities by default.
+    pub fn with_tls(self, tls: Option<Arc<TlsConfig>>) -> Self {
+        Self { tls, ..self }
     }
 
     /// Sets for how long one call is tried: 30 s by default.
@@ -170,7 +177,7 @@ impl Client {
                     if !idle.is_empty() =>
                 {
                     let place = idle.remove(0);
-                    attempts.push(async move { (place, self.gateways[place].call(call, unanswered).await) });
+                    attempts.push(async move { (place, self.gateways[place].call(call, self.tls.as_deref(), unanswered).await) });
                     next_attempt_at = Instant::now() + self.ask_another_after;
                 }
             }
@@ -219,12 +226,13 @@ impl Gateway {
     async fn call<M: Method>(
         &self,
         call: &M,
+        tls: Option<&TlsConfig>,
         unanswered: &AtomicUsize,
     ) -> Option<Result<M::Output, CallError>> {
         let connection = {
             let mut connection = self.connection.lock().await;
             if !connection.as_ref().is_some_and(Connection::is_open) {
-                *connection = Connection::open(&self.url).await.ok();
+                *connection = Connection::open_with(&self.url, tls).await.ok();
             }
             connection.clone()?
         };

@@ -8,7 +8,7 @@ use jsonrpsee::{
         traits::ToRpcParams,
     },
     types::SubscriptionId,
-    ws_client::{WsClient, WsClientBuilder},
+    ws_client::{CustomCertStore, WsClient, WsClientBuilder},
 };
 use serde::{
     Serialize,
@@ -25,6 +25,9 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(api::MAX_WAIT_MS + 10_000);
 const MAX_CALLS_QUEUED: usize = 4_096;
 /// A stream that falls this far behind ends.
 const MAX_NOTIFICATIONS_UNREAD: usize = 65_536;
+
+/// A `rustls::ClientConfig`, for gateways whose certificates the system does not trust.
+pub type TlsConfig = CustomCertStore;
 
 /// Why a call on one [`Connection`] has no result.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -58,7 +61,13 @@ pub struct Connection(Arc<WsClient>);
 impl Connection {
     /// Connects to `url`: `ws://HOST:PORT`, `wss://…`, the same with `http`, or a bare `HOST:PORT`.
     pub async fn open(url: &str) -> Result<Self, CallError> {
-        Ok(Self(Arc::new(builder().build(websocket_url(url)).await?)))
+        Self::open_with(url, None).await
+    }
+
+    /// The same, checking the gateway's certificate with `tls` if that is given.
+    pub async fn open_with(url: &str, tls: Option<&TlsConfig>) -> Result<Self, CallError> {
+        let builder = tls.map_or_else(builder, |tls| builder().with_custom_cert_store(tls.clone()));
+        Ok(Self(Arc::new(builder.build(websocket_url(url)).await?)))
     }
 
     /// The same over a `stream` to the gateway that is open already, such as one from a chosen address.
@@ -96,7 +105,8 @@ impl Connection {
     }
 }
 
-fn websocket_url(url: &str) -> String {
+/// The WebSocket of the gateway at `url`, which may have any form that [`Connection::open`] takes.
+pub fn websocket_url(url: &str) -> String {
     match url.split_once("://") {
         None => format!("ws://{url}"),
         Some((scheme, rest)) => format!("{}://{rest}", scheme.replace("http", "ws")),

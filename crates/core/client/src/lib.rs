@@ -23,4 +23,4 @@ mod connection;
 
 pub use api::{ApiError, Item, Method, Notice, Report, Submission};
 pub use client::Client;
-pub use connection::{CallError, Connection, Stream};
+pub use connection::{CallError, Connection, Stream, TlsConfig, websocket_url};

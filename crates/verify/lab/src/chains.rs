@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{clock::Schedule, progress::say};
+use crate::{Entrances, clock::Schedule, progress::say};
 
 /// How many ledgers are fetched at once, and how many blocks of each.
 const LEDGERS_AT_ONCE: usize = 16;
@@ -28,14 +28,12 @@ const SEAL_PATIENCE: Duration = Duration::from_secs(10);
 const HEAD_POLL: Duration = Duration::from_millis(50);
 
 /// Saves the chains in `directory`, each beyond any block that had been cut when this was called.
-pub async fn fetch(gateway_urls: &[String], network: &Network, directory: &Path) -> Result<()> {
+pub async fn fetch(entrances: &Entrances, network: &Network, directory: &Path) -> Result<()> {
     say("fetching the chains");
     let patience = SEAL_PATIENCE + 2 * Duration::from_millis(network.slot_ms);
     let fetch = |place: usize| {
         // A client of its own, so that the ledgers spread over the gateways.
-        let client = Client::new(
-            gateway_urls.iter().cycle().skip(place % gateway_urls.len()).take(gateway_urls.len()),
-        );
+        let client = entrances.client(place);
         let ledger = network.ledgers[place].name;
         async move {
             let head = next_head(&client, ledger, patience).await;

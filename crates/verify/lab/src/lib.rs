@@ -20,6 +20,7 @@ pub mod chains;
 pub mod clock;
 pub mod drive;
 pub mod driver;
+mod entrances;
 mod faults;
 pub mod local;
 mod meter;
@@ -28,3 +29,5 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod workload;
+
+pub use entrances::Entrances;

@@ -16,6 +16,8 @@ use crate::files::{at, damaged};
 
 /// A segment is the unit of work of one thread, and the most that it holds in memory at once.
 const SEGMENT_BYTES: usize = 4 << 20;
+/// A segment with no more room than this is full. Few entries are larger.
+const SPARE_BYTES: usize = 16 << 10;
 const EXTENSION: &str = "segment";
 
 /// Entries, each after four little-endian bytes of length.
@@ -48,14 +50,26 @@ impl<T> Default for Log<T> {
 
 impl<T: Serialize + DeserializeOwned> Log<T> {
     pub(crate) fn push(&mut self, entry: &T) {
-        let entry = wire::encode(entry);
-        let framed = [&(entry.len() as u32).to_le_bytes(), entry.as_slice()];
-        match self.segments.last_mut() {
-            Some(Segment::Memory(bytes)) if bytes.len() + 4 + entry.len() <= SEGMENT_BYTES => {
-                framed.iter().for_each(|piece| bytes.extend_from_slice(piece));
-            }
-            _ => self.segments.push(Segment::Memory(framed.concat())),
+        self.push_pieces(entry, &[]);
+    }
+
+    /// Adds an entry whose first fields are `head`, and whose others are encoded in `rest`.
+    pub(crate) fn push_pieces(&mut self, head: &impl Serialize, rest: &[u8]) {
+        if !matches!(self.segments.last(), Some(Segment::Memory(bytes)) if bytes.len() + SPARE_BYTES < SEGMENT_BYTES)
+        {
+            // Most records are small. One that has filled a segment is spared the copying as the next grows.
+            let capacity = if self.segments.is_empty() { 0 } else { SEGMENT_BYTES };
+            self.segments.push(Segment::Memory(Vec::with_capacity(capacity)));
         }
+        let Some(Segment::Memory(bytes)) = self.segments.last_mut() else {
+            unreachable!("it was just added")
+        };
+        let start = bytes.len();
+        bytes.extend([0; 4]);
+        postcard::to_io(head, &mut *bytes).expect("an entry is plain data");
+        bytes.extend_from_slice(rest);
+        let length = (bytes.len() - start - 4) as u32;
+        bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
     }
 
     pub(crate) fn merge(&mut self, other: Self) {

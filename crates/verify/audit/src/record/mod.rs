@@ -7,6 +7,7 @@ use std::{io, path::Path};
 
 pub use entries::{Answer, Call, Fact, Flaw, Seen, Sent, Sighting};
 pub(crate) use log::{Location, Log};
+use sb_protocol::BundleId;
 
 /// What clients sent and got back, in no particular order.
 ///
@@ -22,6 +23,11 @@ impl Record {
     /// Writes down a transaction.
     pub fn sent(&mut self, sent: &Sent) {
         self.sent.push(sent);
+    }
+
+    /// The same for the [`Sent`] of these fields, whose bundle is encoded already.
+    pub fn sent_encoded(&mut self, id: BundleId, sent_ms: u64, flaw: Option<Flaw>, signed: &[u8]) {
+        self.sent.push_pieces(&(id, sent_ms, flaw), signed);
     }
 
     /// Writes down a call.

@@ -9,7 +9,7 @@ use sb_node::OperatorFolder;
 
 use super::{Summary, handover, meet, setting};
 use crate::{
-    chains,
+    Entrances, chains,
     progress::say,
     report::{Findings, Outage, Report},
     run::Workspace,
@@ -57,7 +57,7 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     let schedule = summaries[0].schedule;
     let drained_us = summaries.iter().map(|summary| summary.drained_us).fold(0, u64::max);
 
-    chains::fetch(&sources.gateway_urls, &network, &directory).await?;
+    chains::fetch(&Entrances::at(&sources.gateway_urls), &network, &directory).await?;
     let mut setting = setting(network, genesis, summaries[0].share, sources.clock_error_ms);
     setting.allowances.other_clients = sources.other_clients;
     setting.allowances.unrecorded_clocks = sources.wrong_clocks;

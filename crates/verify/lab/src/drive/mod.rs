@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::{
+    Entrances,
     clock::{Schedule, now_us, sleep_until},
     driver::{self, Assignment, Driver, Effort, Observations, Sample, SignatureCheck},
     progress::{self, say},
@@ -76,6 +77,10 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
         start_at_s.is_none_or(|time_s| time_s > now_us() / 1_000_000),
         "--start-at: that time has passed"
     );
+    ensure!(
+        !scenario.uses_https(),
+        "traffic: only `run` has phones, proxies and reads, which call from loopback addresses"
+    );
     let summaries = directory.join(SHARES_FOLDER);
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
     let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
@@ -97,7 +102,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
         workload,
         share,
         network,
-        gateway_urls,
+        entrances: Entrances::at(&gateway_urls),
         schedule,
         spill_to,
         follows_up: false,
@@ -107,7 +112,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
         sleep_until(schedule.end_us).await;
         driver.drain().await
     };
-    let Observations { mut record, samples, effort } =
+    let Observations { mut record, samples, effort, .. } =
         progress::of_traffic(counters.clone(), schedule, traffic).await?;
     let summary = Summary { share, seed, schedule, drained_us: now_us(), signature_check, effort, samples };
     say(format_args!("{counters}, and at most {} ms late", summary.effort.most_late_ms));

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use sb_audit::Answer;
-use sb_protocol::Status;
+use sb_protocol::{BundleId, Status};
 
 use super::{Fate, Sample};
 
@@ -27,8 +27,8 @@ pub(super) enum Next {
 }
 
 pub(super) struct Flight {
-    /// The encoded bundle, for further attempts.
-    pub(super) signed: Bytes,
+    /// The bundle as it is sent.
+    pub(super) json: Bytes,
     /// Whether it is left out of the report.
     pub(super) is_flawed: bool,
     pub(super) phase: Phase,
@@ -50,9 +50,9 @@ pub(super) struct Flight {
 }
 
 impl Flight {
-    pub(super) fn new(signed: Bytes, is_flawed: bool, sample: Sample) -> Self {
+    pub(super) fn new(json: Bytes, is_flawed: bool, sample: Sample) -> Self {
         Self {
-            signed,
+            json,
             is_flawed,
             phase: Phase::Sending,
             gateway: 0,
@@ -68,6 +68,12 @@ impl Flight {
 
     pub(super) fn attempted(&mut self) {
         self.attempts_open += 1;
+    }
+
+    pub(super) fn stop_sending_if_expired(&mut self, id: &BundleId, now_us: u64) {
+        if self.phase == Phase::Sending && id.is_expired_at(now_us / 1000) {
+            (self.phase, self.asks) = (Phase::Inquiring(Fate::Unanswered), 0);
+        }
     }
 
     pub(super) fn answered(&mut self, gateway: usize, answer: &Answer, now_us: u64) -> Next {

@@ -40,7 +40,7 @@ pub(super) enum Condition {
 }
 
 pub(super) struct Gateways {
-    urls: Vec<String>,
+    count: usize,
     pinged: Mutex<Vec<Pinged>>,
 }
 
@@ -56,16 +56,18 @@ struct Pinged {
 }
 
 impl Gateways {
-    pub(super) fn new(urls: &[String]) -> Self {
-        Self { urls: urls.to_vec(), pinged: Mutex::new(vec![Pinged::default(); urls.len()]) }
+    pub(super) fn new(count: usize) -> Self {
+        Self { count, pinged: Mutex::new(vec![Pinged::default(); count]) }
     }
 
     pub(super) fn count(&self) -> usize {
-        self.urls.len()
+        self.count
     }
 
-    pub(super) fn url(&self, gateway: usize) -> &str {
-        &self.urls[gateway]
+    /// The first gateway that is fit from the one that `turn` comes to, going round. If none is, that one.
+    pub(super) fn fit_from(&self, turn: usize) -> usize {
+        let (pinged, mut round) = (self.pinged(), (turn..turn + self.count).map(|turn| turn % self.count));
+        round.find(|&gateway| pinged[gateway].condition == Condition::Fit).unwrap_or(turn % self.count)
     }
 
     pub(super) fn condition(&self, gateway: usize) -> Condition {
@@ -126,7 +128,7 @@ impl Gateways {
 pub(super) async fn keep_pinging(shared: Arc<Shared>, gateway: usize) {
     let gateways = &shared.gateways;
     loop {
-        if let Ok(connection) = Connection::open(gateways.url(gateway)).await {
+        if let Ok(connection) = shared.assignment.entrances.connect(gateway).await {
             gateways.pinged()[gateway].connection = Some(connection.clone());
             while let Some(health) = gateways.ping(gateway, &connection).await {
                 gateways.note(gateway, &health);
@@ -158,7 +160,7 @@ mod tests {
 
     #[test]
     fn each_side_of_a_partition_is_asked_about_the_groups_that_it_has() {
-        let gateways = Gateways::new(&["large side".into(), "small side".into()]);
+        let gateways = Gateways::new(2);
         for _ in 0..=PINGS_BEHIND_IF_CUT_OFF {
             gateways.note(0, &hearing(&GROUPS[..2]));
             gateways.note(1, &hearing(&GROUPS[2..3]));

@@ -1,6 +1,7 @@
 //! One task that sends its share of the orders, and follows each to its end.
 
 use std::{
+    collections::BTreeMap,
     io,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -9,20 +10,20 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use sb_audit::{Answer, Seen, Sent};
+use sb_audit::{Answer, Seen};
 use sb_client::{ApiError, CallError, Item, Report};
 use sb_protocol::{BundleId, Name};
 use tokio::sync::mpsc;
 
 use super::{
-    Effort, Fate, Observations, Sample, Shared,
+    CALL_PATIENCE_US, Observations, Shared,
     alarms::{Alarm, Alarms, Reason},
     flight::{Flight, Next, Phase},
     gateways::{Condition, SILENCE},
     line::{Line, News},
+    logbook::Logbook,
     pacing::{self, Pacing},
-    recorder::Recorder,
-    supply::{Ready, Supply, decode_signed},
+    supply::{Ready, Supply},
 };
 use crate::clock::now_us;
 
@@ -52,22 +53,19 @@ pub(super) struct Lane {
     resends: HashMap<BundleId, Bytes>,
     alarms: Alarms,
     pacing: Pacing,
-    open_calls: HashMap<u64, OpenCall>,
+    /// By their numbers, so the oldest is first.
+    open_calls: BTreeMap<u64, OpenCall>,
     calls_made: u64,
-    watched: mpsc::Sender<Sent>,
-    recorder: Recorder,
-    samples: Vec<Sample>,
-    effort: Effort,
+    logbook: Logbook,
 }
 
 impl Lane {
-    pub(super) fn new(shared: Arc<Shared>, home: usize, watched: mpsc::Sender<Sent>) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, home: usize, logbook: Logbook) -> Self {
         let (inbox, news) = mpsc::channel(MAX_NEWS_UNREAD);
         let line = |gateway| Line::open(shared.clone(), gateway, inbox.clone());
         Self {
             lines: (0..shared.gateways.count()).map(line).collect(),
             lost_groups: vec![Vec::new(); shared.gateways.count()],
-            recorder: shared.recorder(),
             shared,
             home,
             news,
@@ -77,11 +75,9 @@ impl Lane {
             resends: HashMap::default(),
             alarms: Alarms::default(),
             pacing: Pacing::default(),
-            open_calls: HashMap::default(),
+            open_calls: BTreeMap::new(),
             calls_made: 0,
-            watched,
-            samples: Vec::new(),
-            effort: Effort::default(),
+            logbook,
         }
     }
 
@@ -95,9 +91,15 @@ impl Lane {
                 self.hear(gateway, news);
             }
             let now_us = now_us();
+            while let Some(call) =
+                self.open_calls.first_entry().filter(|it| it.get().asked_us + CALL_PATIENCE_US < now_us)
+            {
+                let call = call.remove();
+                self.give_up_on(&call, now_us);
+            }
             self.leaderless = self.shared.gateways.leaderless();
             self.choose_gateways(now_us);
-            supply.take_due(now_us, |ready, buffer| self.launch(&ready, buffer, now_us));
+            supply.take_due(now_us, |ready, buffer| self.launch(ready, buffer, now_us));
             self.ring_alarms(now_us);
             self.flush(now_us);
         }
@@ -156,35 +158,23 @@ impl Lane {
         self.usable.iter().copied().min_by_key(rank)
     }
 
-    fn launch(&mut self, ready: &Ready, buffer: &Bytes, now_us: u64) {
-        let sent = ready.to_sent(now_us);
-        self.recorder.sent(&sent);
+    fn launch(&mut self, ready: Ready, buffer: &Bytes, now_us: u64) {
+        let (id, resend_at_us) = (ready.id, ready.resend_after_us.map(|after_us| ready.due_us + after_us));
+        let mut flight = self.logbook.launch(ready, buffer, now_us);
         self.pacing.launched();
-        self.shared.counters.sent.fetch_add(1, Relaxed);
-        self.effort.most_late_ms = self.effort.most_late_ms.max((now_us - ready.due_us) / 1000);
-        self.effort.invalid += u64::from(ready.flaw.is_some());
-        if ready.watched && self.watched.try_send(sent.clone()).is_err() {
-            self.effort.unwatched += 1;
+        if let Some(at_us) = resend_at_us {
+            self.resends.insert(id, flight.json.clone());
+            self.alarms.set(at_us, Reason::Resend, id);
         }
-        let signed = buffer.slice_ref(ready.signed);
-        if let Some(after_us) = ready.resend_after_us {
-            self.resends.insert(ready.id, signed.clone());
-            self.alarms.set(ready.due_us + after_us, Reason::Resend, ready.id);
-        }
-        let network = &self.shared.assignment.network;
-        let places = sent.signed.bundle.steps.iter().filter_map(|step| network.ledger_place(step.ledger));
-        let (due_us, stream, ledgers) = (ready.due_us, ready.stream, places.map(|at| at as u16).collect());
-        let sample = Sample { due_us, ack_us: None, wait_us: 0, stream, fate: Fate::Lost, ledgers };
-        let mut flight = Flight::new(signed, ready.flaw.is_some(), sample);
-        let gateway = self.usable_from(self.home, &ready.id);
+        let gateway = self.usable_from(self.home, &id);
         if let Some(gateway) = gateway {
             flight.attempted();
-            let is_leaderless = self.is_leaderless(&ready.id);
+            let is_leaderless = self.is_leaderless(&id);
             let line = &mut self.lines[gateway];
-            if is_leaderless { &mut line.doubtful } else { &mut line.fresh }.push(ready.id, sent.signed);
+            if is_leaderless { &mut line.doubtful } else { &mut line.fresh }.push(id, flight.json.clone());
         }
-        self.flights.insert(ready.id, flight);
-        self.await_gateway(ready.id, gateway, now_us);
+        self.flights.insert(id, flight);
+        self.await_gateway(id, gateway, now_us);
     }
 
     /// Notes that `gateway` was just asked about the flight, or that there was none to ask.
@@ -230,18 +220,16 @@ impl Lane {
     fn ask_another(&mut self, id: BundleId, now_us: u64) {
         let gateway = self.usable_from(self.flights[&id].gateway + 1, &id);
         let flight = self.flights.get_mut(&id).expect("it was just seen");
-        if flight.phase == Phase::Sending && id.is_expired_at(now_us / 1000) {
-            (flight.phase, flight.asks) = (Phase::Inquiring(Fate::Unanswered), 0);
-        }
+        flight.stop_sending_if_expired(&id, now_us);
         match gateway.map(|gateway| &mut self.lines[gateway]) {
             Some(line) if flight.phase == Phase::Sending => {
                 flight.attempted();
-                line.doubtful.push(id, decode_signed(&flight.signed));
-                self.effort.retried += 1;
+                line.doubtful.push(id, flight.json.clone());
+                self.logbook.effort.retried += 1;
             }
             Some(line) => {
                 line.to_watch.push(id);
-                self.effort.asked_again += 1;
+                self.logbook.effort.asked_again += 1;
             }
             None => {}
         }
@@ -249,7 +237,7 @@ impl Lane {
     }
 
     fn resend(&mut self, id: BundleId) {
-        let (Some(signed), Some(gateway)) = (self.resends.remove(&id), self.usable_from(self.home + 1, &id))
+        let (Some(json), Some(gateway)) = (self.resends.remove(&id), self.usable_from(self.home + 1, &id))
         else {
             return;
         };
@@ -257,8 +245,8 @@ impl Lane {
             flight.attempted();
         }
         self.lines[gateway].is_relied_on = true;
-        self.lines[gateway].doubtful.push(id, decode_signed(&signed));
-        self.effort.resent += 1;
+        self.lines[gateway].doubtful.push(id, json);
+        self.logbook.effort.resent += 1;
     }
 
     fn flush(&mut self, asked_us: u64) {
@@ -276,14 +264,22 @@ impl Lane {
             News::Connected(socket) => self.lines[gateway].socket = Some(socket),
             News::Disconnected => {
                 self.lines[gateway].socket = None;
+                let open: Vec<_> =
+                    self.open_calls.extract_if(.., |_, call| call.gateway == gateway).collect();
                 self.abandon(gateway, now_us());
+                open.iter().for_each(|(_, call)| self.give_up_on(call, now_us()));
             }
             News::Answered { call, answer, at_us } => {
-                let call = self.open_calls.remove(&call).expect("a call is answered once");
-                self.hear_answer(&call, answer, at_us);
+                if let Some(call) = self.open_calls.remove(&call) {
+                    self.hear_answer(&call, answer, at_us);
+                }
             }
             News::Outcomes { reports, span_us } => self.hear_outcomes(gateway, reports, span_us),
         }
+    }
+
+    fn give_up_on(&mut self, call: &OpenCall, now_us: u64) {
+        self.hear_answer(call, Err(CallError::NoAnswer("the driver waits no longer".into())), now_us);
     }
 
     fn hear_answer(&mut self, call: &OpenCall, answer: Result<Vec<Item<BundleId>>, CallError>, at_us: u64) {
@@ -311,14 +307,14 @@ impl Lane {
                 };
                 self.follow(id, next, at_us);
             }
-            self.recorder.call(call.gateway, call.asked_us..at_us, Seen::Attempt(id, answer));
+            self.logbook.recorder.call(call.gateway, call.asked_us..at_us, Seen::Attempt(id, answer));
         }
     }
 
     fn hear_outcomes(&mut self, gateway: usize, reports: Vec<Report>, span_us: Range<u64>) {
         self.lines[gateway].heard_us = span_us.end;
         for Report { id, status } in reports {
-            self.recorder.call(gateway, span_us.clone(), Seen::Status(id, status));
+            self.logbook.recorder.call(gateway, span_us.clone(), Seen::Status(id, status));
             if let Some(next) = self.flights.get(&id).map(|flight| flight.reported(status)) {
                 self.follow(id, next, span_us.end);
             }
@@ -335,16 +331,10 @@ impl Lane {
             }
             Next::End(fate) => {
                 let flight = self.flights.remove(&id).expect("only flights are followed");
-                let counters = &self.shared.counters;
-                if fate.is_final() {
-                    counters.finals.fetch_add(1, Relaxed);
-                } else {
-                    counters.refused.fetch_add(1, Relaxed);
+                if !fate.is_final() {
                     self.resends.remove(&id);
                 }
-                if !flight.is_flawed {
-                    self.samples.push(flight.end(fate, now_us));
-                }
+                self.logbook.end(flight, fate, now_us);
             }
         }
     }
@@ -352,16 +342,12 @@ impl Lane {
     async fn finish(mut self) -> io::Result<Observations> {
         let now_us = now_us();
         for call in std::mem::take(&mut self.open_calls).values() {
-            self.hear_answer(call, Err(CallError::NoAnswer("the run has ended".into())), now_us);
+            self.give_up_on(call, now_us);
         }
-        for flight in self.flights.into_values().filter(|flight| !flight.is_flawed) {
+        for flight in self.flights.into_values() {
             let fate = flight.fate_so_far();
-            self.samples.push(flight.end(fate, now_us));
+            self.logbook.end(flight, fate, now_us);
         }
-        Ok(Observations {
-            record: self.recorder.finish().await?,
-            samples: vec![self.samples],
-            effort: self.effort,
-        })
+        self.logbook.finish().await
     }
 }

@@ -1,8 +1,8 @@
 //! The clients of a run. They use the public API alone, and write down all that they send and hear.
 //!
 //! ```text
-//! supply ──signed orders──> lanes ──arrays, every 2 ms──> gateways
-//!                             │  <──acknowledgements and outcomes──┘
+//! supply ──signed orders──> lanes ──arrays, or a request for each (`web`)──> gateways
+//!                             │  <──────acknowledgements and outcomes─────────┘
 //!                             └─watched orders──> watcher ──reads, through every gateway
 //! ```
 //!
@@ -13,8 +13,10 @@ mod alarms;
 mod flight;
 mod follow_up;
 mod gateways;
+mod json_rpc;
 mod lane;
 mod line;
+mod logbook;
 mod pacing;
 mod recorder;
 mod roster;
@@ -22,6 +24,7 @@ mod sample;
 mod sightings;
 mod supply;
 mod watcher;
+mod web;
 
 use std::{
     io,
@@ -35,29 +38,35 @@ use std::{
 
 use gateways::Gateways;
 use lane::Lane;
+use logbook::Logbook;
 use recorder::Recorder;
-use roster::Roster;
-pub use sample::{Effort, Fate, Sample};
+use roster::{Job, Roster};
+pub use sample::{Effort, Fate, ReadSample, Sample};
 use sb_audit::Record;
 use sb_protocol::Network;
 pub use supply::SignatureCheck;
-pub(crate) use supply::earliest_start_us;
+pub(crate) use supply::{SIGNED_AHEAD_S, earliest_start_us};
 use tokio::{sync::mpsc, task::JoinSet};
+use web::Web;
 
 use crate::{
+    Entrances,
     clock::Schedule,
     workload::{Share, Workload},
 };
 
 /// For how long acknowledged transactions may take to become final, once all faults have ended.
 pub const DRAIN_LIMIT: Duration = Duration::from_secs(120);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+/// A gateway that runs answers every call well before this.
+const CALL_PATIENCE_US: u64 = (sb_client::api::MAX_WAIT_MS + 10_000) * 1000;
 
 /// What a driver is to do.
 pub(crate) struct Assignment {
     pub(crate) workload: Workload,
     pub(crate) share: Share,
     pub(crate) network: Arc<Network>,
-    pub(crate) gateway_urls: Vec<String>,
+    pub(crate) entrances: Entrances,
     pub(crate) schedule: Schedule,
     /// Where the record goes as it grows, if it is not to stay in memory.
     pub(crate) spill_to: Option<PathBuf>,
@@ -81,6 +90,8 @@ pub struct Observations {
     pub record: Record,
     /// For the report: one for each valid transaction.
     pub samples: Vec<Vec<Sample>>,
+    /// For the report: one for each read that goes with those.
+    pub reads: Vec<ReadSample>,
     /// How hard the driver had to work.
     pub effort: Effort,
 }
@@ -90,6 +101,7 @@ impl Observations {
     pub fn merge(&mut self, other: Self) {
         self.record.merge(other.record);
         self.samples.extend(other.samples);
+        self.reads.extend(other.reads);
         self.effort.add(&other.effort);
     }
 }
@@ -98,6 +110,7 @@ impl Observations {
 struct Shared {
     assignment: Assignment,
     gateways: Gateways,
+    web: Option<Web>,
     roster: Roster,
     counters: Arc<Counters>,
     /// Tells the lanes to wait no longer.
@@ -116,19 +129,26 @@ pub(crate) struct Driver {
 impl Driver {
     /// Starts signing at once, and sending when the schedule says.
     pub(crate) fn start(assignment: Assignment) -> Self {
-        let gateway_count = assignment.gateway_urls.len();
+        let gateway_count = assignment.entrances.urls.len();
         let roster = Roster::new(&assignment.workload, gateway_count, assignment.share.index as usize);
-        let gateways = Gateways::new(&assignment.gateway_urls);
         let shared = Arc::new(Shared {
+            web: Web::new(&assignment.entrances),
             assignment,
-            gateways,
+            gateways: Gateways::new(gateway_count),
             roster,
             counters: Arc::default(),
             give_up: false.into(),
         });
         let (watched, to_watch) = mpsc::channel(watcher::MAX_WATCHED);
-        let lane = |(supply, &home)| Lane::new(shared.clone(), home, watched.clone()).run(supply);
-        let lanes = supply::start(shared.clone()).into_iter().zip(&shared.roster.homes).map(lane).collect();
+        let mut lanes = JoinSet::new();
+        for (supply, &job) in supply::start(shared.clone()).into_iter().zip(&shared.roster.jobs) {
+            let (shared, logbook) = (shared.clone(), Logbook::new(shared.clone(), watched.clone()));
+            match job {
+                Job::Arrays { home } => lanes.spawn(Lane::new(shared, home, logbook).run(supply)),
+                Job::Requests(via) => lanes.spawn(web::send_all(shared, via, supply, logbook)),
+                Job::Reads(via, count) => lanes.spawn(web::read_all(shared, via, count, supply, logbook)),
+            };
+        }
         let mut readers = JoinSet::new();
         readers.spawn(watcher::run(shared.clone(), to_watch));
         readers.spawn(sightings::run(shared.clone()));
@@ -149,6 +169,7 @@ impl Driver {
         self.shared.give_up.store(true, Relaxed);
         gather(&mut self.lanes, &mut seen).await?;
         gather(&mut self.readers, &mut seen).await?;
+        self.shared.web.iter().for_each(|web| seen.effort.add(&web.effort()));
         Ok(seen)
     }
 }

@@ -2,8 +2,10 @@
 
 use std::{io, mem, ops::Range, path::PathBuf};
 
-use sb_audit::{Call, Record, Seen, Sent};
+use sb_audit::{Call, Record, Seen};
 use tokio::task::JoinSet;
+
+use super::supply::Ready;
 
 /// A record that may go to disk does so in pieces of about this many entries.
 const PIECE_ENTRIES: usize = 200_000;
@@ -20,8 +22,8 @@ impl Recorder {
         Self { record: Record::default(), entries: 0, spill_to, spilled: JoinSet::new() }
     }
 
-    pub(super) fn sent(&mut self, sent: &Sent) {
-        self.record.sent(sent);
+    pub(super) fn sent(&mut self, ready: &Ready, now_us: u64) {
+        self.record.sent_encoded(ready.id, now_us / 1000, ready.flaw, ready.signed);
         self.count_entry();
     }
 

@@ -5,45 +5,82 @@
 
 use std::ops::Range;
 
-use crate::workload::{Order, Rates, Workload};
+use crate::{
+    scenario::Via,
+    workload::{Order, Rates, Workload},
+};
 
 /// The most orders a second that one lane is given. It could take several times as many.
 const MAX_LANE_RATE: f64 = 40_000.0;
 /// Enough to even out the gateways' load. More would make the arrays smaller for nothing.
 const LANES_FOR_A_GATEWAY: f64 = 2.0;
 
+/// What one lane does.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Job {
+    /// It sends arrays, through this gateway while it can.
+    Arrays { home: usize },
+    /// It sends each order by itself, through all gateways in turn.
+    Requests(Via),
+    /// It makes so many reads for each order.
+    Reads(Via, u32),
+}
+
+/// One stream's lanes.
+struct Crew {
+    valid: Range<usize>,
+    invalid: Range<usize>,
+    readers: Option<Range<usize>>,
+}
+
 pub(super) struct Roster {
-    /// For each stream, the lanes of its valid orders and those of its invalid ones.
-    crews: Vec<[Range<usize>; 2]>,
-    /// For each lane, the gateway that it uses while it can.
-    pub(super) homes: Vec<usize>,
+    crews: Vec<Crew>,
+    /// For each lane.
+    pub(super) jobs: Vec<Job>,
 }
 
 impl Roster {
     /// `first_gateway` differs between drivers, so that their uneven remainders do not add up.
     pub(super) fn new(workload: &Workload, gateway_count: usize, first_gateway: usize) -> Self {
-        let lane_rate =
+        let array_rate =
             (workload.peak_rate() / gateway_count as f64 / LANES_FOR_A_GATEWAY).clamp(1.0, MAX_LANE_RATE);
-        let mut loads = Vec::new();
-        let mut hire = |rate: f64| {
+        let (mut jobs, mut loads) = (Vec::new(), Vec::new());
+        let mut hire = |job: Job, rate: f64| {
+            let (lane_rate, load) = match job {
+                Job::Arrays { .. } => (array_rate, rate),
+                Job::Requests(_) | Job::Reads(..) => (MAX_LANE_RATE, 0.0),
+            };
             let count = ((rate / lane_rate).ceil() as usize).max(1);
-            loads.extend(std::iter::repeat_n(rate / count as f64, count));
+            jobs.extend(std::iter::repeat_n(job, count));
+            loads.extend(std::iter::repeat_n(load / count as f64, count));
             loads.len() - count..loads.len()
         };
-        let crew = |Rates { valid, invalid }| {
+        let crew = |Rates { valid, invalid, via, reads }| {
+            let job = if via == Via::Batch { Job::Arrays { home: 0 } } else { Job::Requests(via) };
             // A few invalid orders travel among the valid. A flood is somebody else's.
             let is_flood = invalid >= valid;
-            let honest = hire(if is_flood { valid } else { valid + invalid });
-            [honest.clone(), if is_flood { hire(invalid) } else { honest }]
+            let honest = hire(job, if is_flood { valid } else { valid + invalid });
+            Crew {
+                invalid: if is_flood { hire(job, invalid) } else { honest.clone() },
+                valid: honest,
+                readers: (reads > 0).then(|| hire(Job::Reads(via, reads), valid * f64::from(reads))),
+            }
         };
         let crews = workload.rates().map(crew).collect();
-        Self { crews, homes: spread(&loads, gateway_count, first_gateway) }
+        for (job, gateway) in jobs.iter_mut().zip(spread(&loads, gateway_count, first_gateway)) {
+            if let Job::Arrays { home } = job {
+                *home = gateway;
+            }
+        }
+        Self { crews, jobs }
     }
 
-    /// The lane of an order. Successive turns go round its stream's lanes.
-    pub(super) fn lane_of(&self, order: &Order, turn: usize) -> usize {
-        let lanes = &self.crews[order.stream][usize::from(order.flaw.is_some())];
-        lanes.start + turn % lanes.len()
+    /// The lane that sends an order, and any that makes its reads. Successive turns go round its stream's lanes.
+    pub(super) fn lanes_of(&self, order: &Order, turn: usize) -> impl Iterator<Item = usize> {
+        let Crew { valid, invalid, readers } = &self.crews[order.stream];
+        let crews =
+            if order.flaw.is_some() { [Some(invalid), None] } else { [Some(valid), readers.as_ref()] };
+        crews.into_iter().flatten().map(move |lanes| lanes.start + turn % lanes.len())
     }
 }
 

@@ -43,6 +43,15 @@ pub struct Sample {
     pub ledgers: SmallVec<[u16; 4]>,
 }
 
+/// One of the reads that go with transactions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ReadSample {
+    /// When it was due, since 1970.
+    pub due_us: u64,
+    /// From then until its result came, unless it failed.
+    pub wait_us: Option<u32>,
+}
+
 /// What the driver did beyond sending each order once, and where it fell short.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effort {
@@ -70,6 +79,14 @@ pub struct Effort {
     pub receipts_failed: u64,
     /// The longest time until one was.
     pub slowest_receipt_ms: u64,
+    /// Reads whose results were given to the check.
+    pub reads_checked: u64,
+    /// The connections that phones and proxies tried to open.
+    pub connections: u64,
+    /// Connections and requests that a gateway turned away.
+    pub turned_away: u64,
+    /// How often no connection was opened because the driver had as many files open as it may.
+    pub short_of_files: u64,
 }
 
 impl Effort {
@@ -85,6 +102,10 @@ impl Effort {
         self.waits_failed += other.waits_failed;
         self.receipts += other.receipts;
         self.receipts_failed += other.receipts_failed;
+        self.reads_checked += other.reads_checked;
+        self.connections += other.connections;
+        self.turned_away += other.turned_away;
+        self.short_of_files += other.short_of_files;
         self.slowest_receipt_ms = self.slowest_receipt_ms.max(other.slowest_receipt_ms);
     }
 }

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use sb_audit::{Flaw, Sent};
 use sb_protocol::{Address, Bundle, BundleId, Network, SignatureCode, SignedBundle, Step, Wallet, wire};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 use tokio::sync::mpsc;
 
 use super::Shared;
@@ -23,7 +24,8 @@ use crate::{
 };
 
 /// The most traffic that is signed ahead. A longer run is signed while it goes on.
-const MAX_AHEAD_WINDOWS: u64 = 120_000_000 / WINDOW_US;
+pub(crate) const SIGNED_AHEAD_S: u64 = 120;
+const MAX_AHEAD_WINDOWS: u64 = SIGNED_AHEAD_S * 1_000_000 / WINDOW_US;
 /// Once traffic runs, signing takes small bites, so as not to take all cores from the nodes at once.
 const WINDOWS_AT_ONCE_WHILE_RUNNING: u64 = 2;
 const MIN_ORDERS_FOR_A_CORE: usize = 128;
@@ -45,18 +47,29 @@ pub(super) struct Ready<'a> {
     pub(super) flaw: Option<Flaw>,
     pub(super) resend_after_us: Option<u64>,
     pub(super) watched: bool,
-    /// An encoded [`SignedBundle`].
+    /// Its ledgers' places in the network.
+    pub(super) ledgers: SmallVec<[u16; 4]>,
+    /// An encoded [`SignedBundle`], for the record.
+    #[serde(serialize_with = "as_bytes")]
     pub(super) signed: &'a [u8],
+    /// The same as it is sent.
+    #[serde(serialize_with = "as_bytes")]
+    pub(super) json: &'a [u8],
+}
+
+/// Serde would otherwise write them one at a time.
+fn as_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl Ready<'_> {
-    pub(super) fn to_sent(&self, now_us: u64) -> Sent {
-        Sent { id: self.id, sent_ms: now_us / 1000, flaw: self.flaw, signed: decode_signed(self.signed) }
+    pub(super) fn decode(&self) -> SignedBundle {
+        wire::decode(self.signed).expect("the driver encoded it")
     }
-}
 
-pub(super) fn decode_signed(encoded: &[u8]) -> SignedBundle {
-    wire::decode(encoded).expect("the driver encoded it")
+    pub(super) fn to_sent(&self, now_us: u64) -> Sent {
+        Sent { id: self.id, sent_ms: now_us / 1000, flaw: self.flaw, signed: self.decode() }
+    }
 }
 
 /// One lane's orders, earliest first.
@@ -91,7 +104,7 @@ impl Supply {
 /// Starts signing. It stops when all is signed, or the supplies are dropped.
 pub(super) fn start(shared: Arc<Shared>) -> Vec<Supply> {
     let channel = |_| mpsc::channel(MAX_AHEAD_WINDOWS as usize);
-    let (lanes, supplies): (Vec<_>, Vec<_>) = shared.roster.homes.iter().map(channel).unzip();
+    let (lanes, supplies): (Vec<_>, Vec<_>) = shared.roster.jobs.iter().map(channel).unzip();
     thread::spawn(move || sign_all(&shared, &lanes));
     supplies.into_iter().map(|windows| Supply { windows, rest: Bytes::new() }).collect()
 }
@@ -120,6 +133,8 @@ fn sign_window(shared: &Shared, window: u64) -> Vec<Bytes> {
         let (id, signed) = assignment.workload.sign(order, &assignment.network);
         let Order { flaw, resend_after_us, watched, .. } = *order;
         let (due_us, stream) = (assignment.schedule.start_us + order.due_us, order.stream as u32);
+        let places =
+            signed.bundle.steps.iter().filter_map(|step| assignment.network.ledger_place(step.ledger));
         wire::encode(&Ready {
             id,
             due_us,
@@ -127,14 +142,16 @@ fn sign_window(shared: &Shared, window: u64) -> Vec<Bytes> {
             flaw,
             resend_after_us,
             watched,
+            ledgers: places.map(|place| place as u16).collect(),
             signed: &wire::encode(&signed),
+            json: &serde_json::to_vec(&signed).expect("a bundle is plain data"),
         })
     };
     let encoded: Vec<_> = orders.par_iter().with_min_len(MIN_ORDERS_FOR_A_CORE).map(sign).collect();
     shared.counters.signed.fetch_add(encoded.len() as u64, Relaxed);
-    let mut hands = vec![Vec::new(); shared.roster.homes.len()];
+    let mut hands = vec![Vec::new(); shared.roster.jobs.len()];
     for (turn, (order, encoded)) in (window as usize..).zip(orders.iter().zip(&encoded)) {
-        hands[shared.roster.lane_of(order, turn)].push(encoded.as_slice());
+        shared.roster.lanes_of(order, turn).for_each(|lane| hands[lane].push(encoded.as_slice()));
     }
     hands.into_iter().map(|hand| hand.concat().into()).collect()
 }
@@ -149,7 +166,9 @@ pub(crate) fn earliest_start_us(workload: &Workload, network: &Network) -> u64 {
     let orders = workload.expected_orders(signed_beforehand(workload));
     let trials = (TRIAL_SIGNATURES * rayon::current_num_threads()).min(orders as usize + 1);
     let began = Instant::now();
-    (0..trials).into_par_iter().for_each(|trial| drop(black_box(specimen(network, trial as u64))));
+    (0..trials)
+        .into_par_iter()
+        .for_each(|trial| drop(black_box(serde_json::to_vec(&specimen(network, trial as u64)))));
     let signing_us = began.elapsed().as_micros() as f64 * orders / trials as f64 * SIGNING_MARGIN;
     now_us() + signing_us as u64 + LEAD_US
 }

@@ -48,7 +48,7 @@ pub(super) async fn run(shared: Arc<Shared>, mut to_watch: mpsc::Receiver<Sent>)
     }
     drop(watching);
     let record = recorder.into_inner().expect("no holder panics").finish().await?;
-    Ok(Observations { record, samples: Vec::new(), effort })
+    Ok(Observations { record, effort, ..Observations::default() })
 }
 
 async fn watch(shared: &Shared, recorder: &Mutex<Recorder>, sent: Sent) {

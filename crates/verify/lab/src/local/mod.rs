@@ -19,6 +19,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use ports::Ports;
 use sb_node::admin::{Admin, Health, NodeStatus, Operation};
 pub use sb_node::deploy::Shape;
+use sb_node::rpc::PublicTls;
 use sb_node::{Endpoint, HostFolder, NetworkFile, NodeConfig, NodeProcess, OperatorFolder, Switches};
 use sb_protocol::{Genesis, Name, Network, NodeId};
 
@@ -47,6 +48,8 @@ pub struct Site {
     pub min_close_ms: u64,
     /// How long its messages take, from this start until the next.
     pub delays: Delays,
+    /// The certificate that its gateways show, if they are to speak TLS.
+    pub public_tls: Option<PublicTls>,
 }
 
 impl Site {
@@ -60,6 +63,7 @@ impl Site {
             vector_signatures: false,
             min_close_ms: 0,
             delays: Delays::default(),
+            public_tls: None,
         }
     }
 
@@ -193,6 +197,9 @@ impl LocalNetwork {
     fn launch(&self, id: NodeId) -> Result<()> {
         NodeConfig::edit(&self.host_of(id).config_file(id), |config| {
             config.rpc.controls_port = self.site.controls_port.filter(|_| id.is_gateway());
+            if id.is_gateway() && self.site.public_tls.is_some() {
+                config.rpc.tls = self.site.public_tls.clone();
+            }
             config.vector_signatures = self.site.vector_signatures;
             config.min_close_ms = self.site.min_close_ms;
         })?;
@@ -249,7 +256,8 @@ impl LocalNetwork {
 
     /// Each gateway's public API, such as `http://127.0.0.1:10245`, by the gateway's number.
     pub fn gateway_urls(&self) -> Vec<String> {
-        self.file.gateway_urls()
+        let scheme = if self.site.public_tls.is_some() { "https:" } else { "http:" };
+        self.file.gateway_urls().iter().map(|url| url.replacen("http:", scheme, 1)).collect()
     }
 
     /// Every node, sorted by group and number.

@@ -23,12 +23,12 @@ use sb_host::Point;
 use sb_protocol::{Name, Reason};
 use serde::Serialize;
 pub(crate) use table::{Table, whole};
-pub use waits::{Second, Waits};
+pub use waits::{Reads, Second, Waits};
 
 use crate::{
     attack::AttackFigures,
     clock::Schedule,
-    driver::{Effort, Fate, Sample, SignatureCheck},
+    driver::{Effort, Fate, ReadSample, Sample, SignatureCheck},
     scenario::Scenario,
 };
 
@@ -37,6 +37,8 @@ use crate::{
 pub struct Findings {
     /// One for each valid transaction, warm-up included.
     pub samples: Vec<Vec<Sample>>,
+    /// One for each read that goes with those.
+    pub reads: Vec<ReadSample>,
     /// How hard the drivers had to work.
     pub effort: Effort,
     /// What the check found.
@@ -87,6 +89,7 @@ pub struct Report {
     pub healthy_singles: Waits,
     pub healthy_bundles: Waits,
     pub traffic: BTreeMap<String, Waits>,
+    pub reads: Reads,
     pub failures: BTreeMap<&'static str, u64>,
     pub events: BTreeMap<Name, EventFigures>,
     pub ledgers: BTreeMap<Name, LedgerFigures>,
@@ -159,6 +162,7 @@ impl Report {
             healthy_singles: timed.waits(|sample| is_single(sample) && health.covers(sample)),
             healthy_bundles: timed.waits(|sample| !is_single(sample) && health.covers(sample)),
             traffic: names.enumerate().map(stream).collect(),
+            reads: Reads::of(&findings.reads, schedule),
             failures: timed.failures(),
             events: verdict.events,
             ledgers: verdict.ledgers,

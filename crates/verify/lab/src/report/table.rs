@@ -7,7 +7,7 @@ use std::{
 
 use sb_node::admin::Histogram;
 
-use super::{Report, Role, Struck, Waits};
+use super::{Reads, Report, Role, Struck, Waits};
 
 /// Of more faults or ledgers than this, only the worst are shown. The JSON has them all.
 const MAX_ROWS: usize = 24;
@@ -188,6 +188,12 @@ impl Report {
             whole(self.offered_per_s),
             whole(self.final_per_s)
         )];
+        let Reads { sent, failed, p50_ms, p99_ms, max_ms } = self.reads;
+        if sent > 0 {
+            let ([sent, failed], [p50, p99, max]) =
+                ([sent, failed].map(count), [p50_ms, p99_ms, max_ms].map(whole));
+            notes.push(format!("{sent} reads, of which {failed} failed: p50 {p50} ms, p99 {p99}, max {max}"));
+        }
         notes.push(self.signatures());
         if let (Some(cpu_us), Some(floor_us)) = (self.cpu_us_per_tx, self.signature_floor_us) {
             let (times, code) = (cpu_us / floor_us, super::signature_code(self.signature_floor_is_vector));
@@ -226,6 +232,9 @@ impl Report {
             ("receipts asked for", driver.receipts),
             ("of those in vain", driver.receipts_failed),
             ("ms for the slowest", driver.slowest_receipt_ms),
+            ("reads checked", driver.reads_checked),
+            ("connections opened", driver.connections),
+            ("turned away", driver.turned_away),
         ];
         notes.extend(listing("driver", efforts));
         notes.extend(listing("failures", self.failures.iter().map(|(&reason, &times)| (reason, times))));

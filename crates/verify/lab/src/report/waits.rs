@@ -4,7 +4,10 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{Timed, rounded};
-use crate::driver::{Fate, Sample};
+use crate::{
+    clock::Schedule,
+    driver::{Fate, ReadSample, Sample},
+};
 
 const SECOND_US: u64 = 1_000_000;
 const WORST_WINDOW_US: u64 = 5 * SECOND_US;
@@ -42,6 +45,33 @@ pub struct Waits {
     pub worst_5s_p99_ms: Option<f64>,
     /// The 99th percentile of the wait for the acknowledgement.
     pub ack_p99_ms: Option<f64>,
+}
+
+/// How the reads that go with transactions fared. Waits are those of the ones that got a result.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Reads {
+    /// How many were due.
+    pub sent: u64,
+    /// How many got an error, *in doubt* included, or no answer.
+    pub failed: u64,
+    /// The median wait.
+    pub p50_ms: Option<f64>,
+    /// The 99th percentile.
+    pub p99_ms: Option<f64>,
+    /// The longest.
+    pub max_ms: Option<f64>,
+}
+
+impl Reads {
+    pub(super) fn of(samples: &[ReadSample], schedule: Schedule) -> Self {
+        let timed = || samples.par_iter().filter(|read| read.due_us >= schedule.zero_us);
+        let mut waits_us: Vec<u32> = timed().filter_map(|read| read.wait_us).collect();
+        waits_us.par_sort_unstable();
+        let sent = timed().count() as u64;
+        let [p50_ms, p99_ms, max_ms] =
+            [500, 990, 1000].map(|thousandths| percentile_ms(&waits_us, thousandths));
+        Self { sent, failed: sent - waits_us.len() as u64, p50_ms, p99_ms, max_ms }
+    }
 }
 
 /// One second of a run.

@@ -1,5 +1,6 @@
 //! One run of a scenario on this machine, from an empty directory to the report.
 
+mod certificate;
 mod room;
 mod workspace;
 
@@ -11,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use certificate::Certificate;
 pub(crate) use room::Needs;
 use sb_audit::{Allowances, Record, Setting, WrongTime};
 use sb_protocol::{Genesis, Name, NodeId};
@@ -19,6 +21,7 @@ use workspace::Keep;
 pub(crate) use workspace::Workspace;
 
 use crate::{
+    Entrances,
     attack::Attacks,
     chains,
     clock::{Schedule, now_us, sleep_until},
@@ -56,7 +59,8 @@ pub async fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
     Needs::of(scenario).check(workspace.root())?;
     scenario.warnings().iter().for_each(|warning| say(format_args!("warning: {warning}")));
     let seed = scenario.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let report = Run { scenario, seed, workspace: &mut workspace }.make(options).await;
+    let certificate = scenario.uses_https().then(|| Certificate::issue(workspace.root())).transpose()?;
+    let report = Run { scenario, seed, certificate, workspace: &mut workspace }.make(options).await;
     if report.is_err() {
         workspace.keep_at_least(Keep::Logs);
     }
@@ -66,6 +70,7 @@ pub async fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
 struct Run<'a> {
     scenario: &'a Scenario,
     seed: u64,
+    certificate: Option<Certificate>,
     workspace: &'a mut Workspace,
 }
 
@@ -88,7 +93,7 @@ impl Run<'_> {
         let drained_us = now_us();
 
         let directory = self.workspace.record();
-        let fetched = chains::fetch(&local.gateway_urls(), &network, &directory).await;
+        let fetched = chains::fetch(&self.entrances(&local), &network, &directory).await;
         findings.problems.extend(local.crashed().iter().map(crash));
         drop(local);
         self.workspace.remove_node_data();
@@ -120,6 +125,7 @@ impl Run<'_> {
             vector_signatures: shape.vector_signatures,
             min_close_ms: shape.min_close_ms,
             delays: shape.delays(),
+            public_tls: self.certificate.as_ref().map(|it| it.files.clone()),
             ..Site::new(self.workspace.network(), &options.binary)
         };
         let is_changed = self.scenario.faults.iter().any(|fault| fault.effect == Effect::Override);
@@ -147,7 +153,7 @@ impl Run<'_> {
             workload,
             share,
             network,
-            gateway_urls: local.gateway_urls(),
+            entrances: self.entrances(local),
             schedule,
             spill_to,
             follows_up: !self.scenario.attacks.is_empty(),
@@ -161,16 +167,26 @@ impl Run<'_> {
             driver.drain().await.context("cannot write the record")
         };
         let both = async { tokio::try_join!(traffic, injector.run(self.scenario, self.seed)) };
-        let (Observations { mut record, samples, effort }, injuries) = tokio::select! {
+        let (Observations { mut record, samples, reads, effort }, injuries) = tokio::select! {
             ended = progress::of_traffic(counters, schedule, both) => ended?,
             never = report_crashes(local, &mut findings.problems) => never,
         };
+        if effort.short_of_files > 0 {
+            let advice = "raise the hard limit on open files, or lower the rates";
+            let times = whole(effort.short_of_files as f64);
+            findings.problems.push(format!("{times} times the driver could not open a connection: {advice}"));
+        }
+        findings.reads = reads;
         (findings.samples, findings.effort, findings.struck) = (samples, effort, injuries.struck);
         findings.warnings.extend(injuries.warnings);
         findings.problems.extend(injuries.problems);
         findings.costs = Some(meter.finish(local, &self.workspace.record()).await);
         findings.attacks = attacks.finish(&mut record).await;
         Ok((schedule, record))
+    }
+
+    fn entrances(&self, local: &LocalNetwork) -> Entrances {
+        Entrances { urls: local.gateway_urls(), tls: self.certificate.as_ref().map(|it| it.client.clone()) }
     }
 
     /// A group's time is the median of its clocks, so it takes half of them to move it.

@@ -7,6 +7,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
+    driver::SIGNED_AHEAD_S,
     meter::field_bytes,
     scenario::{Scenario, Shape},
 };
@@ -19,6 +20,8 @@ const ACCOUNT_DISK_BYTES: f64 = 26.0;
 const STEP_BYTES: f64 = 130.0;
 /// What the record holds for a transaction beside its steps.
 const RECORD_BYTES: f64 = 250.0;
+/// What a signed order takes while it waits to be sent, as JSON and encoded: this, and as much for each step.
+const ORDER_STEP_BYTES: f64 = 330.0;
 /// What the report and the check hold for a transaction.
 const CHECK_MEMORY_BYTES: f64 = 200.0;
 /// A record larger than this share of the free memory goes to disk as it grows.
@@ -53,7 +56,10 @@ impl Needs {
                 (stream.rate * (active_s.end - active_s.start).max(0.0), stream.steps.len() as f64);
             // Each ledger keeps the whole bundle, on each replica and archive, and once more in the fetched chain.
             needs.disk_bytes += count * steps * steps * STEP_BYTES * (copies + 1.0);
-            needs.memory_bytes += count * CHECK_MEMORY_BYTES;
+            // The orders are gone by the time of the check.
+            let waiting_bytes =
+                count.min(stream.rate * SIGNED_AHEAD_S as f64) * (1.0 + steps) * ORDER_STEP_BYTES;
+            needs.memory_bytes += waiting_bytes.max(count * CHECK_MEMORY_BYTES);
             needs.record_bytes += count * (RECORD_BYTES + steps * STEP_BYTES);
         }
         needs

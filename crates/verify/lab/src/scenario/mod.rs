@@ -18,7 +18,7 @@ pub use fault::{Effect, Fault, Groups, Moment, Target, Who};
 pub use overrides::Overrides;
 use serde::Deserialize;
 pub use shape::{Event, Shape};
-pub use traffic::{StepKind, Traffic};
+pub use traffic::{StepKind, Traffic, Via};
 
 /// The longest time that any key may name.
 const MAX_TIME_S: f64 = 1e7;
@@ -123,6 +123,11 @@ impl Scenario {
         self.traffic.iter_mut().for_each(|stream| stream.rate *= factor);
         self.attacks.iter_mut().for_each(|attack| attack.rate *= factor);
         self
+    }
+
+    /// Whether any stream makes HTTPS requests.
+    pub fn uses_https(&self) -> bool {
+        self.traffic.iter().any(Traffic::uses_https)
     }
 
     /// The valid transactions that are due in an average second after warm-up.

@@ -8,9 +8,10 @@ use sb_protocol::{
 };
 use serde::Deserialize;
 
-use super::{BadScenario, Event, Scenario, Shape, require, require_time};
+use super::{BadScenario, Effect, Event, Scenario, Shape, require, require_time};
 
 const MAX_RATE: f64 = 1e8;
+const MAX_READS: f64 = 100.0;
 const MAX_SKEW: f64 = 20.0;
 
 /// One step of a stream's transactions.
@@ -50,6 +51,19 @@ impl StepKind {
     pub fn is_purchase(self) -> bool {
         matches!(self, Self::Ticket | Self::Item)
     }
+}
+
+/// How a stream's transactions reach the gateways.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// In arrays, on a few WebSockets.
+    #[default]
+    Batch,
+    /// Each on an HTTPS connection of its own.
+    Phone,
+    /// Each in a request of its own, on the connections that a load balancer keeps.
+    Proxy,
 }
 
 /// A stream of like transactions, with Poisson arrivals.
@@ -100,6 +114,12 @@ pub struct Traffic {
     /// The share whose status, parts and balances are polled through every gateway.
     #[serde(default)]
     pub watch: f64,
+    /// How its transactions reach the gateways.
+    #[serde(default)]
+    pub via: Via,
+    /// How many reads go with each transaction.
+    #[serde(default)]
+    pub reads: u32,
 }
 
 fn usual_amount() -> [u64; 2] {
@@ -119,6 +139,11 @@ impl Traffic {
     pub fn active_s(&self, scenario: &Scenario) -> Range<f64> {
         let start_s = if self.from_s == 0.0 { -scenario.warmup_s } else { self.from_s };
         start_s..self.until_s.map_or(scenario.duration_s, |until_s| until_s.min(scenario.duration_s))
+    }
+
+    /// Whether it makes HTTPS requests, so that the gateways need a certificate.
+    pub fn uses_https(&self) -> bool {
+        self.via != Via::Batch || self.reads > 0
     }
 
     /// How many users it draws from.
@@ -167,6 +192,10 @@ impl Traffic {
 
     pub(super) fn check(&self, scenario: &Scenario) -> Result<(), BadScenario> {
         require(!self.name.is_empty(), "name", "must not be empty")?;
+        let has_override = scenario.faults.iter().any(|fault| fault.effect == Effect::Override);
+        let can_run = !self.uses_https() || scenario.attacks.is_empty() && !has_override;
+        let key = if self.via == Via::Batch { "reads" } else { "via" };
+        require(can_run, key, "cannot be combined with attacks or with an override")?;
         self.check_numbers()?;
         self.check_steps(&scenario.network)?;
         self.check_purchases(scenario)?;
@@ -183,6 +212,7 @@ impl Traffic {
         up_to("ledger_skew", self.ledger_skew, MAX_SKEW)?;
         up_to("resend", self.resend, 1.0)?;
         up_to("watch", self.watch, 1.0)?;
+        up_to("reads", self.reads.into(), MAX_READS)?;
         up_to("invalid", self.invalid * self.rate.max(1.0), MAX_RATE)?;
         require_time("from_s", self.from_s)?;
         require(self.until_s.is_none_or(|until_s| until_s > self.from_s), "until_s", "must be after from_s")?;

@@ -18,7 +18,7 @@ use sb_audit::Flaw;
 use sb_protocol::{Bundle, BundleId, Genesis, Hasher, Name, Network, Salt, SignedBundle, eip712};
 use stream::Stream;
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Traffic, Via};
 
 /// The length of a window.
 pub const WINDOW_US: u64 = 50_000;
@@ -72,13 +72,17 @@ pub struct Order {
     pub watched: bool,
 }
 
-/// A stream's orders a second, while it runs.
+/// What a stream sends, while it runs.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Rates {
-    /// Those that the report counts.
+    /// The orders a second that the report counts.
     pub valid: f64,
     /// Those that must be turned down.
     pub invalid: f64,
+    /// How they travel.
+    pub via: Via,
+    /// How many reads go with each valid one.
+    pub reads: u32,
 }
 
 /// A scenario's traffic.
@@ -118,7 +122,8 @@ impl Workload {
     pub fn rates(&self) -> impl Iterator<Item = Rates> {
         self.streams.iter().map(|stream| {
             let valid = stream.traffic.rate / f64::from(self.share.count);
-            Rates { valid, invalid: valid * stream.traffic.invalid }
+            let Traffic { invalid, via, reads, .. } = stream.traffic;
+            Rates { valid, invalid: valid * invalid, via, reads }
         })
     }
 

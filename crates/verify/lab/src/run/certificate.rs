@@ -1,0 +1,34 @@
+//! The certificate that a run's gateways show to phones and proxies.
+
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path, sync::Arc};
+
+use anyhow::Result;
+use rustls::{ClientConfig, RootCertStore, client::Resumption, crypto::ring};
+use sb_node::rpc::PublicTls;
+
+/// A self-signed P-256 certificate for 127.0.0.1.
+pub(super) struct Certificate {
+    pub(super) files: PublicTls,
+    /// Trusts it alone. Like a browser, it offers X25519, P-256 and P-384. It never resumes a session.
+    pub(super) client: Arc<ClientConfig>,
+}
+
+impl Certificate {
+    pub(super) fn issue(directory: &Path) -> Result<Self> {
+        let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+        let files =
+            PublicTls { certificate: directory.join("public.pem"), key: directory.join("public.key") };
+        fs::write(&files.certificate, issued.cert.pem())?;
+        let mut key = fs::File::options().write(true).create_new(true).mode(0o600).open(&files.key)?;
+        key.write_all(issued.signing_key.serialize_pem().as_bytes())?;
+
+        let mut roots = RootCertStore::empty();
+        roots.add(issued.cert.der().clone())?;
+        let mut client = ClientConfig::builder_with_provider(ring::default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        client.resumption = Resumption::disabled();
+        Ok(Self { files, client: client.into() })
+    }
+}
