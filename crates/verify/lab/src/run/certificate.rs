@@ -14,6 +14,7 @@ pub(super) struct Certificate {
 }
 
 impl Certificate {
+    #[allow(deprecated, reason = "as in the nodes: it lacks post-quantum key exchange, but needs only a C compiler")]
     pub(super) fn issue(directory: &Path) -> Result<Self> {
         let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
         let files =
