@@ -174,6 +174,58 @@ fn a_builder_that_crashes_mid_slot_lands_nothing_twice_or_by_half() {
 }
 
 #[test]
+fn leaders_that_die_between_a_links_batches_land_nothing_twice_or_by_half() {
+    let kill = |(at_s, target, when): (u32, &str, &str)| {
+        format!(
+            "[[fault]]\nat_s = {at_s}\ndo = 'kill'\ntarget = '{target}:leader'\nwhen = '{when}'\nfor_s = 1\n"
+        )
+    };
+    let kills =
+        [(1, "payments-0", "after_hold"), (4, "builder-0", "after_batch"), (8, "builder-0", "after_tell")];
+    let settings = ["--set", "duration_s=14", "--set", "network.min_close_ms=400"];
+    let report = passing_run_with(&kills.map(kill).concat(), &settings);
+    assert_eq!(faults(&report), [("kill", 1); 3]);
+    assert_eq!(report["bundles"]["failed"], 0);
+    assert!(count(&report["elections"]) >= 3);
+}
+
+#[test]
+fn phones_proxies_and_their_reads_get_past_a_gateway_that_dies() {
+    let more_tables = r#"
+        [[traffic]]
+        name = "arrays"
+        steps = ["points"]
+        rate = 50
+
+        [[fault]]
+        at_s = 1.4
+        do = "kill"
+        target = "gateway-1"
+        for_s = 2
+
+        [[fault]]
+        at_s = 4
+        do = "pause"
+        target = "ticketing-0:all"
+        for_s = 1
+        "#;
+    let settings =
+        ["duration_s=7", "traffic.tills.via=phone", "traffic.checkout.via=proxy", "traffic.checkout.reads=3"];
+    let report = passing_run_with(more_tables, &settings.map(|setting| ["--set", setting]).concat());
+    let (traffic, driver, reads) = (&report["traffic"], &report["driver"], &report["reads"]);
+    for stream in ["tills", "checkout", "arrays"] {
+        let waits = &traffic[stream];
+        assert!(count(&waits["applied"]) * 10 > count(&waits["sent"]) * 9, "{stream}");
+        assert_eq!((&waits["failed"], &waits["unanswered"]), (&0.into(), &0.into()), "{stream}");
+    }
+    assert!(count(&driver["connections"]) >= count(&traffic["tills"]["sent"]), "each phone has its own");
+    assert!(count(&driver["retried"]) > 0 && count(&driver["resent"]) > 0);
+    let orders = count(&traffic["checkout"]["sent"]);
+    assert!((orders * 5 / 2..orders * 7 / 2).contains(&count(&reads["sent"])));
+    assert!(count(&reads["failed"]) * 2 < count(&reads["sent"]) && count(&driver["reads_checked"]) > 0);
+}
+
+#[test]
 fn the_last_seats_are_each_sold_and_paid_for_once() {
     let report = passing_run(
         5,

@@ -195,6 +195,36 @@ fn core_threads_and_bytes_written_are_given_by_role() {
     assert_eq!(written, [3_000.0, 1_000.0, 4_000.0].map(Some));
     let busy = report.busy.unwrap();
     assert_eq!(busy.core_percent[&Role::Ledger], Spread { mean: 50.0, max: 75.0 });
+    assert_eq!(Vec::from_iter(busy.nodes.into_values()), [50.0, 25.0, 75.0]);
     let busiest: Vec<_> = busy.busiest.iter().map(|thread| thread.node.to_string()).collect();
     assert_eq!(busiest, ["payments-1/0", "builder-0/0", "payments-0/0"]);
+}
+
+#[test]
+fn throughput_counts_what_ends_in_the_timed_seconds_whenever_it_was_due() {
+    let samples = vec![
+        sample(-500, 700, Fate::Applied, &[0, 1]),
+        sample(-500, 100, Fate::Applied, &[0, 1]),
+        sample(100, 700, Fate::Applied, &[0, 1]),
+        sample(100, 5, Fate::Refused, &[0, 1]),
+        sample(100, 700, Fate::Applied, &[0]),
+        sample(19_900, 700, Fate::Applied, &[0]),
+    ];
+    let report = report("", samples, Vec::new());
+    assert_eq!([report.bundles.throughput_per_s, report.singles.throughput_per_s], [0.1, 0.05]);
+    assert_eq!(report.throughput_per_s, 0.15);
+}
+
+#[test]
+fn a_read_that_fails_is_counted_and_has_no_wait() {
+    let read = |due_us, wait_us| sb_lab::driver::ReadSample { due_us, wait_us };
+    let reads = vec![
+        read(ZERO_US - 1, None),
+        read(ZERO_US, Some(2_000)),
+        read(ZERO_US, Some(9_000)),
+        read(ZERO_US, None),
+    ];
+    let report = report_of("'reads.failed' = 0", Findings { reads, ..Findings::default() });
+    assert_eq!((report.reads.sent, report.reads.failed, report.ok), (3, 1, false));
+    assert_eq!([report.reads.p50_ms, report.reads.p99_ms], [Some(2.0), Some(9.0)]);
 }

@@ -67,13 +67,16 @@ pub(super) fn plan(scenario: &Scenario, seed: u64) -> Vec<Blow<'_>> {
 }
 
 fn point(fault: &Fault, on_a_ledger: bool) -> Option<Point> {
-    if !on_a_ledger {
-        return (fault.effect == Effect::CrashMidSlot).then_some(Point::MidOffer);
+    if fault.effect == Effect::CrashMidSlot {
+        return (!on_a_ledger).then_some(Point::MidOffer);
     }
-    Some(match fault.when? {
+    Some(match fault.when.filter(|moment| moment.is_a_ledgers() == on_a_ledger)? {
         Moment::AfterRead => Point::AfterRead,
+        Moment::AfterHold => Point::AfterHold,
         Moment::AfterSeal => Point::AfterSeal,
         Moment::AfterVote => Point::AfterVote,
+        Moment::AfterBatch => Point::AfterBatch,
+        Moment::AfterTell => Point::AfterTell,
     })
 }
 

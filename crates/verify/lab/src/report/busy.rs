@@ -50,6 +50,8 @@ pub struct Busy {
     pub core_percent: BTreeMap<Role, Spread>,
     /// The few core threads that ran most, the busiest first.
     pub busiest: Vec<CoreThread>,
+    /// The same share for every node.
+    pub nodes: BTreeMap<NodeId, f64>,
 }
 
 /// One figure over the nodes of a role.
@@ -90,6 +92,7 @@ impl Busy {
             measures: readings.measures.clone(),
             core_percent: [Role::Ledger, Role::Builder, Role::Gateway].map(spread).into(),
             busiest,
+            nodes: readings.core_s.iter().map(|(&(_, node), &used_s)| (node, percent(used_s))).collect(),
         }
     }
 }

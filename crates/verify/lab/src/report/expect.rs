@@ -11,11 +11,12 @@ use crate::{
 };
 
 /// Fields whose keys or entries are not known before the run.
-const OPEN_FIELDS: [&str; 8] = [
+const OPEN_FIELDS: [&str; 9] = [
     "faults.",
     "nodes.",
     "busy.measures.",
     "busy.busiest.",
+    "busy.nodes.",
     "footprints.",
     "violation_totals.",
     "unchecked.",

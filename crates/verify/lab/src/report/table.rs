@@ -293,7 +293,10 @@ impl Struck {
 fn measures<'a>(when: &'static str, of: impl Fn(Role) -> Option<&'a BTreeMap<String, Histogram>>) -> Table {
     let mut rows = Vec::new();
     for (role, name) in Role::ALL {
-        for (measure, samples) in of(role).into_iter().flatten() {
+        // By their means, which puts the steps of a slot in order.
+        let mut measures = Vec::from_iter(of(role).into_iter().flatten());
+        measures.sort_by(|(_, one), (_, other)| one.mean().total_cmp(&other.mean()));
+        for (measure, samples) in measures {
             let words =
                 [name.into(), measure.clone(), count(samples.count()), format!("{:.1}", samples.mean())];
             let bounds = [50, 99, 100].map(|percent| samples.bound_of(percent).map_or("more".into(), count));

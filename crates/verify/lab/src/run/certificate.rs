@@ -3,7 +3,14 @@
 use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path, sync::Arc};
 
 use anyhow::Result;
-use rustls::{ClientConfig, RootCertStore, client::Resumption, crypto::ring};
+use rustls::{
+    ClientConfig, RootCertStore,
+    client::Resumption,
+    crypto::{
+        CryptoProvider,
+        ring::{self, kx_group},
+    },
+};
 use sb_node::rpc::PublicTls;
 
 /// A self-signed P-256 certificate for 127.0.0.1.
@@ -14,7 +21,10 @@ pub(super) struct Certificate {
 }
 
 impl Certificate {
-    #[allow(deprecated, reason = "as in the nodes: it lacks post-quantum key exchange, but needs only a C compiler")]
+    #[allow(
+        deprecated,
+        reason = "as in the nodes: it lacks post-quantum key exchange, but needs only a C compiler"
+    )]
     pub(super) fn issue(directory: &Path) -> Result<Self> {
         let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
         let files =
@@ -25,7 +35,9 @@ impl Certificate {
 
         let mut roots = RootCertStore::empty();
         roots.add(issued.cert.der().clone())?;
-        let mut client = ClientConfig::builder_with_provider(ring::default_provider().into())
+        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        let provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+        let mut client = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();

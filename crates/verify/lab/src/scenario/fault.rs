@@ -50,16 +50,29 @@ impl fmt::Display for Effect {
     }
 }
 
-/// The step of a ledger's slot at which a fault strikes.
+/// The step of a slot at which a fault strikes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Moment {
-    /// It has sent a builder the keys of its base.
+    /// A ledger has sent a builder the keys of its base.
     AfterRead,
-    /// It has sealed a link, and not yet voted.
+    /// A ledger holds a batch, and has not sealed its block.
+    AfterHold,
+    /// A ledger has sealed a link, and not yet voted.
     AfterSeal,
-    /// It has voted.
+    /// A ledger has voted.
     AfterVote,
+    /// A builder has logged a later batch of its link, and not offered it.
+    AfterBatch,
+    /// A builder has told a link's outcomes, and not logged their bookkeeping.
+    AfterTell,
+}
+
+impl Moment {
+    /// Whether it is a ledger that comes to it, and not a builder group.
+    pub fn is_a_ledgers(self) -> bool {
+        !matches!(self, Self::AfterBatch | Self::AfterTell)
+    }
 }
 
 /// The groups in which a fault strikes.
@@ -193,7 +206,7 @@ pub struct Fault {
     pub target: Target,
     /// How long after striking it is undone, if before traffic ends.
     pub for_s: Option<f64>,
-    /// The step of the ledger's slot that it waits for.
+    /// The step of the slot that it waits for.
     pub when: Option<Moment>,
     /// The time between repeats.
     pub every_s: Option<f64>,
@@ -231,7 +244,15 @@ impl Fault {
         self.target.check("target", shape)?;
         self.from.map_or(Ok(()), |from| from.check("from", shape))?;
         let ledger = self.target.includes_ledger(shape);
-        require(ledger || self.when.is_none(), "when", "only a ledger has such a step")?;
+        match self.when.map(Moment::is_a_ledgers) {
+            Some(true) => require(ledger, "when", "only a ledger has such a step")?,
+            Some(false) => require(
+                self.target.includes_builder_leader(shape),
+                "when",
+                "only a builder's leader has such a step",
+            )?,
+            None => {}
+        }
         require(ledger || self.effect != Effect::Veto, "target", "only a ledger vetoes")?;
         if self.effect == Effect::Override {
             let is_one = matches!(self.target, Target::Replicas(_, Who::Any | Who::Replica(_)));
