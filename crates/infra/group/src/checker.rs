@@ -135,6 +135,10 @@ impl<T> Checkers<T> {
         }
     }
 
+    pub(crate) fn are_busy(&self) -> bool {
+        !(self.singles.batches.is_empty() && self.bundles.batches.is_empty())
+    }
+
     pub(crate) fn of(&mut self, are_singles: bool) -> &mut Checker<T> {
         if are_singles { &mut self.singles } else { &mut self.bundles }
     }

@@ -33,6 +33,8 @@ const ANNOUNCE_MS: u64 = 60;
 /// A new leader takes this long to gather what callers send again, before it goes on with the slot.
 /// Otherwise a bundle that the failover has held up could just miss that slot, and wait for another.
 const SETTLE_MS: u64 = 10;
+/// An entry waits for up to this long for calls whose signatures are still being checked.
+const LINGER_MS: u64 = 4;
 /// Housekeeping comes this far into each second, when the slot's own work is done.
 const TIDY_OFFSET_MS: u64 = 650;
 /// The most seconds of expiry that one housekeeping closes.
@@ -476,7 +478,11 @@ impl<L: Leader> Leadership<L> {
         }
         // What must still cross the network before it is due has to start that much earlier.
         let until_due_ms = self.role.until_due_ms(cx).saturating_sub(3 * cx.network.delay_ms);
-        let due_ms = self.flushed_ms + gather_ms(cx.network, until_due_ms);
+        let gap_ms = gather_ms(cx.network, until_due_ms);
+        // The calls of one beat come together, and their checks end one after the other.
+        let since_ms = *self.gathered.since_ms.get_or_insert(cx.host.uptime_ms());
+        let linger_ms = if cx.resources.checkers.are_busy() { LINGER_MS.min(gap_ms) } else { 0 };
+        let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms);
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
             return due_ms;

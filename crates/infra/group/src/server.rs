@@ -41,7 +41,7 @@ const ASK_FOR_NEWER_MS: u64 = 1000;
 
 /// A ledger's saved singles gather for up to this long on their way to the archives. That delays their
 /// acknowledgements, and no outcome.
-const LEDGER_SHIPPING_PERIOD_MS: u64 = 25;
+const LEDGER_SHIPPING_PERIOD_MS: u64 = 0;
 
 /// The answer to a gateway's poll.
 struct UnconfirmedPoll {

@@ -19,6 +19,8 @@ const MIN_BATCH_GAP_MS: u64 = 2;
 const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 /// A batch of this many has little to gain by waiting.
 const AMPLE_BATCH_BUNDLES: usize = 64;
+/// The same for singles. Their leader may check them in one batch on their hints, which is cheaper the larger it is.
+const AMPLE_BATCH_SINGLES: usize = 256;
 /// A single may wait this long for its cut, beside its slack, even if slots are shorter. With the cut itself and the
 /// way back, on busy machines, that makes the promised 2 s.
 const LEAST_SLOT_MS: u64 = 1_000;
@@ -236,13 +238,13 @@ impl Gateway {
     /// Returns when the next batch is due.
     pub(crate) fn send_due_batches(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut next_due_ms, mut due) = (host.uptime_ms(), u64::MAX, Vec::new());
-        let usual_gap_ms = batch_gap_ms(&self.config.network, host.wall_ms());
+        let (network, wall_ms) = (&self.config.network, host.wall_ms());
         for (&name, group) in self.groups.iter().filter(|(_, group)| !group.batch.bundles.is_empty()) {
             let gap_ms = match self.caller.leader(host, name) {
                 None if group.reach.is_lost() => 0,
                 None => LEADERLESS_BATCH_GAP_MS,
-                Some(_) if group.batch.bundles.len() >= AMPLE_BATCH_BUNDLES => MIN_BATCH_GAP_MS,
-                Some(_) => usual_gap_ms,
+                Some(_) if network.ledger(name).is_none() => group.batch.gap_for_builder_ms(network, wall_ms),
+                Some(_) => group.batch.gap_for_ledger_ms(network, wall_ms.saturating_sub(now_ms - group.batch.last_sent_ms)),
             };
             match group.batch.last_sent_ms + gap_ms {
                 due_ms if due_ms <= now_ms => due.push(name),
@@ -360,8 +362,18 @@ impl Gateway {
 }
 
 /// A message costs far more than a bundle in it, and signatures are cheaper to check many at a time.
-/// Waiting costs a bundle nothing unless it misses the slot, so the gap shrinks as that comes near.
-fn batch_gap_ms(network: &Network, time_ms: u64) -> u64 {
-    let until_slot_ms = (network.slot_ms - time_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
-    network.batch_gap_ms(until_slot_ms / 8).max(MIN_BATCH_GAP_MS)
+impl Batch {
+    /// Waiting costs a bundle nothing unless it misses the slot, so the gap shrinks as that comes near.
+    fn gap_for_builder_ms(&self, network: &Network, wall_ms: u64) -> u64 {
+        let until_slot_ms = (network.slot_ms - wall_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
+        let wanted_ms = if self.bundles.len() < AMPLE_BATCH_BUNDLES { network.batch_gap_ms(until_slot_ms / 8) } else { 0 };
+        wanted_ms.max(MIN_BATCH_GAP_MS)
+    }
+
+    /// It is due on the first beat after the last batch, which left at `sent_wall_ms`.
+    fn gap_for_ledger_ms(&self, network: &Network, sent_wall_ms: u64) -> u64 {
+        let least_ms = network.batch_gap_ms(0).max(MIN_BATCH_GAP_MS);
+        let until_slot_ms = network.slot_ms - (sent_wall_ms + least_ms) % network.slot_ms;
+        least_ms + if self.bundles.len() < AMPLE_BATCH_SINGLES { network.until_beat_ms(until_slot_ms) } else { 0 }
+    }
 }

@@ -80,6 +80,8 @@ pub(crate) struct Gathered {
     /// The uptime of the cut that the first of them was taken for. A leader that is busy across that moment
     /// must still log them ahead of the cut, or they would wait for a whole slot more.
     pub(crate) by_ms: Option<u64>,
+    /// The uptime since which there has been something to write.
+    pub(crate) since_ms: Option<u64>,
 }
 
 impl Gathered {

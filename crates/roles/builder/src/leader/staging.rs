@@ -330,9 +330,10 @@ impl Staging {
                 ledgers.call(cx.host, ledger, request, Asked::Recall(bundles));
             }
             outbox.lanes.advance(now_ms);
-            if now_ms < outbox.sent_ms + gap_ms && outbox.lanes.can_wait() {
+            let due_ms = due_ms(cx, outbox.sent_ms, gap_ms);
+            if now_ms < due_ms && outbox.lanes.can_wait() {
                 if outbox.lanes.load().total() > 0 || !outbox.forget.is_empty() {
-                    wake_ms = wake_ms.min(outbox.sent_ms + gap_ms);
+                    wake_ms = wake_ms.min(due_ms);
                 }
                 continue;
             }
@@ -389,6 +390,14 @@ impl Staging {
 /// entry of its log. No acknowledgement waits for this, so it costs a bundle nothing unless it misses its link.
 fn gather_ms(network: &Network, needed_in_ms: u64) -> u64 {
     (needed_in_ms.saturating_sub(STAGING_MS + 4 * network.delay_ms) / 2).min(network.slot_ms / 10).min(100)
+}
+
+/// The end of a gap, or the last beat within it, on which the ledger is about to write an entry anyway.
+fn due_ms(cx: &Context, sent_ms: u64, gap_ms: u64) -> u64 {
+    let Some(least_ms) = gap_ms.checked_sub(cx.network.beat_ms()) else { return sent_ms + gap_ms };
+    let from_ms = sent_ms + least_ms + 1;
+    let until_slot_ms = (cx.host.uptime_ms() + cx.until_next_slot_ms()).saturating_sub(from_ms);
+    from_ms + cx.network.until_beat_ms(until_slot_ms)
 }
 
 impl Tracked {
