@@ -278,3 +278,14 @@ test('a user and password in a URL reach the proxy as a header', async (t) => {
   const { info } = await connect(`http://shop:s%40fé@127.0.0.1:${proxy.address().port}`)
   assert.equal(info, `Basic ${Buffer.from('shop:s@fé').toString('base64')}`)
 })
+
+test('a bundle with hints lands, also if they are wrong', async () => {
+  const hinting = await connect(network.gateways[1], { hints: true })
+  await buys(2, async () => {
+    for (const spoil of [(hint) => hint, () => `0x${'00'.repeat(96)}`]) {
+      const signed = await hinting.sign(hinting.build(checkout(alice)), alice)
+      const outcome = await hinting.sendAndWait({ ...signed, hints: signed.hints.map(spoil) })
+      assert.equal(outcome.status, Status.applied)
+    }
+  })
+})

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
-import { bundleId, signBundle, signCancellation } from '@superbuilder/sdk'
+import { bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
 import { privateKeyToAccount } from 'viem/accounts'
 
 const vectors = JSON.parse(readFileSync(new URL('../docs/vectors.json', import.meta.url)))
@@ -14,6 +14,11 @@ for (const name of ['single', 'bundle']) {
     const { id, signed } = vectors[name]
     assert.equal(bundleId(vectors, signed.bundle), id)
     assert.deepEqual(await signBundle(vectors, signed.bundle, [account]), signed)
+  })
+
+  test(`a ${name} gets the published hints`, async () => {
+    const { hints, signed } = vectors[name]
+    assert.deepEqual(await withHints(vectors, signed), { ...signed, hints })
   })
 }
 

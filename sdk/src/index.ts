@@ -9,4 +9,5 @@ export {
 } from './bundle.js'
 export { type Client, type ClientOptions, connect } from './client.js'
 export { ApiError, Code } from './errors.js'
+export { withHints } from './hints.js'
 export * from './types.js'

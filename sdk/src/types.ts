@@ -32,7 +32,8 @@ export const ANYONE: Address = '0xffffffffffffffffffffffffffffffffffffffff'
 /** Steps that take effect together or not at all. */
 export type Bundle = { network: string; steps: Step[]; expiresAt: number; salt: Hex }
 
-export type SignedBundle = { bundle: Bundle; signatures: Hex[] }
+/** `hints` has one for each signature, if it is there: see `withHints`. */
+export type SignedBundle = { bundle: Bundle; signatures: Hex[]; hints?: Hex[] }
 
 /**
  * The `reason` of a single whose every copy was destroyed before it reached an archive, and which an operator has

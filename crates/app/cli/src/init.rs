@@ -69,6 +69,7 @@ pub(crate) fn run(
             let shape = recipe.scenario()?.network;
             description.network = shape.applied_to(description.network);
             description.hosts.vector_signatures |= shape.vector_signatures;
+            description.hosts.client_hints |= shape.client_hints;
             Deployment::create(&out, description, &recipe.genesis()?, Some(&toml::to_string(&recipe)?))?
         }
         None => {

@@ -182,11 +182,11 @@ impl Network {
     ///
     /// Gateways and builders send a ledger what they have gathered on the same beats. So it all shares one entry of the
     /// log, and all ledgers' entries share an fsync of each archive. Waiting costs a transaction nothing unless it misses
-    /// the slot, so the last beats come at half of the time that is left. Clocks that disagree only cost more entries.
+    /// the slot, so the last beats come at half of the time that is left, and then at once. Clocks that disagree only cost more entries.
     pub fn until_beat_ms(&self, until_slot_ms: u64) -> u64 {
         // What must still cross the network before the slot ends has to start that much earlier.
         match until_slot_ms.saturating_sub(4 * self.delay_ms) {
-            0 => 0,
+            ..8 => 0,
             left_ms if left_ms < self.beat_ms() => left_ms - (1 << left_ms.ilog2()),
             left_ms => left_ms % self.beat_ms(),
         }

@@ -61,9 +61,9 @@ pub enum Bug {
     PassWithoutNote,
     /// A restore keeps the whole of each log, whatever that has heard of the others.
     RestoreIgnoresHeard,
-    /// A ledger takes a hinted key without checking that it is the signer's.
+    /// A replica takes a hinted key without checking that it is the signer's.
     BelieveAnyKey,
-    /// A ledger takes every signature whose hint names the signer's key.
+    /// A replica takes every signature whose hint names the signer's key.
     BelieveHints,
     /// A ledger holds a batch that repeats places of its candidate, or skips some.
     HoldAnyBatch,

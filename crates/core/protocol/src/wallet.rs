@@ -118,12 +118,9 @@ impl Wallet {
         SignedBundle::new(bundle, signatures)
     }
 
-    /// As [`Wallet::sign`] and then [`SignedBundle::with_hints`], but faster.
-    pub fn sign_with_hint(&self, bundle: Bundle) -> SignedBundle {
-        let digest = eip712::bundle_digest(&bundle);
-        let signature = self.sign_digest(&digest);
-        let hint = signature.claim(&digest).and_then(|claim| claim.hint(self.key()));
-        SignedBundle { bundle, signatures: [signature].into(), hints: Vec::from_iter(hint.map(Hint::from)) }
+    /// [`Signature::hint`] for a signature of its own, which takes no recovery.
+    pub fn hint(&self, signature: &Signature, digest: &Hash) -> Option<Hint> {
+        signature.claim(digest)?.hint(self.key()).map(Hint::from)
     }
 
     /// Signs a wish to cancel the bundle `id`.

@@ -244,7 +244,9 @@ impl Gateway {
                 None if group.reach.is_lost() => 0,
                 None => LEADERLESS_BATCH_GAP_MS,
                 Some(_) if network.ledger(name).is_none() => group.batch.gap_for_builder_ms(network, wall_ms),
-                Some(_) => group.batch.gap_for_ledger_ms(network, wall_ms.saturating_sub(now_ms - group.batch.last_sent_ms)),
+                Some(_) => group
+                    .batch
+                    .gap_for_ledger_ms(network, wall_ms.saturating_sub(now_ms - group.batch.last_sent_ms)),
             };
             match group.batch.last_sent_ms + gap_ms {
                 due_ms if due_ms <= now_ms => due.push(name),
@@ -365,8 +367,13 @@ impl Gateway {
 impl Batch {
     /// Waiting costs a bundle nothing unless it misses the slot, so the gap shrinks as that comes near.
     fn gap_for_builder_ms(&self, network: &Network, wall_ms: u64) -> u64 {
-        let until_slot_ms = (network.slot_ms - wall_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
-        let wanted_ms = if self.bundles.len() < AMPLE_BATCH_BUNDLES { network.batch_gap_ms(until_slot_ms / 8) } else { 0 };
+        let until_slot_ms =
+            (network.slot_ms - wall_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
+        let wanted_ms = if self.bundles.len() < AMPLE_BATCH_BUNDLES {
+            network.batch_gap_ms(until_slot_ms / 8)
+        } else {
+            0
+        };
         wanted_ms.max(MIN_BATCH_GAP_MS)
     }
 
@@ -374,6 +381,7 @@ impl Batch {
     fn gap_for_ledger_ms(&self, network: &Network, sent_wall_ms: u64) -> u64 {
         let least_ms = network.batch_gap_ms(0).max(MIN_BATCH_GAP_MS);
         let until_slot_ms = network.slot_ms - (sent_wall_ms + least_ms) % network.slot_ms;
-        least_ms + if self.bundles.len() < AMPLE_BATCH_SINGLES { network.until_beat_ms(until_slot_ms) } else { 0 }
+        least_ms
+            + if self.bundles.len() < AMPLE_BATCH_SINGLES { network.until_beat_ms(until_slot_ms) } else { 0 }
     }
 }

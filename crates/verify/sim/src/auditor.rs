@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sb_audit::{Allowances, Answer, Call, Options, Record, Seen, Sent, Setting};
+use sb_audit::{Allowances, Answer, Call, Flaw, Options, Record, Seen, Sent, Setting};
 use sb_client::api::{Cancel, GetBlock, GetStatus};
 use sb_protocol::{Block, BundleId, Cancellation, Name, SignedBundle};
 
@@ -23,6 +23,27 @@ impl Auditor {
         self.record.sent(&Sent { id, sent_ms, flaw: None, signed });
         self.note(story, sent_ms, Seen::Attempt(id, answer));
         id
+    }
+
+    /// Sends `honest` bundles and one whose signature is `forged` in one call, and returns the ids that are acknowledged.
+    pub fn send_with_forgery(
+        &mut self,
+        story: &mut Story,
+        honest: Vec<SignedBundle>,
+        forged: SignedBundle,
+    ) -> Vec<BundleId> {
+        let sent_ms = EPOCH_MS + story.now_ms();
+        let flaws = honest.iter().map(|_| None).chain([Some(Flaw::BadSignature)]).collect::<Vec<_>>();
+        let all = [honest, vec![forged]].concat();
+        let saved = story.send_all(&all);
+        for (signed, flaw) in all.into_iter().zip(flaws) {
+            let id = Sent::id_of(&signed.bundle, &story.world.network);
+            assert!(flaw.is_some() || saved.contains(&id), "a forgery costs its neighbours nothing");
+            self.record.sent(&Sent { id, sent_ms, flaw, signed });
+            let answer = if saved.contains(&id) { Answer::Acknowledged } else { Answer::Unknown };
+            self.note(story, sent_ms, Seen::Attempt(id, answer));
+        }
+        saved
     }
 
     /// Asks for a bundle to be cancelled, which must be answered.

@@ -7,7 +7,7 @@ use sb_execution::kinds::Money;
 use sb_group::{Message, Request};
 use sb_host::Point;
 use sb_protocol::{
-    Address, Name, Network, NodeId, Status, Step,
+    Address, Hint, Name, Network, NodeId, Status, Step,
     action::{RUN_PROGRAMME, kind::PAYMENTS},
 };
 use sb_sim::{Auditor, Story};
@@ -154,6 +154,38 @@ fn look_without_bound_message_too_long() {
     story.forge(NodeId::gateway(1), leader, &call);
     story.wait_ms(1000);
     auditor.ask_status(&mut story, id);
+    assert_no_breach(auditor, &mut story);
+}
+
+/// Mallory signs a payment from Alice's account, and sends it with her own key as its hint.
+#[test]
+fn believe_any_key_validity() {
+    send_a_forgery_among_hinted_bundles(|_, _| {});
+}
+
+/// The same with Alice's key as its hint.
+#[test]
+fn believe_hints_validity() {
+    send_a_forgery_among_hinted_bundles(|forged, true_hint| {
+        forged.0[..64].copy_from_slice(&true_hint.0[..64])
+    });
+}
+
+/// There are enough for the builder and both ledgers to check them in a batch.
+fn send_a_forgery_among_hinted_bundles(disguise: fn(&mut Hint, &Hint)) {
+    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    let (alice, mallory) = (Story::user(1), Story::user(0));
+    let mut pay = |signer| {
+        story
+            .sign(signer, 60, [CASH, FEES].map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into())
+            .with_hints()
+    };
+    let (honest, mut forged) = (Vec::from_iter((0..30).map(|_| pay(&alice))), pay(&mallory));
+    disguise(&mut forged.hints[0], &honest[0].hints[0]);
+    let saved = auditor.send_with_forgery(&mut story, honest, forged);
+    story.wait_ms(3000);
+    saved.into_iter().for_each(|id| auditor.ask_status(&mut story, id));
     assert_no_breach(auditor, &mut story);
 }
 

@@ -204,7 +204,10 @@ fn hints_travel_with_a_signed_bundle_and_never_reach_a_log() {
 fn a_wallet_gives_the_hint_that_recovery_finds() {
     let mut bundle = single();
     bundle.steps[0].from = wallet(1).address();
-    let signed = wallet(1).sign_with_hint(bundle.clone());
-    assert_eq!((signed.hints.len(), &signed), (1, &wallet(1).sign(bundle.clone()).with_hints()));
+    let signed = wallet(1).sign(bundle.clone()).with_hints();
+    assert_eq!(
+        signed.hints,
+        [wallet(1).hint(&signed.signatures[0], &eip712::bundle_digest(&bundle)).unwrap()]
+    );
     assert_eq!(signed.check(&network()).unwrap().ledgers(), &bundle.ledgers()[..]);
 }

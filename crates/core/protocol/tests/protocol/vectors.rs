@@ -10,7 +10,7 @@ use crate::sample::*;
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors.json");
 
 fn bundle(bundle: Bundle) -> Value {
-    json!({ "digest": eip712::bundle_digest(&bundle), "id": id(&bundle), "signed": wallet(1).sign(bundle) })
+    json!({ "digest": eip712::bundle_digest(&bundle), "id": id(&bundle), "hints": wallet(1).sign(bundle.clone()).with_hints().hints, "signed": wallet(1).sign(bundle) })
 }
 
 /// Spelled out here, so that the vote's verification shows that this is what ledgers sign.

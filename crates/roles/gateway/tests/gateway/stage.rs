@@ -235,7 +235,7 @@ impl Stage {
 
     /// Lets as much time pass as a batch may wait.
     pub(crate) fn pass_batch_gap(&mut self) {
-        self.pass(16);
+        self.pass(33);
     }
 
     pub(crate) fn call<M: Method>(&mut self, call: M) -> Ticket<M> {

@@ -44,6 +44,27 @@ fn a_bundle_that_its_owner_did_not_sign() {
 }
 
 #[test]
+fn a_forgery_with_its_victims_key_among_many_bundles_with_true_hints() {
+    let mut net = Net::start();
+    let sales: Vec<_> = (0..40).map(|_| net.sign(&ALICE, checkout(&ALICE, 1))).collect();
+    let mut bundles: Vec<_> = sales.iter().map(|sale| sale.to_signed().with_hints()).collect();
+    let mut forged = BOB.sign(sales[7].bundle.clone()).with_hints();
+    forged.hints[0].0[..64].copy_from_slice(&bundles[7].hints[0].0[..64]);
+    bundles[7] = forged;
+    bundles[9] = BOB.sign(sales[9].bundle.clone()).with_hints();
+    // A wrong hint does not make a true signature false.
+    bundles[11].hints[0].0[0] ^= 1;
+    for ledger in [CASH, TICKETS] {
+        let answer =
+            net.ask(BUILDER, ledger, Request::Stage { bundles: bundles.clone(), forget: Vec::new() });
+        let expected: Vec<_> = (0..sales.len()).map(|at| at != 7 && at != 9).collect();
+        assert!(matches!(&answer, Response::Staged(kept) if *kept == expected), "{answer:?}");
+    }
+    gets_nothing(&mut net, sales[7].id);
+    lands(&mut net, &sales[11]);
+}
+
+#[test]
 fn a_bundle_signed_for_another_network() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));

@@ -166,9 +166,10 @@ pub(crate) fn earliest_start_us(workload: &Workload, network: &Network) -> u64 {
     let orders = workload.expected_orders(signed_beforehand(workload));
     let trials = (TRIAL_SIGNATURES * rayon::current_num_threads()).min(orders as usize + 1);
     let began = Instant::now();
-    (0..trials)
-        .into_par_iter()
-        .for_each(|trial| drop(black_box(serde_json::to_vec(&specimen(network, trial as u64)))));
+    (0..trials).into_par_iter().for_each(|trial| {
+        let signed = specimen(network, trial as u64);
+        drop(black_box(serde_json::to_vec(&if workload.sends_hints { signed.with_hints() } else { signed })));
+    });
     let signing_us = began.elapsed().as_micros() as f64 * orders / trials as f64 * SIGNING_MARGIN;
     now_us() + signing_us as u64 + LEAD_US
 }

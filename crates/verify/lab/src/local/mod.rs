@@ -44,6 +44,8 @@ pub struct Site {
     // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Whether its nodes may check users' signatures with the vector code, from this start until the next.
     pub vector_signatures: bool,
+    /// Its replicas' `client_hints`, from this start until the next.
+    pub client_hints: bool,
     /// Its builders' `min_close_ms`, from this start until the next.
     pub min_close_ms: u64,
     /// How long its messages take, from this start until the next.
@@ -61,6 +63,7 @@ impl Site {
             rpc_port: None,
             controls_port: None,
             vector_signatures: false,
+            client_hints: false,
             min_close_ms: 0,
             delays: Delays::default(),
             public_tls: None,
@@ -201,6 +204,7 @@ impl LocalNetwork {
                 config.rpc.tls = self.site.public_tls.clone();
             }
             config.vector_signatures = self.site.vector_signatures;
+            config.client_hints = self.site.client_hints;
             config.min_close_ms = self.site.min_close_ms;
         })?;
         self.save_switches(id, Switches::default())?;

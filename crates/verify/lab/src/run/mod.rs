@@ -123,6 +123,7 @@ impl Run<'_> {
         let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
         let site = Site {
             vector_signatures: shape.vector_signatures,
+            client_hints: shape.client_hints,
             min_close_ms: shape.min_close_ms,
             delays: shape.delays(),
             public_tls: self.certificate.as_ref().map(|it| it.files.clone()),

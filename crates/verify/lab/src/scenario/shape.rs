@@ -46,6 +46,10 @@ pub struct Shape {
     // chosen it. Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Whether nodes may check users' signatures with our own vector code.
     pub vector_signatures: bool,
+    // Gain: see `NodeConfig::client_hints`. Off because scenarios measure what a node does by default. Turn it on to
+    // measure a network that has chosen it. Journal: journal/hints.md.
+    /// Whether the driver sends hints with its signatures, and replicas have `client_hints`.
+    pub client_hints: bool,
     /// The builders' `min_close_ms`.
     pub min_close_ms: u64,
     /// The accounts on all ledgers together.
@@ -76,6 +80,7 @@ impl Default for Shape {
             regions: 1,
             region_delay_ms: 0,
             vector_signatures: false,
+            client_hints: false,
             min_close_ms: 0,
             accounts: 1_000_000,
             users: 10_000,

@@ -93,6 +93,7 @@ pub struct Workload {
     genesis: Arc<Genesis>,
     streams: Vec<Stream>,
     length_us: u64,
+    pub(crate) sends_hints: bool,
 }
 
 impl Workload {
@@ -101,7 +102,7 @@ impl Workload {
     pub fn new(scenario: &Scenario, seed: u64, share: Share, network: Name, genesis: Arc<Genesis>) -> Self {
         let streams = scenario.traffic.iter().map(|traffic| Stream::new(traffic, scenario)).collect();
         let length_us = microseconds(scenario.warmup_s + scenario.duration_s);
-        Self { seed, share, network, genesis, streams, length_us }
+        Self { seed, share, network, genesis, streams, length_us, sends_hints: scenario.network.client_hints }
     }
 
     /// How many windows there are.
@@ -161,7 +162,10 @@ impl Workload {
         let id = order.bundle.id_from(&digest, network).expect("the network has the scenario's ledgers");
         let forged = order.flaw == Some(Flaw::BadSignature);
         let wallet = if forged { cast::forger(self.seed) } else { user(self.seed, order.signer) };
-        (id, SignedBundle::new(order.bundle.clone(), [wallet.sign_digest(&digest)].into()))
+        let signature = wallet.sign_digest(&digest);
+        // A forger uses the same software as everybody, so its hint names its own key.
+        let hints = Vec::from_iter(self.sends_hints.then(|| wallet.hint(&signature, &digest)).flatten());
+        (id, SignedBundle { bundle: order.bundle.clone(), signatures: [signature].into(), hints })
     }
 
     fn arrivals_per_us(&self, stream: &Stream) -> f64 {

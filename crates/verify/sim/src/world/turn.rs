@@ -71,6 +71,11 @@ impl Host for Turn<'_> {
         self.dice.roll()
     }
 
+    /// Only some stories' clients send any.
+    fn takes_client_hints(&self) -> bool {
+        true
+    }
+
     fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
         if self.is_alive() {
             self.outbox().messages.push((to, channel, message));

@@ -13,6 +13,7 @@ mod failover;
 mod false_commits;
 mod forked_ledger;
 mod founding;
+mod gathering;
 mod held;
 mod instalments;
 mod late_calls;
