@@ -40,8 +40,8 @@ const MAX_UNCONFIRMED_POLLS: usize = 64;
 const ASK_FOR_NEWER_MS: u64 = 1000;
 
 /// A ledger's saved singles gather for up to this long on their way to the archives. That delays their
-/// acknowledgements, and no outcome.
-const LEDGER_SHIPPING_PERIOD_MS: u64 = 0;
+/// acknowledgements, and no outcome. It is shorter than a beat, so what comes on the beat leaves at once.
+const LEDGER_SHIPPING_PERIOD_MS: u64 = 16;
 
 /// The answer to a gateway's poll.
 struct UnconfirmedPoll {

@@ -114,7 +114,7 @@ fn a_wait_that_must_make_way_ends_as_if_its_time_were_up() {
 #[test]
 fn a_wait_is_counted_once_from_the_first_arrival_and_rounded_up() {
     let (mut stage, _, id) = watching();
-    stage.pass(500);
+    stage.pass(483);
     save(&mut stage, PENDING);
     stage.pass(500);
     stage.notify(MONEY, vec![(id, APPLIED)]);
