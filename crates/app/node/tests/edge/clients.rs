@@ -2,22 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use http_body_util::{BodyExt, Full};
-use hyper::{Request, body::Bytes, client::conn::http2::SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::crypto::{CryptoProvider, ring};
 use sb_client::api::{GetTraffic, WaitForHeight};
 use sb_node::rpc::{Limits, RpcConfig};
 use serde_json::{Value, json};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     task::JoinSet,
 };
 
 use crate::{
-    at_last, open,
-    port::{LEDGER, Port, call, frame},
+    open,
+    port::{LEDGER, Port, at_last, call, frame, http2, post, post_by},
 };
 
 /// A call that waits until it is made to stop, on a port whose ledger is far away.
@@ -33,10 +30,6 @@ async fn far_port(limits: Limits) -> Port {
     Port::at_distance(RpcConfig { limits, ..RpcConfig::default() }, 60_000).await
 }
 
-fn post(body: &str) -> String {
-    format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n{body}", body.len())
-}
-
 /// Reads until `piece` has come.
 async fn hear(socket: &mut TcpStream, piece: &str) -> String {
     let mut heard = Vec::new();
@@ -44,19 +37,6 @@ async fn hear(socket: &mut TcpStream, piece: &str) -> String {
         assert_ne!(at_last(socket.read_buf(&mut heard)).await.unwrap(), 0, "it closed before {piece}");
     }
     String::from_utf8_lossy(&heard).into()
-}
-
-async fn http2(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> SendRequest<Full<Bytes>> {
-    let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
-    let (sender, connection) = handshake.await.unwrap();
-    tokio::spawn(connection);
-    sender
-}
-
-async fn post_by(mut sender: SendRequest<Full<Bytes>>, body: String) -> Value {
-    let response =
-        sender.send_request(Request::post("http://test/").body(body.into()).unwrap()).await.unwrap();
-    serde_json::from_slice(&response.collect().await.unwrap().to_bytes()).unwrap()
 }
 
 #[tokio::test]
@@ -171,7 +151,7 @@ async fn a_client_that_waits_says_nothing_and_is_not_cut_off_for_it() {
 #[tokio::test]
 async fn tls_takes_the_cheapest_key_exchange_and_either_http() {
     use ring::kx_group::{SECP256R1, SECP384R1, X25519};
-    let (port, roots) = Port::with_tls().await;
+    let (port, roots) = Port::with_tls(0).await;
     let offers = [
         vec![X25519, SECP256R1, SECP384R1],
         vec![SECP384R1, X25519],

@@ -5,7 +5,7 @@ mod port;
 
 use std::{sync::Arc, time::Duration};
 
-use port::{LEDGER, Port, UPGRADE, call, frame, http};
+use port::{LEDGER, Port, UPGRADE, at_last, call, frame, http};
 use sb_client::{
     ApiError, CallError, Connection,
     api::{self, GetTraffic, WaitForOutcome},
@@ -17,11 +17,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 async fn open(port: &Port) -> Result<Connection, CallError> {
     Connection::open(&port.address.to_string()).await
-}
-
-/// Fails a test that would otherwise wait for ever.
-async fn at_last<T>(waiting: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(60), waiting).await.expect("it never happened")
 }
 
 #[tokio::test]
@@ -224,7 +219,7 @@ async fn a_client_that_answers_no_ping_is_cut_off_and_one_that_does_is_not() {
 
 #[tokio::test]
 async fn with_a_certificate_it_speaks_tls_and_nothing_else() {
-    let (port, roots) = Port::with_tls().await;
+    let (port, roots) = Port::with_tls(0).await;
     #[allow(deprecated, reason = "there is one provider to choose from")]
     let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));

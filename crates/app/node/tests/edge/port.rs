@@ -8,7 +8,9 @@ use std::{
     sync::Arc,
 };
 
-use hyper::StatusCode;
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, StatusCode, body::Bytes, client::conn::http2::SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use sb_execution::Rulebook;
 use sb_node::{
     Endpoint, HostFolder, Listen, NetworkFile, Node, OperatorFolder,
@@ -38,7 +40,7 @@ impl Port {
     }
 
     /// Also returns what a client must trust.
-    pub(crate) async fn with_tls() -> (Self, rustls::RootCertStore) {
+    pub(crate) async fn with_tls(delay_ms: u64) -> (Self, rustls::RootCertStore) {
         let folder = tempfile::tempdir().unwrap();
         let tls =
             PublicTls { certificate: folder.path().join("chain.pem"), key: folder.path().join("key.pem") };
@@ -46,7 +48,7 @@ impl Port {
         fs::write(&tls.certificate, issued.cert.pem()).unwrap();
         fs::write(&tls.key, issued.signing_key.serialize_pem()).unwrap();
         fs::set_permissions(&tls.key, fs::Permissions::from_mode(0o600)).unwrap();
-        let port = Self::start(RpcConfig { tls: Some(tls), ..RpcConfig::default() }).await;
+        let port = Self::at_distance(RpcConfig { tls: Some(tls), ..RpcConfig::default() }, delay_ms).await;
 
         let mut roots = rustls::RootCertStore::empty();
         roots.add(issued.cert.der().clone()).unwrap();
@@ -101,11 +103,11 @@ impl Port {
     }
 
     pub(crate) async fn until_metric(&self, name: &str, value: f64) {
-        crate::at_last(async { while self.metric(name).await != value {} }).await;
+        at_last(async { while self.metric(name).await != value {} }).await;
     }
 
     pub(crate) async fn until_fault(&self, cause: &str) {
-        crate::at_last(async { while self.fault_count(cause).await == 0.0 {} }).await;
+        at_last(async { while self.fault_count(cause).await == 0.0 {} }).await;
     }
 
     pub(crate) async fn connect(&self) -> TcpStream {
@@ -185,4 +187,29 @@ pub(crate) fn call(method: &str, params: Value) -> String {
 /// A text frame, with a mask of zeros.
 pub(crate) fn frame(text: &str) -> Vec<u8> {
     [&[0x81, 0xff][..], &(text.len() as u64).to_be_bytes(), &[0; 4], text.as_bytes()].concat()
+}
+
+/// A request of HTTP/1.1 that leaves its connection open.
+pub(crate) fn post(body: &str) -> String {
+    format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+}
+
+pub(crate) async fn http2(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> SendRequest<Full<Bytes>> {
+    let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
+    let (sender, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+pub(crate) async fn post_by(mut sender: SendRequest<Full<Bytes>>, body: String) -> Value {
+    let response =
+        sender.send_request(Request::post("http://test/").body(body.into()).unwrap()).await.unwrap();
+    serde_json::from_slice(&response.collect().await.unwrap().to_bytes()).unwrap()
+}
+
+/// Fails a test that would otherwise wait for ever.
+pub(crate) async fn at_last<T>(waiting: impl Future<Output = T>) -> T {
+    tokio::time::timeout(std::time::Duration::from_secs(60), waiting).await.expect("it never happened")
 }
