@@ -145,3 +145,8 @@ groups:
         expr: increase(superbuilder_refused_connections_total[5m]) > 10
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} and a peer do not accept each other" }
+
+      - alert: ClientsAreTurnedAway
+        expr: increase(superbuilder_client_faults_total{cause=~"full|address_full|cannot_accept"}[5m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} turns clients away: {{ $labels.cause }}" }

@@ -210,6 +210,18 @@ test('a send that is refused for overload is tried again', (t) =>
     assert.deepEqual(answers, [])
   }))
 
+test('when no gateway answers, the error says why each did not', async (t) => {
+  const [proxy, closed] = [createServer((_, response) => response.writeHead(502).end('<html>')), createServer()]
+  for (const server of [proxy, closed]) await once(server.listen(0, '127.0.0.1'), 'listening')
+  t.after(() => proxy.close())
+  const urls = [proxy, closed].map((it) => `http://user:secret@127.0.0.1:${it.address().port}`)
+  closed.close()
+  const { message, cause } = await connect(urls, { patienceMs: 2000 }).catch((it) => it)
+  assert.match(message, /HTTP 502.*ECONNREFUSED/)
+  assert.doesNotMatch(message, /secret/)
+  assert.ok(cause instanceof Error)
+})
+
 test('gateways that are cut off are passed over without a pause', async (t) => {
   // With a pause after each, these would take longer than a client's patience.
   const cutOff = createServer((_, response) =>

@@ -23,7 +23,7 @@ On real processes, with the default limits, from one address:
 
 ## The fix
 
-1. [`intake.rs`](../crates/app/node/src/rpc/overload/intake.rs) passes a frame on only when all of it has come. It charges what has come of a frame, of a message in several frames
+1. `intake.rs` ([since replaced](the-public-port.md)) passes a frame on only when all of it has come. It charges what has come of a frame, of a message in several frames
    or of an HTTP body to the address (64 MiB) and the gateway (512 MiB), and closes a connection that has no room. It hands HTTP over line by line, since the HTTP library
    would otherwise read past the handshake, and take a header with it unseen.
 2. What a call holds beyond 4 KiB is charged to its address (256 MiB) and to the gateway (1 GiB).

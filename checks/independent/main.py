@@ -44,6 +44,7 @@ import storm
 import strangers
 import unprotected
 import upgrade
+import waiters
 import wallets
 import wipeouts
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
@@ -56,7 +57,7 @@ from splits import successor
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
-                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention)}
+                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters)}
 PORTS = {name: range(10_000 + 700 * place, 10_650 + 700 * place) for place, name in enumerate(TRIALS)}
 
 

@@ -1,5 +1,6 @@
 //! What the commands of a network's clients share.
 
+use std::ops::Deref;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -7,7 +8,7 @@ use sb_client::{Client, Report};
 use sb_protocol::{Failure, Status, WaitingFor};
 use serde::Serialize;
 
-use crate::output::say;
+use crate::output::{note, say};
 
 /// The exit status when a bundle may have landed, or yet may. A script must not take that for a failure.
 pub(crate) const NOT_KNOWN: u8 = 3;
@@ -22,13 +23,30 @@ pub(crate) struct Gateways {
 }
 
 impl Gateways {
-    pub(crate) fn client(&self) -> Client {
-        client_of(&self.urls)
+    pub(crate) fn client(&self) -> CommandClient {
+        CommandClient(client_of(&self.urls))
     }
 
     /// A client for each gateway alone.
     pub(crate) fn each(&self) -> impl Iterator<Item = Client> {
         self.urls.chunks(1).map(client_of)
+    }
+}
+
+/// A client that says, as its command ends, why any gateway has not answered.
+pub(crate) struct CommandClient(Client);
+
+impl Deref for CommandClient {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.0
+    }
+}
+
+impl Drop for CommandClient {
+    fn drop(&mut self) {
+        self.0.troubles().iter().for_each(|trouble| note!("warning: no answer from {trouble}"));
     }
 }
 

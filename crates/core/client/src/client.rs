@@ -45,6 +45,8 @@ pub struct Client {
 struct Gateway {
     url: String,
     connection: Mutex<Option<Connection>>,
+    /// Why its last call got no answer, if it got none.
+    trouble: std::sync::Mutex<Option<String>>,
 }
 
 /// How a call ended, and whether some attempt at it may have taken effect unseen.
@@ -57,8 +59,10 @@ impl Client {
     /// A client of these gateways, in order of preference. It connects when it needs to.
     /// Panics if there is none.
     pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        let gateways: Arc<[_]> =
-            urls.into_iter().map(|url| Gateway { url: url.into(), connection: Mutex::default() }).collect();
+        let gateways: Arc<[_]> = urls
+            .into_iter()
+            .map(|url| Gateway { url: url.into(), connection: Mutex::default(), trouble: None.into() })
+            .collect();
         assert!(!gateways.is_empty(), "a client needs a gateway");
         Self {
             gateways,
@@ -101,6 +105,19 @@ impl Client {
             }
         }
         result
+    }
+
+    /// Why each gateway that did not answer its last call failed to. An [`ApiError`] cannot say that.
+    pub fn troubles(&self) -> Vec<String> {
+        let describe = |gateway: &Gateway| {
+            // What comes before an `@` is a password.
+            let place = gateway.url.rsplit('@').next().unwrap_or_default();
+            Some(format!(
+                "{place}: {}",
+                gateway.trouble.lock().expect("nothing panics while it is held").as_ref()?
+            ))
+        };
+        self.gateways.iter().filter_map(describe).collect()
     }
 
     /// Saves a bundle. After any error but [`ApiError::OutcomeUnknown`], this has not saved it.
@@ -232,13 +249,21 @@ impl Gateway {
         let connection = {
             let mut connection = self.connection.lock().await;
             if !connection.as_ref().is_some_and(Connection::is_open) {
-                *connection = Connection::open_with(&self.url, tls).await.ok();
+                let opened = Connection::open_with(&self.url, tls).await;
+                self.note(opened.as_ref().err());
+                *connection = opened.ok();
             }
             connection.clone()?
         };
         unanswered.fetch_add(1, Relaxed);
         let answer = connection.call(call).await;
         unanswered.fetch_sub(1, Relaxed);
+        self.note(answer.as_ref().err());
         Some(answer)
+    }
+
+    fn note(&self, error: Option<&CallError>) {
+        let trouble = if let Some(CallError::NoAnswer(cause)) = error { Some(cause.clone()) } else { None };
+        *self.trouble.lock().expect("nothing panics while it is held") = trouble;
     }
 }

@@ -47,6 +47,20 @@ async fn it_gets_past_dead_and_frozen_gateways() {
 }
 
 #[tokio::test]
+async fn it_says_why_a_gateway_was_passed_over_and_not_its_password() {
+    let closed = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
+    let client = Client::new([format!("http://user:secret@{closed}"), gateway(vec![Ok(ID)]).await]);
+    assert_eq!(send(&client).await, Ok(ID));
+    let [trouble] = &client.troubles()[..] else { panic!("{:?}", client.troubles()) };
+    assert!(
+        trouble.starts_with(&closed.to_string())
+            && trouble.contains("refused")
+            && !trouble.contains("secret"),
+        "{trouble}"
+    );
+}
+
+#[tokio::test]
 async fn it_stays_with_the_gateway_that_answered() {
     let first = gateway(vec![Err(ApiError::Unavailable), Err(BAD_SIGNATURE)]).await;
     let client = Client::new([first, gateway(vec![Ok(ID), Ok(ID)]).await]);

@@ -38,10 +38,16 @@ const WRITE_BYTES: usize = 16 << 10;
 const CLOSE_NORMALLY: [u8; 2] = 1000_u16.to_be_bytes();
 const CLOSE_TRY_AGAIN: [u8; 2] = 1013_u16.to_be_bytes();
 
+struct Frame {
+    opcode: OpCode,
+    payload: Unread,
+}
+
 /// The way to a WebSocket's client.
 pub(super) struct Outbox {
     pub(super) client: Client,
-    frames: mpsc::UnboundedSender<(OpCode, Unread)>,
+    /// Each is boxed, since even an empty channel has room for 32.
+    frames: mpsc::UnboundedSender<Box<Frame>>,
     pub(super) subscriptions: Subscriptions,
 }
 
@@ -52,7 +58,7 @@ impl Outbox {
 
     fn send_frame(&self, opcode: OpCode, payload: impl Into<Vec<u8>>) {
         // The connection may have ended.
-        let _ = self.frames.send((opcode, self.client.unread(payload)));
+        let _ = self.frames.send(Frame { opcode, payload: self.client.unread(payload) }.into());
     }
 }
 
@@ -94,11 +100,11 @@ async fn ping(outbox: &Outbox, gap: Duration) {
 /// Writes frames until the one that closes the connection.
 async fn write(
     mut stream: WriteHalf<Box<dyn Stream>>,
-    mut unsent: mpsc::UnboundedReceiver<(OpCode, Unread)>,
+    mut unsent: mpsc::UnboundedReceiver<Box<Frame>>,
 ) -> Result<(), Fault> {
     let (mut codec, mut gathered) = (Codec::new(), Vec::new());
-    while let Some((opcode, payload)) = unsent.recv().await {
-        let payload = payload.as_ref();
+    while let Some(frame) = unsent.recv().await {
+        let (opcode, payload) = (frame.opcode, frame.payload.as_ref());
         gathered.extend(codec.encode_header(Header::new(opcode).set_payload_len(payload.len())));
         let (short, long) = if payload.len() < WRITE_BYTES { (payload, &[][..]) } else { (&[][..], payload) };
         gathered.extend(short);

@@ -112,7 +112,7 @@ async fn cost_behind_a_proxy() -> isize {
 async fn a_gateway_holds_200_000_waiting_clients_at_16_kb_each() {
     IS_CLIENT.set(true);
     // The HTTP/2 library keeps 24 KiB of buffers for each connection. See journal/the-public-port.md.
-    for (way, most_bytes) in [("HTTP/1.1", 16_000), ("WebSocket", 24_000), ("HTTP/2", 56_000)] {
+    for (way, most_bytes) in [("HTTP/1.1", 16_000), ("WebSocket", 16_000), ("HTTP/2", 50_000)] {
         let bytes = cost_of_own_connection(way).await;
         println!("{way} with TLS: {bytes} bytes");
         assert!(bytes <= most_bytes, "{way}");
