@@ -69,6 +69,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
+        .chain(broken_links(&statuses))
         .chain(unfinished(&file))
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
@@ -118,6 +119,17 @@ fn archive_room(status: &NodeStatus) -> Option<String> {
         None => "no growth yet by which to count the days left".into(),
     };
     Some(format!("{} keeps {kept_gb:.1} GB. Its disk has {free_gb:.1} GB free, and {days}", status.id))
+}
+
+/// A node that does not answer the operator either has a line of its own.
+fn broken_links(statuses: &Statuses) -> impl Iterator<Item = String> {
+    statuses.values().flatten().filter_map(|status| {
+        let mut running =
+            status.out_of_reach.iter().filter(|(peer, _)| statuses.get(peer).is_some_and(Result::is_ok));
+        let ((peer, cause), others) = (running.next()?, running.count());
+        let others = if others > 0 { format!(" and {others} more") } else { String::new() };
+        Some(format!("{} cannot reach {peer}{others}: {cause}", status.id))
+    })
 }
 
 /// Left so, a replica that lost its disk would found its group again, a builder group's share be refused,

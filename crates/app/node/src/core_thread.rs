@@ -190,6 +190,8 @@ impl<P: Hosted> Core<P> {
             health => health,
         });
         role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
+        let out_of_reach = self.host.transport.out_of_reach();
+        role.gauges.insert("peers_out_of_reach".into(), out_of_reach.len() as f64);
         let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
         let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
@@ -203,6 +205,7 @@ impl<P: Hosted> Core<P> {
             vector_signatures: self.host.signature_code().is_vector(),
             kinds: self.kinds.clone(),
             role,
+            out_of_reach,
             points,
             measures,
         }

@@ -30,6 +30,7 @@ mod child;
 mod config;
 mod core_thread;
 pub mod deploy;
+mod dialer;
 mod disk_trend;
 mod files;
 mod host;

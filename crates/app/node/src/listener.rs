@@ -1,10 +1,11 @@
 //! The accept loop that a node's own ports share.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, net};
 
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with, sockopt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
@@ -20,13 +21,28 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Strangers must not be able to fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(1);
 
+/// `::` stands for all interfaces of both families, or those of IPv4 on a machine that has no other.
 pub(crate) fn bind(interface: IpAddr, port: u16) -> io::Result<net::TcpListener> {
     let address = SocketAddr::new(interface, port);
-    let listener = net::TcpListener::bind(address)
-        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
-    rustix::net::listen(&listener, BACKLOG)?;
-    listener.set_nonblocking(true)?;
-    Ok(listener)
+    match listen(address) {
+        Err(error) if interface == Ipv6Addr::UNSPECIFIED && error.kind() != io::ErrorKind::AddrInUse => {
+            bind(Ipv4Addr::UNSPECIFIED.into(), port)
+        }
+        bound => bound
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))),
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<net::TcpListener> {
+    let family = if address.is_ipv6() { AddressFamily::INET6 } else { AddressFamily::INET };
+    let socket = socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    if address.is_ipv6() {
+        sockopt::set_ipv6_v6only(&socket, false)?;
+    }
+    rustix::net::bind(&socket, &address)?;
+    rustix::net::listen(&socket, BACKLOG)?;
+    Ok(socket.into())
 }
 
 /// Serves each caller in a task of its own, and logs those that are turned away.

@@ -108,7 +108,12 @@ pub struct Endpoint {
 impl Endpoint {
     /// A gateway's public API.
     pub fn rpc_url(&self) -> Option<String> {
-        Some(format!("http://{}:{}", self.address, self.rpc_port?))
+        let (address, port) = (&self.address, self.rpc_port?);
+        Some(if address.contains(':') {
+            format!("http://[{address}]:{port}")
+        } else {
+            format!("http://{address}:{port}")
+        })
     }
 }
 

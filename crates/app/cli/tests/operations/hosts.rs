@@ -4,6 +4,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::{fs, io};
 
+use sb_client::{Connection, api};
 use sb_node::{HostFolder, NetworkFile};
 use serde_json::Value;
 
@@ -89,4 +90,48 @@ async fn a_change_keeps_the_ports_that_were_edited_in_the_hosts_files() {
     fleet.start(2, "");
     fleet.all_is_well().await;
     fleet.run_admin("restart").await.unwrap();
+}
+
+/// `localhost` is a name, so its nodes listen on all interfaces, which must include those of IPv6.
+#[tokio::test]
+async fn a_host_with_a_name_or_an_ipv6_address_serves_at_the_url_that_init_prints() {
+    for address in ["::1", "localhost"] {
+        let (mut fleet, base_port) = (Fleet::describe(0, ""), rand::random_range(20_000..30_000));
+        let issuer = fleet.run("key new issuer.key").await.unwrap();
+        let description = format!(
+            "issuer = '{}'\nnetwork = {{ ledgers = {{ payments = 1 }}, replicas = 1 }}\n\
+             hosts = {{ base_port = {base_port}, expose = ['rpc'] }}\n[[host]]\nname = 'h0'\naddress = '{address}'",
+            issuer.trim()
+        );
+        fs::write(fleet.path("hosts.toml"), description).unwrap();
+        let said = fleet.run("init hosts.toml --out .").await.unwrap();
+        fleet.start(0, "--found");
+        fleet.all_is_well().await;
+        let url = fleet.file().gateway_urls().remove(0);
+        assert!(said.contains(&url), "{said}");
+        for url in [url.clone(), url.replace("localhost", "[::1]"), url.replace("localhost", "127.0.0.1")] {
+            Connection::open(&url).await.unwrap().call(&api::Ping {}).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn status_names_a_node_that_runs_and_stays_out_of_its_peers_reach() {
+    let mut fleet = Fleet::found(3).await;
+    let lost = fleet.file().group(PAYMENTS).into_iter().find(|id| !fleet.nodes_on(0).contains(id)).unwrap();
+    fleet.stop(0).await;
+    let path = HostFolder::at(&fleet.path("machine-0")).network_file();
+    let port = fleet.file().nodes[&lost].peer_port;
+    let text = fs::read_to_string(&path).unwrap();
+    let (before, own) = text.split_at(text.find(&format!("\"{lost}\"")).unwrap());
+    fs::write(path, format!("{before}{}", own.replacen(&format!("peer_port = {port}"), "peer_port = 1", 1)))
+        .unwrap();
+    fleet.boot(0, "");
+    let named = async || {
+        let said = fleet.run("status").await.err()?;
+        said.lines()
+            .any(|it| it.contains(&format!("cannot reach {lost}")) && it.contains(":1: Connection refused"))
+            .then_some(())
+    };
+    eventually("status names the peer and the cause", named).await;
 }

@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
 use super::{ListedSingle, NodeStatus, Operation, Request, read_line, write_line};
+use crate::dialer::{self, Dialer};
 use crate::tls::Purpose;
 use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
 
@@ -41,16 +42,22 @@ impl AdminError {
 pub struct Admin {
     credentials: Credentials,
     nodes: Arc<BTreeMap<NodeId, Endpoint>>,
+    dialer: Dialer,
     patience: Duration,
 }
 
 impl Admin {
     /// Calls `nodes` with `credentials`, which only the operator's will get an answer to.
     pub fn new(credentials: Credentials, nodes: BTreeMap<NodeId, Endpoint>) -> Self {
-        Self { credentials, nodes: Arc::new(nodes), patience: Duration::from_secs(3) }
+        Self {
+            credentials,
+            nodes: Arc::new(nodes),
+            dialer: Dialer::default(),
+            patience: Duration::from_secs(3),
+        }
     }
 
-    /// The same, giving up on each call after `patience`.
+    /// The same, giving up on each call after `patience`. The first look-up of a host's name does not count.
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
     }
@@ -145,17 +152,23 @@ impl Admin {
         node: NodeId,
         request: &Request,
     ) -> Result<(Stream, T), AdminError> {
+        let unreachable = |error| AdminError::Unreachable(node, error);
+        let endpoint =
+            self.nodes.get(&node).ok_or(unreachable(io::Error::other("it is not in the network file")))?;
+        let addresses = self.dialer.addresses(&endpoint.address).await.map_err(unreachable)?;
         let exchange = async {
-            let endpoint = self.nodes.get(&node).ok_or(io::Error::other("it is not in the network file"))?;
-            let socket = TcpStream::connect((endpoint.address.as_str(), endpoint.admin_port)).await?;
-            let mut stream = BufReader::new(self.credentials.connect(socket, node, Purpose::Admin).await?);
+            let socket = dialer::connect(&addresses, endpoint.admin_port, self.patience).await?;
+            let address = socket.peer_addr()?.ip();
+            let shaken = self.credentials.connect(socket, node, Purpose::Admin).await;
+            let mut stream =
+                BufReader::new(shaken.inspect_err(|_| self.dialer.pass_over(&endpoint.address, address))?);
             write_line(&mut stream, request).await?;
             let answer: Result<T, String> = read_line(&mut stream).await?;
             Ok((stream, answer))
         };
         let outcome =
             tokio::time::timeout(self.patience, exchange).await.unwrap_or_else(|late| Err(late.into()));
-        let (stream, answer) = outcome.map_err(|error| AdminError::Unreachable(node, error))?;
+        let (stream, answer) = outcome.map_err(unreachable)?;
         Ok((stream, answer.map_err(|why| AdminError::Refused(node, why))?))
     }
 }

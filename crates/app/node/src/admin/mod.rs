@@ -129,6 +129,9 @@ pub struct NodeStatus {
     pub kinds: Vec<Name>,
     /// How its role is doing.
     pub role: RoleStatus,
+    /// The peers that it has been failing to reach for some seconds, each with the cause.
+    #[serde(default)]
+    pub out_of_reach: BTreeMap<NodeId, String>,
     /// How often this process has reached each [`Point`], by name.
     pub points: BTreeMap<String, u64>,
     /// What this process has measured, by name.

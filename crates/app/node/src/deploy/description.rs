@@ -1,7 +1,7 @@
 //! What `superbuilder init` reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
@@ -82,7 +82,7 @@ impl Default for HostSettings {
 
 impl HostSettings {
     pub(super) fn listen(&self, host: &Host) -> Listen {
-        let public = host.listen.or(host.address.parse().ok()).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        let public = host.listen.or(host.address.parse().ok()).unwrap_or(Ipv6Addr::UNSPECIFIED.into());
         let interface = |port| if self.expose.contains(&port) { public } else { Ipv4Addr::LOCALHOST.into() };
         Listen {
             peer: public,
@@ -111,7 +111,7 @@ pub struct Host {
     pub name: Name,
     /// The host name or IP address at which the others reach it.
     pub address: String,
-    /// The interface to listen on. The default is `address` if that is an IP address, and else all.
+    /// The interface to listen on. The default is `address` if that is an IP address, and else all, of IPv4 and IPv6.
     pub listen: Option<IpAddr>,
     /// Its data centre or zone. A group is spread over as many as there are.
     #[serde(default)]

@@ -1,6 +1,7 @@
 //! Making connections, on the side thread, so that name lookups, key exchanges and strangers never
 //! hold the core thread up.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::dialer::{self, Dialer};
 use crate::listener::{self, within};
 use crate::mailbox::Mailbox;
 use crate::tls::{Purpose, refusal};
@@ -47,6 +49,7 @@ pub(super) struct Handshakes {
     credentials: Credentials,
     file: watch::Sender<Arc<NetworkFile>>,
     shaken: Mailbox<Shaken>,
+    dialer: Dialer,
     side: Handle,
 }
 
@@ -58,15 +61,22 @@ impl Handshakes {
         shaken: Mailbox<Shaken>,
         side: &Handle,
     ) -> Self {
-        let handshakes = Self { credentials, file: watch::Sender::new(file), shaken, side: side.clone() };
+        let (dialer, side) = (Dialer::default(), side.clone());
+        let handshakes = Self { credentials, file: watch::Sender::new(file.clone()), shaken, dialer, side };
+        handshakes.set_network(file);
         let door = handshakes.clone();
-        side.spawn(listener::serve(listener, "peer", move |socket| {
+        handshakes.side.spawn(listener::serve(listener, "peer", move |socket| {
             within(door.allowing_delay(HANDSHAKE_PATIENCE), door.clone().accept(socket))
         }));
         handshakes
     }
 
     pub(super) fn set_network(&self, file: Arc<NetworkFile>) {
+        // A peer may first be needed at a failover, when there is no time for a look-up.
+        for host in BTreeSet::from_iter(file.nodes.values().map(|endpoint| endpoint.address.clone())) {
+            let dialer = self.dialer.clone();
+            self.side.spawn(async move { dialer.addresses(&host).await });
+        }
         self.file.send_replace(file);
     }
 
@@ -81,7 +91,7 @@ impl Handshakes {
             if not_before > Instant::now() {
                 tokio::time::sleep_until(not_before.into()).await;
             }
-            let dialed = within(this.allowing_delay(HANDSHAKE_PATIENCE), this.connect(peer, channel)).await;
+            let dialed = this.connect(peer, channel).await;
             this.shaken.post(Shaken { peer, channel, outcome: Outcome::Dialed(dialed) });
         });
     }
@@ -92,10 +102,14 @@ impl Handshakes {
         channel: Channel,
     ) -> io::Result<(mio::net::TcpStream, Box<ClientConnection>)> {
         let endpoint = self.file.borrow().nodes.get(&peer).cloned().ok_or(io::ErrorKind::NotFound)?;
-        let connecting = TcpStream::connect((endpoint.address.as_str(), endpoint.peer_port));
-        let socket = within(self.allowing_delay(CONNECT_PATIENCE), connecting).await?;
+        let addresses = self.dialer.addresses(&endpoint.address).await?;
+        let socket =
+            dialer::connect(&addresses, endpoint.peer_port, self.allowing_delay(CONNECT_PATIENCE)).await?;
+        let address = socket.peer_addr()?.ip();
+        let shaking = self.credentials.connect(socket, peer, Purpose::Peer(channel));
+        let shaken = within(self.allowing_delay(HANDSHAKE_PATIENCE), shaking).await;
         let (socket, session) =
-            self.credentials.connect(socket, peer, Purpose::Peer(channel)).await?.into_inner();
+            shaken.inspect_err(|_| self.dialer.pass_over(&endpoint.address, address))?.into_inner();
         Ok((self.for_core_thread(socket)?, Box::new(session)))
     }
 

@@ -7,6 +7,7 @@
 //!
 //! Nothing is ever sent twice: what a lost connection or a full queue drops, the protocol retries.
 
+mod failures;
 mod handshake;
 mod inbound;
 mod outbound;
@@ -19,6 +20,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use failures::{Failures, Reach};
 use handshake::{Handshakes, Shaken};
 use inbound::Inbound;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -63,11 +65,16 @@ struct Route {
     channel: Channel,
     outbound: Outbound,
     inbound: Option<Inbound>,
+    failures: Failures,
 }
 
 impl Route {
     fn hang_up(&mut self, why: &io::Error, traffic: &mut Traffic) {
         let (peer, channel) = (self.peer, self.channel);
+        let was_open = self.outbound.reach() == Reach::Open;
+        if let Some(cause) = self.failures.note(why, was_open, Instant::now()) {
+            tracing::warn!(%peer, ?channel, "a peer stays out of reach: {cause}");
+        }
         let gap = if is_refusal(why) {
             tracing::warn!(%peer, ?channel, "cannot talk to a peer: {why}");
             traffic.refusals += 1;
@@ -131,6 +138,15 @@ impl Transport {
 
     pub(crate) fn traffic(&self) -> Traffic {
         self.traffic
+    }
+
+    /// The peers that it has been failing to reach for some seconds, each with the cause.
+    pub(crate) fn out_of_reach(&self) -> BTreeMap<NodeId, String> {
+        let (now, known) =
+            (Instant::now(), self.routes.iter().filter(|route| self.handshakes.knows(route.peer)));
+        known
+            .filter_map(|it| Some((it.peer, it.failures.lasting(it.outbound.reach(), now)?.into())))
+            .collect()
     }
 
     /// Hangs up on the nodes that `file` no longer admits.
@@ -205,7 +221,13 @@ impl Transport {
 
     fn place(&mut self, peer: NodeId, channel: Channel) -> usize {
         *self.places.entry((peer, channel)).or_insert_with(|| {
-            self.routes.push(Route { peer, channel, outbound: Outbound::new(), inbound: None });
+            self.routes.push(Route {
+                peer,
+                channel,
+                outbound: Outbound::new(),
+                inbound: None,
+                failures: Failures::default(),
+            });
             self.routes.len() - 1
         })
     }

@@ -9,7 +9,7 @@ use mio::net::TcpStream;
 use rustls::ClientConnection;
 use sb_host::{Bytes, MAX_MESSAGE_BYTES};
 
-use super::HEADER_BYTES;
+use super::{HEADER_BYTES, Reach};
 use crate::tls::refusal;
 
 pub(super) const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (16 << 20);
@@ -34,6 +34,14 @@ impl Outbound {
     pub(super) fn new() -> Self {
         let state = State::Closed { redial_at: Instant::now() };
         Self { state, queue: VecDeque::new(), queued_bytes: 0, is_mid_message: false }
+    }
+
+    pub(super) fn reach(&self) -> Reach {
+        match self.state {
+            State::Closed { .. } => Reach::Closed,
+            State::Dialing => Reach::Dialing,
+            State::Open(..) => Reach::Open,
+        }
     }
 
     /// Queues the message, unless the queue is full.

@@ -58,9 +58,6 @@ pub(crate) struct Losses {
     pub(super) is_reading: bool,
     /// Whether no other single can have been told, and lost.
     pub(crate) is_complete: bool,
-    /// Whether the log has gone on past a place at which the ledger told something else. A gateway that has lost its
-    /// notes since then holds marks of this log, and so cannot be told from one that has them.
-    pub(super) has_forked: bool,
     /// Whether a gateway has passed on a read, such as a block, of a state that the log lacks.
     has_lost_reads: bool,
 }
@@ -154,18 +151,16 @@ impl Losses {
 
     /// Whether it could judge every single, and no read may have shown the outcome of another of the log's `pending` ones.
     pub(super) fn covers_all(&self, pending: u64) -> bool {
-        !self.has_forked
-            && self.unread + self.pruned == 0
-            && !(self.has_lost_reads && self.listed_pending < pending)
+        self.unread + self.pruned == 0 && !(self.has_lost_reads && self.listed_pending < pending)
     }
 
-    /// What the recovery is to log.
-    pub(crate) fn commands(&self) -> Vec<Vec<u8>> {
+    /// What the recovery is to log, of a log that `has_forked` or not.
+    pub(crate) fn commands(&self, has_forked: bool) -> Vec<Vec<u8>> {
         let lost = self.noted.iter().filter(|(_, it)| it.is_listed() && it.landed_at().is_none());
         let command = Command::<()>::Lost {
             singles: lost.map(|(&id, _)| id).collect(),
             is_complete: self.is_complete,
-            has_forked: self.has_forked || self.unread > 0,
+            has_forked: has_forked || self.unread > 0,
         };
         Vec::from_iter(self.needs_consent().then(|| wire::encode(&(0u64, command))))
     }

@@ -10,7 +10,7 @@ use std::{
 
 use sb_host::Host;
 use sb_protocol::{Network, NodeId, wire};
-use sb_replica::Replica;
+use sb_replica::{Position, Replica};
 use sb_store::StoreError;
 
 use super::{
@@ -39,6 +39,8 @@ struct Reading {
     has_gap: bool,
     /// Whether it has started since the log's end, and so may be on an old disk.
     has_restarted: bool,
+    /// Where the ledger was when it started, if it has heard something that the log lacks.
+    witness_since: Option<Position>,
 }
 
 pub(crate) struct Survey {
@@ -54,6 +56,8 @@ pub(crate) struct Survey {
     unjudged: BTreeMap<NodeId, Vec<SignedMark>>,
     /// Whether any witness has heard the ledger go on unprotected beyond the log's end.
     was_unprotected: bool,
+    /// The earliest place at which the ledger told something else than the log went on to hold.
+    forked_by: Option<Position>,
     pub(crate) losses: Losses,
     /// Whether it waits no longer. Those that are silent are still asked.
     pub(crate) is_over: bool,
@@ -70,6 +74,7 @@ impl Survey {
             readings: BTreeMap::new(),
             unjudged: BTreeMap::new(),
             was_unprotected: false,
+            forked_by: None,
             losses: Losses::default(),
             is_over: false,
         }
@@ -106,7 +111,11 @@ impl Survey {
         let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
         let gateways = logged.into_iter().flat_map(|it| &it.network.gateways).chain(&network.gateways);
         // Doubting every restart would have a recovery after any power cut need consent.
-        let is_doubted = |it: &Reading| it.has_gap || it.has_restarted && self.was_unprotected;
+        // One that has started since a fork holds marks of this log, whatever it has forgotten of the other.
+        let has_missed_fork =
+            |it: &Reading| self.forked_by.is_some_and(|by| it.witness_since.is_none_or(|since| since >= by));
+        let is_doubted =
+            |it: &Reading| it.has_gap || it.has_restarted && self.was_unprotected || has_missed_fork(it);
         let is_whole = |it| self.heard.contains(&it) && !is_doubted(&self.readings[&it]);
         self.losses.is_complete = network.ledger(group).is_none()
             || gateways.copied().map(NodeId::gateway).all(is_whole) && self.losses.covers_all(pending);
@@ -138,7 +147,7 @@ impl Survey {
         let silent =
             network.gateways.iter().copied().filter(|&it| !self.heard.contains(&NodeId::gateway(it)));
         let unfenced = (!self.losses.is_complete).then(|| unfenced_command(silent.collect()));
-        self.losses.commands().into_iter().chain(unfenced).collect()
+        self.losses.commands(self.forked_by.is_some()).into_iter().chain(unfenced).collect()
     }
 
     fn ask(&self, host: &mut dyn Host, witness: NodeId) {
@@ -208,11 +217,13 @@ impl Survey {
                 unjudged.extend((unjudged.len() < MAX_UNCHECKED_LEADS).then_some(mark));
             } else if mark.unprotected_in().is_some_and(|it| it < self.fence.generation) {
                 self.was_unprotected = true;
-                self.losses.has_forked |= end.is_some_and(|end| {
+                let has_forked = end.is_some_and(|end| {
                     let position = end.progress.position;
                     mark.position() <= position
                         || mark.position().term == position.term && mark.lead() != end.lead
                 });
+                self.forked_by =
+                    self.forked_by.into_iter().chain(has_forked.then_some(mark.position())).min();
             } else {
                 return Err(format!(
                     "{witness} has heard of entry {} of {group} (lead {}), which the archives lack. They have gone back \
@@ -248,6 +259,8 @@ impl Survey {
             || next != page.next
             || !page.complete_after.is_some_and(|it| it.is_in_the_past_of(replica));
         reading.has_restarted |= !page.running_since.is_some_and(|it| it.is_in_the_past_of(replica));
+        let has_heard_more = page.marks.iter().any(|it| !it.is_in_the_past_of(replica));
+        reading.witness_since = page.running_since.filter(|_| has_heard_more).map(|it| it.position());
         match next {
             Some(next) => reading.next_page = next,
             None => _ = self.heard.insert(gateway),
