@@ -88,4 +88,4 @@ pub use replica::{MAX_COMMAND_BYTES, Replica};
 pub use status::{
     HUNG_DISK_MS, MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage,
 };
-pub use wal::{FORMAT_VERSION, found, record};
+pub use wal::{FORMAT_VERSION, Runway, found, record};

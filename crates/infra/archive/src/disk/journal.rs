@@ -4,16 +4,13 @@ use std::{collections::BTreeMap, io, mem, ops::Range, sync::Arc};
 
 use sb_host::{Disk, Host, Lane};
 use sb_protocol::Name;
-use sb_replica::record;
+use sb_replica::{Runway, record};
 
 use super::format::{Change, Owner, Record};
 use crate::{
     Sizes,
     job::{self, Finished},
 };
-
-/// Zeros are written ahead of a batch only if this many like it fit in them, or they would not pay.
-const MIN_BATCHES_IN_A_RUNWAY: u64 = 4;
 
 /// One file of the journal.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +45,7 @@ pub(crate) struct Written {
     segment: Segment,
     end: u64,
     file_bytes: u64,
+    runway: Runway,
     changes: Vec<Placed>,
 }
 
@@ -56,6 +54,7 @@ pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     owner: Owner,
     sizes: Sizes,
+    runway: Runway,
     /// The length of each file.
     segments: BTreeMap<Segment, u64>,
     /// Where the records of the last one end. `None` at first: a process writes only to segments that it has begun.
@@ -79,6 +78,7 @@ impl Journal {
             disk,
             owner,
             sizes,
+            runway: Runway::new(sizes.runway_bytes),
             segments,
             end: None,
             gathered: Vec::new(),
@@ -124,16 +124,16 @@ impl Journal {
         if self.gathered.is_empty() || self.writing_since_ms.is_some() {
             return;
         }
-        let (changes, runway_bytes) = (mem::take(&mut self.gathered), self.sizes.runway_bytes);
+        let (changes, runway) = (mem::take(&mut self.gathered), self.runway);
         let batch = match (self.segments.last_key_value(), self.end) {
             (Some((&segment, &file_bytes)), Some(at)) if at < self.sizes.segment_bytes => {
-                Batch { segment, owner: None, at, file_bytes, runway_bytes, changes }
+                Batch { segment, owner: None, at, file_bytes, runway, changes }
             }
             (last, _) => {
                 let number = last.map_or(0, |(last, _)| last.number + 1);
                 let segment = Segment { number, salt: host.random() as u32 };
                 let changes = restate().into_iter().chain(changes).collect();
-                Batch { runway_bytes, ..Batch::first(segment, self.owner.clone(), changes) }
+                Batch { runway, ..Batch::first(segment, self.owner.clone(), changes) }
             }
         };
         (self.gathered_bytes, self.writing_since_ms) = (0, Some(host.uptime_ms()));
@@ -146,7 +146,7 @@ impl Journal {
         self.last_fsync_ms = host.uptime_ms() - self.writing_since_ms.take().expect("a batch was on its way");
         host.observe("fsync_ms", self.last_fsync_ms);
         self.segments.insert(written.segment, written.file_bytes);
-        (self.end, self.durable) = (Some(written.end), self.durable + 1);
+        (self.end, self.durable, self.runway) = (Some(written.end), self.durable + 1, written.runway);
         written.changes
     }
 
@@ -167,18 +167,18 @@ pub(crate) struct Batch {
     owner: Option<Owner>,
     at: u64,
     file_bytes: u64,
-    runway_bytes: u64,
+    runway: Runway,
     changes: Vec<(Name, Change)>,
 }
 
 impl Batch {
     pub(crate) fn first(segment: Segment, owner: Owner, changes: Vec<(Name, Change)>) -> Self {
-        Self { segment, owner: Some(owner), at: 0, file_bytes: 0, runway_bytes: 0, changes }
+        Self { segment, owner: Some(owner), at: 0, file_bytes: 0, runway: Runway::default(), changes }
     }
 
     /// Blocks.
     pub(crate) fn write(self, disk: &dyn Disk) -> io::Result<Written> {
-        let Self { segment, owner, at, file_bytes, runway_bytes, changes } = self;
+        let Self { segment, owner, at, file_bytes, mut runway, changes } = self;
         let (file, mut buffer) = (segment.file(), Vec::new());
         if let Some(owner) = owner {
             record::append(&mut buffer, segment.salt, &Record::<Change>::Owner(owner));
@@ -195,14 +195,14 @@ impl Batch {
         };
         let changes = changes.into_iter().zip(1..).map(place).collect();
         let end = at + buffer.len() as u64;
-        if end > file_bytes && (end - at) * MIN_BATCHES_IN_A_RUNWAY <= runway_bytes {
-            buffer.resize(runway_bytes as usize, 0);
+        if let Some(zeros) = runway.ahead_of(end - at, file_bytes - at) {
+            buffer.resize(zeros as usize, 0);
         }
         disk.write(&file, at, &buffer)?;
         disk.sync(&file)?;
         if at == 0 {
             disk.sync_directory()?;
         }
-        Ok(Written { segment, end, file_bytes: file_bytes.max(at + buffer.len() as u64), changes })
+        Ok(Written { segment, end, file_bytes: file_bytes.max(at + buffer.len() as u64), runway, changes })
     }
 }

@@ -10,11 +10,13 @@
 mod marker;
 pub mod record;
 mod recovery;
+mod runway;
 mod writer;
 
 pub(crate) use marker::{Claimed, claim_disk};
 pub use marker::{FORMAT_VERSION, found};
 pub(crate) use recovery::{Recovered, recover};
+pub use runway::Runway;
 use serde::{Deserialize, Serialize};
 pub(crate) use writer::{BatchNumber, Writer, Written, write_committed};
 

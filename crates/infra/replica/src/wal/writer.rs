@@ -4,16 +4,13 @@ use std::{collections::VecDeque, io, mem, sync::Arc};
 
 use sb_host::{Disk, Host, Lane};
 
-use super::{Record, Segment, Summary, marker::Owner, record};
+use super::{Record, Runway, Segment, Summary, marker::Owner, record};
 use crate::{
     ReplicaConfig,
     job::{self, Finished},
     log::{Entry, Position},
     samples::Samples,
 };
-
-/// Zeros are written ahead of a batch only if this many like it fit in them, or they would not pay.
-const MIN_BATCHES_IN_A_RUNWAY: usize = 4;
 
 /// Batches are numbered from 1 in each incarnation.
 pub(crate) type BatchNumber = u64;
@@ -23,6 +20,7 @@ pub(crate) type BatchNumber = u64;
 pub(crate) struct Written {
     /// The segment as the batch left it.
     segment: Segment,
+    runway: Runway,
     last: Position,
 }
 
@@ -31,7 +29,7 @@ pub(crate) struct Writer {
     disk: Arc<dyn Disk>,
     owner: Owner,
     segment_bytes: u64,
-    runway_bytes: usize,
+    runway: Runway,
     /// Oldest first. Once a batch is durable, the last is the one being filled.
     segments: VecDeque<Segment>,
     /// A segment that is no longer needed, kept to be written over.
@@ -51,7 +49,7 @@ impl Writer {
             disk,
             owner: Owner::of(config),
             segment_bytes: config.segment_bytes,
-            runway_bytes: config.runway_bytes,
+            runway: Runway::new(config.runway_bytes as u64),
             segments: VecDeque::new(),
             spare: None,
             gathered: Vec::new(),
@@ -116,13 +114,13 @@ impl Writer {
         };
         let owner = (segment.bytes == 0).then(|| self.owner.clone());
         let spare = self.spare.take_if(|_| segment.bytes == 0);
-        let (entries, runway_bytes) = (mem::take(&mut self.gathered), self.runway_bytes);
+        let (entries, runway) = (mem::take(&mut self.gathered), self.runway);
         let replaced = if mem::take(&mut self.is_starting_over) {
             mem::take(&mut self.segments)
         } else {
             VecDeque::new()
         };
-        let batch = Batch { segment, owner, spare, replaced, runway_bytes, entries, summary };
+        let batch = Batch { segment, owner, spare, replaced, runway, entries, summary };
         self.is_gathering = false;
         self.writing_since_ms = Some(host.uptime_ms());
         let disk = self.disk.clone();
@@ -134,7 +132,7 @@ impl Writer {
         let took_ms = host.uptime_ms() - self.writing_since_ms.take().expect("a batch was on its way");
         host.observe("fsync_ms", took_ms);
         self.fsyncs_ms.push(took_ms);
-        self.durable += 1;
+        (self.durable, self.runway) = (self.durable + 1, written.runway);
         self.segments.pop_back_if(|open| open.number == written.segment.number);
         self.segments.push_back(written.segment);
         written.last
@@ -169,8 +167,16 @@ pub(crate) fn write_committed(
     let last = entries.last().map_or(Position::EMPTY, |entry| entry.position);
     let summary = Summary { term: last.term, commit: last.index, last, ..Summary::default() };
     let (segment, owner) = (Segment { salt, ..Segment::default() }, Some(Owner::of(config)));
-    Batch { segment, owner, spare: None, replaced: VecDeque::new(), runway_bytes: 0, entries, summary }
-        .write(disk)?;
+    Batch {
+        segment,
+        owner,
+        spare: None,
+        replaced: VecDeque::new(),
+        runway: Runway::default(),
+        entries,
+        summary,
+    }
+    .write(disk)?;
     disk.sync(&segment.file())
 }
 
@@ -182,14 +188,14 @@ struct Batch {
     spare: Option<Segment>,
     /// To be removed once the batch is durable.
     replaced: VecDeque<Segment>,
-    runway_bytes: usize,
+    runway: Runway,
     entries: Vec<Entry>,
     summary: Summary,
 }
 
 impl Batch {
     fn write(self, disk: &dyn Disk) -> io::Result<Written> {
-        let Self { mut segment, owner, spare, replaced, runway_bytes, entries, summary } = self;
+        let Self { mut segment, owner, spare, replaced, mut runway, entries, summary } = self;
         let (file, is_new) = (segment.file(), owner.is_some());
         let highest_index = entries.iter().map(|entry| entry.position.index).max();
         segment.highest_index = segment.highest_index.max(highest_index.unwrap_or(0));
@@ -208,9 +214,9 @@ impl Batch {
             segment.file_bytes = spare.file_bytes;
         }
         let end = segment.bytes + bytes.len() as u64;
-        if end > segment.file_bytes && bytes.len() * MIN_BATCHES_IN_A_RUNWAY <= runway_bytes {
-            disk.write(&file, segment.bytes, &vec![0; runway_bytes])?;
-            segment.file_bytes = segment.bytes + runway_bytes as u64;
+        if let Some(zeros) = runway.ahead_of(bytes.len() as u64, segment.file_bytes - segment.bytes) {
+            disk.write(&file, segment.bytes, &vec![0; zeros as usize])?;
+            segment.file_bytes = segment.bytes + zeros;
         }
         disk.write(&file, segment.bytes, &bytes[..receipt_at])?;
         disk.sync(&file)?;
@@ -223,6 +229,6 @@ impl Batch {
             replaced.iter().try_for_each(|old| disk.remove(&old.file()))?;
             disk.sync_directory()?;
         }
-        Ok(Written { segment, last: summary.last })
+        Ok(Written { segment, runway, last: summary.last })
     }
 }
