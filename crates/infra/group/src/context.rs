@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sb_host::{Host, Point};
 use sb_protocol::{
-    BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor, wire,
+    BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor,
 };
 use sb_replica::{Machine, ProposalId, Replica};
 use sb_store::{Store, StoreError};
@@ -188,7 +188,7 @@ impl<L: Leader> Context<'_, L> {
         &mut self,
         command: &Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
-        let proposal_id = self.replica.propose(wire::encode(&(self.time_ms(), command)));
+        let proposal_id = self.replica.propose(command.entry(self.time_ms()));
         if command.own().is_some() {
             self.replica.hurry_archives();
         }

@@ -106,6 +106,25 @@ pub enum Command<C> {
     },
     /// The gateways through which replicas from before a recovery may still be serving. Its time is not used.
     Unfenced(Vec<u16>),
+    /// A long [`Command::Save`] or [`Command::Own`]: its length, and then its encoding in LZ4's block format.
+    Compressed(bytes::Bytes),
+}
+
+/// Shorter commands are not worth compressing.
+const MIN_COMPRESSED_BYTES: usize = 1024;
+
+impl<C: Serialize> Command<C> {
+    /// The entry by which a leader gives it at `time_ms`. Six disks write each entry, so a long one is compressed.
+    pub(crate) fn entry(&self, time_ms: u64) -> Vec<u8> {
+        let plain = wire::encode(self);
+        if plain.len() >= MIN_COMPRESSED_BYTES && matches!(self, Self::Save(_) | Self::Own(_)) {
+            let compressed = lz4_flex::block::compress_prepend_size(&plain);
+            if compressed.len() < plain.len() {
+                return wire::encode(&(time_ms, Self::Compressed(compressed.into())));
+            }
+        }
+        [wire::encode(&time_ms), plain].concat()
+    }
 }
 
 impl<C> Command<C> {
@@ -313,6 +332,7 @@ impl<C: RoleState> GroupMachine<C> {
             Change { time_ms, store, network, statuses, running, digest, bounds, outcomes, told };
         let (mut event, mut tidied) = (None, false);
         match command {
+            Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),
             Command::Save(bundles) => {
                 let mut saved = Vec::with_capacity(bundles.len());
                 for bundle in bundles {
@@ -420,7 +440,11 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
-        let (time_ms, command) = wire::decode(command).expect("a command that a leader wrote");
+        let (time_ms, mut command) = wire::decode(command).expect("a command that a leader wrote");
+        if let Command::Compressed(bytes) = &command {
+            let plain = lz4_flex::block::decompress_size_prepended(bytes).expect("a leader compressed it");
+            command = wire::decode(&plain).expect("a command that a leader wrote");
+        }
         self.run(store, time_ms, command)
     }
 
