@@ -3,6 +3,7 @@
 use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path, sync::Arc};
 
 use anyhow::Result;
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::{
     ClientConfig, RootCertStore,
     client::Resumption,
@@ -26,15 +27,16 @@ impl Certificate {
         reason = "as in the nodes: it lacks post-quantum key exchange, but needs only a C compiler"
     )]
     pub(super) fn issue(directory: &Path) -> Result<Self> {
-        let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+        let pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        let issued = CertificateParams::new(["127.0.0.1".to_owned()])?.self_signed(&pair)?;
         let files =
             PublicTls { certificate: directory.join("public.pem"), key: directory.join("public.key") };
-        fs::write(&files.certificate, issued.cert.pem())?;
+        fs::write(&files.certificate, issued.pem())?;
         let mut key = fs::File::options().write(true).create_new(true).mode(0o600).open(&files.key)?;
-        key.write_all(issued.signing_key.serialize_pem().as_bytes())?;
+        key.write_all(pair.serialize_pem().as_bytes())?;
 
         let mut roots = RootCertStore::empty();
-        roots.add(issued.cert.der().clone())?;
+        roots.add(issued.der().clone())?;
         let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
         let provider = CryptoProvider { kx_groups, ..ring::default_provider() };
         let mut client = ClientConfig::builder_with_provider(provider.into())
