@@ -201,7 +201,7 @@ impl Role for Builder {
         let ids = self.scenario.sent.iter().map(|sent| sent.id);
         log.check_restart(|state| Vec::from_iter(ids.clone().map(|id| state.told(&id))))?;
         let mut slots = self.slots.clone();
-        slots.resize(log.core().last_record() as usize, slot.unwrap_or(0));
+        slots.resize(log.core().last_number() as usize, slot.unwrap_or(0));
         let next = Self { scenario: self.scenario.clone(), name: self.name, log, slots };
         let link = slot.and_then(|slot| next.log.core().recent(next.number_in(slot)));
         let sent = link.map(|link| self.messages(link)).unwrap_or_default();

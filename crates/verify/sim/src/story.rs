@@ -43,7 +43,7 @@ pub struct Story {
     outcomes: BTreeMap<BundleId, Status>,
 }
 
-/// A story's links are one batch each, unless it asks for a close. `STORY_CLOSE_PERCENT=30` gives one to all the others.
+/// A story's links are one batch each, unless it asks for a close. `STORY_CLOSE_PERCENT=15` gives one to all the others.
 fn shaped(plan: Plan) -> Arc<Plan> {
     let percent = env::var("STORY_CLOSE_PERCENT").map_or(0, |it| it.parse().expect("a percentage"));
     let otherwise_ms = plan.network.slot_ms * percent / 100;

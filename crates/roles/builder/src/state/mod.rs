@@ -187,8 +187,10 @@ impl RoleState for BuilderState {
         self.head.replay.iter_mut().for_each(|replay| replay.confirm(changes));
     }
 
+    /// A link has receipts only once it is decided, so its retention begins then. Format 8 began it at the opening.
     fn last_record(&self) -> u64 {
-        self.head.last.0
+        let open = self.head.open.keys().next().filter(|_| self.head.replay.is_none());
+        open.map_or(self.head.last.0, |number| number - 1)
     }
 
     fn tidy(&mut self, change: &mut Change, prune_before: u64) {
@@ -387,7 +389,7 @@ impl BuilderState {
     }
 
     /// The number of the last link, or 0.
-    pub(crate) fn last_number(&self) -> u64 {
+    pub fn last_number(&self) -> u64 {
         self.head.last.0
     }
 

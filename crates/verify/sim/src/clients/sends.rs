@@ -3,7 +3,7 @@
 use sb_audit::{Answer, Flaw, Promise, Seen, Sent};
 use sb_client::{
     ApiError, Report,
-    api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
+    api::{Cancel, Reply, Request, SendAndWait, SendBundle, SendBundles, WaitForOutcome},
 };
 use sb_protocol::{BundleId, LedgerInfo, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status};
 
@@ -132,6 +132,9 @@ impl Clients {
         let bundle = self.transactions[&id].signed.clone().into();
         if notify {
             SendBundles { bundles: vec![bundle], notify: Some(0) }.into()
+        } else if id.single_on().is_none() && id.0[6].is_multiple_of(3) {
+            // Not for singles, whose clients must be free to leave a gateway that falls ill.
+            SendAndWait { bundle, timeout_ms: id.0[7].is_multiple_of(4).then_some(id.0[8].into()) }.into()
         } else {
             SendBundle { bundle }.into()
         }
@@ -149,7 +152,9 @@ impl Clients {
         (id, notify): (BundleId, bool),
         answer: Result<Reply, ApiError>,
     ) {
+        let report = if let Ok(Reply::SendAndWait(report)) = answer { Some(report) } else { None };
         let given = answer.and_then(|reply| match reply {
+            Reply::SendAndWait(report) => Ok(report.id),
             Reply::SendBundle(given) => Ok(given),
             Reply::SendBundles(mut items) => items.pop().expect("an item for each bundle").0,
             other => panic!("{other:?} answers a send"),
@@ -197,6 +202,7 @@ impl Clients {
             }
         };
         self.note(world, call, Seen::Attempt(id, answer));
+        report.into_iter().filter(|it| it.id == id).for_each(|report| self.told(world, call, report));
     }
 
     /// Follows `call` with another. Any sound gateway must tell the outcome in time, and not only

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sb_client::api::{Cancel, GetStatus, WaitForOutcome};
+use sb_client::api::{Cancel, GetReceipt, GetStatus, WaitForOutcome};
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Network, Status, Step};
 use sb_sim::{Auditor, Story};
@@ -311,6 +311,19 @@ fn a_bundle_that_is_told_and_not_booked_is_applied_however_it_is_asked_about() {
     story.wait_ms(3000);
     assert_eq!(story.status(id), told);
     assert_eq!(story.balance(CASH, SHOP), Ok(1));
+}
+
+/// A leader keeps house while this link is still growing.
+#[test]
+fn a_receipt_is_kept_for_the_whole_retention_after_a_late_close() {
+    let network = Network { retention_s: Some(5), slot_ms: 3000, ..Story::network(&THREE_LEDGERS) };
+    let (mut story, buyer) = (Story::start_with_close(0, network, genesis(2, BALANCE), 1500), Story::user(1));
+    story.wait_past_close(1000);
+    let purchase = story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 1, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_for_step(Point::AfterDecide);
+    story.wait_ms(4900);
+    assert!(story.ask(0, GetReceipt { id }).is_ok());
 }
 
 /// Each group is nearer to another of the two ledgers, so that its batches reach that one first.

@@ -43,7 +43,10 @@ fn lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_sl
         });
         sale.story.wait_ms(5000);
     }
-    let survivor = sale.story.leader(TICKETS);
+    // After so many leads, the group may have noticed the fork by itself.
+    let named =
+        sale.story.members(TICKETS).into_iter().find_map(|id| sale.story.replica(id)?.stoppage?.survivor);
+    let survivor = named.unwrap_or_else(|| sale.story.leader(TICKETS));
     sale.override_on(survivor, 3000);
     sale.assert_whole();
 }
