@@ -105,9 +105,17 @@ fn versions(statuses: &Statuses) -> String {
 }
 
 fn signatures(statuses: &Statuses) -> String {
-    match statuses.values().flatten().filter(|status| status.vector_signatures).count() {
-        0 => "every node that answers checks signatures with libsecp256k1 alone".into(),
-        count => format!("{count} of {} nodes check signatures with the vector code", statuses.len()),
+    let count =
+        |has: fn(&NodeStatus) -> bool| statuses.values().flatten().filter(|status| has(status)).count();
+    let hinted = count(|status| status.role.gauges.get("client_hints") == Some(&1.0));
+    let ways =
+        [(count(|status| status.vector_signatures), "with the vector code"), (hinted, "on clients' hints")];
+    let tell = |&(count, way)| format!("{count} of {} nodes check signatures {way}", statuses.len());
+    match Vec::from_iter(ways.iter().filter(|way| way.0 > 0).map(tell)) {
+        told if told.is_empty() => {
+            "every node that answers recovers signatures with libsecp256k1 before it saves them".into()
+        }
+        told => told.join(", and "),
     }
 }
 

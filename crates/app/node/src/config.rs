@@ -43,8 +43,8 @@ pub struct NodeConfig {
     /// How far into a slot a builder takes bundles for that slot at least. With 0 that follows the load alone.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub min_close_ms: u64,
-    // Gain: a signature that comes with a hint is confirmed in a third of the time of a recovery, if its gateway sends
-    // 64 or more at once. Off because that batch is then its only check, and its sums are our own code: an error could
+    // Gain: a signature that comes with a hint is confirmed in 0.6 of the time of a recovery among 64, and in 0.4 among
+    // 256 or more. Off because that batch is then its only check, and its sums are our own code: an error could
     // let a forger spend another's money. Turn it on if signatures limit a node, its clients send hints, and you have
     // reviewed `crates/core/signatures/src/batch` or accept that risk. Journal: journal/hints.md.
     /// Lets a replica check the signatures that clients send with hints in batches, without recovering their keys.

@@ -8,7 +8,7 @@ use sb_archive::export::{ExportAnswer, ExportRequest};
 use sb_group::{Configuration, MemberHint};
 use sb_host::{Fatal, Host, Process};
 use sb_ledger::Policy;
-use sb_protocol::{Name, NodeId};
+use sb_protocol::{Batched, Name, NodeId};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
@@ -192,6 +192,10 @@ impl<P: Hosted> Core<P> {
         role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
         let out_of_reach = self.host.transport.out_of_reach();
         role.gauges.insert("peers_out_of_reach".into(), out_of_reach.len() as f64);
+        let Batched { confirmed, unconfirmed } = Batched::count();
+        role.gauges.insert("batch_confirmed_total".into(), confirmed as f64);
+        role.gauges.insert("batch_unconfirmed_total".into(), unconfirmed as f64);
+        role.gauges.insert("client_hints".into(), u8::from(self.host.takes_client_hints()).into());
         let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
         let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);

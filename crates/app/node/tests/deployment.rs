@@ -95,7 +95,7 @@ fn groups_are_dealt_round_the_sets_of_archives_or_go_to_that_of_their_region() {
 
 #[test]
 fn vector_code_fault_switches_and_open_ports_must_each_be_asked_for() {
-    let all = "hosts = { vector_signatures = true, lab = true, expose = ['rpc', 'monitor'] }\n";
+    let all = "hosts = { vector_signatures = true, client_hints = true, lab = true, expose = ['rpc', 'monitor'] }\n";
     for (settings, expected) in [("", false), (all, true)] {
         let (description, directory) =
             (toml::from_str(&(settings.to_owned() + &hosts(3))), tempfile::tempdir());
@@ -106,7 +106,10 @@ fn vector_code_fault_switches_and_open_ports_must_each_be_asked_for() {
         for id in deployment.nodes_on(host) {
             let config = NodeConfig::load(&deployment.folder(host.name).config_file(id)).unwrap();
             let [rpc, monitor] = [config.listen.rpc, config.listen.monitor].map(|it| !it.is_loopback());
-            assert_eq!([config.vector_signatures, config.lab.is_some(), rpc, monitor], [expected; 4]);
+            assert_eq!(
+                [config.vector_signatures, config.client_hints, config.lab.is_some(), rpc, monitor],
+                [expected; 5]
+            );
         }
     }
 }

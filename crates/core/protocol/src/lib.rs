@@ -49,7 +49,7 @@ pub use network::{BuilderInfo, LedgerInfo, Network};
 pub use pulse::Pulse;
 pub use receipt::{CommitProof, Forgery, PartProof, Receipt};
 pub use refusal::Refusal;
-pub use sb_signatures::{SignatureCode, vector_calls};
+pub use sb_signatures::{Batched, SignatureCode, vector_calls};
 pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
 pub use summary::{BlockSummary, LinkSummary};
 pub use timing::Timing;

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 #[cfg(target_arch = "x86_64")]
 use avx512::Vectors;
-pub use batch::{MIN_BATCH, all_hold};
+pub use batch::{Batched, MIN_BATCH, all_hold};
 use keccak_asm::Keccak256;
 use secp256k1::{
     Message, PublicKey, SECP256K1,

@@ -12,7 +12,7 @@ use sb_lab::scenario::{Overrides, Scenario};
 use sb_node::admin::{Admin, AdminError};
 use sb_node::{Credentials, HostFolder, NetworkFile, NodeConfig, OperatorFolder, Peers, Strike, Switches};
 use sb_protocol::action::kind;
-use sb_protocol::{Genesis, NodeId, PartStatus, Reason, Status, wire};
+use sb_protocol::{Genesis, Name, NodeId, PartStatus, Reason, Status, wire};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -177,6 +177,32 @@ async fn the_vector_code_is_never_entered_unless_it_is_turned_on() {
     let turned_on = Lab::start_at(|site| Site { vector_signatures: true, ..site }).await;
     let can_run = sb_protocol::SignatureCode::new(true).is_vector();
     assert_eq!(use_of_vector_code(turned_on).await, (can_run, can_run));
+}
+
+/// Sends many transactions with hints in one call. Says whether their home has confirmed any in a batch.
+async fn is_batched_at_home(lab: &Lab, are_bundles: bool) -> bool {
+    let (network, home) = (lab.local.network().name, if are_bundles { BUILDER } else { PAYMENTS });
+    let bundles = (0..60).map(|_| transaction(network, PAYMENTS, are_bundles).with_hints().into()).collect();
+    for item in lab.client.call(SendBundles { bundles, notify: None }).await.unwrap() {
+        assert!(lab.client.wait(item.0.unwrap()).await.unwrap().status.is_final());
+    }
+    has_batched(lab, home).await
+}
+
+async fn has_batched(lab: &Lab, group: Name) -> bool {
+    let statuses = lab.local.admin().statuses(lab.local.nodes()).await;
+    let mut members = statuses.into_values().map(Result::unwrap).filter(|status| status.id.group == group);
+    members.any(|status| status.role.gauges["batch_confirmed_total"] > 0.0)
+}
+
+#[tokio::test]
+async fn a_batch_is_the_first_check_of_a_signature_only_if_clients_hints_are_turned_on() {
+    for client_hints in [false, true] {
+        let lab = Lab::start_at(|site| Site { client_hints, ..site }).await;
+        assert_eq!(is_batched_at_home(&lab, false).await, client_hints, "singles");
+        assert_eq!(is_batched_at_home(&lab, true).await, client_hints, "bundles");
+        assert!(has_batched(&lab, PAYMENTS).await, "a ledger checks its parts on the builder's hints");
+    }
 }
 
 #[tokio::test]

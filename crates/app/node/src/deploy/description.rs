@@ -63,6 +63,8 @@ pub struct HostSettings {
     // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Gives every node [`NodeConfig::vector_signatures`](crate::NodeConfig::vector_signatures).
     pub vector_signatures: bool,
+    // Gain: about half of the CPU for each signature that comes with a hint. Off because its only check is then our
+    // own, unaudited batch. Turn it on if signatures limit the nodes and you accept that risk. Journal: journal/hints.md.
     /// Gives every node [`NodeConfig::client_hints`](crate::NodeConfig::client_hints).
     pub client_hints: bool,
 }

@@ -11,6 +11,8 @@ mod sum;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use k256::{Scalar, elliptic_curve::Group};
 use secp256k1::constants::{GENERATOR_X, GENERATOR_Y};
 use sum::{Point, Term};
@@ -21,13 +23,34 @@ use crate::{
 };
 
 /// Fewer signatures than this are recovered faster one by one.
-pub const MIN_BATCH: usize = 12;
+pub const MIN_BATCH: usize = 14;
 
 /// Whether [`Claim::recover`] would find the hinted key for every claim. A no says nothing about any of them: it
 /// is also the answer to a wrong hint, and to rare true batches, such as one that has a signature twice.
 pub fn all_hold(batch: &[(Claim, Hint)]) -> bool {
     let total = terms(batch, &factors(batch)).and_then(|terms| sum::sum(&terms));
-    total.is_some_and(|total| total.is_identity().into())
+    let holds = total.is_some_and(|total| total.is_identity().into());
+    if holds { &CONFIRMED } else { &UNCONFIRMED }.fetch_add(batch.len() as u64, Relaxed);
+    holds
+}
+
+static CONFIRMED: AtomicU64 = AtomicU64::new(0);
+static UNCONFIRMED: AtomicU64 = AtomicU64::new(0);
+
+/// How many signatures this process has had in batches.
+#[derive(Debug, Clone, Copy)]
+pub struct Batched {
+    /// In those that held.
+    pub confirmed: u64,
+    /// In the others.
+    pub unconfirmed: u64,
+}
+
+impl Batched {
+    /// So far.
+    pub fn count() -> Self {
+        Self { confirmed: CONFIRMED.load(Relaxed), unconfirmed: UNCONFIRMED.load(Relaxed) }
+    }
 }
 
 /// Every field has a fixed length, so two different batches never hash the same bytes.

@@ -36,6 +36,7 @@ pub(crate) fn all() -> Vec<Trial> {
         no_batch_holds_with_one_bit_changed,
         no_batch_holds_with_a_claim_that_recovery_gives_another_key_or_none,
         a_signature_whose_point_is_negated_holds_only_with_the_other_parity,
+        a_key_and_its_opposite_are_not_taken_for_one,
         forgeries_that_would_cancel_under_known_factors_do_not,
         every_byte_of_a_batch_changes_every_factor,
         numbers_out_of_range_and_points_off_the_curve_give_no_terms,
@@ -124,6 +125,15 @@ fn a_signature_whose_point_is_negated_holds_only_with_the_other_parity(random: &
         assert!(!is_true(&batch[2]) && !all_hold(&batch));
         batch[2].0.is_odd ^= true;
         assert!(is_true(&batch[2]) && all_hold(&batch));
+    }
+}
+
+fn a_key_and_its_opposite_are_not_taken_for_one(random: &mut ChaCha8Rng) {
+    for _ in 0..20 {
+        let secret = random.random();
+        let mut batch = [(); 2].map(|()| signed(secret, random));
+        *batch[1].1.key.last_chunk_mut().unwrap() = negated(batch[1].1.key.last_chunk().unwrap());
+        assert!(!all_hold(&batch));
     }
 }
 
