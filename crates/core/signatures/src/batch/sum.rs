@@ -5,7 +5,7 @@
 //! pairs at once, which share one inversion: six multiplications for each, where `k256`'s own addition takes eleven.
 //! The chord rule does not cover two points with the same `x`, and then there is no answer.
 
-use std::{ops::Range, sync::LazyLock};
+use std::{cell::RefCell, mem, ops::Range, sync::LazyLock};
 
 use k256::{
     AffinePoint, EncodedPoint, FieldElement, ProjectivePoint, Scalar,
@@ -14,7 +14,7 @@ use k256::{
 
 use crate::scalar::BETA;
 
-/// Windows are taken together until they have this many points: enough to share an inversion, and few enough for
+/// Windows are taken together while they have at most this many points: enough to share an inversion, and few enough for
 /// the processor's cache.
 const POINTS_AT_ONCE: usize = 6000;
 /// Weighing a bucket by its digit costs about as much as adding this many points to it.
@@ -95,16 +95,24 @@ impl Term {
 
 /// The sum of `terms`, unless two points with the same `x` meet on the way.
 pub(super) fn sum(terms: &[Term]) -> Option<ProjectivePoint> {
+    thread_local! {
+        /// They take about a megabyte. Asked for anew, in changing sizes, they made each thread touch many fresh pages.
+        static BUCKETS: RefCell<Buckets> = RefCell::default();
+    }
+    BUCKETS.with_borrow_mut(|buckets| sum_in(buckets, terms))
+}
+
+fn sum_in(buckets: &mut Buckets, terms: &[Term]) -> Option<ProjectivePoint> {
     // The last window takes the carry out of the top bit.
     let windows_of = |bits: usize| u128::BITS as usize / bits + 1;
     let cost = |&bits: &usize| windows_of(bits) * (terms.len() + (BUCKET_COST << (bits - 1)));
     let bits = (1..=MAX_DIGIT_BITS).min_by_key(cost)?;
-    let at_once = POINTS_AT_ONCE.div_ceil(terms.len().max(1));
+    let at_once = (POINTS_AT_ONCE / terms.len().max(1)).max(1);
     let (mut total, mut end) = (ProjectivePoint::IDENTITY, windows_of(bits));
     while end > 0 {
         let windows = end.saturating_sub(at_once)..end;
         end = windows.start;
-        let mut buckets = Buckets::fill(terms, windows, bits);
+        buckets.fill(terms, windows, bits);
         buckets.add_up()?;
         for window in buckets.spans.rchunks(1 << (bits - 1)) {
             total = (0..bits).fold(total, |total, _| total.double());
@@ -125,40 +133,49 @@ struct Buckets {
     points: Vec<Point>,
     /// Where each bucket's points are: by window, and then by the size of the digit, from 1.
     spans: Vec<Range<usize>>,
+    /// The places of two points that are being added, with the product of the runs of all pairs before them.
+    pairs: Vec<(usize, usize, FieldElement)>,
+}
+
+impl Default for Buckets {
+    fn default() -> Self {
+        let (points, pairs) =
+            (vec![Point::default(); POINTS_AT_ONCE], Vec::with_capacity(POINTS_AT_ONCE / 2));
+        Self { points, spans: Vec::new(), pairs }
+    }
 }
 
 impl Buckets {
-    fn fill(terms: &[Term], windows: Range<usize>, bits: usize) -> Self {
-        let mut sizes = vec![0; windows.len() << (bits - 1)];
-        let mut entries = Vec::with_capacity(windows.len() * terms.len());
-        for (place, window) in windows.enumerate() {
-            for term in terms {
-                let digit = term.digit(window, bits);
-                if digit != 0 {
-                    let bucket = (place << (bits - 1)) + digit.unsigned_abs() - 1;
-                    sizes[bucket] += 1;
-                    entries.push((bucket, &term.point, digit < 0));
+    fn fill(&mut self, terms: &[Term], windows: Range<usize>, bits: usize) {
+        let each_entry = |visit: &mut dyn FnMut(usize, &Term, bool)| {
+            for (place, window) in windows.clone().enumerate() {
+                for term in terms {
+                    let digit = term.digit(window, bits);
+                    if digit != 0 {
+                        visit((place << (bits - 1)) + digit.unsigned_abs() - 1, term, digit < 0);
+                    }
                 }
             }
-        }
-        let mut end = 0;
-        let empty_span = |size: usize| {
-            end += size;
-            end - size..end - size
         };
-        let mut spans: Vec<_> = sizes.into_iter().map(empty_span).collect();
-        let mut points = vec![Point::default(); entries.len()];
-        for (bucket, point, is_negative) in entries {
-            points[spans[bucket].end] = if is_negative { point.negated() } else { *point };
-            spans[bucket].end += 1;
+        self.spans.clear();
+        self.spans.resize(windows.len() << (bits - 1), 0..0);
+        each_entry(&mut |bucket, _, _| self.spans[bucket].end += 1);
+        let mut start = 0;
+        for span in &mut self.spans {
+            start += mem::replace(span, start..start).end;
         }
-        Self { points, spans }
+        self.points.resize(self.points.len().max(start), Point::default());
+        each_entry(&mut |bucket, term, is_negative| {
+            self.points[self.spans[bucket].end] = if is_negative { term.point.negated() } else { term.point };
+            self.spans[bucket].end += 1;
+        });
     }
 
     /// Halves every bucket, by adding its points in pairs, until none has more than one.
     fn add_up(&mut self) -> Option<()> {
-        // Each with the product of the runs of all pairs before it.
-        let mut pairs = Vec::with_capacity(self.points.len() / 2);
+        let pairs = &mut self.pairs;
+        // A sum that was given up has left its own.
+        pairs.clear();
         loop {
             let mut product = FieldElement::ONE;
             for span in &mut self.spans {
