@@ -34,6 +34,11 @@ pub trait Leader: Sized {
     /// Says by which rule there is no room for a bundle, if there is none. It is asked once for each.
     fn find_room(&mut self, cx: &Context<Self>, applicant: Applicant) -> Result<(), Rule>;
 
+    /// Whether to take in more of busy senders' bundles now. If not, their calls wait a little, and so their gateways send less.
+    fn is_ready_for_more(&self) -> bool {
+        true
+    }
+
     /// The last word on whether to save a bundle whose form and signatures are good.
     fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
 

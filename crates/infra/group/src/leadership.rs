@@ -27,6 +27,10 @@ const MAX_SAVING_WEIGHT: usize = 3 << 18;
 /// A builder group whose state has waited this long for the archives, and two round trips, refuses bundles. It could
 /// not acknowledge them, and each would add to the log that it must keep.
 const MAX_UNARCHIVED_MS: u64 = 1000;
+/// A call to save waits for the role for so long at most, which is well within its gateway's patience...
+const MAX_HELD_MS: u64 = 1000;
+/// ...and the role is asked again this often.
+const HELD_STEP_MS: u64 = 5;
 /// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
 const ANNOUNCEMENTS: u32 = 3;
 const ANNOUNCE_MS: u64 = 60;
@@ -57,8 +61,11 @@ pub(crate) struct ToSave {
     taken: usize,
 }
 
-/// What a gateway says of the bundles of a call, as in [`Request::Save`].
-struct Said {
+/// A [`Request::Save`] that has not been looked at.
+struct Save {
+    call: Call,
+    arrived_ms: u64,
+    bundles: Vec<SignedBundle>,
     watch: bool,
     within_ms: Vec<u32>,
     senders: Vec<Holding>,
@@ -84,6 +91,9 @@ pub(crate) struct Leadership<L> {
     pub(crate) silences: Silences,
     pub(crate) overloaded_by: RuleCounts,
     latecomers: Latecomers,
+    /// Busy senders' calls that the role is not ready for, each with its weight, and that by gateway.
+    held: VecDeque<(Save, usize)>,
+    held_space: Space<u16>,
     gathered: Gathered,
     /// The weight that has been taken in, and is not yet in the core, by gateway.
     saving: Space<u16>,
@@ -113,6 +123,8 @@ impl<L: Leader> Leadership<L> {
             silences: Silences::default(),
             overloaded_by: RuleCounts::default(),
             latecomers: Latecomers::default(),
+            held: VecDeque::new(),
+            held_space: Space::new(MAX_SAVING_WEIGHT, 0),
             gathered: Gathered::default(),
             saving: Space::new(MAX_SAVING_WEIGHT, 0),
             flushed_ms: 0,
@@ -135,9 +147,8 @@ impl<L: Leader> Leadership<L> {
         }
         self.role.heard(cx, call.from);
         match request {
-            Request::Save { bundles, watch, within_ms, senders } => {
-                self.take_in(cx, call, bundles, &Said { watch, within_ms, senders })
-            }
+            Request::Save { bundles, watch, within_ms, senders } => self
+                .save(cx, Save { call, arrived_ms: cx.host.uptime_ms(), bundles, watch, within_ms, senders }),
             request if !request.reads(cx.network) => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
@@ -174,11 +185,36 @@ impl<L: Leader> Leadership<L> {
         }
     }
 
+    /// Takes a call in now, unless the role has more urgent work and the call is a busy sender's.
+    fn save(&mut self, cx: &mut Context<L>, save: Save) {
+        let gateway = save.call.from.number;
+        let is_early = !self.held.is_empty() || !self.role.is_ready_for_more();
+        let is_light = || save.senders.iter().all(|sender| sender.is_light());
+        if !is_early || is_light() || !self.held_space.has_room(gateway, gateway.into(), 1) {
+            return self.take_in(cx, save);
+        }
+        let weight = save.bundles.iter().map(|signed| signed.bundle.weight()).sum();
+        self.held_space.take(gateway, gateway.into(), weight);
+        self.held.push_back((save, weight));
+    }
+
+    /// Returns when to be called again.
+    fn take_in_held(&mut self, cx: &mut Context<L>) -> u64 {
+        let now_ms = cx.host.uptime_ms();
+        while let Some((save, weight)) = self.held.pop_front_if(|(save, _)| {
+            self.role.is_ready_for_more() || now_ms >= save.arrived_ms + MAX_HELD_MS
+        }) {
+            self.held_space.give_back(save.call.from.number.into(), weight);
+            self.take_in(cx, save);
+        }
+        if self.held.is_empty() { u64::MAX } else { now_ms + HELD_STEP_MS }
+    }
+
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
-    fn take_in(&mut self, cx: &mut Context<L>, call: Call, mut bundles: Vec<SignedBundle>, said: &Said) {
-        let (arrived_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), next_cut_ms(cx), call.from.number);
-        let is_overdue =
-            |it: &NextPulse| arrived_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
+    fn take_in(&mut self, cx: &mut Context<L>, save: Save) {
+        let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
+        let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), next_cut_ms(cx), call.from.number);
+        let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
         if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
             cx.host.reach(Point::Overloaded);
             self.overloaded_by.add(Rule::Delay, bundles.len() as u64);
@@ -187,9 +223,9 @@ impl<L: Leader> Leadership<L> {
         let is_full = cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
         let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
         bundles.retain(|SignedBundle { bundle, .. }| {
-            let within_ms = said.within_ms.get(terms.len());
+            let within_ms = within_ms.get(terms.len());
             let last_cut_ms = within_ms.map_or(u64::MAX, |&ms| arrived_ms + u64::from(ms));
-            let (sender, saving) = (said.senders.get(terms.len()).copied(), self.saving.held() + taken);
+            let (sender, saving) = (senders.get(terms.len()).copied(), self.saving.held() + taken);
             let room = if is_full {
                 Err(self.overloaded_by.refuse(Rule::Space))
             } else if next_cut_ms > last_cut_ms {
@@ -214,7 +250,7 @@ impl<L: Leader> Leadership<L> {
             return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
         }
         self.saving.take(gateway, gateway.into(), taken);
-        cx.check_for(Checking::ToSave(ToSave { call, watch: said.watch, arrived_ms, terms, taken }), bundles);
+        cx.check_for(Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken }), bundles);
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
@@ -460,8 +496,14 @@ impl<L: Leader> Leadership<L> {
         self.confirm_pulse(cx);
         self.serve_protected(cx);
         let checks_ms = cx.advance_checks();
-        let wakes =
-            [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];
+        let wakes = [
+            checks_ms,
+            self.announce(cx),
+            self.flush_when_due(cx),
+            self.advance_role(cx),
+            self.take_in_held(cx),
+            self.tidy(cx),
+        ];
         wakes.into_iter().min().expect("not empty")
     }
 

@@ -1,7 +1,7 @@
 //! From a client's bundles to their acknowledgements.
 
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
-use sb_group::{Request, Response, Rule};
+use sb_group::{Holding, Request, Response, Rule};
 use sb_host::{Host, Point};
 use sb_protocol::{BundleId, Name, Network, Refusal, SignedBundle, Status, sabotage::Bug};
 
@@ -106,6 +106,15 @@ pub(crate) struct Batch {
     last_sent_ms: u64,
 }
 
+/// One call to save, as it is put together.
+#[derive(Default)]
+struct Outgoing {
+    bundles: Vec<SignedBundle>,
+    send_tags: Vec<SendTag>,
+    within_ms: Vec<u32>,
+    senders: Vec<Holding>,
+}
+
 impl Gateway {
     pub(crate) fn send(
         &mut self,
@@ -172,13 +181,16 @@ impl Gateway {
         if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
             return Err(self.overloaded(host, Rule::Space).into());
         }
-        if !group.intake.is_open() {
-            let deadline_ms = group.deadline_ms(send_tag.arrived_ms, &self.config.network);
-            group.intake.push(Queued { signed, send_tag, deadline_ms });
-        } else if self.waste.admit(origin, weight) {
+        let is_open = group.intake.is_open();
+        if is_open && !self.waste.admit(origin, weight) {
+            return Err(self.overloaded(host, Rule::Waste).into());
+        }
+        group.watches.pending.take(origin.address, origin.connection, weight);
+        if is_open {
             self.add_to_batch(host, home, signed, send_tag);
         } else {
-            return Err(self.overloaded(host, Rule::Waste).into());
+            let deadline_ms = group.deadline_ms(send_tag.arrived_ms, &self.config.network);
+            group.intake.push(Queued { signed, send_tag, deadline_ms });
         }
         Ok(())
     }
@@ -198,18 +210,19 @@ impl Gateway {
                 if self.waste.admit(send_tag.origin, send_tag.weight) {
                     self.add_to_batch(host, home, signed, send_tag);
                 } else {
-                    self.turn_back(host, &send_tag, Some(Rule::Waste));
+                    self.turn_back(host, home, &send_tag, Some(Rule::Waste));
                 }
             }
             let group = self.group(home);
             for (queued, rule) in group.intake.shed(host.uptime_ms(), group.reach.is_lost()) {
-                self.turn_back(host, &queued.send_tag, rule);
+                self.turn_back(host, home, &queued.send_tag, rule);
             }
         }
     }
 
     /// Answers for a bundle that has queued. With no `rule`, its group has no leader.
-    fn turn_back(&mut self, host: &mut dyn Host, send_tag: &SendTag, rule: Option<Rule>) {
+    fn turn_back(&mut self, host: &mut dyn Host, home: Name, send_tag: &SendTag, rule: Option<Rule>) {
+        self.group(home).watches.pending.give_back(send_tag.origin.connection, send_tag.weight);
         let refusal = rule.map(|rule| self.overloaded(host, rule)).inspect(|it| self.counts.refuse(it));
         self.fill(send_tag, Err(refusal.map_or(ApiError::Unavailable, ApiError::from)));
     }
@@ -259,18 +272,35 @@ impl Gateway {
 
     fn send_batch(&mut self, host: &mut dyn Host, home: Name) {
         let next = Batch { last_sent_ms: host.uptime_ms(), ..Batch::default() };
-        let Batch { bundles, send_tags, weight, .. } = std::mem::replace(&mut self.group(home).batch, next);
+        let Batch { bundles, send_tags, .. } = std::mem::replace(&mut self.group(home).batch, next);
         host.observe("batch_bundles", bundles.len() as u64);
-        let (group, mut within_ms, mut senders) = (&self.groups[&home], Vec::new(), Vec::new());
-        if self.config.network.ledger(home).is_some() {
-            within_ms.extend(send_tags.iter().map(|send_tag| self.cut_within_ms(group, send_tag)));
-        } else {
-            let origins = send_tags.iter().map(|send_tag| send_tag.origin);
-            senders.extend(origins.map(|it| group.watches.pending.holding(it.address, it.connection)));
+        let group = &self.groups[&home];
+        let (mut light, mut others) = (Outgoing::default(), Outgoing::default());
+        let (are_singles, has_queue) = (self.config.network.ledger(home).is_some(), group.intake.has_queue());
+        for (signed, send_tag) in bundles.into_iter().zip(send_tags) {
+            let mut outgoing = &mut others;
+            if are_singles {
+                outgoing.within_ms.push(self.cut_within_ms(group, &send_tag));
+            } else {
+                let sender =
+                    group.watches.pending.holding(send_tag.origin.address, send_tag.origin.connection);
+                // A busy builder makes a call wait unless all its senders are light.
+                if has_queue && sender.is_light() {
+                    outgoing = &mut light;
+                }
+                outgoing.senders.push(sender);
+            }
+            outgoing.bundles.push(signed);
+            outgoing.send_tags.push(send_tag);
         }
-        let save = Save { send_tags, departure: group.intake.depart(weight) };
-        // Every bundle is watched, because its outcome tells on its sender.
-        self.ask(host, home, Request::Save { bundles, watch: true, within_ms, senders }, Purpose::Save(save));
+        for Outgoing { bundles, send_tags, within_ms, senders } in [light, others] {
+            if !bundles.is_empty() {
+                let departure = self.groups[&home].intake.depart(send_tags.iter().map(|it| it.weight).sum());
+                // Every bundle is watched, because its outcome tells on its sender.
+                let request = Request::Save { bundles, watch: true, within_ms, senders };
+                self.ask(host, home, request, Purpose::Save(Save { send_tags, departure }));
+            }
+        }
     }
 
     /// How soon a single's cut must come, after all that it has waited here. In an overload less is left for it,
@@ -290,7 +320,8 @@ impl Gateway {
         response: Option<Response>,
         unsure: bool,
     ) {
-        let mut checked = 0;
+        let (mut checked, pending) = (0, &mut self.group(home).watches.pending);
+        send_tags.iter().for_each(|it| pending.give_back(it.origin.connection, it.weight));
         match response {
             Some(Response::Saved(verdicts)) => {
                 for (send_tag, verdict) in send_tags.into_iter().zip(verdicts) {

@@ -15,7 +15,7 @@ use crate::{CallId, FeedId, Map, Origin, Seed, plans::error_of};
 const MAX_WATCHERS: usize = 1 << 20;
 /// The waits that a connection may hold whatever the others do. Connections are bounded, so these are too.
 pub(crate) const RESERVED_WAITS: usize = 128;
-/// The most weight that was acknowledged and has no outcome yet. An honest group keeps far less pending.
+/// The most weight that was sent and has no outcome yet. An honest group keeps far less pending.
 const MAX_PENDING_WEIGHT: usize = 1 << 21;
 /// What one round may cost the leader: so much for the ids in doubt, and so much more for new ones.
 const DOUBTED_COST: usize = Request::READ_WINDOW;
@@ -80,7 +80,7 @@ pub(crate) struct Question {
 pub(crate) struct Watches {
     by_id: Map<BundleId, Watch>,
     shares: Space<IpAddr>,
-    /// The weight of those that came through this gateway, by sender.
+    /// The weight of those that came through this gateway, by sender. It includes those that are not yet acknowledged.
     pub(crate) pending: Space<IpAddr>,
     /// Those that clients have added.
     unasked: FairQueue<IpAddr, BundleId>,

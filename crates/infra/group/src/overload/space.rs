@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 /// As much room again as the total is kept for this many parties, in equal parts, for when others have taken theirs.
 const RESERVED_PARTIES: usize = 512;
+/// Enough for a shop that sends a thousand bundles a second.
+const LIGHT_SENDER_WEIGHT: u32 = 8192;
 
 /// Whether someone may hold `own` of a `total`, when everyone together holds `all`. Both include what is asked for.
 pub fn leaves_enough(own: usize, all: usize, total: usize) -> bool {
@@ -23,6 +25,11 @@ pub struct Holding {
 }
 
 impl Holding {
+    /// Whether a sender with so much weight under way is served ahead of a backlog.
+    pub fn is_light(self) -> bool {
+        self.flow < LIGHT_SENDER_WEIGHT
+    }
+
     /// What the rule counts against the flow. So a party gets half of a total at most, and one flow a third.
     pub fn counted(self) -> usize {
         self.flow as usize + self.party as usize

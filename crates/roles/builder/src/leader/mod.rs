@@ -106,6 +106,10 @@ impl Leader for BuilderLeader {
         self.slot.admission.take(applicant, line).then_some(()).ok_or(Rule::Delay)
     }
 
+    fn is_ready_for_more(&self) -> bool {
+        self.slot.admission.is_ready()
+    }
+
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
         cx.settings.rulebook.check(cx.network, &bundle.bundle)?;
         let overloaded = Refusal::Overloaded { retry_after_ms: cx.network.slot_ms };

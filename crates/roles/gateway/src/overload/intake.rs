@@ -19,7 +19,7 @@ const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
 const SINGLE_PATIENCE_MS: u64 = 400;
 /// Bundles have no such promise, so a burst of them is queued.
-const BUNDLE_PATIENCE_MS: u64 = 2_000;
+const BUNDLE_PATIENCE_MS: u64 = 3_000;
 /// The most that may wait here, which takes about 70 MB.
 const MAX_QUEUED: usize = 1 << 18;
 /// How often the whole queue is searched for those that have waited too long.

@@ -161,13 +161,14 @@ fn a_builder_group_is_told_how_much_each_sender_has_pending() {
         senders[0]
     };
     let stage = &mut Stage::new();
-    assert_eq!(send(stage, client(1, 1), 0..100), Holding::default());
-    assert_eq!(send(stage, client(2, 1), 100..110), Holding { flow: 0, party: 200 });
-    assert_eq!(send(stage, client(2, 1), 100..101), Holding { flow: 20, party: 220 });
-    assert_eq!(send(stage, client(3, 2), 110..111), Holding::default());
+    assert_eq!(send(stage, client(1, 1), 0..100), Holding { flow: 200, party: 200 });
+    assert_eq!(send(stage, client(2, 1), 100..110), Holding { flow: 20, party: 220 });
+    // A repeat counts only until it is answered.
+    assert_eq!(send(stage, client(2, 1), 100..101), Holding { flow: 22, party: 222 });
+    assert_eq!(send(stage, client(3, 2), 110..111), Holding { flow: 2, party: 2 });
 
     stage.notify(BUILDER, (0..105).map(|salt| (id_of(&purchase(salt)), APPLIED)).collect());
-    assert_eq!(send(stage, client(1, 1), 200..201), Holding { flow: 0, party: 10 });
+    assert_eq!(send(stage, client(1, 1), 200..201), Holding { flow: 2, party: 12 });
 }
 
 #[test]

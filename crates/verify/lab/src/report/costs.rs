@@ -97,7 +97,7 @@ impl IndexMut<Role> for ByRole {
 /// What all the processes of one role counted, from their starts.
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
 pub struct Tallies {
-    /// How often they reached each [`Point`], if they did.
+    /// How often they reached each [`Point`], if they did, and how many transactions each rule for overload refused.
     pub points: BTreeMap<String, u64>,
     /// What they measured, such as the time of each step of a slot.
     #[serde(serialize_with = "summarize")]
@@ -120,6 +120,10 @@ impl Tallies {
     pub(crate) fn add(&mut self, status: &NodeStatus) {
         for (point, count) in status.points.iter().filter(|(_, count)| **count > 0) {
             *self.points.entry(point.clone()).or_default() += count;
+        }
+        let by_rule = status.role.gauges.iter().filter(|(name, _)| name.starts_with("overloaded_by_"));
+        for (name, &count) in by_rule.filter(|(_, count)| **count > 0.0) {
+            *self.points.entry(name.trim_end_matches("_total").into()).or_default() += count as u64;
         }
         for (name, samples) in &status.measures {
             self.measures.entry(name.clone()).or_default().merge(samples);

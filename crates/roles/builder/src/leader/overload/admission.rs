@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, mem};
 use sb_group::{Applicant, Delay, Holding, forecast_ms};
 use sb_protocol::{Load, Name};
 
+use super::pace::Pace;
+
 /// A burst may wait for this many slots, beside the one in which it comes.
 const PATIENCE_SLOTS: u64 = 3;
-/// A connection with less weight than this pending is light.
-const LIGHT_SENDER_WEIGHT: u32 = 8192;
 /// A link has one part in this many more, for light senders.
 const LIGHT_PART: usize = 4;
 /// Less weight than this is never too much for a line, whatever its rate.
@@ -19,7 +19,7 @@ const LEAST_LINE: usize = 4096;
 
 /// Whether a bundle of this `weight` from this `sender` may go past a backlog.
 pub(crate) fn is_light(sender: Option<Holding>, weight: usize) -> bool {
-    sender.is_some_and(|it| it.flow < LIGHT_SENDER_WEIGHT) && !<Load>::is_heavy(weight)
+    sender.is_some_and(Holding::is_light) && !<Load>::is_heavy(weight)
 }
 
 /// Whether a link or a candidate that has this `weight` and this `cap` is full for one more bundle.
@@ -58,6 +58,7 @@ pub(crate) struct Progress {
 #[derive(Default)]
 pub(crate) struct Admission {
     line: Line,
+    pace: Pace,
     ledgers: BTreeMap<Name, LedgerLine>,
     /// Whether any of those is behind, which is rare.
     is_any_behind: bool,
@@ -103,8 +104,9 @@ impl Admission {
         self.is_any_behind = self.ledgers.values().any(LedgerLine::is_behind);
     }
 
-    pub(crate) fn advance(&mut self, time: SlotTime, LineState { in_line, per_slot }: LineState) {
+    pub(crate) fn advance(&mut self, time: SlotTime, state @ LineState { in_line, per_slot }: LineState) {
         self.time = time;
+        self.pace.advance(time, state);
         let delay = &mut self.line.delay;
         delay.advance(time.uptime_ms, delay.is_overloaded() || in_line > per_slot / 2);
         for ledger in self.ledgers.values_mut().filter(|it| self.is_any_behind && it.is_behind()) {
@@ -122,6 +124,11 @@ impl Admission {
     pub(crate) fn waiting_for(&self, ledger: Name) -> usize {
         let ledger = self.is_any_behind.then(|| self.ledgers.get(&ledger)).flatten();
         ledger.filter(|it| it.is_behind()).map_or(0, |it| it.was_left_over.total() + it.line.taken.total())
+    }
+
+    /// Whether it is time to take in more of busy senders' bundles.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.pace.has_room()
     }
 
     /// Takes a bundle unless it would wait too long. That is before it is checked, so that no work is spent on it.
@@ -146,6 +153,7 @@ impl Admission {
             behind.into_iter().for_each(|(&name, it)| it.line.take(bundle.weight_on(name), is_light));
         }
         self.line.take(weight, is_light);
+        self.pace.take(weight);
         true
     }
 }

@@ -9,6 +9,9 @@ use sb_protocol::Name;
 
 const MAX_LINK: usize = Request::MAX_LINK_WEIGHT;
 const MAX_CANDIDATE: usize = MAX_LINK / 2;
+/// A link may always weigh this much while links are in time. Beyond it, only half as much again as the last one did:
+/// a small link that is quick says nothing of a large one, and a burst's first link must not take seconds.
+const UNPROVEN_LINK: usize = MAX_LINK / 2;
 /// Being late with less than this tells of a fault or of distance, not of what fits. Only a miss leads below it.
 const SMALL: usize = 16_384;
 const MIN_CANDIDATE: usize = 1024;
@@ -61,11 +64,7 @@ pub(crate) struct LinkSize {
 
 impl LinkSize {
     pub(crate) fn new() -> Self {
-        Self {
-            link: Limit { weight: MAX_LINK * 3 / 4, most: MAX_LINK },
-            candidates: HashMap::new(),
-            read_ms: 0,
-        }
+        Self { link: Limit { weight: UNPROVEN_LINK, most: MAX_LINK }, candidates: HashMap::new(), read_ms: 0 }
     }
 
     /// The most that the bundles of the next link may weigh.
@@ -80,6 +79,7 @@ impl LinkSize {
 
     /// A link of this `weight` has kept the builder and most of its ledgers busy for `percent` of a slot.
     pub(crate) fn link_worked(&mut self, weight: usize, percent: u64) {
+        self.link.most = (weight * 3 / 2).clamp(UNPROVEN_LINK, MAX_LINK);
         self.link.worked(weight, percent);
     }
 
@@ -139,7 +139,7 @@ mod tests {
         }
         assert!(percents[4..].iter().all(|percent| (70..=90).contains(percent)), "{percents:?}");
         (0..3).for_each(|_| size.link_worked(2_000, percent_for(2_000)));
-        assert_eq!(size.per_slot(), MAX_LINK);
+        assert_eq!(size.per_slot(), UNPROVEN_LINK);
     }
 
     #[test]
