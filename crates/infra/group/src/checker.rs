@@ -26,7 +26,7 @@ const FEW_BUNDLES: usize = 4 * JOB_BUNDLES;
 const HEDGE_AFTER_MS: u64 = 60;
 
 /// A job's number says which queue it is of, so that a follower keeps the two apart as well.
-const FIRST_SINGLES_JOB: u64 = 1 << 63;
+const FIRST_URGENT_JOB: u64 = 1 << 63;
 
 /// What checking came to, for each bundle of a batch in order.
 pub type Verdicts = Vec<Result<Arc<CheckedBundle>, Refusal>>;
@@ -74,9 +74,9 @@ pub(crate) enum Purpose {
 
 impl Purpose {
     pub(crate) fn of(job: u64, group: Name, network: &Network) -> Self {
-        match (is_of_singles(job), network.ledger(group)) {
-            (true, _) => Self::Singles,
-            (false, None) => Self::Bundles,
+        match (is_urgent(job), network.ledger(group)) {
+            (_, None) => Self::Bundles,
+            (true, Some(_)) => Self::Singles,
             (false, Some(_)) => Self::Parts,
         }
     }
@@ -97,7 +97,7 @@ impl CheckJob {
             let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
             Box::new(CheckedHere { job, verdicts, asked_by }) as _
         };
-        host.spawn(if purpose == Purpose::Singles { Lane::Singles } else { Lane::Compute }, Box::new(work));
+        host.spawn(if is_urgent(job) { Lane::Singles } else { Lane::Compute }, Box::new(work));
     }
 }
 
@@ -119,9 +119,10 @@ struct Shared {
     bundles: Arc<[SignedBundle]>,
 }
 
-/// A leader's two queues of checks. Singles have their own, so that nothing else delays them or gets them refused.
+/// A leader's two queues of checks. One is for what no backlog may delay: a ledger's singles, and the bundles of a
+/// builder group's light senders.
 pub(crate) struct Checkers<T> {
-    singles: Checker<T>,
+    urgent: Checker<T>,
     pub(crate) bundles: Checker<T>,
 }
 
@@ -130,26 +131,26 @@ impl<T> Checkers<T> {
         // Numbers start at random, so that no job of an earlier lead fits.
         let first_job = host.random() >> 2;
         Self {
-            singles: Checker::new(group, first_job + FIRST_SINGLES_JOB),
+            urgent: Checker::new(group, first_job + FIRST_URGENT_JOB),
             bundles: Checker::new(group, first_job),
         }
     }
 
     pub(crate) fn are_busy(&self) -> bool {
-        !(self.singles.batches.is_empty() && self.bundles.batches.is_empty())
+        !(self.urgent.batches.is_empty() && self.bundles.batches.is_empty())
     }
 
-    pub(crate) fn of(&mut self, are_singles: bool) -> &mut Checker<T> {
-        if are_singles { &mut self.singles } else { &mut self.bundles }
+    pub(crate) fn of(&mut self, is_urgent: bool) -> &mut Checker<T> {
+        if is_urgent { &mut self.urgent } else { &mut self.bundles }
     }
 
     pub(crate) fn of_job(&mut self, job: u64) -> &mut Checker<T> {
-        self.of(is_of_singles(job))
+        self.of(is_urgent(job))
     }
 }
 
-fn is_of_singles(job: u64) -> bool {
-    job >= FIRST_SINGLES_JOB
+fn is_urgent(job: u64) -> bool {
+    job >= FIRST_URGENT_JOB
 }
 
 /// Checks batches of bundles, each with a tag of type `T`.

@@ -268,7 +268,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].
     pub fn check(&mut self, call: Call, bundles: Vec<SignedBundle>) {
-        self.check_for(Checking::ForRole(call), bundles);
+        self.check_for(Checking::ForRole(call), bundles, false);
     }
 
     /// The weight that [`Context::check`] is still checking for the calls of `group`.
@@ -279,15 +279,9 @@ impl<L: Leader> Context<'_, L> {
             .backlog_of(|purpose| matches!(purpose, Checking::ForRole(call) if call.from.group == group))
     }
 
-    pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
-        let are_singles = self.saves_singles() && matches!(purpose, Checking::ToSave(_));
+    pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>, is_urgent: bool) {
         let followers = || followers(self.group, self.replica);
-        self.resources.checkers.of(are_singles).submit(
-            self.host,
-            self.network,
-            followers,
-            (purpose, bundles),
-        );
+        self.resources.checkers.of(is_urgent).submit(self.host, self.network, followers, (purpose, bundles));
     }
 
     /// Whether this group is a ledger.
@@ -298,8 +292,8 @@ impl<L: Leader> Context<'_, L> {
     /// Returns when to be called again.
     pub(crate) fn advance_checks(&mut self) -> u64 {
         let followers = || followers(self.group, self.replica);
-        let [singles_ms, bundles_ms] = [true, false].map(|are_singles| {
-            self.resources.checkers.of(are_singles).advance(self.host, self.network, followers)
+        let [singles_ms, bundles_ms] = [true, false].map(|is_urgent| {
+            self.resources.checkers.of(is_urgent).advance(self.host, self.network, followers)
         });
         singles_ms.min(bundles_ms)
     }

@@ -71,6 +71,13 @@ struct Save {
     senders: Vec<Holding>,
 }
 
+impl Save {
+    /// Whether it has no busy sender's bundle, as far as its gateway says.
+    fn is_light(&self) -> bool {
+        self.senders.iter().all(|sender| sender.is_light())
+    }
+}
+
 /// A command whose callers wait for it to be applied.
 enum Awaited {
     Save(Vec<Saving>),
@@ -189,8 +196,7 @@ impl<L: Leader> Leadership<L> {
     fn save(&mut self, cx: &mut Context<L>, save: Save) {
         let gateway = save.call.from.number;
         let is_early = !self.held.is_empty() || !self.role.is_ready_for_more();
-        let is_light = || save.senders.iter().all(|sender| sender.is_light());
-        if !is_early || is_light() || !self.held_space.has_room(gateway, gateway.into(), 1) {
+        if !is_early || save.is_light() || !self.held_space.has_room(gateway, gateway.into(), 1) {
             return self.take_in(cx, save);
         }
         let weight = save.bundles.iter().map(|signed| signed.bundle.weight()).sum();
@@ -212,6 +218,7 @@ impl<L: Leader> Leadership<L> {
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
     fn take_in(&mut self, cx: &mut Context<L>, save: Save) {
+        let is_urgent = cx.saves_singles() || save.is_light();
         let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
         let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), next_cut_ms(cx), call.from.number);
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
@@ -250,7 +257,7 @@ impl<L: Leader> Leadership<L> {
             return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
         }
         self.saving.take(gateway, gateway.into(), taken);
-        cx.check_for(Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken }), bundles);
+        cx.check_for(Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken }), bundles, is_urgent);
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {

@@ -37,7 +37,7 @@ pub enum Lane {
     Read,
     /// Signature checks: in any order, on many cores, at low priority.
     Compute,
-    /// The same for singles alone, so that no backlog of bundles is ahead of them.
+    /// The same for singles, or for light senders' bundles, so that no backlog is ahead of them.
     Singles,
 }
 

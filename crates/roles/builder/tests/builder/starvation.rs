@@ -86,7 +86,9 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
     let short_line = rivals(&mut stage, 100, 8);
     for wave in 0..3 {
         (0..10).for_each(|sender| drop(rivals(&mut stage, 10 * wave + sender, 4_500)));
+        stage.sender = Some(Holding::default());
         let id = stage.save([a, c]).unwrap();
+        stage.sender = None;
         assert!(stage.waits_ms(id) < 1200);
         stage.wait_until(500);
     }
