@@ -345,9 +345,7 @@ fn a_bundle_that_landed_under_a_lost_leader_is_not_called_never_saved() {
 
 #[test]
 fn a_lost_link_in_a_new_ledgers_first_block_is_finished() {
-    // A first block has a link only if the ledger's first leader comes just as a slot begins.
-    let lost = (0..1000).rev().step_by(10).find_map(|age_ms| lose_a_first_link(None, age_ms));
-    let (mut story, survivor, id) = lost.expect("no first block has a link");
+    let (mut story, survivor, id) = lose_a_first_link(None);
     override_on(&mut story, survivor);
     assert_eq!(ending(&mut story, id, [FEES, TICKETS]), ([true; 2], true));
 }

@@ -435,9 +435,7 @@ fn a_bundle_has_a_receipt_though_one_ledger_settles_it_later_than_the_retention(
 /// The certificate outlasts the blocks, since its bundle lives for long.
 #[test]
 fn a_certificate_of_the_first_block_does_not_hide_that_a_ledger_has_pruned_a_bundle() {
-    let lose = |age_ms| lose_a_first_link(Some(8), age_ms);
-    let (mut story, survivor, _) =
-        (0..1000).rev().step_by(10).find_map(lose).expect("no first block has a link");
+    let (mut story, survivor, _) = lose_a_first_link(Some(8));
     story.lose(move |_, from, to, _| [from, to].contains(&survivor));
     let bob = Story::user(2);
     let purchase = story.sign(&bob, 5, buy_seats(bob.address(), FEES, 2, 1));

@@ -85,7 +85,15 @@ pub(crate) fn send_a_chain(story: &mut Story, cut_off: Vec<NodeId>) -> Vec<Bundl
 
 /// A new ledger starts at `age_ms` into a slot, and applies a purchase that neither the survivor nor the tickets
 /// ledger hears the end of. `None` unless that is in its first block.
-pub(crate) fn lose_a_first_link(retention_s: Option<u32>, age_ms: u64) -> Option<(Story, NodeId, BundleId)> {
+pub(crate) fn lose_a_first_link(retention_s: Option<u32>) -> (Story, NodeId, BundleId) {
+    // A first block has a link only if the ledger's first leader comes within a few milliseconds of a slot's start.
+    let mut ages_ms = (0..10).flat_map(|less_ms| (0..1000 - less_ms).rev().step_by(10));
+    ages_ms
+        .find_map(|age_ms| try_to_lose_a_first_link(retention_s, age_ms))
+        .expect("no first block has a link")
+}
+
+fn try_to_lose_a_first_link(retention_s: Option<u32>, age_ms: u64) -> Option<(Story, NodeId, BundleId)> {
     let (mut story, survivor) = start(Network { retention_s, ..Story::network(&CASH_AND_TICKETS) });
     story.lose(move |_, from, to, message| {
         [from, to].contains(&survivor) || to.group == TICKETS && is_certificate(message)
