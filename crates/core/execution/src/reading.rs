@@ -6,7 +6,7 @@
 use std::iter;
 
 use bytes::Bytes;
-use sb_protocol::{Bundle, Name, wire};
+use sb_protocol::{Bundle, Failure, Name, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{Footprint, Key, Rules, View};
@@ -28,11 +28,12 @@ impl Reading {
         Self { checksums: checksums(keys, &views), views }
     }
 
-    /// Whether a ledger has shown just this of the keys that the part of `bundle` on `ledger` touches.
-    pub fn is_of_part(&self, rules: &dyn Rules, bundle: &Bundle, ledger: Name) -> bool {
+    /// As [`crate::failure_on`], if a ledger has shown just this of the keys that the part of `bundle` on `ledger` touches.
+    pub fn failure(self, rules: &dyn Rules, bundle: &Bundle, ledger: Name) -> Option<Failure> {
         let mut footprint = Footprint::default();
-        footprint.add(rules, bundle, ledger);
-        checksums(footprint.keys(), &self.views) == self.checksums
+        let keys = footprint.add(rules, bundle, ledger);
+        (checksums(footprint.keys(), &self.views) == self.checksums).then_some(())?;
+        footprint.fill(self.views)?.failure(rules, bundle, ledger, keys)
     }
 
     /// The values at these `places` alone.

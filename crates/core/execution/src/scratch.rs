@@ -93,11 +93,7 @@ impl Footprint {
 pub fn failure_on(rules: &dyn Rules, bundle: &Bundle, ledger: Name, views: Vec<View>) -> Option<Failure> {
     let mut footprint = Footprint::default();
     let keys = footprint.add(rules, bundle, ledger);
-    match footprint.fill(views)?.run(rules, bundle, ledger, keys) {
-        Verdict::Yes(_) => None,
-        Verdict::No(failure) => Some(failure),
-        Verdict::Depends(step) => Some(Failure::at(step, ledger, Reason::Held)),
-    }
+    footprint.fill(views)?.failure(rules, bundle, ledger, keys)
 }
 
 /// A [`Footprint`]'s keys, as their ledger reported them. It can grow: a part may be run once its keys are read.
@@ -148,6 +144,20 @@ impl Scratch {
     /// Runs a part, changing nothing. `part` is what [`Footprint::add`] gave for these arguments.
     pub fn run(&self, rules: &dyn Rules, bundle: &Bundle, ledger: Name, part: PartKeys) -> Verdict {
         run_with(rules, bundle, ledger, &PartState { scratch: self, part }, self.footprint.keys_in_turn(part))
+    }
+
+    pub(crate) fn failure(
+        &self,
+        rules: &dyn Rules,
+        bundle: &Bundle,
+        ledger: Name,
+        part: PartKeys,
+    ) -> Option<Failure> {
+        match self.run(rules, bundle, ledger, part) {
+            Verdict::Yes(_) => None,
+            Verdict::No(failure) => Some(failure),
+            Verdict::Depends(step) => Some(Failure::at(step, ledger, Reason::Held)),
+        }
     }
 
     /// Whether anything could be borrowed on any of the part's keys.

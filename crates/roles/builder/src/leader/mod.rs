@@ -191,8 +191,8 @@ impl Leader for BuilderLeader {
         if cx.core().is_linked(id) {
             return WaitingFor::Votes;
         }
-        let ledgers = cx.core().pending(id).map(|pending| pending.bundle.ledgers()).unwrap_or_default();
-        match ledgers.into_iter().find(|&ledger| self.ledgers.leader(cx.host, ledger).is_none()) {
+        let ledgers = cx.core().pending(id).map(CheckedBundle::ledgers).unwrap_or_default();
+        match ledgers.iter().copied().find(|&ledger| self.ledgers.leader(cx.host, ledger).is_none()) {
             Some(ledger) => WaitingFor::Ledger(ledger),
             None if self.slot.held.contains(id) => WaitingFor::Hold,
             None => WaitingFor::Slot,

@@ -157,10 +157,10 @@ impl Staging {
 
     /// Starts on bundles that are being saved, without waiting for the log.
     pub(crate) fn add(&mut self, cx: &Context, bundles: &[Admitted]) {
-        let now_ms = cx.host.uptime_ms();
+        let (now_ms, time_ms) = (cx.host.uptime_ms(), cx.time_ms());
         for Admitted { bundle, sender } in bundles {
             if !self.tracked.contains_key(&bundle.id)
-                && !bundle.id.is_expired_at(cx.time_ms())
+                && !bundle.id.is_expired_at(time_ms)
                 && cx.statuses().in_memory(&bundle.id) == Some(Status::Unknown)
             {
                 self.track(cx.network, bundle, now_ms, Way::Send, *sender);

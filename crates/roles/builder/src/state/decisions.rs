@@ -107,11 +107,11 @@ impl BuilderState {
         if fate == Fate::Committed && self.take(&id).is_some() {
             return change.finish(id, Status::Applied { at: number });
         }
-        let Some(turn) = self.turns.get(&id) else {
+        let Some(turn) = self.turn(&id) else {
             return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
         };
         // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
-        let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
+        let pending = self.head.line.get_mut(&turn).expect("a turn is in the line");
         pending.void_lenders = pending.void_lenders.saturating_add((fate == Fate::LenderVoid).into());
         let is_missed = fate.is_missed();
         // Another group's parts may have been in its way, so it keeps the turn until its group has been first in a block.

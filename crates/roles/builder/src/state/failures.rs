@@ -4,12 +4,15 @@
 //! That is for the built-in kinds. If a team's own rules were replayed here, it could stop the group for all ledgers by
 //! changing one. So for those, the leader has the team's own ledger run the part again, and its word is then taken.
 
-use sb_execution::{Reading, failure_on};
+use sb_execution::{Reading, Rules};
 use sb_group::{Change, RoleState};
-use sb_protocol::{BundleId, Failure, Name, Network, Reason, action::kind};
+use sb_protocol::{Bundle, BundleId, Failure, Name, Network, Reason, action::kind};
 use serde::{Deserialize, Serialize};
 
 use super::BuilderState;
+
+/// Runs the part of a bundle on a ledger, on what that has shown.
+type Replayer = fn(Reading, &dyn Rules, &Bundle, Name) -> Option<Failure>;
 
 /// A part that did not run to its end.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -30,30 +33,25 @@ pub(crate) fn is_replayed(network: &Network, ledger: Name) -> bool {
 impl BuilderState {
     /// Fails its bundle, unless the leader has garbled what the ledger showed.
     pub(super) fn fail_if_intact(&mut self, change: &mut Change, part: FailedPart) {
-        let (network, FailedPart { id, ledger, reading, .. }) = (change.network(), &part);
-        let known = self.pending(id).zip(self.setup.rulebook.of(network, *ledger));
-        if !is_replayed(network, *ledger)
-            || known.is_some_and(|(it, rules)| reading.is_of_part(&**rules, &it.bundle, *ledger))
-        {
-            self.fail(change, part);
-        }
+        self.fail(change, part, Reading::failure);
     }
 
-    pub(super) fn fail(&mut self, change: &mut Change, part: FailedPart) {
+    /// Fails its bundle as `replay` says that the part fails.
+    pub(super) fn fail(&mut self, change: &mut Change, part: FailedPart, replay: Replayer) {
         let id = part.id;
-        if let Some(failure) = self.failure_of(change, part) {
+        if let Some(failure) = self.failure_of(change, part, replay) {
             self.try_to_fail(change, &id, failure);
         }
     }
 
-    fn failure_of(&self, change: &Change, part: FailedPart) -> Option<Failure> {
+    fn failure_of(&self, change: &Change, part: FailedPart, replay: Replayer) -> Option<Failure> {
         let FailedPart { id, ledger, reading, failure } = part;
         if !is_replayed(change.network(), ledger) {
             return Some(failure);
         }
         let (bundle, rules) =
             (&self.pending(&id)?.bundle, &**self.setup.rulebook.of(change.network(), ledger)?);
-        failure_on(rules, bundle, ledger, reading.views)
+        replay(reading, rules, bundle, ledger)
             .filter(|it| it.reason != Reason::Held || failure.reason == Reason::Held)
     }
 }

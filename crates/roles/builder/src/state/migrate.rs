@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use sb_execution::Reading;
+use sb_execution::{Reading, failure_on};
 use sb_group::{Change, Command, Format8, Unfinished};
 use sb_protocol::{
     BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Reason, Status, wire,
@@ -360,7 +360,11 @@ impl BuilderState {
             BuilderCommand::Fail8(parts) => {
                 for (id, ledger, views, failure) in parts {
                     let reading = Reading { views, checksums: Default::default() };
-                    self.fail(change, FailedPart { id, ledger, reading, failure });
+                    self.fail(
+                        change,
+                        FailedPart { id, ledger, reading, failure },
+                        |it, rules, bundle, ledger| failure_on(rules, bundle, ledger, it.views),
+                    );
                 }
             }
             BuilderCommand::Release8(ledgers) => self.with_replay(|it, state| it.release(state, ledgers)),

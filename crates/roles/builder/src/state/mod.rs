@@ -78,6 +78,11 @@ struct Pending {
     place: u32,
 }
 
+struct Indexed {
+    turn: u64,
+    bundle: Arc<CheckedBundle>,
+}
+
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
@@ -101,7 +106,8 @@ struct Head {
 pub struct BuilderState {
     pub(crate) setup: BuilderSetup,
     head: Head,
-    turns: HashMap<BundleId, u64>,
+    /// Each pending bundle, with its turn. Most look-ups want only the bundle, and so need not search the line.
+    index: HashMap<BundleId, Indexed>,
     /// The weight of the pending bundles, and of those of them that are undecided in a link.
     weight: usize,
     linked_weight: usize,
@@ -120,11 +126,12 @@ impl RoleState for BuilderState {
         let mut head: Head = head.map_or_else(Head::default, |head| {
             wire::decode_tagged(head, migrate::head).expect("a checked head")
         });
-        let turns: HashMap<_, _> =
-            head.line.iter().map(|(&turn, pending)| (pending.bundle.id, turn)).collect();
+        let indexed =
+            |(&turn, it): (&u64, &Pending)| (it.bundle.id, Indexed { turn, bundle: it.bundle.clone() });
+        let index: HashMap<_, _> = head.line.iter().map(indexed).collect();
         for link in head.open.values() {
             for place in 0..link.size() as u32 {
-                let pending = turns.get(&link.id(place)).and_then(|turn| head.line.get_mut(turn));
+                let pending = index.get(&link.id(place)).and_then(|it| head.line.get_mut(&it.turn));
                 pending.into_iter().for_each(|it| it.place = place);
             }
         }
@@ -134,7 +141,7 @@ impl RoleState for BuilderState {
         Ok(Self {
             setup: setup.clone(),
             head,
-            turns,
+            index,
             weight,
             linked_weight,
             last_decided: None,
@@ -153,7 +160,7 @@ impl RoleState for BuilderState {
 
     fn told(&self, id: &BundleId) -> Option<Status> {
         let link = self.head.unbooked.keys().next_back().map(|number| &self.head.open[number])?;
-        let place = self.head.line[self.turns.get(id)?].place;
+        let place = self.head.line[&self.turn(id)?].place;
         let is_told = link.has_committed(place, id) && !Bug::PendingAfterTold.is_planted();
         is_told.then_some(Status::Applied { at: link.number })
     }
@@ -250,13 +257,14 @@ impl RoleState for BuilderState {
 impl BuilderState {
     fn push(&mut self, pending: Pending) {
         self.weight += pending.weight();
-        self.turns.insert(pending.bundle.id, self.head.next_turn);
+        self.index
+            .insert(pending.bundle.id, Indexed { turn: self.head.next_turn, bundle: pending.bundle.clone() });
         self.head.line.insert(self.head.next_turn, pending);
         self.head.next_turn += 1;
     }
 
     fn take(&mut self, id: &BundleId) -> Option<Pending> {
-        let pending = self.head.line.remove(&self.turns.remove(id)?)?;
+        let pending = self.head.line.remove(&self.index.remove(id)?.turn)?;
         self.weight -= pending.weight();
         self.linked_weight -= pending.linked_weight();
         Some(pending)
@@ -324,12 +332,12 @@ impl BuilderState {
 
     /// How many bundles are pending.
     pub fn len(&self) -> usize {
-        self.turns.len()
+        self.index.len()
     }
 
     /// Whether none is.
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.index.is_empty()
     }
 
     /// Their weight.
@@ -350,22 +358,22 @@ impl BuilderState {
 
     /// The pending bundle `id`.
     pub(crate) fn bundle(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
-        Some(&self.head.line[self.turns.get(id)?].bundle)
+        Some(&self.index.get(id)?.bundle)
     }
 
     /// The place in line of the pending bundle `id`.
     pub fn turn(&self, id: &BundleId) -> Option<u64> {
-        self.turns.get(id).copied()
+        self.index.get(id).map(|it| it.turn)
     }
 
     /// Whether the bundle `id` is undecided in a link.
     pub fn is_linked(&self, id: &BundleId) -> bool {
-        self.turns.get(id).is_some_and(|turn| self.head.line[turn].linked)
+        self.linked_weight > 0 && self.turn(id).is_some_and(|turn| self.head.line[&turn].linked)
     }
 
     /// Whether the bundle `id` may be linked after others.
     pub(crate) fn may_chain(&self, id: &BundleId) -> bool {
-        self.turns.get(id).is_some_and(|turn| self.head.line[turn].void_lenders < MAX_VOID_LENDERS)
+        self.turn(id).is_some_and(|turn| self.head.line[&turn].void_lenders < MAX_VOID_LENDERS)
     }
 
     /// Rule 4: a link is opened only when the last one is wholly decided.

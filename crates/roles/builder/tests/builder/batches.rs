@@ -203,3 +203,35 @@ fn the_close_follows_the_load_up_and_comes_back_slowly() {
     let light = [100; 16].map(&mut close_with);
     assert!(light[1] > 90 && light[15] < 30, "{light:?}");
 }
+
+#[test]
+fn a_large_bulk_is_read_once_and_offered_in_several_batches() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(b).cut_ms = 20;
+    stage.save_many([a, b], 26_000);
+    stage.wait_until(990);
+    stage.ledger(a).asked.clear();
+    stage.wait_until(200);
+    assert_eq!(stage.pending(), 0);
+    let asked = &stage.ledger(a).asked;
+    assert_eq!(asked.iter().filter(|(_, it)| matches!(it, Request::Read { .. })).count(), 1);
+    let sizes = asked
+        .iter()
+        .filter_map(|(_, it)| if let Request::Offer { parts, .. } = it { Some(parts.len()) } else { None });
+    assert_eq!(sizes.clone().next(), Some(6500));
+    assert_eq!(sizes.sum::<usize>(), 26_000);
+}
+
+/// The builder stalls until there is time for only one batch.
+#[test]
+fn a_bulk_that_is_too_large_for_its_slot_loses_only_its_end() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    (stage.ledger(a).cut_ms, stage.ledger(b).cut_ms) = (200, 200);
+    let ids = Vec::from_iter(stage.save_many([a, b], 26_000).into_iter().map(Result::unwrap));
+    stage.wait_until(0);
+    stage.wait_until(150);
+    stage.wait_busily_ms(450, 450);
+    stage.wait_until(900);
+    assert_eq!(certified(&mut stage, a), committed(&ids[..6500]));
+    assert!(stage.waits_ms(ids[25_999]) < 700);
+}

@@ -5,7 +5,7 @@ mod readers;
 mod slot;
 mod staging;
 
-use sb_execution::{Reading, Rulebook, failure_on};
+use sb_execution::{Reading, Rulebook};
 use sb_group::{
     Admitted, Applicant, Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Rule, Trouble, Verdicts,
 };
@@ -195,9 +195,7 @@ fn rerun(cx: &mut Context, call: Call, parts: Vec<(Bundle, Reading)>) {
     let failure = |(bundle, reading): (Bundle, Reading)| {
         bundle.check_form(network).and_then(|()| rulebook.check_part(network, &bundle, cx.group)).ok()?;
         let rules = &**rulebook.of(network, cx.group)?;
-        reading
-            .is_of_part(rules, &bundle, cx.group)
-            .then(|| failure_on(rules, &bundle, cx.group, reading.views))?
+        reading.failure(rules, &bundle, cx.group)
     };
     let failures = parts.into_iter().map(failure).collect();
     cx.answer(call, Response::Reran(failures));

@@ -145,6 +145,11 @@ impl Draft {
         true
     }
 
+    /// Whether it has left bundles out for a ledger's cap that has since been raised.
+    pub(crate) fn was_held_back(&self, size: &LinkSize) -> bool {
+        self.lanes.iter().any(|it| it.left_over.total() > 0 && it.cap < size.per_slot_on(it.copy.ledger))
+    }
+
     /// The first turn that it has not looked at.
     pub(crate) fn next_turn(&self) -> u64 {
         self.next_turn

@@ -17,7 +17,7 @@ use super::{
     offers::Offers,
     recheck::Moment,
     schedule::{Next, Progress, Schedule},
-    simulation::{Linked, Permits, Simulation},
+    simulation::{Linked, Permits, Portion, Simulation},
     voting::{Origin, Voting},
 };
 use crate::{
@@ -38,7 +38,7 @@ pub(super) struct Growing {
     idle_since_ms: Option<u64>,
 }
 
-/// A batch whose reads are out.
+/// A round whose reads are out.
 pub(super) struct Reads {
     /// It has the draft's bundles up to this place.
     end: usize,
@@ -56,7 +56,18 @@ enum Kind {
 /// A batch that is on its way through the log.
 pub(super) struct Logged {
     chained: usize,
-    pub(super) is_last: bool,
+    pub(super) then: Then,
+}
+
+/// What follows a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Then {
+    /// The next batch of its round, which may be the link's last round.
+    MoreOfRound {
+        is_last: bool,
+    },
+    NextRound,
+    Close,
 }
 
 impl Growing {
@@ -119,7 +130,7 @@ impl Permits for Leave<'_, '_> {
 }
 
 impl Slot {
-    /// Begins the first batch. The ledgers that can have no part in the link are told not to wait.
+    /// Begins the first round. The ledgers that can have no part in the link are told not to wait.
     pub(super) fn begin(&mut self, world: &mut World, mut draft: Draft) -> Phase {
         draft.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
         let (World { cx, ledgers, .. }, weight) = (&*world, draft.weight + self.held.weight());
@@ -171,7 +182,9 @@ impl Slot {
             Phase::Reading(growing, Reads { awaited, kind, .. }) => {
                 (growing, awaited.remove(&ledger) && matches!(kind, Kind::First { .. }))
             }
-            Phase::Logging(growing, _) | Phase::Gathering(growing) => (growing, false),
+            Phase::Logging(growing, _) | Phase::Simulating { growing, .. } | Phase::Gathering(growing) => {
+                (growing, false)
+            }
             Phase::Idle | Phase::Voting(_) => return,
         };
         let Origin { draft, late_readers, .. } = &mut growing.origin;
@@ -199,8 +212,20 @@ impl Slot {
         };
         match until_ms.filter(|&until_ms| world.cx.host.uptime_ms() < until_ms) {
             Some(until_ms) => (Phase::Reading(growing, reads), until_ms),
-            None => self.simulate(world, growing, reads),
+            None => {
+                if matches!(reads.kind, Kind::First { .. }) {
+                    self.end_first_reads(world.cx, &mut growing, &reads.awaited);
+                }
+                let leave = self.leave(world, growing.schedule.slot);
+                growing.simulation.begin_round(&growing.origin.draft, reads.end, &leave);
+                self.simulate(world, growing, matches!(reads.kind, Kind::Later { is_last: true, .. }))
+            }
         }
+    }
+
+    fn leave<'a, 'b>(&'a self, World { cx, staging, .. }: &'a World<'_, 'b>, slot: u64) -> Leave<'a, 'b> {
+        let (start_ms, now_ms) = (cx.start_ms(slot), cx.host.uptime_ms());
+        Leave { cx, staging, liveness: &self.liveness, start_ms, now_ms }
     }
 
     /// The uptime until which the first batch goes on waiting, if it lacks anything.
@@ -224,19 +249,43 @@ impl Slot {
         Some(cx.uptime_at(*slot, timing.reads_end_ms(cx.since_ms(*slot) >= timing.read_ms && has_hope())))
     }
 
-    /// Simulates a batch whose reads are over, and logs what it links.
-    fn simulate(&mut self, world: &mut World, mut growing: Box<Growing>, reads: Reads) -> Step {
+    /// Notes which ledgers were too `late` for the bulk.
+    fn end_first_reads(&mut self, cx: &mut Context, growing: &mut Growing, late: &BTreeSet<Name>) {
+        let (draft, read_ms) = (&mut growing.origin.draft, cx.since_ms(growing.schedule.slot));
+        for &ledger in late {
+            let load = draft.lane(ledger).expect("it was asked").load;
+            self.size.ledger_missed(ledger, load.total());
+            self.liveness.left_out(ledger);
+            self.admission.left_over(ledger, load);
+        }
+        self.size.note_reads(read_ms);
+        if !draft.bundles.is_empty() {
+            cx.host.observe("read_ms", read_ms);
+        }
+    }
+
+    /// Simulates the next batch of a round whose reads are over, and logs what it links.
+    pub(super) fn simulate(
+        &mut self,
+        world: &mut World,
+        mut growing: Box<Growing>,
+        is_last_round: bool,
+    ) -> Step {
+        growing.send_offers(world);
         let Growing { schedule, origin: Origin { draft, progress, .. }, simulation, offers, .. } =
             &mut *growing;
-        let (cx, slot) = (&*world.cx, schedule.slot);
-        let (read_ms, start_ms, now_ms) = (cx.since_ms(slot), cx.start_ms(slot), cx.host.uptime_ms());
-        let leave = Leave { cx, staging: world.staging, liveness: &self.liveness, start_ms, now_ms };
-        let Linked { plain, chained } = simulation.run_batch(draft, reads.end, &leave);
-        let is_last = matches!(reads.kind, Kind::Later { is_last: true, .. })
-            || draft.weight >= self.size.per_slot() && simulation.tried() == draft.bundles.len()
-            || matches!(schedule.next(progress.closed_ms, cx.since_ms(slot), true), Next::Close);
+        let slot = schedule.slot;
+        let portion = schedule.portion(world.cx.since_ms(slot));
+        let Linked { plain, chained } = simulation.run_batch(draft, portion, &self.leave(world, slot));
+        let is_full = draft.weight >= self.size.per_slot() && simulation.has_tried_all(draft);
+        let is_late = matches!(schedule.next(progress.closed_ms, world.cx.since_ms(slot), true), Next::Close);
+        let then = match simulation.is_in_round() {
+            true => Then::MoreOfRound { is_last: is_last_round },
+            false if is_last_round || is_full || is_late || portion == Portion::Last => Then::Close,
+            false => Then::NextRound,
+        };
 
-        let logged = (plain.len() + chained.len() > 0).then_some(Logged { chained: chained.len(), is_last });
+        let logged = (plain.len() + chained.len() > 0).then_some(Logged { chained: chained.len(), then });
         if logged.is_some() {
             chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
             let used = draft.lanes.iter().filter(|lane| lane.is_used).map(|lane| &lane.copy);
@@ -247,42 +296,38 @@ impl Slot {
                 None => BuilderCommand::Open(batch),
             });
         }
-        if matches!(reads.kind, Kind::First { .. }) {
-            self.end_first_batch(world, &mut growing, &reads.awaited, read_ms);
+        if simulation.is_bulk() && !simulation.is_in_round() {
+            self.end_bulk(world, &mut growing);
+        } else if !simulation.is_bulk() {
+            for (ledger, ids) in simulation.take_seatless(draft) {
+                self.judge(world, ledger, ids, Moment::Seats);
+            }
         }
-        if is_last {
+        if then == Then::Close {
             self.end_batches(world, &mut growing);
         }
         match logged {
             Some(logged) => (Phase::Logging(growing, logged), u64::MAX),
-            None if is_last => self.close(world, growing),
-            None => (Phase::Gathering(growing), 0),
+            None => self.go_on(world, growing, then),
         }
     }
 
-    /// Notes which ledgers were too `late` for the first batch, and fails its bundles that surely fail.
-    fn end_first_batch(
-        &mut self,
-        world: &mut World,
-        growing: &mut Growing,
-        late: &BTreeSet<Name>,
-        read_ms: u64,
-    ) {
-        let Growing { schedule, origin, simulation, .. } = growing;
-        let draft = &mut origin.draft;
-        for &ledger in late {
-            let load = draft.lane(ledger).expect("it was asked").load;
-            self.size.ledger_missed(ledger, load.total());
-            self.liveness.left_out(ledger);
-            self.admission.left_over(ledger, load);
+    /// After a batch that is in the log, or has linked nothing.
+    fn go_on(&mut self, world: &mut World, growing: Box<Growing>, then: Then) -> Step {
+        match then {
+            Then::MoreOfRound { is_last } => (Phase::Simulating { growing, is_last_round: is_last }, 0),
+            Then::NextRound => (Phase::Gathering(growing), 0),
+            Then::Close => self.close(world, growing),
         }
-        self.size.note_reads(read_ms);
+    }
+
+    /// Fails the bundles of the bulk that surely fail.
+    fn end_bulk(&mut self, world: &mut World, Growing { schedule, origin, simulation, .. }: &mut Growing) {
+        let draft = &mut origin.draft;
         if !draft.bundles.is_empty() {
             let simulated_ms = world.cx.since_ms(schedule.slot);
-            world.cx.host.observe("read_ms", read_ms);
             world.cx.host.observe("simulated_ms", simulated_ms);
         }
-
         let mut awaited_credits = mem::take(&mut draft.awaited);
         let short = simulation.short(draft);
         if !short.is_empty() && draft.lanes.iter().any(|lane| lane.copy.has_parts() && !lane.copy.is_live()) {
@@ -320,7 +365,7 @@ impl Slot {
 
     /// The batch that was on its way through the log has been applied.
     pub(crate) fn batched(&mut self, world: &mut World) {
-        let Phase::Logging(mut growing, Logged { chained, is_last }) = mem::take(&mut self.phase) else {
+        let Phase::Logging(mut growing, Logged { chained, then }) = mem::take(&mut self.phase) else {
             unreachable!("a leader applies only its own batches, one at a time");
         };
         let (cx, slot) = (&mut *world.cx, growing.schedule.slot);
@@ -330,6 +375,10 @@ impl Slot {
             (None, _) => {}
             (Some(link), Some(offers)) => {
                 offers.add_batch(link, index, chained);
+                if growing.simulation.is_bulk() {
+                    offers.count_all_as_bulk(link);
+                    growing.origin.progress.bulk_ms = 0;
+                }
                 cx.host.reach(Point::AfterBatch);
             }
             (Some(link), None) => {
@@ -338,7 +387,7 @@ impl Slot {
                 cx.host.reach(Point::AfterOpen);
             }
         }
-        let phase = if is_last { self.close(world, growing).0 } else { Phase::Gathering(growing) };
+        let (phase, _) = self.go_on(world, growing, then);
         self.enter(world.cx, phase);
     }
 

@@ -1,15 +1,18 @@
 //! The leader's slot, as a state machine.
 //!
 //! ```text
-//! Idle -> Reading -> Logging -> Voting -> Idle
-//!            ^          |         ^
-//!            |          v         |
-//!            +------ Gathering ---+
+//!                     +-- Simulating <-+
+//!                     v                |
+//! Idle -> Reading -> Logging ----------+--> Voting -> Idle
+//!            ^                         |      ^
+//!            +-------- Gathering <-----+      |
+//!                          +------------------+
 //! ```
 //!
-//! A link grows by batches (`growing.rs`). Each is read, simulated and logged, and is then offered while the next is
-//! gathered. After the last, the votes are logged and the link is booked (`voting.rs`). A batch that links nothing skips
-//! `Logging`, and a slot that links nothing skips `Voting`. A new leader that finds a link open begins with `Voting`.
+//! A link grows by batches (`growing.rs`). Each is simulated and logged, and is then offered while the next is prepared.
+//! One read serves several batches if they are large. After the last, the votes are logged and the link is booked
+//! (`voting.rs`). A batch that links nothing skips `Logging`, and a slot that links nothing skips `Voting`.
+//! A new leader that finds a link open begins with `Voting`.
 
 pub(crate) mod clock;
 mod copy;
@@ -34,7 +37,7 @@ use self::{
     deferrals::Deferrals,
     draft::{Draft, Limits},
     failures::Failures,
-    growing::{Growing, Logged, Reads},
+    growing::{Growing, Logged, Reads, Then},
     liveness::Liveness,
     recheck::{Moment, Recheck},
     schedule::Close,
@@ -63,7 +66,9 @@ enum Phase {
     Reading(Box<Growing>, Reads),
     /// A batch is on its way through the log.
     Logging(Box<Growing>, Logged),
-    /// The next batch is not yet due.
+    /// Some of what has been read is yet to be simulated.
+    Simulating { growing: Box<Growing>, is_last_round: bool },
+    /// The next read is not yet due.
     Gathering(Box<Growing>),
     /// The link takes no more batches, and is not yet booked.
     Voting(Box<Voting>),
@@ -121,9 +126,10 @@ impl Slot {
 
     fn growing(&self) -> Option<&Growing> {
         match &self.phase {
-            Phase::Reading(growing, _) | Phase::Logging(growing, _) | Phase::Gathering(growing) => {
-                Some(growing)
-            }
+            Phase::Reading(growing, _)
+            | Phase::Logging(growing, _)
+            | Phase::Simulating { growing, .. }
+            | Phase::Gathering(growing) => Some(growing),
             Phase::Idle | Phase::Voting(_) => None,
         }
     }
@@ -163,15 +169,20 @@ impl Slot {
         }
         let (phase, wake_ms) = match mem::take(&mut self.phase) {
             Phase::Idle => (Phase::Idle, u64::MAX),
-            Phase::Reading(growing, _) | Phase::Gathering(growing) if is_given_up => {
+            Phase::Reading(growing, _) | Phase::Simulating { growing, .. } | Phase::Gathering(growing)
+                if is_given_up =>
+            {
                 self.close(world, growing)
             }
             Phase::Reading(growing, reads) => self.await_reads(world, growing, reads),
             Phase::Logging(mut growing, mut logged) => {
-                logged.is_last |= is_given_up;
+                if is_given_up {
+                    logged.then = Then::Close;
+                }
                 growing.send_offers(world);
                 (Phase::Logging(growing, logged), u64::MAX)
             }
+            Phase::Simulating { growing, is_last_round } => self.simulate(world, growing, is_last_round),
             Phase::Gathering(growing) => self.gather(world, growing),
             Phase::Voting(voting) => self.collect_votes(world, voting),
         };
@@ -276,7 +287,10 @@ impl Slot {
     pub(crate) fn offer_answered(&mut self, cx: &mut Context, ledger: Name, number: u64, response: Response) {
         match &mut self.phase {
             Phase::Voting(voting) if voting.number() == number => voting.hear(cx, ledger, response),
-            Phase::Reading(growing, _) | Phase::Logging(growing, _) | Phase::Gathering(growing)
+            Phase::Reading(growing, _)
+            | Phase::Logging(growing, _)
+            | Phase::Simulating { growing, .. }
+            | Phase::Gathering(growing)
                 if growing.number() == Some(number) =>
             {
                 growing.hear(cx, ledger, response);

@@ -57,7 +57,7 @@ pub(crate) struct Offers {
     pub(crate) number: u64,
     /// The index in the log of each batch that is not yet confirmed, and the place at which it ends.
     unconfirmed: VecDeque<(u64, u32)>,
-    /// How many bundles may be offered, and how many are in the first batch.
+    /// How many bundles may be offered, and how many are in the link's bulk.
     confirmed: u32,
     bulk: u32,
     /// The chained tail of each batch that has one.
@@ -96,6 +96,11 @@ impl Offers {
         link.awaited_ledgers().for_each(|ledger| _ = self.recipients.entry(ledger).or_default());
     }
 
+    /// The link's bulk has taken several batches.
+    pub(crate) fn count_all_as_bulk(&mut self, link: &Link) {
+        self.bulk = link.size() as u32;
+    }
+
     /// There will be no more batches.
     pub(crate) fn close(&mut self) {
         self.is_closed = true;
@@ -106,7 +111,7 @@ impl Offers {
         self.is_closed && self.unconfirmed.is_empty()
     }
 
-    /// Whether every ledger holds its parts of the first batch, or has answered.
+    /// Whether every ledger holds its parts of the bulk, or has answered.
     pub(crate) fn is_bulk_held(&self, link: &Link) -> bool {
         self.are_held(link, self.bulk)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sb_execution::{Footprint, PartKeys, Reading, Rules, Verdict};
 use sb_group::{Request, Response, RoleState};
 use sb_host::Point;
-use sb_protocol::{BundleId, Failure, Name, Reason};
+use sb_protocol::{Bundle, BundleId, Failure, Name, Reason, action};
 
 use crate::{FailedPart, leader::Context};
 
@@ -19,6 +19,16 @@ pub(crate) enum Moment {
     Open,
     /// At once, for those that surely fail on a base which no majority has confirmed. This answer waits for one.
     Now,
+    /// At once, for those that came after the cut, and only if their seats are gone. For lack of anything else they wait
+    /// for the next cut, since their senders may count on a single that it will run.
+    Seats,
+}
+
+/// Whether `failure` says that the seats which `bundle` wants are gone.
+pub(crate) fn lacks_seats(bundle: &Bundle, failure: &Failure) -> bool {
+    let step = failure.step.and_then(|step| bundle.steps.get(usize::from(step) - 1));
+    matches!(failure.reason, Reason::SoldOut | Reason::SeatTaken)
+        && step.is_some_and(|it| it.action == action::BUY_TICKET)
 }
 
 /// Bundles that did not get into a link because of one ledger, to be judged by a state that really was.
@@ -49,8 +59,11 @@ impl Recheck {
         let Some(state) = self.footprint.fill(views.clone()) else { return Vec::new() };
         let shown = Reading { views, checksums };
         let stopped = |(id, keys)| {
-            let failure = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
-                Verdict::No(failure) => failure,
+            let bundle = &cx.core().pending(&id)?.bundle;
+            let failure = match state.run(&*self.rules, bundle, ledger, keys) {
+                Verdict::No(failure) if self.moment != Moment::Seats || lacks_seats(bundle, &failure) => {
+                    failure
+                }
                 Verdict::Depends(step) if self.moment == Moment::Open => {
                     Failure::at(step, ledger, Reason::Held)
                 }

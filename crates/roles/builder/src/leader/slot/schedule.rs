@@ -9,7 +9,7 @@
 
 use sb_protocol::{Network, Timing};
 
-use super::size::LinkSize;
+use super::{simulation::Portion, size::LinkSize};
 
 /// From one slot to the next, the close rises by a fiftieth of a slot at most, and falls by a quarter of that.
 const RISE_PER_SLOT: u64 = 50;
@@ -42,6 +42,18 @@ impl Schedule {
         Self { slot, timing: network.timing_with(announced_ms), announced_ms, close_ms: None }
     }
 
+    /// How much of what has been read to simulate at `now_ms`.
+    pub(crate) fn portion(&self, now_ms: u64) -> Portion {
+        // A read that has been awaited through an election is still used whole.
+        let is_late =
+            now_ms >= self.timing.last_read_ms.max(self.close_ms.unwrap_or(0)) + 2 * self.timing.batch_ms;
+        match self.close_ms {
+            None => Portion::All,
+            Some(_) if is_late => Portion::Last,
+            Some(_) => Portion::Next,
+        }
+    }
+
     /// What follows the batch that began at `begun_ms`, as seen at `now_ms`. Each takes half of the time that is left.
     pub(crate) fn next(&self, begun_ms: u64, now_ms: u64, is_bulk_held: bool) -> Next {
         let latest_ms = self.announced_ms.min(self.timing.latest_close_ms);
@@ -60,7 +72,7 @@ impl Schedule {
 /// How far into its slot a link came to each step.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Progress {
-    /// All its ledgers held its first batch, or had voted.
+    /// All its ledgers held its bulk, or had voted.
     pub(crate) bulk_ms: u64,
     /// Its last batch began.
     pub(crate) closed_ms: u64,

@@ -1,28 +1,35 @@
 //! Runs a slot's bundles, batch by batch, on what their ledgers have reported, across all of them at once.
 //!
-//! Only a bundle of the first batch can fail here. A later one may have been sent after its values were read, or after
-//! a single that brings what it lacks at the next cut. It waits for that cut.
+//! A *round* is all that one read was for. It is one batch, unless it is large. The first round is the link's *bulk*.
+//!
+//! Only a bundle of the bulk can fail here. A later one may have been sent after its values were read, or after
+//! a single that brings what it lacks at the next cut.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use sb_execution::{Chained, Effects, PartKeys, Verdict};
-use sb_protocol::{BundleId, Failure, Reason, sabotage::Bug};
+use sb_protocol::{BundleId, Failure, Name, Reason, sabotage::Bug};
 use smallvec::SmallVec;
 
 use super::{
     deferrals::Short,
     draft::{Draft, Drafted, Lane},
+    recheck::lacks_seats,
 };
 use crate::{FailedPart, leader::overload::held::Blocked};
 
-/// Trying bundles again may take this many times the runs of a batch's first pass.
+/// Trying bundles again may take this many times the runs of a round's first pass.
 const RETRY_FACTOR: usize = 2;
-/// A batch tries again at least so many of those that earlier ones have left waiting, and otherwise as many as it has itself.
+/// A round tries again at least so many of those that earlier ones have left waiting, and otherwise as many as it has itself.
 const MIN_RETRIED: usize = 1024;
+/// A large round is cut into so many batches, of at least so many bundles. The ledgers then run one while the builder
+/// simulates the next, and a round that is too large for its slot loses only its end.
+const BATCHES_IN_A_ROUND: usize = 4;
+const MIN_BATCH: usize = 6144;
 
 /// What the leader knows of bundles beyond their steps.
 pub(crate) trait Permits {
-    /// If not, the bundle stays as it is until the next batch.
+    /// If not, the bundle stays as it is until the next round.
     fn may_link(&self, id: &BundleId) -> bool;
     fn may_chain(&self, id: &BundleId) -> bool;
     /// Whether the ledger of this lane is likely to make its bundles void, so that they must not hold what others want.
@@ -41,13 +48,35 @@ pub(crate) struct Linked {
 /// Bundles are named by their places in [`Draft::bundles`].
 #[derive(Default)]
 pub(crate) struct Simulation {
-    /// How many bundles have been in a batch, and how many in the first.
+    /// How many bundles have been in a round.
     tried: usize,
-    in_first_batch: Option<usize>,
+    has_begun: bool,
+    round: Round,
     /// Those that nothing stopped, but that were not staged or not read in time.
     unready: Vec<usize>,
     /// Those that rule 2 does not admit, in line.
     waiting: Vec<Waiting>,
+}
+
+#[derive(Default)]
+struct Round {
+    is_bulk: bool,
+    /// Its bundles in the order in which they are run, and how many of those have been.
+    order: Vec<usize>,
+    done: usize,
+    /// How many of earlier rounds it tries again, and those that it does not.
+    carried: usize,
+    resting: Vec<Waiting>,
+}
+
+/// How much of a round to run as one batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Portion {
+    All,
+    /// Its next share.
+    Next,
+    /// The same, and there is no time for more. The rest stay in line.
+    Last,
 }
 
 struct Waiting {
@@ -62,34 +91,61 @@ struct Waiting {
 }
 
 impl Simulation {
-    /// How many of the draft's bundles have been in a batch.
-    pub(crate) fn tried(&self) -> usize {
-        self.tried
-    }
-
-    /// Runs the draft's bundles up to `end`, in order. Each that is linked counts as open for those after it.
-    ///
-    /// Those that did not fit are then tried again at the batch's end, as if the link's credits land, for as long as
-    /// that lets more of them in.
-    pub(crate) fn run_batch(&mut self, draft: &mut Draft, end: usize, permits: &impl Permits) -> Linked {
-        let Draft { bundles, lanes, .. } = draft;
-        let is_first = self.in_first_batch.is_none();
-        self.in_first_batch.get_or_insert(end);
-        let mut batch = mem::take(&mut self.unready);
-        batch.extend(mem::replace(&mut self.tried, end)..end);
+    /// Begins a round, of the draft's bundles up to `end` that have been in none, and of those that were not ready.
+    pub(crate) fn begin_round(
+        &mut self,
+        Draft { bundles, lanes, .. }: &Draft,
+        end: usize,
+        permits: &impl Permits,
+    ) {
+        assert!(!self.is_in_round(), "a round ends before the next begins");
+        let is_bulk = !mem::replace(&mut self.has_begun, true);
+        let mut order = mem::take(&mut self.unready);
+        order.extend(mem::replace(&mut self.tried, end)..end);
         let doubted: Vec<_> = lanes.iter().map(|lane| permits.doubts(lane)).collect();
         if doubted.contains(&true) {
-            batch.sort_by_key(|&at| bundles[at].parts.iter().any(|&(lane, _)| doubted[usize::from(lane)]));
+            order.sort_by_key(|&at| bundles[at].parts.iter().any(|&(lane, _)| doubted[usize::from(lane)]));
         }
+        let resting = self.waiting.split_off(self.waiting.len().min(order.len().max(MIN_RETRIED)));
+        self.round = Round { is_bulk, order, done: 0, carried: self.waiting.len(), resting };
+    }
 
+    /// Whether some of the round has yet to be run.
+    pub(crate) fn is_in_round(&self) -> bool {
+        self.round.done < self.round.order.len()
+    }
+
+    /// Whether the last round to begin is the first.
+    pub(crate) fn is_bulk(&self) -> bool {
+        self.round.is_bulk
+    }
+
+    /// Whether all of the draft has been in a round.
+    pub(crate) fn has_tried_all(&self, draft: &Draft) -> bool {
+        self.tried == draft.bundles.len()
+    }
+
+    /// Runs a `portion` of the round, in order. Each bundle that is linked counts as open for those after it.
+    pub(crate) fn run_batch(
+        &mut self,
+        draft: &mut Draft,
+        portion: Portion,
+        permits: &impl Permits,
+    ) -> Linked {
+        let (Draft { bundles, lanes, weight, .. }, Round { is_bulk, order, done, .. }) =
+            (draft, &mut self.round);
+        let batches =
+            if portion == Portion::All { 1 } else { (order.len() / MIN_BATCH).clamp(1, BATCHES_IN_A_ROUND) };
+        let end = order.len().min(*done + order.len().div_ceil(batches));
+        if portion == Portion::Last {
+            *weight = weight.saturating_sub(order.drain(end..).map(|at| bundles[at].bundle.weight()).sum());
+        }
         let mut linked = Linked::default();
-        let resting = self.waiting.split_off(self.waiting.len().min(batch.len().max(MIN_RETRIED)));
-        let carried = self.waiting.len();
-        for &at in &batch {
+        for &at in &order[mem::replace(done, end)..end] {
             let drafted = &bundles[at];
-            // In the first batch, one ledger's answer is enough to fail a bundle.
+            // In the bulk, one ledger's answer is enough to fail a bundle.
             let tried =
-                if is_first || drafted.is_known(lanes) { try_plain(drafted, at, lanes) } else { Ok(None) };
+                if *is_bulk || drafted.is_known(lanes) { try_plain(drafted, at, lanes) } else { Ok(None) };
             match tried {
                 Ok(Some(effects)) if permits.may_link(&drafted.id) => {
                     for (&(lane, part), effects) in drafted.parts.iter().zip(&effects) {
@@ -101,14 +157,22 @@ impl Simulation {
                 Err(waiting) => self.waiting.push(waiting),
             }
         }
+        if !self.is_in_round() {
+            linked.chained = self.end_round(bundles, lanes, permits);
+        }
+        linked
+    }
 
-        let mut runs_left = RETRY_FACTOR * (batch.len() + carried);
+    /// Tries again those that did not fit, as if the link's credits land, for as long as that lets more of them in.
+    /// Returns their turns.
+    fn end_round(&mut self, bundles: &[Drafted], lanes: &mut [Lane], permits: &impl Permits) -> Vec<u64> {
+        let (mut turns, mut runs_left) = (Vec::new(), RETRY_FACTOR * (self.round.done + self.round.carried));
         while let Some(left) = runs_left.checked_sub(self.waiting.len()) {
             let before = self.waiting.len();
             self.waiting.retain_mut(|waiting| {
                 let drafted = &bundles[waiting.at];
                 let is_chained = chain(drafted, waiting, lanes, permits);
-                linked.chained.extend(is_chained.then_some(drafted.turn));
+                turns.extend(is_chained.then_some(drafted.turn));
                 !is_chained
             });
             runs_left = left;
@@ -116,11 +180,11 @@ impl Simulation {
                 break;
             }
         }
-        if let Some(first) = resting.first() {
+        if let Some(first) = self.round.resting.first() {
             let place = self.waiting.partition_point(|it| it.at < first.at);
-            self.waiting.splice(place..place, resting);
+            self.waiting.splice(place..place, mem::take(&mut self.round.resting));
         }
-        linked
+        turns
     }
 
     /// Those that are waiting, and that a credit could help.
@@ -136,9 +200,9 @@ impl Simulation {
         self.waiting.iter().filter_map(short).collect()
     }
 
-    /// Takes out those that surely fail on the base. Call it straight after the first batch.
+    /// Takes out those that surely fail on the base. Call it straight after the bulk.
     pub(crate) fn take_failed(&mut self, Draft { bundles, lanes, .. }: &Draft) -> Vec<FailedPart> {
-        assert_eq!(self.in_first_batch, Some(self.tried), "only the first batch fails bundles");
+        assert!(self.is_bulk() && !self.is_in_round(), "only the bulk fails bundles");
         let mut failed = Vec::new();
         self.waiting.retain(|&Waiting { at, first_stop: (lane, part), first_try, .. }| {
             let Err(failure) = first_try else { return true };
@@ -152,6 +216,23 @@ impl Simulation {
             false
         });
         failed
+    }
+
+    /// Takes out those that have found their seats gone, by the ledger that has shown so.
+    pub(crate) fn take_seatless(
+        &mut self,
+        Draft { bundles, lanes, .. }: &Draft,
+    ) -> BTreeMap<Name, Vec<BundleId>> {
+        let mut seatless = BTreeMap::<_, Vec<_>>::new();
+        self.waiting.retain(|&Waiting { at, first_stop: (lane, _), first_try, .. }| {
+            let is_seatless =
+                first_try.is_err_and(|failure| lacks_seats(&bundles[at].bundle.bundle, &failure));
+            if is_seatless {
+                seatless.entry(lanes[usize::from(lane)].copy.ledger).or_default().push(bundles[at].id);
+            }
+            !is_seatless
+        });
+        seatless
     }
 
     /// Those that depend on another and could not be chained, each where it last stopped.

@@ -311,8 +311,7 @@ impl Slot {
         if !was_missed && !origin.draft.bundles.is_empty() {
             self.close.follow(cx.network, weight + self.held.weight(), origin.progress);
         }
-        if self.next.lanes.iter().any(|lane| lane.left_over.total() > 0) {
-            // The votes have raised the ledgers' caps.
+        if self.next.was_held_back(&self.size) {
             self.next = Draft::default();
         }
         cx.host.observe("held_ms", origin.progress.bulk_ms);
