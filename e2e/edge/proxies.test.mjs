@@ -63,16 +63,17 @@ async function startProxy(t, { directory, gateways }, { file, command, edits }) 
   t.after(() => proxy.kill())
 
   const [url, tls] = [`https://${address}`, { ca, localAddress: CUSTOMER }]
+  const json = { 'content-type': 'application/json' }
   const bodyOf = (method, params) => JSON.stringify({ jsonrpc: '2.0', id: 1, method, params })
   const http1 = async (method, params, headers) => {
-    const request = requestHttp1(url, { ...tls, method: 'POST', headers, agent: false }).end(bodyOf(method, params))
+    const request = requestHttp1(url, { ...tls, method: 'POST', headers: { ...json, ...headers }, agent: false }).end(bodyOf(method, params))
     const [response] = await once(request, 'response')
     assert.equal(response.statusCode, 200)
     return JSON.parse(await text(response))
   }
   const http2 = async (method, params) => {
     const session = connectHttp2(url, tls)
-    const answer = await text(session.request({ ':method': 'POST' }).end(bodyOf(method, params)))
+    const answer = await text(session.request({ ':method': 'POST', ...json }).end(bodyOf(method, params)))
     session.close()
     return JSON.parse(answer)
   }

@@ -67,7 +67,8 @@ pub(super) fn client_of<B>(session: &Arc<Session>, request: &Request<B>) -> Clie
 pub(super) async fn read(client: &Client, request: Request<Incoming>) -> Result<Errand, Fault> {
     let errand = match *request.method() {
         _ if request.version() == Version::HTTP_11 && is_upgrade_request(&request) => upgrade(&request),
-        Method::POST => return read_call(client, request.into_body()).await,
+        Method::POST if is_json(&request) => return read_call(client, request.into_body()).await,
+        Method::POST => Errand::Refuse(StatusCode::UNSUPPORTED_MEDIA_TYPE),
         Method::GET | Method::HEAD => Errand::Page(request.uri().path().to_owned()),
         Method::OPTIONS => Errand::Preflight,
         _ => Errand::Refuse(StatusCode::METHOD_NOT_ALLOWED),
@@ -77,6 +78,13 @@ pub(super) async fn read(client: &Client, request: Request<Incoming>) -> Result<
     } else {
         skip_body(client, request, errand).await?
     })
+}
+
+/// Whatever parameters its type has. JSON is always UTF-8.
+fn is_json(request: &Request<Incoming>) -> bool {
+    let content_type = request.headers().get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok());
+    let name = content_type.and_then(|it| it.split(';').next()).unwrap_or_default().trim();
+    ["application/json", "application/json-rpc"].iter().any(|it| it.eq_ignore_ascii_case(name))
 }
 
 fn upgrade(request: &Request<Incoming>) -> Errand {
@@ -138,6 +146,9 @@ pub(super) async fn respond(client: &Client, errand: Errand) -> Response<Bytes> 
             return response;
         }
         Errand::Refuse(status @ StatusCode::PAYLOAD_TOO_LARGE) => (status, JSON, json_rpc::too_long()),
+        Errand::Refuse(status @ StatusCode::UNSUPPORTED_MEDIA_TYPE) => {
+            (status, "text/plain", "a call needs the header `content-type: application/json`\n".into())
+        }
         Errand::Refuse(status) => {
             return response(status, &[(header::ALLOW, "GET, HEAD, POST, OPTIONS")], Bytes::new());
         }

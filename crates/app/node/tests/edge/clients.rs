@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     open,
-    port::{LEDGER, Port, at_last, call, frame, http2, post, post_by},
+    port::{LEDGER, POST, Port, at_last, call, frame, http2, post, post_by},
 };
 
 /// A call that waits until it is made to stop, on a port whose ledger is far away.
@@ -125,19 +125,16 @@ async fn a_kept_connection_outlasts_the_time_for_a_greeting_and_takes_every_form
     let both = hear(&mut socket, "authorization").await;
     assert!(both.contains("content-length: 8\r\n") && !both.contains("hello"), "{both}");
 
-    let head = format!(
-        "POST / HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n",
-        body.len()
-    );
+    let head = format!("{POST}Expect: 100-continue\r\nContent-Length: {}\r\n\r\n", body.len());
     socket.write_all(head.as_bytes()).await.unwrap();
     hear(&mut socket, "100 Continue").await;
     socket.write_all(body.as_bytes()).await.unwrap();
     hear(&mut socket, "result").await;
 
     // What follows a request with both a length and chunks may have been smuggled past a proxy.
-    let head = "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 4\r\nTransfer-Encoding: chunked\r\n\r\n";
+    let head = "Content-Length: 4\r\nTransfer-Encoding: chunked\r\n\r\n";
     let (chunks, mut rest) = (format!("{:x}\r\n{body}\r\n0\r\n\r\n", body.len()), String::new());
-    socket.write_all([head, &chunks, &post(&body)].concat().as_bytes()).await.unwrap();
+    socket.write_all([POST, head, &chunks, &post(&body)].concat().as_bytes()).await.unwrap();
     let _ = at_last(socket.read_to_string(&mut rest)).await;
     assert_eq!(rest.matches("result").count(), 1, "{rest}");
 }

@@ -28,6 +28,15 @@ pub(crate) const LEDGER: Name = Name::new("payments-0");
 pub(crate) const UPGRADE: &str = "GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
 
+/// How a call begins.
+pub(crate) const POST: &str =
+    "POST / HTTP/1.1\r\nHost: test\r\nContent-Type: Application/JSON; charset=\"utf-8\"\r\n";
+
+/// The same for HTTP/2.
+pub(crate) fn posting() -> hyper::http::request::Builder {
+    Request::post("http://test/").header("content-type", "application/json")
+}
+
 pub(crate) struct Port {
     pub(crate) address: SocketAddr,
     monitor: SocketAddr,
@@ -191,7 +200,7 @@ pub(crate) fn frame(text: &str) -> Vec<u8> {
 
 /// A request of HTTP/1.1 that leaves its connection open.
 pub(crate) fn post(body: &str) -> String {
-    format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    format!("{POST}Content-Length: {}\r\n\r\n{body}", body.len())
 }
 
 pub(crate) async fn http2(
@@ -204,8 +213,7 @@ pub(crate) async fn http2(
 }
 
 pub(crate) async fn post_by(mut sender: SendRequest<Full<Bytes>>, body: String) -> Value {
-    let response =
-        sender.send_request(Request::post("http://test/").body(body.into()).unwrap()).await.unwrap();
+    let response = sender.send_request(posting().body(body.into()).unwrap()).await.unwrap();
     serde_json::from_slice(&response.collect().await.unwrap().to_bytes()).unwrap()
 }
 

@@ -16,7 +16,6 @@ use std::{
     },
 };
 
-use hyper::Request;
 use port::{Port, UPGRADE, call, frame, http2, post_by};
 use sb_node::rpc::RpcConfig;
 use sb_protocol::BundleId;
@@ -95,7 +94,7 @@ async fn cost_behind_a_proxy() -> isize {
         let mut sender = http2(port.connect().await).await;
         for stream in 0..STREAMS {
             let client = std::net::Ipv4Addr::from_bits(10 << 24 | (connection * STREAMS + stream));
-            let request = Request::post("http://test/").header("x-forwarded-for", client.to_string());
+            let request = port::posting().header("x-forwarded-for", client.to_string());
             answers.push(sender.send_request(request.body(wait().into()).unwrap()));
         }
         let sent = f64::from((connection + 1) * STREAMS);
