@@ -9,6 +9,8 @@ use crate::Network;
 const USUAL_CONFIRMING_MS: u64 = 50;
 /// A far network's disks and threads get this long for a link, beside its delays.
 const FAR_WORK_MS: u64 = 10;
+/// Slow disks and threads may need this long for a link, however short the slot is.
+const SLOW_WORK_MS: u64 = 110;
 
 /// The times of one slot. Deadlines are counted from its start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,9 +90,14 @@ impl Network {
         // After the reads the link must be logged and reach the ledgers. That takes its delays and
         // its share of `close_ms` as ever, but gets only half of the usual time to spare.
         let margin_ms = (grace_ms - read_ms + 3 * delay_ms + offer_ms + close_ms / 2) / 2;
+        let last_read_ms = overtime_ms.saturating_sub(margin_ms).max(read_ms);
+        if is_near {
+            // A very short slot stays open likewise, or on slow machines no link would ever be in time.
+            overtime_ms = overtime_ms.max(allow(SLOW_WORK_MS, 9, 125));
+        }
         Timing {
             read_ms,
-            last_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
+            last_read_ms,
             latest_close_ms: if is_near { share_ms(55) - 10 * delay_ms } else { 0 },
             grace_ms,
             overtime_ms,

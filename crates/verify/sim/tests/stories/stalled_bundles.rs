@@ -76,6 +76,19 @@ fn a_bundle_lands_in_slots_of_100_ms_at_10_ms_each_way() {
     a_bundle_lands_in_slots_of_100_ms(10);
 }
 
+/// Logging a link takes until the ledgers' usual grace is over.
+#[test]
+fn a_bundle_lands_in_slots_of_100_ms_on_slow_disks() {
+    let network = Network { slot_ms: 100, ..Story::network(&CASH_AND_TICKETS) };
+    let mut story = Story::start(0, network, genesis(2, 100));
+    story.members(BUILDER).into_iter().for_each(|id| story.slow_disk(id, 85));
+    story.wait_ms(2000);
+    let sale = purchase(&mut story, CASH, 1, 60);
+    let id = story.send(&sale).unwrap();
+    story.wait_ms(1000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
 /// The block stays open for it a little beyond its slot.
 #[test]
 fn a_bundle_lands_in_slots_of_100_ms_at_11_ms_each_way() {
