@@ -66,7 +66,7 @@ fn a_stall_is_forgotten_while_there_is_nothing_to_link() {
 }
 
 #[test]
-fn held_bundles_do_not_fill_a_small_quota_for_good() {
+fn held_bundles_keep_no_other_out_after_a_stall() {
     let ([a, b, held], mut stage) = (LEDGERS, after_a_stall());
     stage.ledger(held).is_held = true;
     stage.save_many([a, held], 8_000);
@@ -76,7 +76,7 @@ fn held_bundles_do_not_fill_a_small_quota_for_good() {
 }
 
 #[test]
-fn a_burst_of_heavy_bundles_does_not_make_a_small_quota_look_full() {
+fn a_burst_of_heavy_bundles_gets_no_ordinary_one_refused_after_a_stall() {
     let ([a, b, _], mut stage) = (LEDGERS, after_a_stall());
     let mut bundles = stage.sign(&Wallet::derive(0, "heavy", 0), 1500, |owner, amount| {
         let programme = |ledger| Step::new(ledger, action::RUN_PROGRAMME, owner);

@@ -92,7 +92,8 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
         assert!(stage.waits_ms(id) < 1200);
         stage.wait_until(500);
     }
-    stage.wait_ms(1000);
+    // The last wave is tried in two links, and each of its bundles has a second try.
+    stage.wait_ms(2000);
     assert!((30_000..33_000).contains(&stage.pending()), "{} are pending", stage.pending());
     assert!(stage.is_pending(short_line[7]), "the last of a short line still waits for its turn");
 }
@@ -120,7 +121,7 @@ fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones
         [programme.clone(), Step { ledger: b, ..programme }]
     };
     let taken = stage.save_steps(15_000, heavy).iter().flatten().count();
-    assert!((5_000..12_000).contains(&taken), "{taken} were taken");
+    assert!((4_700..5_800).contains(&taken), "{taken} were taken");
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
 }

@@ -143,7 +143,7 @@ fn a_burst_of_bundles_is_not_refused_after_a_short_failover() {
 
 #[test]
 fn a_new_leader_that_cannot_keep_up_has_bundles_refused() {
-    assert!(refused_of_a_burst(4_000, 20) > 0);
+    assert!(refused_of_a_burst(2_500, 20) > 0);
 }
 
 #[test]

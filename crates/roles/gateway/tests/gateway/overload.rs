@@ -118,6 +118,14 @@ fn a_light_sender_keeps_its_place_beside_a_heavy_one() {
     );
 }
 
+/// The leader needs 300 ms for whatever it is sent, so the flood's window is always full.
+#[test]
+fn a_wallets_single_is_saved_in_time_beside_a_flood_from_its_first_moment() {
+    let leader = Leader { capacity_per_s: 5_000, latency_ms: 300, pause_ms: 0 };
+    let seconds = &play(&leader, &[40_000, 100])[1];
+    assert!(seconds.iter().all(|it| it.refused == 0 && it.longest_until_cut_ms <= 2000), "{seconds:?}");
+}
+
 #[test]
 fn a_sudden_crowd_that_a_leader_can_serve_is_not_refused() {
     for (latency_ms, pause_ms) in [(100, 0), (20, 250)] {
