@@ -14,6 +14,7 @@ use crate::{
     Route, Rule, SignedMark, Statuses, Verdicts,
     checker::Checkers,
     leadership::Checking,
+    machine::ProposedSave,
     overload::reads::DiskReads,
     rpc::responder::Responder,
     signed_mark::Tellable,
@@ -198,6 +199,19 @@ impl<L: Leader> Context<'_, L> {
             self.replica.hurry_archives();
         }
         proposal_id
+    }
+
+    pub(crate) fn propose_save(&mut self, bundles: Vec<Arc<CheckedBundle>>) -> Option<ProposalId> {
+        let (time_ms, command) =
+            (self.time_ms(), Command::<<L::RoleState as RoleState>::Command>::Save(bundles));
+        let entry = command.entry(time_ms);
+        let Command::Save(bundles) = command else { unreachable!("it was just made") };
+        self.machine().0.proposed.borrow_mut().push_back(ProposedSave {
+            entry: entry.clone(),
+            time_ms,
+            bundles,
+        });
+        self.replica.propose(entry)
     }
 
     /// The index of the last entry that the core has applied.

@@ -1,6 +1,6 @@
 //! The replicated state of a group: what all groups share, around a role's [`RoleState`].
 
-use std::sync::Arc;
+use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine};
@@ -267,6 +267,15 @@ pub struct GroupMachine<C> {
     /// Of all that was ever given to [`Change::compare`].
     digest: u32,
     pub(crate) given_up: GivenUp,
+    /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
+    pub(crate) proposed: RefCell<VecDeque<ProposedSave>>,
+}
+
+/// A leader has the bundles of its own entry already, and need not decode them again.
+pub(crate) struct ProposedSave {
+    pub(crate) entry: Vec<u8>,
+    pub(crate) time_ms: u64,
+    pub(crate) bundles: Vec<Arc<CheckedBundle>>,
 }
 
 /// A checkpoint holds this, and then the [`GivenUp`].
@@ -302,6 +311,7 @@ impl<C: RoleState> GroupMachine<C> {
             seal_check: seal_check.clone(),
             digest,
             given_up,
+            proposed: RefCell::default(),
         })
     }
 
@@ -440,10 +450,17 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
+        if let Some(own) = self.proposed.get_mut().pop_front_if(|it| it.entry == command) {
+            return self.run(store, own.time_ms, Command::Save(own.bundles));
+        }
         let (time_ms, mut command) = wire::decode(command).expect("a command that a leader wrote");
         if let Command::Compressed(bytes) = &command {
             let plain = lz4_flex::block::decompress_size_prepended(bytes).expect("a leader compressed it");
             command = wire::decode(&plain).expect("a command that a leader wrote");
+        }
+        if matches!(command, Command::Save(_)) {
+            // Another leader's entry has taken their place.
+            self.proposed.get_mut().clear();
         }
         self.run(store, time_ms, command)
     }
