@@ -38,6 +38,7 @@ class Clients:
     def __init__(self, connections, seed, record):
         self.connections, self.dice, self.record = connections, random.Random(seed), record
         self.ids, self.tasks, self.buyers, self.sale, self.life_s = [], set(), [], 0, 300
+        self.waiting_share, self.look_after = 0, None
         self.invalid_share, self.connect, self.longest_life_s = 0.02, None, math.inf
 
     def call(self, method, annotate=None, /, **params):
@@ -67,12 +68,16 @@ class Clients:
         self.ids.append(id)
         return id
 
-    def signed(self, id): return {key: self.record["bundles"][id][key] for key in ("bundle", "signatures")}
+    def signed(self, id): return {key: self.record["bundles"][id][key] for key in ("bundle", "signatures", "hints") if key in self.record["bundles"][id]}
 
     async def send(self, id, connection):
         """Sends once. Returns the error's code, 0 for an acknowledgement, or 2001 if nothing came back."""
         signed = self.signed(id)
-        if self.dice.random() < 0.3:
+        if self.waiting_share and self.dice.random() < self.waiting_share:
+            answer = await connection.call("sb_sendAndWait", noting(bundle=id), bundle=signed, timeoutMs=self.dice.choice([0, 300, 5000, 5000]))
+            if self.look_after and answer.get("result", {"status": 100})["status"] != 100:
+                self.spawn(self.look_after(id))
+        elif self.dice.random() < 0.3:
             call = await connection.call("sb_sendBundles", noting(bundle=id), bundles=[signed], notify=connection.outcomes)
             answer = call["result"][0] if "result" in call else call
         else:

@@ -52,7 +52,7 @@ class Replay:
     def read(self, key, position): return self.last_write(key, position)[1]
 
     def run(self, bundle, position):
-        return run_part(bundle, self.ledger, lambda key: self.read(key, position), self.history.issuer)
+        return run_part(bundle, self.ledger, lambda key: self.read(key, position))
 
     def outcomes(self, compute, start, end):
         """Yields `compute(read)` for each state that can have been the present one between two times.
@@ -85,12 +85,13 @@ class History:
             code = 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
             if code == -32602 and call["params"].get("notify") in self.ended:
                 code = 2002  # The call crossed the end of its subscription, and must have saved nothing.
-            self.sends[call["bundle"]].append(Send(*times, code, call["gateway"], answer.get("result"), answer.get("error")))
+            id = result["id"] if result and method == "sb_sendAndWait" else answer.get("result")
+            self.sends[call["bundle"]].append(Send(*times, code, call["gateway"], id, answer.get("error")))
         if result is None:
             return
         self.answered[method].append(call)
         reports, applied = [], []
-        if method in ("sb_getStatus", "sb_waitForOutcome", "sb_cancel"):
+        if method in ("sb_getStatus", "sb_waitForOutcome", "sb_sendAndWait", "sb_cancel"):
             reports = [result]
         elif method == "sb_getStatuses":
             reports = [item["result"] for item in result if "result" in item]

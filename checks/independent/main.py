@@ -19,9 +19,11 @@ import aftershocks
 import answers
 import archives
 import backups
+import batches
 import changes
 import clocks
 import commands
+import crashes
 import disks
 import divergence
 import framing
@@ -57,8 +59,8 @@ from splits import successor
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
-                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters)}
-PORTS = {name: range(10_000 + 700 * place, 10_650 + 700 * place) for place, name in enumerate(TRIALS)}
+                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches)}
+PORTS = {name: range(10_000 + 680 * place, 10_630 + 680 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -89,8 +91,11 @@ async def experiment(options, record):
         raise SystemExit(f"the trial {options.only} needs --previous")
     if not binary.exists():
         raise SystemExit(f"{binary} has not been built")
+    close_ms = getattr(trial, "MIN_CLOSE_MS", 0) if options.min_close_ms is None else options.min_close_ms
+    crashes.close_s = close_ms / 1000
+    settings = ({"min_close_ms": close_ms} if close_ms else {}) | getattr(trial, "NODE_SETTINGS", {})
     network = Network(binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
-                      **getattr(trial, "LAYOUT", {}))
+                      node_settings=settings, **getattr(trial, "LAYOUT", {}))
     record["troubles"] = network.troubles
 
     def connect(calls, gateway=None, followed=None):
@@ -165,6 +170,7 @@ def main():
     parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
+    parser.add_argument("--min-close-ms", type=int, help="makes links grow by batches until then, and aims the faults at those")
     parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")
     parser.add_argument("--rate", type=int, default=400, help="new bundles a second in the storm; the other trials send half")
     parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")

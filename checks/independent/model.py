@@ -3,7 +3,9 @@
 ANYONE = "0x" + "ff" * 20
 CREATING = ("run-programme", "create-event", "create-numbered-event", "create-item")
 MISTAKES = ("execute-panics", "keys-panics", "too-many-keys", "undeclared-key")  # The garages in which `careless-parking` errs.
-SIZE, CAP = ("size",), ("cap",)
+NOBODY = "0x" + "00" * 20
+ISSUING = ("issue", "grant", "revoke", "set-cap", "name-issuer")
+SIZE, CAP, ISSUER, HEIR = ("size",), ("cap",), ("issuer",), ("heir",)
 COUNTER_BYTES, CELL_BYTES, ADDRESS_BYTES, DEFAULT_CAP = 48, 96, 21, 2**30
 
 
@@ -21,25 +23,29 @@ def size_of(key, value):
     def varint(number): return max(1, -(-number.bit_length() // 7))
     def terms(): return ADDRESS_BYTES + varint(value["price"]) + 1 + sum(1 + len(name) for name in value["accepts"])
 
+    def changes():
+        earlier = value["refund"] * (value["refund"] > value["price"])
+        return 2 + varint(value["limit"]) + varint(earlier) if value["closed"] or value["limit"] or earlier else 0
+
     match key[0] if value else None:
         case None: return 0
-        case "issuer" | "seat" | "item": return CELL_BYTES + ADDRESS_BYTES
+        case "issuer" | "heir" | "seat" | "item": return CELL_BYTES + ADDRESS_BYTES
         case "grant": return CELL_BYTES + 1
         case "cap": return CELL_BYTES + 8
         case "listing": return CELL_BYTES + terms()
         case "programme": return CELL_BYTES + terms() + varint(value["amount"])
-        case "event": return CELL_BYTES + terms() + varint(value["amount"]) + 1
+        case "event": return CELL_BYTES + terms() + varint(value["amount"]) + 1 + changes()
         case _: return COUNTER_BYTES
 
 
 def first_state(issuer):
-    state = {("issuer",): issuer, ("grant", issuer): True, CAP: DEFAULT_CAP}
+    state = {ISSUER: issuer, ("grant", issuer): True, CAP: DEFAULT_CAP}
     return state | {SIZE: sum(size_of(key, value) for key, value in state.items())}
 
 
-def run_part(bundle, ledger, read, issuer):
+def run_part(bundle, ledger, read):
     """Runs one part on the state that `read` gives. Returns its writes, and (step, reason) if it fails."""
-    writes, failure = run_steps(bundle, ledger, read, issuer)
+    writes, failure = run_steps(bundle, ledger, read)
     if change := growth(writes, read):
         writes[SIZE] = read(SIZE) + change
         if change > 0 and writes[SIZE] > read(CAP):
@@ -50,13 +56,13 @@ def run_part(bundle, ledger, read, issuer):
 def growth(writes, read): return sum(size_of(key, value) - size_of(key, read(key)) for key, value in writes.items())
 
 
-def run_steps(bundle, ledger, read, issuer):
+def run_steps(bundle, ledger, read):
     writes = {}
     for number, step in enumerate(bundle["steps"], 1):
         if step["ledger"] == ledger:
             payment = bundle["steps"][step["payment"] - 1] if step["payment"] else None
             try:
-                run_step(step, payment, lambda key: writes[key] if key in writes else read(key), writes, issuer)
+                run_step(step, payment, lambda key: writes[key] if key in writes else read(key), writes)
             except Fails as failure:
                 return {}, (number, str(failure))
     for key in [key for key, count in writes.items() if key[0] == "listed" and not count]:
@@ -67,7 +73,7 @@ def run_steps(bundle, ledger, read, issuer):
 def may_create(read, account): return bool(read(("grant", account)) or read(("grant", ANYONE)))
 
 
-def run_step(step, payment, read, writes, issuer):
+def run_step(step, payment, read, writes):
     actor, other, asset, amount = step["from"], step["to"], step["asset"], step["amount"]
     seats = [("seat", asset, step["seat"] + offset) for offset in range(amount if step["seat"] else 0)]
     terms = {"seller": actor, "price": step["price"], "accepts": step["accepts"], "amount": amount}
@@ -96,8 +102,14 @@ def run_step(step, payment, read, writes, issuer):
     def check_seats(event):
         require(event["numbered"] == bool(seats) and all(seat[2] <= event["amount"] for seat in seats), "no_such_seat")
 
-    if step["action"] in ("issue", "grant", "revoke", "set-cap"):
-        require(actor == issuer, "not_issuer")
+    def check_limit(holder): require(not (limit := read(("event", asset))["limit"]) or read(("tickets", asset, holder)) <= limit, "over_limit")
+
+    def own_event():
+        require(find(("event", asset))["seller"] == actor, "not_organizer")
+        return read(("event", asset))
+
+    if step["action"] in ISSUING:
+        require(actor == read(ISSUER), "not_issuer")
     if step["action"] in CREATING:
         require(may_create(read, actor), "not_authorised")
 
@@ -106,6 +118,11 @@ def run_step(step, payment, read, writes, issuer):
             writes["grant", other] = step["action"] == "grant"
         case "set-cap":
             writes[CAP] = amount
+        case "name-issuer":
+            writes[HEIR] = other if other != NOBODY else None
+        case "become-issuer":
+            require(actor == read(HEIR), "not_issuer")
+            writes[ISSUER], writes[HEIR] = actor, None
         case "transfer":
             move(("balance", actor), ("balance", other), "insufficient_funds")
         case "issue":
@@ -119,19 +136,34 @@ def run_step(step, payment, read, writes, issuer):
             move(("balance", payment["to"]), ("balance", actor), "insufficient_funds", points)
         case "create-event" | "create-numbered-event":
             require(not read(("event", asset)), "already_exists")
-            writes["event", asset] = terms | {"numbered": "numbered" in step["action"]}
+            writes["event", asset] = terms | {"numbered": "numbered" in step["action"], "closed": False, "limit": 0, "refund": step["price"]}
             credit(("unsold", asset))
         case "buy-ticket":
+            require(not find(("event", asset))["closed"], "sale_closed")
             check_payment(find(("event", asset)))
             check_seats(find(("event", asset)))
             require(not any(map(read, seats)), "seat_taken")
             move(("unsold", asset), ("tickets", asset, actor), "sold_out")
+            check_limit(actor)
             writes.update(dict.fromkeys(seats, actor))
         case "give-ticket":
             check_seats(find(("event", asset)))
             require(all(read(seat) == actor for seat in seats), "not_owned")
             move(("tickets", asset, actor), ("tickets", asset, other), "not_owned")
+            check_limit(other)
             writes.update(dict.fromkeys(seats, other))
+        case "refund-ticket":
+            check_payment((event := own_event()) | {"seller": other, "price": event["refund"]})
+            check_seats(event)
+            require(all(read(seat) == other for seat in seats), "not_owned")
+            move(("tickets", asset, other), ("unsold", asset), "not_owned")
+            writes.update(dict.fromkeys(seats))
+        case "set-price":
+            writes["event", asset] = (event := own_event()) | {"price": step["price"], "refund": max(event["refund"], step["price"])}
+        case "set-limit":
+            writes["event", asset] = own_event() | {"limit": amount}
+        case "close-sale" | "open-sale":
+            writes["event", asset] = own_event() | {"closed": step["action"] == "close-sale"}
         case "create-item":
             require(not read(("item", asset)), "already_exists")
             writes["item", asset] = True

@@ -3,12 +3,13 @@ import math
 from collections import defaultdict
 
 from history import CLOCK_SLACK_S, Place, parts_of
-from model import ANYONE, CAP, CREATING, SIZE, growth, may_create, run_part, run_steps
+from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, run_part, run_steps
 from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, links_in, root,
                   root_by_proof)
 
 STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more bytes to the state.
 TRIED_PARTS, TRIAL_STEPS, LONG_CHAIN = 10, 262_144, 1000  # Rule 3.
+HANDING_OVER = ("name-issuer", "become-issuer")
 CANNOT_TELL_S = 2  # For so long a gateway tries to tell an id before it says to a subscriber that it cannot.
 
 
@@ -194,11 +195,15 @@ def was_held(history, bundle, start, end):
         return any(step["action"] in ("grant", "revoke") and other["action"] in CREATING and step["to"] in (other["from"], ANYONE)
                    for step in steps for other in creators)
 
+    def changes_issuer(steps, users):
+        return any(step["action"] in HANDING_OVER and other["action"] in ISSUING + HANDING_OVER for step in steps for other in users)
+
     def may_lack_room(read):
-        more = growth(run_steps(bundle, ledger, read, history.issuer)[0], read)
+        more = growth(run_steps(bundle, ledger, read)[0], read)
         return more > 0 and (sets_cap(rivals) or read(SIZE) + more + STEP_GROWTH * len(rivals) > read(CAP))
 
     return not others and rivals and (names(own) & names(rivals) and not is_covered(history, own, rivals, start, end) or changes_grant(own, rivals)
+                                      or changes_issuer(own, rivals) or changes_issuer(rivals, own)
                                       or changes_grant(rivals, own) or sets_cap(own) or any(history.replays[ledger].outcomes(may_lack_room, start, end)))
 
 
@@ -239,7 +244,7 @@ def honest_failure(history):
             case "held": honest = was_held(history, bundle, start, end)
             case "too_busy": honest = was_held(history, bundle, start, end) and had_no_time(history, bundle, start, end)
             case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
-                lambda read: run_part(bundle, report["ledger"], read, history.issuer)[1], start, end)
+                lambda read: run_part(bundle, report["ledger"], read)[1], start, end)
         if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):
             yield f"{report} was never true from {start} to {end}"
         if history.landed(id):
@@ -266,19 +271,29 @@ def no_reader_sees_half(history):
                 yield f"{id} was {seen} on {ledger}, and the chains have {history.landed(id)}"
 
 
+def sale_of(read, name):
+    event = read(("event", name))
+    return event and (read(("unsold", name)), event["price"], event["closed"], event["limit"], event["refund"])
+
+
+def as_sale(event):
+    """The release before an organizer could change a sale has none of the last three fields."""
+    return event["seatsLeft"], event["price"], event.get("closed", False), event.get("limit") or 0, event.get("refundPrice", event["price"])
+
+
 READS = {"sb_getBalance": lambda read, ask: read(("balance", ask["account"])) or 0,
          "sb_getTickets": lambda read, ask: read(("tickets", ask["event"], ask["account"])) or 0,
          "sb_getItems": lambda read, ask: read(("items", ask["item"], ask["account"])) or 0,
          "sb_getSeatOwner": lambda read, ask: read(("seat", ask["event"], ask["seat"])),
          "sb_mayCreate": lambda read, ask: may_create(read, ask["account"]),
-         "sb_getEvent": lambda read, ask: read(("unsold", ask["event"]))}
+         "sb_getEvent": lambda read, ask: sale_of(read, ask["event"])}
 
 
 def linearizable_reads(history):
     for method, expected in READS.items():
         for call in history.answered[method]:
             ask, value, point = call["params"], call["result"]["value"], call["result"]["asOf"]
-            value = value["seatsLeft"] if isinstance(value, dict) else value
+            value = as_sale(value) if isinstance(value, dict) else value
             replay = history.replays[ask["ledger"]]
             position = replay.positions.get((point["height"], point["sealed"]))
             if position is None or value != expected(lambda key: replay.read(key, position), ask):

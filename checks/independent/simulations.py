@@ -30,7 +30,7 @@ def simulations_are_true(history):
         for ledger in (ledger for ledger in ledgers_of(bundle) if ledger in points):
             replay = history.replays[ledger]
             position = replay.positions[points[ledger]["height"], points[ledger]["sealed"]]
-            failures += filter(None, [run_steps(bundle, ledger, lambda key: replay.read(key, position), history.issuer)[1]])
+            failures += filter(None, [run_steps(bundle, ledger, lambda key: replay.read(key, position))[1]])
         if said not in (failures or [None]) or not said and set(points) != set(ledgers_of(bundle)):
             yield f"it would end with {failures or 'success'}: {call}"
 

@@ -86,7 +86,7 @@ def chained(history):
         for block in chain:
             base = replay.positions[block["seal"]["header"]["height"], False]
             yield from (part for part in parts_of(block)[len(block["own"]):]
-                        if run_part(part["bundle"], ledger, lambda key: replay.read(key, base), history.issuer)[1])
+                        if run_part(part["bundle"], ledger, lambda key: replay.read(key, base))[1])
 
 
 def notes(history):
