@@ -23,9 +23,6 @@ use crate::{BINARY, BUILDER, PAYMENTS, TICKETING, eventually};
 /// Keeps the machine safe, whatever the gateway does.
 const MAX_MEMORY_KIB: u64 = 5 << 20;
 
-/// What a stranger opens from one address.
-const CONNECTIONS: usize = 256;
-
 const UPGRADE: &[u8] = b"GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
 
@@ -38,6 +35,7 @@ struct Target {
 
 impl Target {
     async fn start(limits: Limits) -> Self {
+        sb_node::raise_open_files_limit().unwrap();
         let mut fleet = init(3, 3, "placement.gateway = ['h0', 'h1']").await;
         let folder = fleet.path("hosts/h0/nodes/gateway.0");
         NodeConfig::edit(&folder.join("node.toml"), |config| config.rpc.limits = limits).unwrap();
@@ -105,7 +103,7 @@ async fn a_message_that_is_only_announced_takes_no_memory() {
     let (target, mut sockets) = (Target::start(Limits::default()).await, Vec::new());
     let before_mib = target.peak_mib();
 
-    for _ in 0..CONNECTIONS {
+    for _ in 0..Limits::default().connections_per_address {
         let Some(mut socket) = target.websocket(0).await else { break };
         let _ = socket.write_all(&frame_header(api::MAX_REQUEST_BYTES as usize)).await;
         sockets.push(socket);
@@ -194,7 +192,7 @@ async fn the_unread_answers_of_one_address_are_bounded_together() {
     let (mut slow_reader, mut answer) = (target.websocket(0).await.unwrap(), vec![0; frame.len() - 200]);
     slow_reader.write_all(&frame).await.unwrap();
     slow_reader.read_exact(&mut answer[..1000]).await.unwrap();
-    for _ in 1..CONNECTIONS {
+    for _ in 1..Limits::default().connections_per_address {
         let mut socket = target.websocket(0).await.unwrap();
         if socket.write_all(&frame).await.is_ok() && socket.read_u8().await.is_ok() {
             sockets.push(socket);

@@ -1,8 +1,7 @@
 //! The two ends of the hand-over between the port's workers and the gateway's thread.
 
 use std::{
-    collections::{HashMap, VecDeque},
-    net::IpAddr,
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,33 +11,28 @@ use std::{
 
 use sb_client::{
     ApiError, Notice,
-    api::{MAX_ITEMS, Reply, Request},
+    api::{Reply, Request},
 };
 use sb_gateway::{CallId, FeedId, Gateway, Origin, Output};
-use sb_group::{FairQueue, Rule};
+use sb_group::Rule;
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
-use sb_protocol::{KEYS_PER_WEIGHT, NodeId};
+use sb_protocol::NodeId;
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
 };
 
-use super::{faults::Cause, proxies::is_forwarded, server::Server, session::Client};
+use super::{
+    faults::Cause,
+    overload::call_queue::{CallQueue, cost_of},
+    proxies::{Forwarded, is_forwarded},
+    server::Server,
+    session::Client,
+};
 use crate::Remote;
 
 /// An outcome subscription whose reader is this many notifications behind is ended.
 const MAX_NOTIFICATIONS_UNSENT: usize = 1_024;
-/// The bundles, ids and keys that one turn of the gateway's thread takes in, which is some milliseconds' work.
-const ITEMS_PER_TURN: usize = 2 * MAX_ITEMS;
-/// Those that may queue for later turns. Beyond that, whoever has queued most is refused.
-const MAX_QUEUED_ITEMS: usize = 1 << 17;
-/// What a call costs besides its items.
-const CALL_ITEMS: usize = 2;
-/// A proxy's client that has not called for this long counts as having hung up. No call waits for the gateway as long.
-const FORGET_AFTER_MS: u64 = 40_000;
-
-/// Names calls, and the connections that stand for proxies' clients. It starts beyond any real connection's number.
-static NUMBERS: AtomicU64 = AtomicU64::new(1 << 62);
 
 type Answer = Result<Reply, ApiError>;
 
@@ -76,8 +70,7 @@ pub(super) struct Bridge {
     pub(super) gateway: Gateway,
     pub(super) server: Server,
     workers: Handle,
-    queue: FairQueue<IpAddr, Queued>,
-    taken_this_turn: usize,
+    queue: CallQueue<Queued>,
     callers: HashMap<CallId, Caller>,
     answers: Vec<(Caller, Answer)>,
     feeds: HashMap<FeedId, mpsc::Sender<Result<Vec<Notice>, ApiError>>>,
@@ -90,8 +83,7 @@ impl Bridge {
             gateway,
             server,
             workers,
-            queue: FairQueue::default(),
-            taken_this_turn: 0,
+            queue: CallQueue::new(),
             callers: HashMap::new(),
             answers: Vec::new(),
             feeds: HashMap::new(),
@@ -104,14 +96,12 @@ impl Bridge {
     }
 
     fn arrive(&mut self, host: &mut dyn Host, caller: Caller, queued: Queued) {
-        let Origin { address, connection } = caller.client.origin;
+        let (origin, cost) = (caller.client.origin, cost_of(&queued.request));
         self.callers.insert(queued.call, caller);
-        if self.queue.is_empty() && self.taken_this_turn < ITEMS_PER_TURN {
-            return self.start(host, queued);
+        if let Some(queued) = self.queue.offer(origin, cost, queued) {
+            self.start(host, queued);
         }
-        self.queue.push(address, connection, cost_of(&queued.request), queued);
-        while self.queue.cost() > MAX_QUEUED_ITEMS {
-            let Queued { call, .. } = self.queue.pop_furthest().expect("what costs something is not empty");
+        while let Some(Queued { call, .. }) = self.queue.pop_excess() {
             let refusal = Rule::FairQueue.refusal();
             self.callers[&call].client.note(Cause::CallRefused.because(&refusal));
             self.answer(call, Err(refusal.into()));
@@ -123,7 +113,6 @@ impl Bridge {
         if is_forwarded(origin) && request.is_write() {
             origin = self.forwarded.greet(origin.address, host.uptime_ms());
         }
-        self.taken_this_turn += cost_of(&request);
         self.gateway.queued_call(host, (call, arrival.at.elapsed().as_millis() as u64), origin, *request);
         if is_hurried {
             self.gateway.hurry(call);
@@ -178,12 +167,9 @@ impl Process for Bridge {
     }
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
-        while self.taken_this_turn < ITEMS_PER_TURN
-            && let Some(queued) = self.queue.pop()
-        {
+        while let Some(queued) = self.queue.pop() {
             self.start(host, queued);
         }
-        self.taken_this_turn = 0;
         while let Some(origin) = self.forwarded.take_gone(host.uptime_ms()) {
             self.gateway.hang_up(origin);
         }
@@ -198,48 +184,6 @@ impl Process for Bridge {
     }
 }
 
-/// What a call costs the gateway's thread.
-fn cost_of(request: &Request) -> usize {
-    let items = match request {
-        Request::Simulate(it) => it.bundle.weight() * KEYS_PER_WEIGHT,
-        _ => request.items(),
-    };
-    CALL_ITEMS + items.min(MAX_ITEMS)
-}
-
-/// The clients of proxies that have sent something. The gateway keeps a record of each sender until it hangs up,
-/// which these never do.
-#[derive(Default)]
-struct Forwarded {
-    /// The number that the gateway knows each by, and when it last sent.
-    by_address: HashMap<IpAddr, (u64, u64)>,
-    /// When to look at each again.
-    due: VecDeque<(u64, IpAddr)>,
-}
-
-impl Forwarded {
-    fn greet(&mut self, address: IpAddr, now_ms: u64) -> Origin {
-        let (connection, sent_ms) = self.by_address.entry(address).or_insert_with(|| {
-            self.due.push_back((now_ms + FORGET_AFTER_MS, address));
-            (NUMBERS.fetch_add(1, Relaxed), now_ms)
-        });
-        *sent_ms = now_ms;
-        Origin { connection: *connection, address }
-    }
-
-    fn take_gone(&mut self, now_ms: u64) -> Option<Origin> {
-        while let Some((_, address)) = self.due.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
-            let (connection, sent_ms) = self.by_address[&address];
-            if now_ms >= sent_ms + FORGET_AFTER_MS {
-                self.by_address.remove(&address);
-                return Some(Origin { connection, address });
-            }
-            self.due.push_back((now_ms + FORGET_AFTER_MS, address));
-        }
-        None
-    }
-}
-
 /// Where the workers hand things in for the [`Bridge`].
 #[derive(Clone)]
 pub(super) struct BridgeHandle(pub(super) Remote<Bridge>);
@@ -251,7 +195,8 @@ impl BridgeHandle {
         request: Box<Request>,
         arrival: Arrival,
     ) -> (CallId, oneshot::Receiver<Answer>) {
-        let (call, (answer, answered)) = (CallId(NUMBERS.fetch_add(1, Relaxed)), oneshot::channel());
+        static CALLS: AtomicU64 = AtomicU64::new(0);
+        let (call, (answer, answered)) = (CallId(CALLS.fetch_add(1, Relaxed)), oneshot::channel());
         let (caller, queued) =
             (Caller { answer, client, is_hurried: false }, Queued { call, request, arrival });
         self.0.send(move |bridge, host| bridge.arrive(host, caller, queued));

@@ -65,7 +65,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 262_144,
-            connections_per_address: 16_384,
+            connections_per_address: 8_192,
             subscriptions: 256,
             batch_calls: 100,
             unanswered_bytes: 128 << 20,

@@ -1,6 +1,7 @@
 //! Knows the clients of a trusted proxy by the header in which it names them.
 
 use std::{
+    collections::{HashMap, VecDeque},
     hash::{BuildHasher, RandomState},
     net::{IpAddr, SocketAddr},
 };
@@ -17,6 +18,8 @@ use super::{
 
 /// Set in the number that stands for the connection of a proxy's client. No real connection's has it.
 const FORWARDED: u64 = 1 << 63;
+/// A proxy's client that has sent nothing for this long counts as having hung up. No send takes as long.
+const FORGET_AFTER_MS: u64 = 40_000;
 
 /// An address, or a range such as `10.0.0.0/8`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +109,41 @@ pub(super) fn is_forwarded(origin: Origin) -> bool {
     origin.connection & FORWARDED != 0
 }
 
+/// The clients of proxies that have sent something. The gateway keeps a record of each sender until it hangs up,
+/// which these never do.
+#[derive(Default)]
+pub(super) struct Forwarded {
+    /// The number that the gateway knows each by, and when it last sent.
+    by_address: HashMap<IpAddr, (u64, u64)>,
+    greeted: u64,
+    /// When to look at each again.
+    due: VecDeque<(u64, IpAddr)>,
+}
+
+impl Forwarded {
+    pub(super) fn greet(&mut self, address: IpAddr, now_ms: u64) -> Origin {
+        let (connection, sent_ms) = self.by_address.entry(address).or_insert_with(|| {
+            self.due.push_back((now_ms + FORGET_AFTER_MS, address));
+            self.greeted += 1;
+            (FORWARDED | self.greeted, now_ms)
+        });
+        *sent_ms = now_ms;
+        Origin { connection: *connection, address }
+    }
+
+    pub(super) fn take_gone(&mut self, now_ms: u64) -> Option<Origin> {
+        while let Some((_, address)) = self.due.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
+            let (connection, sent_ms) = self.by_address[&address];
+            if now_ms >= sent_ms + FORGET_AFTER_MS {
+                self.by_address.remove(&address);
+                return Some(Origin { connection, address });
+            }
+            self.due.push_back((now_ms + FORGET_AFTER_MS, address));
+        }
+        None
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -131,6 +169,15 @@ mod tests {
             let expected = expected.map(|it| it.map(|text| text.parse::<IpAddr>().unwrap()));
             assert_eq!(client.map_err(|it| it.cause), expected, "{lines:?}");
         }
+    }
+
+    #[test]
+    fn a_client_keeps_its_number_while_it_sends_and_never_gets_it_back_once_it_is_gone() {
+        let (mut forwarded, address) = (Forwarded::default(), [203, 0, 113, 7].into());
+        let first = forwarded.greet(address, 0);
+        assert_eq!(forwarded.greet(address, 30_000), first);
+        assert_eq!([40_000, 80_000, 80_000].map(|it| forwarded.take_gone(it)), [None, Some(first), None]);
+        assert_ne!(forwarded.greet(address, 80_000), first);
     }
 
     #[test]

@@ -55,7 +55,7 @@ fn a_long_message_that_has_its_room_keeps_it_whatever_strangers_begin_later() {
 fn one_address_has_only_half_of_the_subscriptions_to_chains_however_many_connections_it_opens() {
     let pool = Memory::default().followers;
     let held = fill(&pool, 0, 1);
-    assert!((512..=8_192).contains(&held.len()), "{}", held.len());
+    assert_eq!(held.len(), 8_191);
     assert!(pool.take(origin(1, 0), 1).is_some());
     assert!(pool.take(origin(0, 1), 1).is_none());
     drop(held);

@@ -1,6 +1,7 @@
 //! The port's use of two of the rules for overload. Connections and memory are shared by the rule of space,
-//! and work by a fair queue. The queue for the gateway's own thread is in the bridge.
+//! and work by a fair queue.
 
+pub(super) mod call_queue;
 pub(super) mod memory;
 pub(super) mod places;
 pub(super) mod turns;
