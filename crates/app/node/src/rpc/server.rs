@@ -41,6 +41,8 @@ const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// The JSON that may wait for each core. It takes about a quarter of a second to parse.
 const QUEUED_BYTES_PER_CORE: usize = 16 << 20;
+/// The blocks that may wait to be written: one for each subscriber that a gateway has room for.
+const MAX_QUEUED_BLOCKS: usize = 1 << 15;
 const BUSY: &[u8] =
     b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 1\r\naccess-control-allow-origin: *\r\n\
     connection: close\r\ncontent-length: 0\r\n\r\n";
@@ -53,8 +55,10 @@ pub(super) struct Port {
     pub(super) pages: Pages,
     pub(super) bridge: BridgeHandle,
     pub(super) memory: Memory,
-    /// For reading and writing long JSON.
+    /// For parsing long messages.
     pub(super) cores: Arc<Turns>,
+    /// For writing blocks as JSON. A short call can ask for one, so they get only a part of the cores.
+    pub(super) block_writers: Arc<Turns>,
     pub(super) lanes: Lanes,
     pub(super) faults: Faults,
 }
@@ -75,6 +79,7 @@ impl Port {
             bridge,
             memory: Memory::default(),
             cores: Turns::new(cores.get(), cores.get() * QUEUED_BYTES_PER_CORE),
+            block_writers: Turns::new((cores.get() / 8).max(2), MAX_QUEUED_BLOCKS),
             lanes: Lanes::default(),
             faults: Faults::default(),
         }

@@ -306,7 +306,7 @@ impl Client {
             }
         };
         let reply = self.call(request, arrival, Patience::Own).await.and_then(check)?;
-        Ok(port.cores.wait(self.origin, USUAL_BLOCK_BYTES).await?.spend(move || json(&reply)).await)
+        Ok(port.block_writers.wait(self.origin, 1).await?.spend(move || json(&reply)).await)
     }
 
     /// Begins to take in a message.
