@@ -172,6 +172,7 @@ Each is true of the code at the time that it was written.
 - [Groups share no numbers](no-shared-numbers.md)
 - [Other groups are input](other-groups-are-input.md)
 - [Overload](overload.md)
+- [Checking the slot of batches](proving-the-new-slot.md)
 - [The Raft library, and the log under it](raft-library.md)
 - [On real machines](real-machines.md)
 - [Checking a client record against the promises](record-check.md)

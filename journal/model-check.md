@@ -6,6 +6,8 @@ several builder groups were reasoned about, and nothing tied that model to the c
     cargo test -p sb-model --test commit_rule -- --nocapture
     cargo test -p sb-model --test bugs --features sabotage -- --nocapture
 
+Batches [came later](proving-the-new-slot.md).
+
 ## How
 
 `crates/verify/model` searches breadth first over three ledgers, two builder groups and two slots. Every step is a command applied by the

@@ -313,6 +313,45 @@ fn a_bundle_that_is_told_and_not_booked_is_applied_however_it_is_asked_about() {
     assert_eq!(story.balance(CASH, SHOP), Ok(1));
 }
 
+/// Two buyers want each seat. No close is set: the load alone has the link grow, and its bulk take several batches.
+#[test]
+fn a_crowd_pays_once_for_each_seat_though_a_leader_dies_in_the_middle_of_its_bulk() {
+    const SEATS: u32 = 7000;
+    tell_each([Point::AfterBatch, Point::AfterHold], |trap| {
+        let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, SEATS.into()));
+        let purchases = Vec::from_iter((0..2 * SEATS).map(|number| {
+            let buyer = Story::user((number / SEATS).into());
+            story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 1 + number % SEATS, 1))
+        }));
+        story.wait_past_close(100);
+        let ids = story.send_all(&purchases);
+        story.kill_at(trap);
+        story.wait_ms(4000);
+
+        let running = story.nodes().into_iter().filter(|&id| story.replica(id).is_some()).count();
+        assert_eq!(running, 11, "the story needs a death");
+        assert!(story.times_reached(Point::AfterBatch) > 0, "the story needs batches");
+        assert_eq!(story.tally(&ids), [("applied", SEATS as usize), ("seat_taken", SEATS as usize)].into());
+        assert_eq!(story.balance(CASH, SHOP), Ok(SEATS.into()));
+    });
+}
+
+/// Both are sent after the cut.
+#[test]
+fn a_late_buyer_hears_in_the_same_slot_that_her_seat_is_gone_and_waits_for_one_that_is_only_held() {
+    let mut market = Market::open(0);
+    let (story, rival) = (&mut market.story, Story::user(FIRST_BUYER - 1));
+    let buy_the_first_seat = |story: &mut Story| {
+        let purchase = story.sign(&rival, 60, buy_seats(rival.address(), CASH, 1, 1));
+        let id = story.send(&purchase).unwrap();
+        story.wait_past_close(0);
+        story.tally(&[id])
+    };
+    assert_eq!(buy_the_first_seat(story), [("pending", 1)].into());
+    story.wait_until_slot_age(50);
+    assert_eq!(buy_the_first_seat(story), [("seat_taken", 1)].into());
+}
+
 /// A leader keeps house while this link is still growing.
 #[test]
 fn a_receipt_is_kept_for_the_whole_retention_after_a_late_close() {
