@@ -295,8 +295,9 @@ fn a_group_that_was_silent_comes_after_the_one_that_has_begun() {
 }
 
 #[test]
-fn a_flood_of_tiny_batches_gets_few_entries_of_the_log() {
+fn a_flood_of_tiny_batches_gets_few_entries_of_the_log_and_the_rest_run_as_one() {
     let mut net = Net::start();
+    net.set_policy(CASH, StandardPolicy { order: Order::Reversed, ..StandardPolicy::default() });
     let mut offering = Offering::stage(&mut net, BUILDER, &[(&*ALICE, &*BOB, 1); 100]);
     net.next_slot();
     offering.read(&mut net);
@@ -304,4 +305,23 @@ fn a_flood_of_tiny_batches_gets_few_entries_of_the_log() {
     assert_eq!(held(&net), [16]);
     let (vote, covers) = offering.end(&mut net, 100..100);
     assert_eq!((covers, vote.vetoes), (100, Vec::new()));
+    let accepted = root((0..16).chain((16..100).rev()).map(|place| offering.parts[place]));
+    assert_eq!(net.chain(CASH).tip().unwrap().header.links[0].accepted, accepted);
+}
+
+#[test]
+fn a_chained_part_stays_behind_its_lender_when_batches_that_waited_are_joined() {
+    let mut net = Net::start();
+    net.set_policy(CASH, StandardPolicy { order: Order::Reversed, ..StandardPolicy::default() });
+    let payments = [(&*ALICE, &*BOB, 30), (&BOB, &ISSUER, 120), (&ALICE, &ISSUER, 1)];
+    let (mut idle, mut waiting) =
+        (Offering::stage(&mut net, RIVAL, &[]), Offering::stage(&mut net, BUILDER, &payments));
+    begin_both(&mut net, &mut idle, &mut waiting);
+    for (place, chained) in [0, 1, 0].into_iter().enumerate() {
+        waiting.chained = chained;
+        waiting.offer(&mut net, place..place + 1, false);
+    }
+    assert!(held(&net).is_empty());
+    let (vote, _) = waiting.end(&mut net, 3..3);
+    assert_eq!((vote.vetoes, vote.after), (Vec::new(), vec![(1, 0)]));
 }

@@ -3,7 +3,7 @@
 //! Every ledger takes the groups in the same order, so that two bundles which want the same things do not each win on
 //! one ledger. So only the first group that has not ended gets its batches held as they come. The others' wait here.
 
-use std::{collections::BTreeMap, mem};
+use std::collections::BTreeMap;
 
 use sb_protocol::{Base, BundleId, LinkAt, Name, Veto};
 
@@ -15,7 +15,7 @@ use crate::{
 
 /// A builder group with so many links open here has all its parts put off until it settles one.
 const MAX_OPEN_LINKS: usize = 4;
-/// The most log entries that one candidate's batches get before the seal. Any further batches go in with that.
+/// The most log entries that one candidate's batches get before the seal. Any further places go in with that.
 const MAX_ENTRIES: usize = 16;
 
 /// One batch, as in [`sb_group::Request::Offer`].
@@ -31,6 +31,14 @@ impl Offer {
     /// The place after its last part.
     pub(super) fn end(&self) -> u32 {
         self.first + self.parts.len() as u32
+    }
+
+    /// Adds the batch that follows it. All that comes after a chained part is run as offered, so it counts as chained too.
+    fn append(&mut self, next: Self) {
+        let (size, next_size) = (self.parts.len() as u32, next.parts.len() as u32);
+        self.chained =
+            if self.chained > 0 { self.chained.min(size) + next_size } else { next.chained.min(next_size) };
+        self.parts.extend(next.parts);
     }
 }
 
@@ -56,8 +64,9 @@ struct Candidate {
     number: u64,
     /// How many places are in the log or in `queued`.
     covers: u32,
-    /// With no gap or overlap.
-    queued: Vec<Offer>,
+    /// The places that are not yet in the log. They make one batch, since each batch has a cost of its own: near the
+    /// state's cap it may measure all holds again.
+    queued: Option<Offer>,
     progress: Progress,
     /// How many log entries have had batches of it.
     entries: usize,
@@ -65,7 +74,7 @@ struct Candidate {
 
 impl Candidate {
     fn queued_parts(&self) -> usize {
-        self.queued.iter().map(|offer| offer.parts.len()).sum()
+        self.queued.as_ref().map_or(0, |offer| offer.parts.len())
     }
 }
 
@@ -84,8 +93,7 @@ impl Candidates {
         let mut candidates = Self { base, by_group: BTreeMap::new(), growing: None, parts: 0 };
         for HeldCandidate { link, covers, parts } in held {
             let progress = Progress { has_ended: false, is_batched: true };
-            let candidate =
-                Candidate { number: link.number, covers, queued: Vec::new(), progress, entries: 1 };
+            let candidate = Candidate { number: link.number, covers, queued: None, progress, entries: 1 };
             candidates.by_group.insert(link.group, candidate);
             candidates.turn_to(link.group);
             candidates.parts += parts;
@@ -96,7 +104,7 @@ impl Candidates {
     fn turn_to(&mut self, group: Name) {
         if let Some(before) = self.growing.replace(group).filter(|&before| before != group) {
             let candidate = self.by_group.get_mut(&before).expect("it has had a batch");
-            assert!(candidate.queued.is_empty(), "a section is whole before the next begins");
+            assert!(candidate.queued.is_none(), "a section is whole before the next begins");
             candidate.progress.has_ended = true;
         }
     }
@@ -115,7 +123,7 @@ impl Candidates {
         let candidate = self.by_group.entry(group).or_insert_with(|| Candidate {
             number: offer.number,
             covers: 0,
-            queued: Vec::new(),
+            queued: None,
             progress: Progress { has_ended: false, is_batched: false },
             entries: 0,
         });
@@ -133,7 +141,10 @@ impl Candidates {
         if is_new {
             offer.parts.drain(..known as usize);
             (offer.first, candidate.covers) = (candidate.covers, candidate.covers + offer.parts.len() as u32);
-            candidate.queued.push(offer);
+            match &mut candidate.queued {
+                Some(queued) => queued.append(offer),
+                None => candidate.queued = Some(offer),
+            }
         }
         match (candidate.progress.has_ended, is_new) {
             (true, _) => Taken::AwaitsSeal,
@@ -145,7 +156,7 @@ impl Candidates {
     /// The batches to hold now, while the block waits for more. It `expects` offers from some groups that have made none.
     pub(super) fn ready(&mut self, cx: &mut Context, expects: impl Fn(Name) -> bool) -> Vec<Batch> {
         let may_hold =
-            |it: &Candidate| !it.progress.has_ended && !it.queued.is_empty() && it.entries < MAX_ENTRIES;
+            |it: &Candidate| !it.progress.has_ended && it.queued.is_some() && it.entries < MAX_ENTRIES;
         if !self.by_group.values().any(may_hold) {
             return Vec::new();
         }
@@ -198,12 +209,11 @@ impl Candidates {
             };
             let candidate =
                 self.by_group.get_mut(&group).expect("only groups that have offered are reviewed");
-            let queued = mem::take(&mut candidate.queued);
-            if !queued.is_empty() {
+            if let Some(offer) = candidate.queued.take() {
                 candidate.entries += 1;
                 self.turn_to(group);
+                batches.push(self.review_batch(cx, group, offer, limit));
             }
-            batches.extend(queued.into_iter().map(|offer| self.review_batch(cx, group, offer, limit)));
         }
         batches
     }
