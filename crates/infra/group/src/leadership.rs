@@ -428,20 +428,21 @@ impl<L: Leader> Leadership<L> {
         watch: bool,
         respond: impl FnOnce(Vec<Status>) -> Response + Send + 'static,
     ) {
-        let (mut known, mut watched) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
+        let mut known = Vec::with_capacity(ids.len());
         for id in &ids {
             if let Some(status) = cx.core().told(id) {
                 known.push(Some(status));
             } else if cx.core().pending(id).is_some() {
                 known.push(Some(Status::Pending(self.role.waiting_for(cx, id))));
-                watched.extend(watch.then_some(*id));
+                if watch {
+                    cx.resources.responder.watch(call.from, *id);
+                }
             } else if cx.is_home(id) {
                 known.push(cx.statuses().in_memory(id));
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
         }
-        cx.resources.responder.watch(call.from, &watched);
         if known.iter().all(Option::is_some) {
             return cx.answer(call, respond(known.into_iter().flatten().collect()));
         }

@@ -158,11 +158,6 @@ impl<'a> Change<'a> {
         self.network.expect("a group's first leader commits one before anything else")
     }
 
-    /// Makes room for so many calls of [`Change::finish`].
-    pub fn expect_outcomes(&mut self, count: usize) {
-        self.outcomes.reserve(count);
-    }
-
     /// Gives a bundle that this group saved its final status.
     pub fn finish(&mut self, id: BundleId, status: Status) {
         self.statuses.insert(self.store, id, status);

@@ -225,13 +225,10 @@ impl Responder {
         Stamp { generation: self.generation, session: self.session, notices, mark }
     }
 
-    /// It takes many `ids` at once, since in so short a loop the processor waits for several places of the table together.
-    pub(crate) fn watch(&mut self, gateway: NodeId, ids: &[BundleId]) {
-        for &id in ids {
-            let watchers = self.watchers.entry(id).or_default();
-            if !watchers.contains(&gateway.number) {
-                watchers.push(gateway.number);
-            }
+    pub(crate) fn watch(&mut self, gateway: NodeId, id: BundleId) {
+        let watchers = self.watchers.entry(id).or_default();
+        if !watchers.contains(&gateway.number) {
+            watchers.push(gateway.number);
         }
     }
 

@@ -1,7 +1,7 @@
 //! How full the next block's own section is. A single that is acknowledged must fit in it, or it
 //! would wait a second slot.
 
-use std::{collections::VecDeque, mem, ops::Add};
+use std::{mem, ops::Add};
 
 use hashbrown::HashSet;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
@@ -40,10 +40,8 @@ pub(super) struct Admission {
     behind_cut: Singles,
     /// Not yet in the log.
     gathered: Singles,
-    /// Of those taken in since the last cut that the chain may not know yet. They are few, so the set stays in the cache.
+    /// Of those taken in since the last cut, which the chain may not know yet.
     ids: HashSet<BundleId>,
-    /// The same, oldest first.
-    in_order: VecDeque<BundleId>,
 }
 
 impl Admission {
@@ -62,22 +60,17 @@ impl Admission {
 
     pub(super) fn take(&mut self, single: &CheckedBundle) {
         self.ids.insert(single.id);
-        self.in_order.push_back(single.id);
         self.gathered.count += 1;
         self.gathered.load.insert(single.weight());
     }
 
-    pub(super) fn flush(&mut self, cx: &Context, is_cutting: bool) {
-        while let Some(saved) = self.in_order.pop_front_if(|id| !cx.is_new(id)) {
-            self.ids.remove(&saved);
-        }
+    pub(super) fn flush(&mut self, is_cutting: bool) {
         let singles = if is_cutting { &mut self.behind_cut } else { &mut self.logged };
         *singles = *singles + mem::take(&mut self.gathered);
     }
 
     pub(super) fn was_cut(&mut self, cx: &Context) {
         self.ids.clear();
-        self.in_order.clear();
         self.logged = Singles::waiting(cx) + mem::take(&mut self.behind_cut);
     }
 }

@@ -83,7 +83,7 @@ impl Leader for LedgerLeader {
     }
 
     fn flush(&mut self, cx: &mut Context, _: &[Admitted]) {
-        self.admission.flush(cx, self.slot.is_cutting());
+        self.admission.flush(self.slot.is_cutting());
         self.staging.flush(cx);
     }
 

@@ -5,7 +5,7 @@ use std::mem;
 use sb_group::Change;
 use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, sabotage::Bug};
 
-use super::{IndexMap, LedgerState, MAX_OWN_WEIGHT, Unsealed, owed::Filled};
+use super::{LedgerState, MAX_OWN_WEIGHT, Unsealed, owed::Filled};
 use crate::engine::{Cut, Landing, Single};
 
 /// What [`LedgerCommand::Cut`](super::LedgerCommand::Cut) says.
@@ -31,9 +31,7 @@ impl LedgerState {
         let start_ms = slot * self.slot_ms;
         let mut filled = Filled { height, max_singles, count: 0, weight: 0 };
         let owed_first = self.retry_owed(change, &mut filled);
-        // The next slot will bring about as many, and growing would move and rehash them all.
-        let next = IndexMap::with_capacity_and_hasher(self.head.singles.len() * 9 / 8, Default::default());
-        let singles = mem::replace(&mut self.head.singles, next);
+        let singles = mem::take(&mut self.head.singles);
 
         // For each single, what becomes of it unless the engine runs it.
         let mut not_run = Vec::with_capacity(singles.len());
@@ -59,7 +57,6 @@ impl LedgerState {
         let block = Cut { height, start_ms, max_landed: (max_singles as usize).saturating_sub(filled.count) };
         let mut landings = self.engine.cut(change.store, &due, block).into_iter();
 
-        change.expect_outcomes(singles.len());
         let (mut landed, mut held) = (Vec::with_capacity(owed_first.len() + due.len()), 0);
         landed.extend(owed_first.iter().map(|part| &**part));
         for ((&id, single), landing) in singles.iter().zip(not_run) {
