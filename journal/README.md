@@ -174,6 +174,7 @@ Each is true of the code at the time that it was written.
 - [Overload](overload.md)
 - [Checking the slot of batches](proving-the-new-slot.md)
 - [The Raft library, and the log under it](raft-library.md)
+- [The public port, rebuilt for real clients](the-public-port.md)
 - [On real machines](real-machines.md)
 - [Checking a client record against the promises](record-check.md)
 - [Rejoining on a disk that cannot be trusted](rejoining.md)

@@ -29,6 +29,27 @@ Sharing alone left the second half of the bug: 16,384 calls for a balance still 
 
 The first run's misses came in its first four seconds, during the `sold_out` flood and beside a build, a minute before any subscription. Neither change bears on them.
 
+## A crowd's reads
+
+An on-sale brings five reads for each checkout, and each was a message of its own to a leader. Options:
+
+- **A short-lived cache.** It is not linearizable: a buyer who has just heard *applied* could read the balance from before.
+- **One read of a key under way at a time, and the next for all who came meanwhile.** It helps only the hot key, and a read that waits out a doubt makes the next wait too.
+- **Gather small reads for 4 ms, and send them as one. Chosen.** Calls for the same keys share one place in it, until it is sent. The message does not wait for keys in doubt: those are asked for again by themselves.
+  A read goes at once if none is under way and the last went alone, so a client that reads one thing after another is never held.
+
+10,000 balances a second, half of them of one account, on a ledger of three replicas. The machine was busy. µs a read, two runs each, with the nodes' idle cost included:
+
+| | the ledger's replicas | the gateway |
+| --- | --- | --- |
+| neither | 42.6, 46.6 | 46.8, 50.5 |
+| sharing alone | 38.2, 46.2 | 44.7, 50.0 |
+| gathering alone | 13.5, 14.4 | 38.0, 37.9 |
+| **both** | **11.9, 14.7** | 37.8, 39.2 |
+
+Sharing gains nothing measurable at this rate, since few calls meet before a read leaves. It is kept because a crowd then takes one place in the queue, and one read waits out a doubt for all of it:
+in `roles/gateway/tests/gateway/crowds.rs`, 20,000 calls make one read.
+
 ## What is left (reasoned)
 
 - A shared block is still decoded and written as JSON once for each subscriber.
