@@ -33,12 +33,7 @@ impl Seen {
     }
 }
 
-/// For two slots, a single and a bundle come every 2 ms.
-#[test]
-fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
-    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
-    let mut story = Story::start(0, network.clone(), Story::genesis(2, 10_000));
-    story.wait_ms(2000);
+fn watch_calls_to_cash(story: &mut Story) -> Rc<RefCell<Seen>> {
     let seen = Rc::new(RefCell::new(Seen::default()));
     let noted = seen.clone();
     story.lose(move |_, _, to, message| {
@@ -47,6 +42,16 @@ fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
         }
         false
     });
+    seen
+}
+
+/// For two slots, a single and a bundle come every 2 ms.
+#[test]
+fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
+    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+    let mut story = Story::start(0, network.clone(), Story::genesis(2, 10_000));
+    story.wait_ms(2000);
+    let seen = watch_calls_to_cash(&mut story);
     let (alice, mut ids) = (Story::user(1), Vec::new());
     let pay = |ledger| Step::transfer(ledger, alice.address(), Address([7; 20]), 1);
     for _ in 0..1000 {
@@ -64,4 +69,20 @@ fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
     assert_eq!((staged, without_true_hints), (1000, 0));
     // A call every 16 ms, and more near each slot's end, would make about 160 of each.
     assert!(stage_calls <= 70 && save_calls <= 80, "{stage_calls} calls to stage, and {save_calls} to save");
+}
+
+#[test]
+fn followers_that_check_for_their_leader_give_it_the_hints() {
+    let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(2, 100));
+    let (leader, alice) = (story.leader(Name::new("builder-0")), Story::user(1));
+    story.starve_checks(leader, 60_000);
+    let seen = watch_calls_to_cash(&mut story);
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, alice.address(), Address([7; 20]), 1));
+    let bundles = Vec::from_iter((0..20).map(|_| story.sign(&alice, 30, steps.to_vec())));
+    let ids = story.send_all(&bundles);
+    story.wait_ms(2500);
+
+    assert!(ids.iter().all(|&id| matches!(story.status(id), Status::Applied { .. })));
+    assert_eq!(story.leader(leader.group), leader);
+    assert_eq!((ids.len(), seen.borrow().staged, seen.borrow().without_true_hints), (20, 20, 0));
 }
