@@ -138,6 +138,7 @@ Each is true of the code at the time that it was written.
 - [An operator's mistakes](an-operators-mistakes.md)
 - [Attacks as a benchmark](attacks.md)
 - [Bugs that tests and simulations found](bugs-found.md)
+- [Beats: one wait instead of three](beats.md)
 - [Builder failover](builder-failover.md)
 - [A bundle's wait while machines fail](bundles-through-faults.md)
 - [Chains within a link](chains.md)
@@ -147,7 +148,9 @@ Each is true of the code at the time that it was written.
 - [Where the CPU went, and checking signatures eight at a time](cpu.md)
 - [A gateway that is cut off lets go](cut-off-gateway.md)
 - [A leader and a gateway that are cut off together](cut-off-together.md)
+- [Bundles stay decoded](decoded-bodies.md)
 - [A builder group may disown its decisions, once](disowned-decisions.md)
+- [Hints, and checking signatures in batches](hints.md)
 - [Comparing replicas' states](divergence.md)
 - [The edge: floods, and what one client may hold](edge.md)
 - [The 21 exceptions to the promises](exceptions.md)
