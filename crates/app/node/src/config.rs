@@ -37,10 +37,10 @@ pub struct NodeConfig {
     /// Lets our own vector code check users' signatures, if the processor can run it.
     #[serde(default)]
     pub vector_signatures: bool,
-    // Gain: bundles wait no longer in the slot in which the load steps up. Off because a failover then has less of the
-    // slot left, and headers, singles' receipts and reads of held keys come that much later under any load. Turn it on
-    // shortly before a sale whose start you know. Journal: journal/the-new-slot.md.
-    /// How far into a slot a builder takes bundles for that slot at least. With 0 that follows the load alone.
+    // Gain: at 400, a step from an idle network to a heavy load adds to no wait; otherwise it adds up to 400 ms in one slot.
+    // Off because a failover then has less of the slot left, and headers and singles' receipts come that much later, even
+    // on an idle network. Turn it on if a sale starts from under about 1,000 bundles a second. Journal: journal/the-new-slot.md.
+    /// How far into a slot a builder takes bundles for that slot at least. With 0 only a busy network has a late close.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub min_close_ms: u64,
     // Gain: a signature that comes with a hint is confirmed in 0.6 of the time of a recovery among 64, and in 0.4 among

@@ -19,6 +19,8 @@ pub struct Timing {
     pub read_ms: u64,
     /// Deadline: the same, while it has hope for those that are late, or is newly elected itself.
     pub last_read_ms: u64,
+    /// Deadline: the close of a busy network's links. If it is 0, batches would gain nothing there.
+    pub usual_close_ms: u64,
     /// Deadline: the latest close, at which a builder begins its last batch. If it is 0, a link has only one batch.
     pub latest_close_ms: u64,
     /// Deadline: a ledger stops waiting for candidates.
@@ -95,14 +97,20 @@ impl Network {
             // A very short slot stays open likewise, or on slow machines no link would ever be in time.
             overtime_ms = overtime_ms.max(allow(SLOW_WORK_MS, 9, 125));
         }
+        let (latest_close_ms, batch_ms) =
+            (if is_near { share_ms(55) - 10 * delay_ms } else { 0 }, allow(30, 8, 25));
+        let usual_close_ms = share_ms(40).min(latest_close_ms);
+        // A ledger holds the batches of only one builder group at a time, and votes once all have closed.
+        let has_batches = self.builders.len() == 1 && usual_close_ms >= 2 * batch_ms;
         Timing {
             read_ms,
             last_read_ms,
-            latest_close_ms: if is_near { share_ms(55) - 10 * delay_ms } else { 0 },
+            usual_close_ms: if has_batches { usual_close_ms } else { 0 },
+            latest_close_ms,
             grace_ms,
             overtime_ms,
             votes_ms,
-            batch_ms: allow(30, 8, 25),
+            batch_ms,
             straggler_ms: allow(10, 0, 1),
             booking_ms: allow(100, 0, 10),
             election_ms: 600 + 6 * delay_ms,

@@ -47,7 +47,7 @@ pub struct BuilderConfig {
     pub key: GroupKey,
     /// The rules of every kind of ledger.
     pub rulebook: Rulebook,
-    /// How far into a slot a link takes bundles at least. With 0 that follows the load alone.
+    /// How far into a slot a link takes bundles at least. With 0 only a busy network has a late close.
     pub min_close_ms: u64,
 }
 

@@ -396,12 +396,14 @@ impl Gateway {
 
 /// A message costs far more than a bundle in it, and signatures are cheaper to check many at a time.
 impl Batch {
-    /// Waiting costs a bundle nothing unless it misses the slot, so the gap shrinks as that comes near.
+    /// Waiting costs a bundle nothing unless it misses a link, so the gap shrinks as a close or a slot comes near.
     fn gap_for_builder_ms(&self, network: &Network, wall_ms: u64) -> u64 {
         let until_slot_ms =
             (network.slot_ms - wall_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
         let wanted_ms = if self.bundles.len() < AMPLE_BATCH_BUNDLES {
-            network.batch_gap_ms(until_slot_ms / 8)
+            let until_close_ms =
+                network.timing().usual_close_ms.checked_sub(wall_ms % network.slot_ms + 4 * network.delay_ms);
+            network.batch_gap_ms(until_close_ms.unwrap_or(until_slot_ms) / 8)
         } else {
             0
         };

@@ -186,22 +186,29 @@ fn a_new_leader_adds_nothing_to_the_link_that_it_finds() {
 }
 
 #[test]
-fn the_close_follows_the_load_up_and_comes_back_slowly() {
+fn a_busy_network_has_a_late_close_until_it_has_long_been_idle() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
-    stage.ledger(a).hold_ms = 60;
     let mut close_with = |count| {
         stage.wait_until(600);
         stage.save_many([a, b], count);
         stage.wait_until(590);
         assert_eq!(stage.pending(), 0);
-        last_offer_ms(&mut stage, b)
+        last_offer_ms(&mut stage, b) / 50 * 50
     };
-    assert!(close_with(100) < 30, "a light link is one batch");
-    let heavy = [10_000; 4].map(&mut close_with);
-    assert!((60..=90).contains(&heavy[0]), "it closes when its bulk is held: {heavy:?}");
-    assert!(heavy.is_sorted() && (heavy[0] + 20..=130).contains(&heavy[3]), "{heavy:?}");
-    let light = [100; 16].map(&mut close_with);
-    assert!(light[1] > 90 && light[15] < 30, "{light:?}");
+    assert_eq!([900, 1000].map(&mut close_with), [0, 0]);
+    let light = [1; 65].map(&mut close_with);
+    assert_eq!([light[0], light[63], light[64]], [CLOSE_MS, CLOSE_MS, 0]);
+}
+
+#[test]
+fn a_very_large_link_closes_only_once_its_bulk_is_held() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).hold_ms = 450;
+    stage.save_many([a, b], 62_000);
+    stage.wait_until(0);
+    stage.wait_until(700);
+    assert_eq!(stage.pending(), 0);
+    assert!((450..=550).contains(&last_offer_ms(&mut stage, b)));
 }
 
 #[test]
@@ -211,7 +218,7 @@ fn a_large_bulk_is_read_once_and_offered_in_several_batches() {
     stage.save_many([a, b], 26_000);
     stage.wait_until(990);
     stage.ledger(a).asked.clear();
-    stage.wait_until(200);
+    stage.wait_until(480);
     assert_eq!(stage.pending(), 0);
     let asked = &stage.ledger(a).asked;
     assert_eq!(asked.iter().filter(|(_, it)| matches!(it, Request::Read { .. })).count(), 1);

@@ -138,6 +138,7 @@ impl Slot {
             draft.lanes.iter().map(|it| it.copy.ledger).filter(|&it| ledgers.leader(cx.host, it).is_some());
         let singles = up.filter_map(|ledger| Some(ledgers.pulse(ledger)?.pending)).max().unwrap_or(0);
         let one_batch = Schedule::of_one_batch(cx.network, self.slot, self.size.time_ms(weight, singles));
+        self.close.note(cx.core().recent(cx.core().last_number()));
         let schedule = self.close.schedule(one_batch, cx.network, weight, cx.settings.min_close_ms);
         self.timing = schedule.timing;
         let has_batches = schedule.close_ms.is_some();
@@ -434,7 +435,6 @@ impl Slot {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
             let busy_ms = world.cx.since_ms(schedule.slot).saturating_sub(origin.idle_ms);
             self.size.link_worked(origin.draft.weight, busy_ms * 100 / world.cx.network.slot_ms);
-            self.close.follow(world.cx.network, 0, Progress::default());
             return (Phase::Idle, 0);
         };
         world.cx.host.observe("closed_ms", origin.progress.closed_ms);

@@ -3,17 +3,18 @@
 //! A bundle that just misses a link waits for a slot, and then for the time from the next link's last batch to its
 //! notices. So the bulk of a link goes first, and a small last batch begins at the **close**.
 //!
-//! The close follows the load. While links are decided quickly there is one batch, which leaves most time for a
-//! failover. A large link closes when its bulk is done, which adds to no wait. A close that moves later adds to that
-//! slot's waits, so beyond that it moves in small steps. Journal: journal/the-new-slot.md.
+//! A close that moves later adds to that slot's waits, and that costs least while few bundles wait. So the close goes
+//! to its usual place as soon as a network is at all busy, and stays there. An idle network's link is one batch, which
+//! leaves most time for a failover. Journal: journal/the-new-slot.md.
 
 use sb_protocol::{Network, Timing};
 
 use super::{simulation::Portion, size::LinkSize};
+use crate::Link;
 
-/// From one slot to the next, the close rises by a fiftieth of a slot at most, and falls by a quarter of that.
-const RISE_PER_SLOT: u64 = 50;
-const FALL_PER_SLOT: u64 = 200;
+/// A network counts as busy for so many slots after a link of so many bundles. Those that only wait do not count.
+const BUSY_SLOTS: u64 = 64;
+const BUSY_BUNDLES: usize = 1000;
 
 /// The times of one slot, counted from its start.
 #[derive(Clone, Copy)]
@@ -78,10 +79,11 @@ pub(crate) struct Progress {
     pub(crate) closed_ms: u64,
 }
 
-/// Where the load has taken the close.
+/// Chooses each slot's close.
 #[derive(Default)]
 pub(crate) struct Close {
-    planned_ms: u64,
+    /// The slot of the last large link.
+    busy_slot: Option<u64>,
 }
 
 impl Close {
@@ -93,26 +95,20 @@ impl Close {
         weight: usize,
         least_ms: u64,
     ) -> Schedule {
-        let Timing { latest_close_ms, batch_ms, .. } = one_batch.timing;
-        // A ledger holds the batches of only one group at a time, and votes once all have closed.
-        let is_worth_it = network.builders.len() == 1
-            && self.planned_ms.max(LinkSize::least_time_ms(weight)) >= 2 * batch_ms;
-        if latest_close_ms == 0 || least_ms == 0 && !is_worth_it {
+        let Timing { usual_close_ms, latest_close_ms, batch_ms, .. } = one_batch.timing;
+        let is_busy = self.busy_slot.is_some_and(|it| one_batch.slot.abs_diff(it) <= BUSY_SLOTS);
+        let close_ms = if is_busy { usual_close_ms } else { 0 }.max(least_ms).min(latest_close_ms);
+        // A sudden load closes as soon as its bulk is held.
+        let is_large = usual_close_ms > 0 && LinkSize::least_time_ms(weight) >= 2 * batch_ms;
+        if close_ms == 0 && !is_large {
             return one_batch;
         }
-        let close_ms = self.planned_ms.max(least_ms).min(latest_close_ms);
         let announced_ms = one_batch.announced_ms.max(close_ms);
         Schedule { close_ms: Some(close_ms), ..Schedule::of_one_batch(network, one_batch.slot, announced_ms) }
     }
 
-    /// Learns how a slot with a link of this `weight` went.
-    pub(crate) fn follow(&mut self, network: &Network, weight: usize, progress: Progress) {
-        // A slow ledger must not give a light load a late close.
-        let most_ms = LinkSize::most_time_ms(weight).min(network.timing().latest_close_ms);
-        // There must be time to catch up with what came during the bulk.
-        let wanted_ms = progress.bulk_ms * 3 / 2;
-        let from_ms = self.planned_ms.max(progress.closed_ms.min(most_ms));
-        let (fall_ms, rise_ms) = (network.slot_ms.div_ceil(FALL_PER_SLOT), network.slot_ms / RISE_PER_SLOT);
-        self.planned_ms = wanted_ms.min(most_ms).clamp(from_ms.saturating_sub(fall_ms), from_ms + rise_ms);
+    /// Learns of the group's last link.
+    pub(crate) fn note(&mut self, link: Option<&Link>) {
+        self.busy_slot = link.filter(|it| it.size() >= BUSY_BUNDLES).map(|it| it.slot).or(self.busy_slot);
     }
 }

@@ -140,14 +140,17 @@ impl Simulation {
         if portion == Portion::Last {
             *weight = weight.saturating_sub(order.drain(end..).map(|at| bundles[at].bundle.weight()).sum());
         }
-        let mut linked = Linked::default();
+        let (mut linked, mut effects) = (Linked::default(), Vec::new());
         for &at in &order[mem::replace(done, end)..end] {
             let drafted = &bundles[at];
             // In the bulk, one ledger's answer is enough to fail a bundle.
-            let tried =
-                if *is_bulk || drafted.is_known(lanes) { try_plain(drafted, at, lanes) } else { Ok(None) };
+            let tried = if *is_bulk || drafted.is_known(lanes) {
+                try_plain(drafted, at, lanes, &mut effects)
+            } else {
+                Ok(false)
+            };
             match tried {
-                Ok(Some(effects)) if permits.may_link(&drafted.id) => {
+                Ok(true) if permits.may_link(&drafted.id) => {
                     for (&(lane, part), effects) in drafted.parts.iter().zip(&effects) {
                         use_lane(lanes, lane).copy.hold(part, effects);
                     }
@@ -250,13 +253,16 @@ impl Simulation {
     }
 }
 
-/// The effects of the bundle at the place `at`, if rule 2 admits all its parts. `None` if it admits all that are known.
+/// Whether rule 2 admits all the parts of the bundle at the place `at`, and not only all that are known. Their effects
+/// are then in `admitted`, which is passed in because they are large.
 fn try_plain(
     drafted: &Drafted,
     at: usize,
     lanes: &[Lane],
-) -> Result<Option<SmallVec<[Effects; 4]>>, Waiting> {
-    let (mut admitted, mut waiting) = (SmallVec::new(), None);
+    admitted: &mut Vec<Effects>,
+) -> Result<bool, Waiting> {
+    let mut waiting = None;
+    admitted.clear();
     for &(lane, part) in &drafted.parts {
         let copy = &lanes[usize::from(lane)].copy;
         if !copy.knows(part) {
@@ -276,7 +282,7 @@ fn try_plain(
             Verdict::No(failure) => return Err(stop(Err(failure))),
         }
     }
-    waiting.map_or(Ok((admitted.len() == drafted.parts.len()).then_some(admitted)), Err)
+    waiting.map_or(Ok(admitted.len() == drafted.parts.len()), Err)
 }
 
 /// Links the bundle after the others, if it succeeds once they have landed.

@@ -108,11 +108,6 @@ impl LinkSize {
         (weight / WEIGHT_PER_MS) as u64
     }
 
-    /// The most time that this `weight` is ever given.
-    pub(crate) fn most_time_ms(weight: usize) -> u64 {
-        SLOW_FACTOR * Self::least_time_ms(weight)
-    }
-
     /// The time to add for a first batch that begins now, with so many `singles` on its busiest ledger.
     pub(crate) fn time_ms(&self, weight: usize, singles: u64) -> u64 {
         // Reads get half of what is added.

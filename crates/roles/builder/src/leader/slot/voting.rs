@@ -80,8 +80,6 @@ pub(super) struct Voting {
     busy_ms: Vec<u64>,
     /// The uptime at which the last votes were sent to the log, or the wait for them ended.
     logged_ms: u64,
-    /// Whether a ledger has missed some of it.
-    was_missed: bool,
     is_decided: bool,
 }
 
@@ -89,17 +87,7 @@ impl Voting {
     pub(super) fn new(schedule: Schedule, mut offers: Offers, origin: Origin) -> Self {
         offers.close();
         let (wait, busy_ms) = (Wait::NotBegun, Vec::new());
-        Self {
-            schedule,
-            offers,
-            origin,
-            wait,
-            unbooked: None,
-            busy_ms,
-            logged_ms: 0,
-            was_missed: false,
-            is_decided: false,
-        }
+        Self { schedule, offers, origin, wait, unbooked: None, busy_ms, logged_ms: 0, is_decided: false }
     }
 
     /// A new leader adds nothing to the link that it finds open. It offers all of it, and a ledger skips what it has.
@@ -277,7 +265,6 @@ impl Slot {
             self.next = Draft::default();
         }
         let (cx, Phase::Voting(voting)) = (&mut *world.cx, &mut self.phase) else { return };
-        voting.was_missed |= any_missed;
         let open = cx.core().undecided().filter(|link| link.number == voting.number());
         let (is_over, is_decided) = (open.is_none(), open.is_none_or(|link| link.is_decided()));
         if is_decided && !std::mem::replace(&mut voting.is_decided, true) {
@@ -294,7 +281,7 @@ impl Slot {
 
     /// Learns from a link that is wholly decided and booked.
     fn end_link(&mut self, World { cx, ledgers, .. }: &mut World, voting: Voting) {
-        let Voting { schedule, offers, origin, mut busy_ms, logged_ms, was_missed, .. } = voting;
+        let Voting { schedule, offers, origin, mut busy_ms, logged_ms, .. } = voting;
         if !Bug::LinkOpenBundle.is_planted() {
             offers.cancel(ledgers);
         }
@@ -307,10 +294,6 @@ impl Slot {
         };
         let percent = busy_ms * 100 / cx.network.slot_ms;
         self.size.link_worked(weight, percent);
-        // A link that one ledger held up, or that another leader opened, says nothing of the load.
-        if !was_missed && !origin.draft.bundles.is_empty() {
-            self.close.follow(cx.network, weight + self.held.weight(), origin.progress);
-        }
         if self.next.was_held_back(&self.size) {
             self.next = Draft::default();
         }
