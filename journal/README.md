@@ -195,7 +195,7 @@ Each is true of the code at the time that it was written.
 - [Storage: state in memory, on streams that every replica shares](storage.md)
 - [Stories in place of seeds, and stalls within a turn](stories-and-stalls.md)
 - [The driver: phones, proxies, reads, and what it costs](the-driver.md)
-- [The new slot: what is built, and what is not](the-new-slot.md)
+- [The builder's slot: batches, a fixed close, and telling first](the-new-slot.md)
 - [The slot under load: a collapse, and what replaced it](the-slot-under-load.md)
 - [Seven checks that excused too much](tighter-checks.md)
 - [The transport: epoll on the core thread](transport.md)

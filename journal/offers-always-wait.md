@@ -29,7 +29,7 @@ Waiting alone lands nothing at 100 ms, since the grace ended at 85% of the slot.
 ## Choice
 
 The last column, with the longer grace only where `delayMs` is over a twelfth of a slot. It gains one delay between a fortieth and a twelfth of a slot, where `three-regions` is, and costs one beyond that.
-It gives up the very edge of the old range: slots of 100 ms, with all nodes 11 ms apart.
+It gave up the very edge of the old range: slots of 100 ms, with all nodes 11 ms apart. [A longer overtime](the-new-slot.md#decisions-on-the-way) has since won that back.
 
 A ledger's word that it has staged a bundle still does not wait, since that would make more bundles miss their slot. If a recovery loses one, the ledger vetoes the part, and the builder would have sent it again only after 15 s.
 It now asks at the first veto.
