@@ -198,6 +198,24 @@ fn a_single_is_not_held_for_the_length_of_another_chain() {
     });
 }
 
+/// Alice's singles use up the cut's steps, both for ranges and for trials, before Bob's turn.
+#[test]
+fn a_single_that_its_own_short_chain_leaves_enough_for_lands_though_others_have_used_up_the_steps() {
+    let mut net = Net::start();
+    long_chain(&mut net);
+    let mut singles = Vec::from_iter((0..300).map(|_| send(&mut net, &ALICE, SHOP, 1)));
+    singles.push(send(&mut net, &BOB, SHOP, 1));
+    let bundles = singles.iter().map(CheckedBundle::to_signed).collect();
+    net.ask(
+        gateway(),
+        CASH,
+        Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() },
+    );
+    let status = last_outcome(&mut net, &singles[300..]);
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
+    assert_eq!(net.status(&singles[299]), Status::Failed(Failure::at(1, CASH, Reason::TooBusy)));
+}
+
 /// Alice uses up each cut's steps with singles that want what her own chain holds. They take a third of a block.
 #[test]
 fn singles_that_there_is_no_time_to_try_do_not_pile_up_while_the_builder_is_down() {

@@ -21,6 +21,10 @@ use crate::{CellView, Effect, Effects, Key, Range, State};
 /// The most steps of all searches together, and of all trials. A search that is cut short gives a range that is too wide, which is safe.
 const MAX_STEPS: usize = 1 << 18;
 
+/// The search from each part has so many steps of its own first, which reach its nearest lenders. So others' searches
+/// cannot fail a payment that plainly is covered. They cost about as much as listing that part does.
+const OWN_STEPS: usize = 8;
+
 /// The ways in which some open parts can go.
 #[derive(Debug, Default)]
 pub struct Fates {
@@ -34,9 +38,16 @@ pub struct Fates {
     swings: RefCell<HashMap<Key, (u64, u64)>>,
     steps: Cell<usize>,
     trial_steps: Cell<usize>,
+    /// Format 8 had no [`OWN_STEPS`].
+    is_of_format_8: bool,
 }
 
 impl Fates {
+    /// With no parts yet. A cut that `is_of_format_8` must come out as it did then.
+    pub fn new(is_of_format_8: bool) -> Self {
+        Self { is_of_format_8, ..Self::default() }
+    }
+
     /// Adds an open part that lands only if its `lenders` do, and returns its number.
     pub fn add(&mut self, effects: &Effects, lenders: impl IntoIterator<Item = u32>) -> u32 {
         let part = self.lenders.len() as u32;
@@ -73,6 +84,7 @@ impl Fates {
         };
         let mut flow = Flow { losses: with_sign(-sign).collect(), ..Flow::default() };
         let unmatched = |(part, mut gain): (u32, u64)| {
+            flow.own_steps = if self.is_of_format_8 { 0 } else { OWN_STEPS };
             while gain > 0
                 && let Some(path) = self.path_to_a_loss(&mut flow, part)
             {
@@ -95,7 +107,10 @@ impl Fates {
             let borrowers =
                 flow.amounts.range((part, 0)..=(part, u32::MAX)).map(|(&(_, borrower), _)| borrower);
             for next in self.lenders[part as usize].iter().copied().chain(borrowers) {
-                self.steps.set(Some(self.steps.get() + 1).filter(|&steps| steps <= MAX_STEPS)?);
+                match flow.own_steps.checked_sub(1) {
+                    Some(left) => flow.own_steps = left,
+                    None => self.steps.set(Some(self.steps.get() + 1).filter(|&steps| steps <= MAX_STEPS)?),
+                }
                 if !flow.exhausted.contains(&next)
                     && let Entry::Vacant(entry) = came_from.entry(next)
                 {
@@ -122,6 +137,8 @@ struct Flow {
     amounts: BTreeMap<(u32, u32), u64>,
     /// The parts from which no loss can be reached any more.
     exhausted: HashSet<u32>,
+    /// What is left of the [`OWN_STEPS`] of the part whose gain is being matched.
+    own_steps: usize,
 }
 
 impl Flow {

@@ -90,6 +90,8 @@ pub struct Cut {
     pub start_ms: u64,
     /// The most singles that it may hold.
     pub max_landed: usize,
+    /// Whether it is replayed from a log of format 8. Only the built-in engine has any.
+    pub is_of_format_8: bool,
 }
 
 /// A single that is due.

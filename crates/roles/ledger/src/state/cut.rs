@@ -54,7 +54,8 @@ impl LedgerState {
                 Some(Landing::Waits)
             });
         }
-        let block = Cut { height, start_ms, max_landed: (max_singles as usize).saturating_sub(filled.count) };
+        let max_landed = (max_singles as usize).saturating_sub(filled.count);
+        let block = Cut { height, start_ms, max_landed, is_of_format_8: self.needs_upgrade() };
         let mut landings = self.engine.cut(change.store, &due, block).into_iter();
 
         let (mut landed, mut held) = (Vec::with_capacity(owed_first.len() + due.len()), 0);

@@ -10,7 +10,7 @@ use sb_protocol::{Bundle, CheckedBundle, Decision, Failure, Reason, sabotage::Bu
 use sb_store::Store;
 
 use super::{HeldLink, RulesEngine, WARM_BATCH};
-use crate::engine::{Landing, Single};
+use crate::engine::{Cut, Landing, Single};
 
 /// What lasts from one single of a cut to the next.
 pub(super) struct Cutting {
@@ -20,6 +20,8 @@ pub(super) struct Cutting {
     fates_for_reasons: OnceCell<Fates>,
     /// The cells of open parts that singles have written.
     overwritten: BTreeMap<Key, Bytes>,
+    /// As [`Cut::is_of_format_8`]. The parts that format 8 has left owed are tried as they were then.
+    is_of_format_8: bool,
 }
 
 impl RulesEngine {
@@ -29,6 +31,7 @@ impl RulesEngine {
             fates: OnceCell::new(),
             fates_for_reasons: OnceCell::new(),
             overwritten: BTreeMap::new(),
+            is_of_format_8: true,
         })
     }
 
@@ -48,18 +51,13 @@ impl RulesEngine {
         matches!(verdict, Some(Verdict::Yes(_)))
     }
 
-    pub(super) fn run_singles(
-        &mut self,
-        store: &mut Store,
-        singles: &[Single],
-        max_landed: usize,
-    ) -> Vec<Landing> {
-        let mut cutting = self.take_cutting();
+    pub(super) fn run_singles(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
+        let mut cutting = Cutting { is_of_format_8: block.is_of_format_8, ..self.take_cutting() };
         let (mut landings, mut landed) = (Vec::with_capacity(singles.len()), 0);
         'block: for batch in singles.chunks(WARM_BATCH) {
             let prepared = self.prepare(batch.iter().map(|single| single.bundle));
             for (single, keys) in batch.iter().zip(prepared.parts()) {
-                if landed == max_landed {
+                if landed == block.max_landed {
                     break 'block;
                 }
                 let landing = self.land(store, &mut cutting, single, keys);
@@ -85,7 +83,7 @@ impl RulesEngine {
             // If undecided ones waited for the link, anyone could fill the blocks with them while its builder is down.
             None => Landing::Failed(too_busy),
             Some(Verdict::Depends(step)) => {
-                let fates = cutting.fates_for_reasons.get_or_init(|| self.fates());
+                let fates = cutting.fates_for_reasons.get_or_init(|| self.fates(cutting.is_of_format_8));
                 Landing::Failed(match fates.try_failure(&*self.rules, bundle, self.ledger, &self.state) {
                     Trial::Always(failure) => failure,
                     Trial::Depends => Failure::at(step, self.ledger, Reason::Held),
@@ -111,12 +109,12 @@ impl RulesEngine {
         &self,
         single: &Bundle,
         keys: &[Keys],
-        Cutting { room, fates, .. }: &mut Cutting,
+        Cutting { room, fates, is_of_format_8, .. }: &mut Cutting,
     ) -> Option<Verdict> {
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
         let run_on = |state: &dyn State| run_single_on_keys(&*self.rules, single, self.ledger, state, keys);
-        let fates = || fates.get_or_init(|| self.fates());
+        let fates = || fates.get_or_init(|| self.fates(*is_of_format_8));
         let mut verdict = run_on(state);
         if let Verdict::Depends(_) = verdict {
             verdict = run_on(&fates().narrow(&self.state.values, state));
@@ -153,8 +151,8 @@ impl RulesEngine {
     }
 
     /// The ways in which the open parts can go.
-    fn fates(&self) -> Fates {
-        let mut fates = Fates::default();
+    fn fates(&self, is_of_format_8: bool) -> Fates {
+        let mut fates = Fates::new(is_of_format_8);
         for HeldLink { parts, .. } in &self.head.sealed {
             // Each part's number among the fates, if it is open and can still land.
             let mut numbers = Vec::<Option<u32>>::with_capacity(parts.len());

@@ -163,7 +163,7 @@ impl Prepared {
 impl Engine for RulesEngine {
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
         assert!(self.head.room.is_none(), "singles never meet an unsealed hold");
-        self.run_singles(store, singles, block.max_landed)
+        self.run_singles(store, singles, block)
     }
 
     fn retry_owed(&mut self, store: &mut Store, part: &CheckedBundle, may_land: bool) -> bool {
