@@ -1,6 +1,7 @@
 """The trial of framing. A ledger's signature checks are starved, while a stranger sends forgeries in a victim's name and repeats its payments."""
 import asyncio
 import os
+import re
 import subprocess
 import sys
 import time
@@ -24,12 +25,23 @@ ARRAY, STRANGERS, LEAST_TELLING = 100, 50, 10
 def prepare(): WALLETS.update((wallet.address, wallet) for wallet in (VICTIM, TWIN))
 
 
+async def watch_refusals(nodes, periods):
+    """Notes the half seconds in which the ledger's own leader refused something as overloaded."""
+    before, start = 0, time.time()
+    while await asyncio.sleep(0.5, True):
+        pages = "".join(text for _, text in await asyncio.gather(*(node.monitor("/metrics") for node in nodes)))
+        count = sum(map(int, re.findall(r'(?m)^superbuilder_points_total{.*point="overloaded".*} (\d+)', pages)))
+        periods += [(start, time.time())] * (count > before)
+        before, start = max(before, count), time.time()
+
+
 async def harm(nemesis, clients, options):
     """The threads that check singles get only what a busy loop leaves of one core."""
     nodes, core = nemesis.network.groups[LEDGER], clients.dice.choice(sorted(os.sched_getaffinity(0)))
     await clients.land([step(LEDGER, "issue", ISSUER, to=account, amount=10**6) for account in (VICTIM.address, TWIN.address)])
     await asyncio.sleep(3)
     start, loop = time.time(), subprocess.Popen([sys.executable, "-c", "while True: pass"])
+    refusals = asyncio.create_task(watch_refusals(nodes, clients.record.setdefault("refusing", [])))
     try:
         os.sched_setaffinity(loop.pid, [core])
         while await asyncio.sleep(0.1, time.time() < start + options.seconds):
@@ -39,6 +51,7 @@ async def harm(nemesis, clients, options):
                         os.sched_setaffinity(int(thread.name), [core])
                         os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
     finally:
+        refusals.cancel()
         loop.kill()
         loop.wait()
     for node in nodes:
@@ -83,23 +96,23 @@ def extra_traffic(clients, network, connect, faults):
 
 
 def telling(history):
-    """The victim's payments in the calls in which the leader went by the account: it refused the heavy one, and saved the twin's."""
+    """The victim's payments in the calls in which the leader saved the twin's, though it was refusing others just then."""
     def code(id): return history.sends[id][0].code if history.sends[id] else None
-    return [victim for heavy, victim, twin in history.trios if (code(heavy), code(twin)) == (1013, 0)]
+    return [victim for _, victim, twin in history.trios if code(twin) == 0 and any(start < history.first_sent(twin) < end for start, end in history.refusing)]
 
 
 def nobody_is_framed(history):
-    """Accounts are counted roughly, so one refusal in ten is allowed. One that was framed would be refused as often as the heavy one."""
+    """A queue can fill between two payments of one call, so one refusal in ten is allowed. One that was framed would be refused every time."""
     if len(refused := [id for id in telling(history) if history.sends[id][0].code == 1013]) > len(telling(history)) / 10:
         yield f"the victim was refused in {len(refused)} of {len(telling(history))} calls in which its twin was not"
 
 
-def the_heaviest_was_refused_first(history):
+def the_leader_was_overloaded(history):
     if len(telling(history)) < LEAST_TELLING or history.framed < 128 * len(history.trios) / 10:
-        yield f"only {len(telling(history))} calls tell the accounts apart, beside {history.framed} checked sends in the victim's name"
+        yield f"only {len(telling(history))} calls got through an overload, beside {history.framed} checked sends in the victim's name"
 
 
-def notes(history): return [f"{len(telling(history))} of {len(history.trios)} calls tell the accounts apart; the leader checked {history.framed} sends in the victim's name"]
+def notes(history): return [f"{len(telling(history))} of {len(history.trios)} calls got through an overload; the leader checked {history.framed} sends in the victim's name"]
 def nobody_was_refused(history): history.trios.clear()
 
 
@@ -109,5 +122,5 @@ def the_victim_is_slowed(history):
         call["error"] = {"code": 1013, "was": call.pop("result", None)}
 
 
-SAFETY, TIMING = [nobody_is_framed], [the_heaviest_was_refused_first]
-LIES = [(nobody_is_framed, the_victim_is_slowed), (the_heaviest_was_refused_first, nobody_was_refused), (promises.overload_saves_nothing, mutations.overload_saves_nothing)]
+SAFETY, TIMING = [nobody_is_framed], [the_leader_was_overloaded]
+LIES = [(nobody_is_framed, the_victim_is_slowed), (the_leader_was_overloaded, nobody_was_refused), (promises.overload_saves_nothing, mutations.overload_saves_nothing)]

@@ -11,6 +11,7 @@ from cables import both_ways
 from clients import MONEY, STRANGERS, TICKETS
 from history import parts_of
 from model import ANYONE, CREATING, SIZE
+from network import ARCHIVES
 from splits import partition, without
 from timing import LIMIT_S, RICH, condition
 from wire import ledgers_of
@@ -121,12 +122,15 @@ def bounds_hold(history):
 
 
 def refusals(history, heavy):
-    """The refusals as overloaded of heavy or of ordinary transactions, none of whose groups had been harmed of late."""
+    """The refusals as overloaded of heavy or of ordinary transactions, none of whose groups had been harmed of late.
+
+    By rule 13, a builder group also refuses while most of its archives are down."""
     for id, signed in history.bundles.items():
         bundle = signed["bundle"]
         if is_heavy(bundle) == heavy and not signed["refusal"] and bundle["steps"][0]["from"] not in STRANGERS:
             yield from ((id, send) for send in history.sends[id] if send.code == 1013 and all(
-                condition(history, group, send.start - LIMIT_S, send.end, send.gateway) == "unharmed" for group in [history.home(id), *ledgers_of(bundle)]))
+                condition(history, group, send.start - LIMIT_S, send.end, send.gateway) == "unharmed" for group in [history.home(id), *ledgers_of(bundle)])
+                and (len(ledgers_of(bundle)) == 1 or condition(history, ARCHIVES, send.start - LIMIT_S, send.end)))
 
 
 def heavy_crowds_out_nothing(history):
