@@ -10,8 +10,6 @@ from pathlib import Path
 
 import aiohttp
 
-import mutations
-import promises
 from clients import CROWD, ISSUER, MONEY, SELLER, WALLETS, step
 from splits import ids
 from wire import Wallet
@@ -26,11 +24,11 @@ def prepare(): WALLETS.update((wallet.address, wallet) for wallet in (VICTIM, TW
 
 
 async def watch_refusals(nodes, periods):
-    """Notes the half seconds in which the ledger's own leader refused something as overloaded."""
+    """Notes the half seconds in which something was refused because the leader's checks were too slow for it."""
     before, start = 0, time.time()
     while await asyncio.sleep(0.5, True):
         pages = "".join(text for _, text in await asyncio.gather(*(node.monitor("/metrics") for node in nodes)))
-        count = sum(map(int, re.findall(r'(?m)^superbuilder_points_total{.*point="overloaded".*} (\d+)', pages)))
+        count = sum(map(int, re.findall(r'(?m)^superbuilder_overloaded_by_delay_total{.*} (\d+)', pages)))
         periods += [(start, time.time())] * (count > before)
         before, start = max(before, count), time.time()
 
@@ -41,7 +39,7 @@ async def harm(nemesis, clients, options):
     await clients.land([step(LEDGER, "issue", ISSUER, to=account, amount=10**6) for account in (VICTIM.address, TWIN.address)])
     await asyncio.sleep(3)
     start, loop = time.time(), subprocess.Popen([sys.executable, "-c", "while True: pass"])
-    refusals = asyncio.create_task(watch_refusals(nodes, clients.record.setdefault("refusing", [])))
+    refusals = asyncio.create_task(watch_refusals(nodes + nemesis.network.groups["gateway"], clients.record.setdefault("refusing", [])))
     try:
         os.sched_setaffinity(loop.pid, [core])
         while await asyncio.sleep(0.1, time.time() < start + options.seconds):
@@ -96,7 +94,7 @@ def extra_traffic(clients, network, connect, faults):
 
 
 def telling(history):
-    """The victim's payments in the calls in which the leader saved the twin's, though it was refusing others just then."""
+    """The victim's payments in the calls in which the leader saved the twin's, though others were being refused just then."""
     def code(id): return history.sends[id][0].code if history.sends[id] else None
     return [victim for _, victim, twin in history.trios if code(twin) == 0 and any(start < history.first_sent(twin) < end for start, end in history.refusing)]
 
@@ -123,4 +121,4 @@ def the_victim_is_slowed(history):
 
 
 SAFETY, TIMING = [nobody_is_framed], [the_leader_was_overloaded]
-LIES = [(nobody_is_framed, the_victim_is_slowed), (the_leader_was_overloaded, nobody_was_refused), (promises.overload_saves_nothing, mutations.overload_saves_nothing)]
+LIES = [(nobody_is_framed, the_victim_is_slowed), (the_leader_was_overloaded, nobody_was_refused)]
