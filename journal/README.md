@@ -159,6 +159,7 @@ Each is true of the code at the time that it was written.
 - [Fuzzing the decoders](fuzzing.md)
 - [A group never goes back in silence](going-back.md)
 - [A group's time](group-time.md)
+- [The hot ledger's thread](the-hot-ledgers-thread.md)
 - [A bundle fails as `held` only if it really is](held-for-real.md)
 - [Inclusion or execution: what a bundle is promised](inclusion-or-execution.md)
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
@@ -196,6 +197,8 @@ Each is true of the code at the time that it was written.
 - [Stories in place of seeds, and stalls within a turn](stories-and-stalls.md)
 - [The driver: phones, proxies, reads, and what it costs](the-driver.md)
 - [The builder's slot: batches, a fixed close, and telling first](the-new-slot.md)
+- [The ledger's slot: batches that are held as they come](the-ledgers-slot.md)
+- [One trait between a ledger's chain and its execution](the-engine-seam.md)
 - [The slot under load: a collapse, and what replaced it](the-slot-under-load.md)
 - [Seven checks that excused too much](tighter-checks.md)
 - [The transport: epoll on the core thread](transport.md)

@@ -109,3 +109,15 @@ No format changes, but a replica that replays a log from before the fix can give
 
 An independent attempt asked whether `too_busy`, which hangs on a count of steps, comes out the same on replicas that restart from a checkpoint or fetch their state (`replicas_agree_on_which_singles_are_too_busy_…` in `stories/random_faults.rs`).
 In 12 stories, with 2,500 bundles offered and 1,200 singles each, no replica diverged and no single stayed pending.
+
+## Others' searches failed a payment that was plainly covered
+
+**How it showed.** An independent check ran 14,000 trades a second among 5,000 wallets. With 41,611 parts open, 12,419 singles ended as `too_busy`, and the audit found two that succeed in every fate.
+One paid 10 from a balance of 628, beside open changes of -443, +502 and -370, the last of which spends the second.
+
+**Cause.** One step would have shown that. But all searches of a cut shared their steps, and earlier singles had used them up.
+
+**Fix.** The search from each open part has 8 steps of its own first. That is about what listing the part costs, so the bound on a cut's time keeps its order. A cut from a log of format 8 gets none.
+`a_single_that_its_own_short_chain_leaves_enough_for_lands_though_others_have_used_up_the_steps` fails without it.
+
+**What is left.** A part with more than about three lenders, or whose credit lies further back, can still need the shared steps.
