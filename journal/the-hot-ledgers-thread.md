@@ -41,7 +41,7 @@ it was 4.23, 4.26 and 4.35 µs before, and 4.13, 4.83 and 4.53 after. The last t
 ## Wrong guesses
 
 - **That hashing should move off the thread.** It is 2%.
-- **That a table's share of the profile could be won by making it smaller or its loop tighter.** Three tables had 14% between them, and the total did not move.
+- **That a table's share of the profile could be won by making it smaller or its loop tighter.** Three tables had about a tenth between them, and the total did not move.
 - **That the first profile's page faults were the ledger's.** They were 16%, from a disk in memory that grows. The benchmark now touches its memory first.
 
 ## Distance from the roofline
