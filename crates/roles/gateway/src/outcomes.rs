@@ -224,7 +224,10 @@ impl Gateway {
             if let Some(ids) = group.watches.next_poll(now_ms) {
                 let poll = Message::Poll { ids, marks: self.caller.shown_marks(name).to_vec() };
                 let members = network.members(name).unwrap_or_default();
-                members.iter().for_each(|&number| poll.send(host, NodeId { group: name, number }));
+                // A leader that is heard has the same question already, and is late because it is busy.
+                let leader = self.caller.leader(host, name);
+                let replicas = members.iter().map(|&number| NodeId { group: name, number });
+                replicas.filter(|&it| Some(it) != leader).for_each(|it| poll.send(host, it));
             }
         }
     }

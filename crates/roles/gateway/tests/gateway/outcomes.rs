@@ -158,6 +158,7 @@ fn any_replica_may_tell_an_outcome_once_the_leader_is_slow_to() {
     asked_to_watch(&mut stage, id);
     let follower = NodeId { group: MONEY, number: 2 };
     assert!(stage.polled.contains(&(follower, vec![id])));
+    assert!(stage.polled.iter().all(|(replica, _)| replica.number != 0), "the busy leader is spared");
     stage.answer_poll(follower, vec![(id, APPLIED)]);
     assert_eq!(stage.told(), [(feed, id, APPLIED)]);
     stage.polled.clear();
