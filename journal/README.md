@@ -177,6 +177,7 @@ Each is true of the code at the time that it was written.
 - [Other groups are input](other-groups-are-input.md)
 - [Overload](overload.md)
 - [Checking the slot of batches](proving-the-new-slot.md)
+- [Five rules for overload](five-rules.md)
 - [The Raft library, and the log under it](raft-library.md)
 - [The public port, rebuilt for real clients](the-public-port.md)
 - [On real machines](real-machines.md)
