@@ -224,7 +224,6 @@ impl<L: Leader> Leadership<L> {
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
         if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
             cx.host.reach(Point::Overloaded);
-            self.overloaded_by.add(Rule::Delay, bundles.len() as u64);
             return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
         }
         let is_full = cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);

@@ -76,6 +76,8 @@ pub(crate) struct SendTag {
     arrived_ms: u64,
     /// The same on the clock of its group's intake.
     pub(crate) led_ms: u64,
+    /// Whether it has gone past a full window.
+    pub(crate) is_bypassing: bool,
     queued_ms: u64,
     pub(crate) weight: usize,
 }
@@ -138,6 +140,7 @@ impl Gateway {
                 queued_ms,
                 weight: 0,
                 led_ms: 0,
+                is_bypassing: false,
             };
             let error = match self.enqueue(host, submission, send_tag) {
                 Ok(()) => {
@@ -181,7 +184,11 @@ impl Gateway {
         if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
             return Err(self.overloaded(host, Rule::Space).into());
         }
-        let is_open = group.intake.is_open();
+        let is_light = || group.watches.pending.holding(origin.address, origin.connection).is_light();
+        let mut is_open = group.intake.is_open();
+        if !is_open && group.intake.may_bypass(&send_tag) && is_light() {
+            (is_open, send_tag.is_bypassing) = (true, true);
+        }
         if is_open && !self.waste.admit(origin, weight) {
             return Err(self.overloaded(host, Rule::Waste).into());
         }
@@ -232,7 +239,7 @@ impl Gateway {
             self.send_batch(host, home);
         }
         let Group { batch, intake, .. } = self.group(home);
-        intake.pass(send_tag.weight);
+        intake.pass(&send_tag);
         batch.weight += send_tag.weight;
         batch.bundles.push(signed);
         batch.send_tags.push(send_tag);
@@ -295,7 +302,7 @@ impl Gateway {
         }
         for Outgoing { bundles, send_tags, within_ms, senders } in [light, others] {
             if !bundles.is_empty() {
-                let departure = self.groups[&home].intake.depart(send_tags.iter().map(|it| it.weight).sum());
+                let departure = self.groups[&home].intake.depart(&send_tags);
                 // Every bundle is watched, because its outcome tells on its sender.
                 let request = Request::Save { bundles, watch: true, within_ms, senders };
                 self.ask(host, home, request, Purpose::Save(Save { send_tags, departure }));

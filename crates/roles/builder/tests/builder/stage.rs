@@ -178,6 +178,10 @@ impl Stage {
         }
     }
 
+    pub(crate) fn uptime_ms(&self) -> u64 {
+        self.machine.uptime_ms
+    }
+
     pub(crate) fn pending(&self) -> usize {
         self.builder.core().unwrap().len()
     }

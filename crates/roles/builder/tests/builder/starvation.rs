@@ -225,6 +225,20 @@ fn beside_heavy_bundles_for_a_ledger_that_was_paused_no_ordinary_one_is_refused(
 }
 
 #[test]
+fn a_busy_senders_bundles_are_taken_in_at_the_pace_of_links_and_a_light_ones_at_once() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let mut saving_ms = |sender, count| {
+        stage.sender = Some(Holding { flow: sender, party: sender });
+        let from_ms = stage.uptime_ms();
+        assert!(stage.save_many([a, b], count).iter().all(Result::is_ok));
+        stage.uptime_ms() - from_ms
+    };
+    // That is a quarter of a link, which goes at once, and over a quarter more.
+    assert!((200..400).contains(&saving_ms(100_000, 36_000)));
+    assert!(saving_ms(0, 2_000) < 50);
+}
+
+#[test]
 fn a_light_senders_bundle_goes_past_a_burst_that_fills_several_links() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     // One miss of a small link brings the cap down to the least.

@@ -38,6 +38,7 @@ pub(crate) struct Queued {
 pub(crate) struct Departure {
     led_ms: u64,
     weight: usize,
+    bypassing: usize,
     had_no_queue: bool,
 }
 
@@ -47,6 +48,9 @@ pub(crate) struct Intake {
     delay: Delay,
     patience_ms: u64,
     least_window: usize,
+    /// The weight that light senders have sent past a full window, and its bound.
+    bypassing: usize,
+    most_bypassing: usize,
     /// For how long the group has had a leader. Waiting for an election is no overload, so this is the clock.
     led_ms: u64,
     /// The uptime at which that was last brought up to date, if it had a leader then.
@@ -64,6 +68,9 @@ impl Intake {
             delay: Delay::default(),
             patience_ms: if takes_singles { SINGLE_PATIENCE_MS } else { BUNDLE_PATIENCE_MS },
             least_window: if takes_singles { LEAST_WINDOW } else { LEAST_WINDOW * BUNDLE_WEIGHT },
+            // A builder group holds back the calls of busy senders, so its window can stay full for a second.
+            most_bypassing: if takes_singles { 0 } else { LEAST_WINDOW * BUNDLE_WEIGHT },
+            bypassing: 0,
             led_ms: 0,
             heard_ms: None,
             last_leader: None,
@@ -119,11 +126,16 @@ impl Intake {
         self.queue.is_empty() && self.window.has_room(self.window_size())
     }
 
+    /// Whether a light sender's bundle may go past others' queue and a full window. It never overtakes one of its own.
+    pub(crate) fn may_bypass(&self, send_tag: &SendTag) -> bool {
+        self.has_queue()
+            && self.bypassing + send_tag.weight <= self.most_bypassing
+            && !self.queue.has_flow(send_tag.origin.address, flow_of(send_tag))
+    }
+
     pub(crate) fn push(&mut self, queued: Queued) {
         let SendTag { origin, weight, .. } = queued.send_tag;
-        // Behind a proxy, a connection's ordinary bundles must not wait for its heavy ones.
-        let flow = origin.connection << 1 | u64::from(<Load>::is_heavy(weight));
-        self.queue.push(origin.address, flow, weight, Box::new(queued));
+        self.queue.push(origin.address, flow_of(&queued.send_tag), weight, Box::new(queued));
     }
 
     /// The bundle whose turn it is, if the window has room.
@@ -132,18 +144,23 @@ impl Intake {
     }
 
     /// Counts a bundle into the window.
-    pub(crate) fn pass(&mut self, weight: usize) {
-        self.window.add(weight);
+    pub(crate) fn pass(&mut self, send_tag: &SendTag) {
+        self.window.add(send_tag.weight);
+        self.bypassing += send_tag.bypassing_weight();
     }
 
-    /// Notes that a batch of those, of this `weight`, is being sent.
-    pub(crate) fn depart(&self, weight: usize) -> Departure {
+    /// Notes that a batch of those is being sent.
+    pub(crate) fn depart(&self, send_tags: &[SendTag]) -> Departure {
+        let weight = send_tags.iter().map(|it| it.weight).sum();
+        let bypassing = send_tags.iter().map(SendTag::bypassing_weight).sum();
         let had_no_queue = self.window.unanswered() <= self.least_window / 2;
-        Departure { led_ms: self.led_ms, weight, had_no_queue }
+        Departure { led_ms: self.led_ms, weight, bypassing, had_no_queue }
     }
 
     /// Counts that batch out again. The leader has checked so much of it, and has had no time for the rest.
-    pub(crate) fn arrive(&mut self, Departure { led_ms, weight, had_no_queue }: Departure, checked: usize) {
+    pub(crate) fn arrive(&mut self, departure: Departure, checked: usize) {
+        let Departure { led_ms, weight, bypassing, had_no_queue } = departure;
+        self.bypassing -= bypassing;
         self.window.remove(weight, checked);
         if checked > 0 {
             self.window.time(self.waited_ms(led_ms), had_no_queue);
@@ -189,5 +206,16 @@ impl Intake {
         let wait_ms = forecast_ms(beyond_least, self.window.rate_per_s(), 1000);
         (self.heard_ms.is_some() && self.delay.is_too_long(wait_ms, self.patience_ms()))
             .then_some(Rule::Delay)
+    }
+}
+
+/// Behind a proxy, a connection's ordinary bundles must not wait for its heavy ones.
+fn flow_of(send_tag: &SendTag) -> u64 {
+    send_tag.origin.connection << 1 | u64::from(<Load>::is_heavy(send_tag.weight))
+}
+
+impl SendTag {
+    fn bypassing_weight(&self) -> usize {
+        if self.is_bypassing { self.weight } else { 0 }
     }
 }

@@ -180,6 +180,20 @@ fn a_builder_group_is_told_how_much_each_sender_has_pending() {
 }
 
 #[test]
+fn a_wallets_bundle_reaches_a_builder_that_holds_back_a_whole_window_of_a_flood() {
+    let mut stage = Stage::new();
+    for call in 0..10 {
+        stage.send((0..2000).map(|salt| purchase(call * 2000 + salt)), None);
+    }
+    stage.pass_batch_gap();
+    assert!(stage.all_asked(BUILDER).iter().flat_map(Asked::bundles).count() <= 4096);
+    stage.origin = client(2, 1);
+    stage.send([purchase(99_999)], None);
+    stage.pass_batch_gap();
+    assert_eq!(stage.asked(BUILDER).bundles(), [purchase(99_999)]);
+}
+
+#[test]
 fn each_refusal_is_counted_by_its_rule() {
     let mut stage = Stage::new();
     (0..3).for_each(|_| _ = stage.send((0..2000).map(payment), None));

@@ -174,9 +174,8 @@ fn a_full_group_refuses_its_heaviest_sender_first_and_leaves_other_groups_alone(
     let light = stage.send([purchase(9999)], None);
     stage.elect(BUILDER);
     stage.pass(400);
-    for _ in 0..2 {
-        stage.all_asked(BUILDER).iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
-        stage.pass_batch_gap();
-    }
+    let asked = stage.all_asked(BUILDER);
+    let own = asked.iter().find(|asked| asked.bundles() == [purchase(9999)]).unwrap();
+    stage.judge(own, &Ok(PENDING));
     assert_eq!(stage.items(&light), [Ok(id_of(&purchase(9999)))]);
 }

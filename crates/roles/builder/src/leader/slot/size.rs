@@ -43,7 +43,8 @@ impl Limit {
         let next = match percent {
             BUSY_PERCENT.. => would_fit.clamp(now * 2 / 3, now),
             _ if 2 * percent < BUSY_PERCENT => 2 * now,
-            _ => would_fit.max(now),
+            // A link after a lost slot had the thread to itself, so `would_fit` overshoots, and another slot is lost.
+            _ => would_fit.clamp(now, now + now / 8),
         };
         self.weight = next.max(SMALL).min(2 * now).min(self.most);
     }
