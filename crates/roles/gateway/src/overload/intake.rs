@@ -191,7 +191,12 @@ impl Intake {
         while let Some(rule) = self.overflow() {
             shed.push((self.queue.pop_furthest().expect("it is not empty"), Some(rule)));
         }
-        shed.iter().filter(|(_, rule)| rule.is_some()).for_each(|_| self.delay.count(false));
+        for (queued, rule) in &shed {
+            // One that ends in a wait for a leader tells of overload too, if it had a leader for long before that.
+            if rule.is_some() || self.waited_ms(queued.send_tag.led_ms) > SINGLE_PATIENCE_MS + WINDOW_MS {
+                self.delay.count(false);
+            }
+        }
         shed
     }
 

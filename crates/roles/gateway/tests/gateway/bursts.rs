@@ -170,7 +170,7 @@ fn most_waiting_in_an_overload(pause_ms: u64, period_ms: u64) -> usize {
         }
         calls.retain(|call| stage.answer(call).is_none());
         assert!(calls.len() * per_call < 18_000, "more are queued than a burst's deadline allows");
-        most = if now_ms < 10_000 { 0 } else { most.max(calls.len() * per_call) };
+        most = if now_ms < 8000 { 0 } else { most.max(calls.len() * per_call) };
     }
     most
 }
