@@ -70,7 +70,12 @@ impl Delay {
     /// queue has stood for as long as one may wait.
     pub fn is_too_long(&self, forecast_ms: u64, patience_ms: u64) -> bool {
         let allowed_ms = self.allowed(patience_ms);
-        forecast_ms > allowed_ms && self.standing_since_ms.is_some_and(|it| self.now_ms >= it + allowed_ms)
+        forecast_ms > allowed_ms && self.has_stood_for(allowed_ms)
+    }
+
+    /// Whether something has been waiting, without a break, for so long.
+    pub fn has_stood_for(&self, time_ms: u64) -> bool {
+        self.standing_since_ms.is_some_and(|since_ms| self.now_ms >= since_ms + time_ms)
     }
 }
 

@@ -104,7 +104,10 @@ impl Intake {
 
     /// What is left now of the time that a single has to spare.
     pub(crate) fn slack_ms(&self) -> u64 {
-        self.delay.allowed(SINGLE_PATIENCE_MS + WINDOW_MS)
+        let of_a_burst_ms = SINGLE_PATIENCE_MS + WINDOW_MS;
+        // Behind a standing queue, clients soon ask a second gateway, which cannot know of their first half second.
+        let divisor = if self.delay.has_stood_for(SINGLE_PATIENCE_MS) { 2 } else { 1 };
+        self.delay.allowed(of_a_burst_ms).min(of_a_burst_ms / divisor)
     }
 
     /// An overload has no burst to wait for the end of, so bundles then wait no longer than singles.

@@ -194,6 +194,20 @@ fn a_wallets_bundle_reaches_a_builder_that_holds_back_a_whole_window_of_a_flood(
 }
 
 #[test]
+fn behind_a_standing_queue_a_single_has_time_for_an_earlier_attempt_elsewhere() {
+    let mut stage = Stage::new();
+    (0..2).for_each(|call| _ = stage.send((0..2000).map(|salt| payment(call * 2000 + salt)), None));
+    stage.pass(500);
+    stage.origin = client(2, 2);
+    stage.send([payment(9999)], None);
+    stage.all_asked(MONEY).iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
+    let Request::Save { bundles, within_ms, .. } = stage.all_asked(MONEY).remove(0).request else {
+        panic!("not a save")
+    };
+    assert_eq!(within_ms[bundles.iter().position(|it| *it == payment(9999)).unwrap()], 1350);
+}
+
+#[test]
 fn each_refusal_is_counted_by_its_rule() {
     let mut stage = Stage::new();
     (0..3).for_each(|_| _ = stage.send((0..2000).map(payment), None));
