@@ -22,6 +22,7 @@ use crate::{
     leadership::Leadership,
     recovery::survey::Survey,
     rpc::{
+        complaints::Complaints,
         early_calls::EarlyCalls,
         responder::{RecentCalls, Responder},
     },
@@ -82,6 +83,7 @@ pub struct Server<L: Leader> {
     early_calls: Option<EarlyCalls>,
     lead: Option<(Leadership<L>, Resources)>,
     recent_calls: RecentCalls,
+    complaints: Complaints,
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
@@ -137,6 +139,7 @@ impl<L: Leader> Server<L> {
             early_calls: None,
             lead: None,
             recent_calls: RecentCalls::default(),
+            complaints: Complaints::default(),
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
             marking: Marking::default(),
@@ -302,6 +305,7 @@ impl<L: Leader> Server<L> {
             ),
         ];
         let mut troubles = health::troubles(&pulse, slot_ms);
+        troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
         troubles.extend(self.refused_revision.map(|revision| {
             format!("revision {revision} of its network file contradicts its group's log, and is ignored")
         }));
@@ -415,6 +419,7 @@ impl<L: Leader> Server<L> {
     fn drop_lead(&mut self) {
         self.lead.take().into_iter().for_each(|(lead, _)| self.witnessed = lead.witness);
         self.revision_check = Default::default();
+        self.complaints.end_lead();
     }
 
     fn checked_here(&mut self, host: &mut dyn Host, CheckedHere { job, verdicts, asked_by }: CheckedHere) {
@@ -474,6 +479,13 @@ impl<L: Leader> Server<L> {
             Message::Recovery(message) => return self.hear_recovery(host, from, message),
             Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
+            Message::Call { .. } if self.is_leading() => self.complaints.note_call(from, host.uptime_ms()),
+            Message::Complaint { session, complaint } => {
+                if self.lead.as_ref().is_some_and(|(_, resources)| resources.responder.session == session) {
+                    self.complaints.hear(host, &self.newest.network, &mut self.replica, &route, complaint);
+                }
+                return;
+            }
             _ => {}
         }
         match &mut self.early_calls {

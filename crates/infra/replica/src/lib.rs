@@ -78,6 +78,7 @@ mod wal;
 pub use applier::{Accepted, Arrived, Checkpoint, Download, HeadDownload, RangeHashes, Transfer};
 pub use archival::Generation;
 pub use config::ReplicaConfig;
+pub use consensus::fitness::Successor;
 pub use fingerprint::Fingerprint;
 pub use lineage::{Heard, Mark};
 pub use log::{Entry, Payload, Position};

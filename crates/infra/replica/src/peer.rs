@@ -34,7 +34,7 @@ pub(crate) struct Peer {
     pub(crate) is_clock_leaning: bool,
     pub(crate) foreseen_step_ms: i64,
     pub(crate) pinged_at_ms: u64,
-    heard_at_ms: u64,
+    pub(crate) heard_at_ms: u64,
     /// Its uptime when it sent the newest Raft message that has arrived.
     newest_sent_ms: u64,
     /// When that arrived, less the time for which either end had not read its messages.

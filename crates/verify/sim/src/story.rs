@@ -241,6 +241,11 @@ impl Story {
         self.world.node(id).replica()
     }
 
+    /// What a replica that runs tells its operator to be amiss.
+    pub fn troubles(&self, id: NodeId) -> Vec<String> {
+        self.world.node(id).role().and_then(|role| role.status()).map_or_else(Vec::new, |it| it.troubles)
+    }
+
     /// How far a replica that runs has come with its group's recovery, if it has begun one since it started.
     pub fn recovery(&self, id: NodeId) -> Option<RecoveryStatus> {
         self.world.node(id).role()?.status()?.recovery

@@ -7,7 +7,7 @@ use sb_client::{
     ApiError,
     api::{SendBundle, WaitForOutcome},
 };
-use sb_group::Message;
+use sb_group::{Message, Request};
 use sb_protocol::{Address, Name, Network, NodeId, Status, Step, action::kind::PAYMENTS};
 use sb_sim::Story;
 
@@ -214,8 +214,8 @@ fn a_client_leaves_a_gateway_whose_machine_is_heard_for_30_ms_in_every_150() {
     }));
 }
 
-/// The same machine is heard in step with the timers of its leader, which keeps the lead and commits nothing.
-// Known issue: a link that flaps in step with the pings can hold up a single.
+/// The same machine is heard in step with the timers of its leader, so that it can commit nothing.
+// Known issue: a link that flaps in step with the pings can take a single just past 2 s.
 #[test]
 #[should_panic(expected = "the longest waits")]
 fn a_leader_whose_machine_is_heard_for_25_ms_in_every_50_is_replaced() {
@@ -224,6 +224,19 @@ fn a_leader_whose_machine_is_heard_for_25_ms_in_every_50_is_replaced() {
             (from.number == 0) != (to.number == 0) && (age_ms + phase_ms) % 50 >= 25
         })
     }));
+}
+
+#[test]
+fn a_leader_that_hears_pongs_and_no_acknowledgements_passes_the_lead_on() {
+    for phase_ms in (0..50).step_by(10) {
+        let mut story = start(0, 3);
+        story.lose(move |now_ms, from, to, _| {
+            (from.number == 0) != (to.number == 0) && (now_ms + phase_ms) % 50 >= 25
+        });
+        story.wait_ms(5000);
+        assert_ne!(story.leader(CASH), LEADER, "at phase {phase_ms}");
+        assert_in_time([send_singles(&mut story)]);
+    }
 }
 
 /// The leaders of a ledger and of the builder group each reach the other's group only through their followers,
@@ -256,32 +269,42 @@ fn bundles_land_through_two_relays_at_50_ms_each_way() {
 }
 
 /// A cut that comes and goes is worse than one that lasts.
-// Known issue: far leaders that are cut from their callers hold bundles up.
 #[test]
-#[should_panic(expected = "the bundle is still Pending")]
 fn bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way() {
     assert_bundles_land_through_two_relays(50, 250);
 }
 
-// Known issue: far leaders that are cut from their callers hold bundles up.
 #[test]
-#[should_panic(expected = "the bundle is still Pending")]
 fn bundles_land_through_two_relays_at_80_ms_each_way() {
     assert_bundles_land_through_two_relays(80, 500);
 }
 
-/// Each cut costs a search, and at this distance the two together cost the single its slot.
-// Known issue: far leaders that are cut from their callers hold singles up.
-#[test]
-#[should_panic(expected = "the longest waits")]
-fn a_single_outlasts_two_cuts_of_its_leader_from_the_gateways_at_80_ms_each_way() {
-    assert_in_time((0..1300).step_by(260).map(|phase_ms| {
+/// For each of five phases, a story in which the leader is cut off from the gateways for 700 ms in every 1,300.
+fn far_leaders_that_are_cut_again_and_again() -> impl Iterator<Item = Story> {
+    (0..1300).step_by(260).map(|phase_ms| {
         let network = Network { delay_ms: 80, ..Story::network(&[(PAYMENTS, 0)]) };
         let mut story = Story::start(0, network, Story::genesis(2, 1000));
         story.make_leader(LEADER);
         story.lose(move |now_ms, from, to, _| {
             is_between_leader_and_gateway(from, to) && (now_ms + phase_ms) % 1300 < 700
         });
+        story
+    })
+}
+
+/// Each cut costs a search, and at this distance the two together cost the single its slot.
+// Known issue: the first cuts of a far leader from its callers hold a single up.
+#[test]
+#[should_panic(expected = "the longest waits")]
+fn a_single_outlasts_two_cuts_of_its_leader_from_the_gateways_at_80_ms_each_way() {
+    assert_in_time(far_leaders_that_are_cut_again_and_again().map(|mut story| send_singles(&mut story)));
+}
+
+#[test]
+fn a_far_leader_that_is_cut_from_the_gateways_again_and_again_passes_the_lead_on() {
+    assert_in_time(far_leaders_that_are_cut_again_and_again().map(|mut story| {
+        send_singles(&mut story);
+        assert_ne!(story.leader(CASH), LEADER);
         send_singles(&mut story)
     }));
 }
@@ -337,4 +360,77 @@ fn a_leader_stays_while_all_disks_of_its_group_stall() {
         term(&story) - first_term
     });
     assert_eq!(elections, [0; 5]);
+}
+
+/// Whether a message is one of those that fill a packet: a call to save or to stage, by whichever way.
+fn is_large(from: NodeId, message: Option<&Message>) -> bool {
+    match message {
+        Some(Message::Call { request, .. }) => {
+            matches!(**request, Request::Save { .. } | Request::Stage { .. })
+        }
+        Some(Message::Relayed { message, .. }) => {
+            is_large(from, Message::decode(message, from).ok().as_ref())
+        }
+        _ => false,
+    }
+}
+
+fn troubles(story: &Story, id: NodeId) -> String {
+    story.troubles(id).join("; ")
+}
+
+#[test]
+fn a_leader_that_gets_pings_and_no_large_call_passes_the_lead_on() {
+    assert_in_time((0..1000).step_by(100).map(|age_ms| {
+        let mut story = start(0, 3);
+        story.wait_ms(age_ms);
+        story.lose(|_, from, to, message| to == LEADER && is_large(from, message));
+        send_singles(&mut story)
+    }));
+}
+
+#[test]
+fn the_lead_passes_each_replica_that_gets_no_large_call_and_rests_with_one_that_does() {
+    let mut story = start(0, 5);
+    story.lose(|_, from, to, message| to.group == CASH && to.number < 3 && is_large(from, message));
+    send_singles(&mut story);
+    let leader = story.leader(CASH);
+    assert_eq!((leader.number, troubles(&story, leader)), (3, String::new()));
+    assert_in_time([send_singles(&mut story)]);
+}
+
+#[test]
+fn bundles_land_though_a_ledgers_leader_gets_no_large_call_and_it_says_why_it_has_gone() {
+    let fees = Name::new("payments-1");
+    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+    let (mut story, alice) = (Story::start(0, network, Story::genesis(2, 1000)), Story::user(1));
+    story.make_leader(LEADER);
+    story.lose(|_, from, to, message| to == LEADER && is_large(from, message));
+    let steps = [CASH, fees].map(|it| Step::transfer(it, alice.address(), Address([7; 20]), 1));
+    let bundle = story.sign(&alice, 60, steps.into());
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(2500);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+    let said = troubles(&story, LEADER);
+    assert!(said.contains("passed the lead on, since the calls of builder-0 keep getting lost"), "{said}");
+}
+
+/// No leader would do better for that gateway.
+#[test]
+fn a_gateway_that_loses_its_own_calls_moves_the_lead_seldom_and_never_while_another_is_served() {
+    for (gateways, most_elections) in [(&[1, 0][..], 0), (&[0], 18)] {
+        let (mut story, alice) = (start(0, 3), Story::user(1));
+        let term = |story: &Story| story.replica(LEADER).unwrap().term;
+        let first_term = term(&story);
+        story.lose(|_, from, _, message| from == NodeId::gateway(0) && is_large(from, message));
+        for &gateway in gateways.iter().cycle().take(1200) {
+            let single =
+                story.sign(&alice, 300, vec![Step::transfer(CASH, alice.address(), Address([7; 20]), 1)]);
+            story.begin(gateway, SendBundle { bundle: single.into() });
+            story.wait_ms(100);
+        }
+        assert!(term(&story) - first_term <= most_elections, "{} elections", term(&story) - first_term);
+        let leader = story.leader(CASH);
+        assert!(troubles(&story, leader).contains("the calls of gateway/0 keep getting lost"));
+    }
 }

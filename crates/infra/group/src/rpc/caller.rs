@@ -9,7 +9,13 @@ use std::{
 use sb_host::Host;
 use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
-use crate::{Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, rpc::answers};
+use crate::{
+    Complaint, Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble,
+    rpc::{
+        answers,
+        complaints::{LossCount, is_far, is_too_long},
+    },
+};
 
 /// Between pings to a leader.
 const PING_MS: u64 = 100;
@@ -91,12 +97,15 @@ struct Leader {
     doubted_until_ms: u64,
     /// The time of the ping by which that way was found, if another had failed.
     rerouted_ms: Option<u64>,
+    /// The time of the last ping since then that was answered by the direct way.
+    direct_ms: Option<u64>,
     term: u64,
     stamp: Stamp,
     heard_ms: u64,
     /// The shortest time in which it has answered a ping.
     least_trip_ms: Option<u64>,
     pulse: Pulse,
+    losses: LossCount,
 }
 
 struct Group<T> {
@@ -257,6 +266,12 @@ impl<T> Caller<T> {
         (trip_ms.unwrap_or(0) / 2).min(self.network.delay_ms)
     }
 
+    /// Tells the leader of `group` that it has missed a deadline of the slot.
+    pub fn complain_of_lateness(&self, host: &mut dyn Host, group: Name) {
+        let leader = self.groups.get(&group).and_then(|it| it.leader.as_ref());
+        leader.into_iter().for_each(|leader| leader.complain(host, Complaint::Late));
+    }
+
     /// Has [`CallEvent::WatchesLost`] follow the events so far.
     pub fn lose_watches(&mut self, group: Name) {
         self.groups.entry(group).and_modify(|it| it.watches_lost = true);
@@ -286,6 +301,7 @@ impl<T> Caller<T> {
                 let Call { tag, request, attempts, serial: last, .. } = call;
                 last.map(|last| group.attempts.remove(&last));
                 group.losing_since_ms = None;
+                group.leader.iter_mut().for_each(|leader| leader.losses.answered());
                 // A notice that overtook this answer may have been about a bundle that it names.
                 group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
                 let repeated = attempts > 1;
@@ -338,8 +354,20 @@ impl<T> Caller<T> {
                         again.extend((is_same_way || sent_ms < leader.routed_ms).then_some(number));
                         has_lost |= is_same_way && is_settled(sent_ms);
                     }
-                    if has_lost && self.id.is_gateway() {
+                    // A near builder has time to send a call again.
+                    let seeks_ways = self.id.is_gateway() || is_far(&self.network);
+                    if has_lost && seeks_ways {
                         (leader.prompt_ms, leader.doubted_until_ms) = (0, now_ms + search_after_ms);
+                    }
+                    // It goes ahead of the calls, which may be what stalls the connection.
+                    let is_last_way = !seeks_ways || leader.route.relays() > 0;
+                    if can_serve
+                        && !again.is_empty()
+                        && leader.losses.lost(again.len(), is_last_way, now_ms, self.network.delay_ms)
+                    {
+                        leader.complain(host, Complaint::Failing);
+                    } else if is_same_way && is_too_long(&self.network, &route, self.id) {
+                        leader.complain(host, Complaint::Detour);
                     }
                     if can_serve && !again.is_empty() {
                         let since_ms = *group.losing_since_ms.get_or_insert(now_ms);
@@ -349,20 +377,31 @@ impl<T> Caller<T> {
                         }
                     }
                 } else if was_missing || group.leader.as_ref().is_some_and(|old| term > old.term) {
+                    // A leader that has gone for lost calls has not shown that the fault was its own.
+                    let has_complained =
+                        group.leader.as_ref().is_some_and(|old| old.losses.has_lasted(self.network.delay_ms));
+                    group.losing_since_ms.take_if(|_| !has_complained);
+                    // A builder that has had to go through its own follower may be the one that is cut off.
+                    let old = group.leader.as_ref().filter(|_| !was_missing && is_far(&self.network));
+                    let helper =
+                        old.and_then(|it| it.route.nearest_relay()).filter(|it| it.group == self.id.group);
                     group.leader = Some(Leader {
-                        route,
+                        route: helper.map_or(route, |helper| Route::through(helper, from)),
                         routed_ms: now_ms,
                         answered_ms: now_ms,
                         prompt_ms: now_ms,
                         doubted_until_ms: 0,
-                        rerouted_ms: None,
+                        // Pings that are still on their way must not end that.
+                        rerouted_ms: helper.map(|_| now_ms.saturating_sub(search_after_ms)),
+                        direct_ms: None,
                         term,
                         stamp,
                         heard_ms: now_ms,
                         least_trip_ms,
                         pulse,
+                        losses: LossCount::default(),
                     });
-                    (group.watches_lost, group.losing_since_ms) = (true, None);
+                    group.watches_lost = true;
                     // A pong is cheap and the calls are not. After two leaders in a row, a ping finds what is lost.
                     if now_ms >= group.may_resend_all_ms {
                         group.may_resend_all_ms = now_ms + URGENT_PING_MS / 2;
@@ -482,8 +521,19 @@ impl<T> Caller<T> {
 }
 
 impl Leader {
+    fn complain(&self, host: &mut dyn Host, complaint: Complaint) {
+        self.route.send(host, &Message::Complaint { session: self.stamp.session, complaint });
+    }
+
     /// Takes a prompt answer, by `route`, to the ping of `pinged_ms`. A way that has given none for `late_ms` has failed.
     fn weigh(&mut self, route: &Route, pinged_ms: u64, (now_ms, late_ms): (u64, u64)) {
+        // A direct way that comes and goes must first answer every ping for as long as a detour is kept.
+        if route.relays() == 0
+            && self.route.relays() > 0
+            && self.direct_ms.replace(pinged_ms).is_some_and(|last_ms| pinged_ms >= last_ms + 2 * PING_MS)
+        {
+            self.rerouted_ms = Some(pinged_ms - 1);
+        }
         let is_kept =
             self.rerouted_ms.is_some_and(|at_ms| pinged_ms > at_ms && now_ms < at_ms + KEEP_ROUTE_MS);
         if *route != self.route && now_ms > self.prompt_ms + late_ms {
@@ -501,7 +551,7 @@ impl Leader {
     fn take(&mut self, route: &Route, now_ms: u64) {
         self.answered_ms = now_ms;
         if *route != self.route {
-            (self.route, self.routed_ms) = (route.clone(), now_ms);
+            (self.route, self.routed_ms, self.direct_ms) = (route.clone(), now_ms, None);
         }
     }
 }

@@ -56,6 +56,8 @@ pub enum Message {
     Time(TimeReading),
     /// Between a replica that recovers its group and the witnesses.
     Recovery(RecoveryMessage),
+    /// A caller tells the leader of this `session` that it is not served well.
+    Complaint { session: u64, complaint: crate::Complaint },
 }
 
 impl Message {

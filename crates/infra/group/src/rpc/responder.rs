@@ -67,7 +67,7 @@ enum Held {
 
 pub(crate) struct Responder {
     generation: u64,
-    session: u64,
+    pub(crate) session: u64,
     /// For the stamps. [`Context::renew_mark`](crate::Context::renew_mark) keeps them up to date.
     pub(crate) marks: OwnMarks,
     /// For each caller, in order, with the index of the state that each was made from. Such a call is still open.

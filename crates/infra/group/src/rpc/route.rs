@@ -37,6 +37,10 @@ impl Route {
         self.relays.len()
     }
 
+    pub(crate) fn nearest_relay(&self) -> Option<NodeId> {
+        self.relays.first().copied()
+    }
+
     /// Whether `network` lists every node on it.
     pub(crate) fn lies_in(&self, network: &Network) -> bool {
         self.relays.iter().chain([&self.peer]).all(|&node| network.has_node(node))

@@ -21,6 +21,23 @@ const MIN_LEAD_MS: u64 = 3_000;
 const UNREACHABLE_MS: u64 = 60_000;
 /// A longer round trip than this was a pause, and must not stretch the timeouts.
 const MAX_ROUND_TRIP_MS: u64 = 2_500;
+/// A leader goes if it has not learnt for this long, and two round trips, of an entry that a majority has written.
+const UNACKNOWLEDGED_MS: u64 = 200;
+/// A disk whose writes take longer than this may be what holds an acknowledgement up.
+const PROMPT_FSYNC_MS: u64 = 30;
+/// A peer is quicker if its lag is less by this much.
+const QUICKER_BY_MS: u64 = 30;
+
+/// To whom a leader passes the lead. It must be healthy, and close behind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Successor {
+    /// The next by number, so that repeats try each in turn.
+    Next,
+    /// This one.
+    This(u16),
+    /// The one whose commits would take least, if that is clearly less than the leader's.
+    Quicker,
+}
 
 impl Consensus {
     pub(super) fn other_voters(&self) -> impl Iterator<Item = u16> + '_ {
@@ -91,9 +108,47 @@ impl Consensus {
             && self.for_quorum(|voter| (doubted_by(voter) == Some(number)).then_some(0)).is_some()
     }
 
+    pub(crate) fn pass_lead(&mut self, host: &mut dyn Host, successor: Successor) -> bool {
+        let now_ms = host.uptime_ms();
+        let mut fit = self.healthy_peers(now_ms).filter(|&voter| self.is_close_behind(voter));
+        let is_quicker =
+            |&(lag_ms, _): &(u64, u16)| lag_ms.saturating_add(QUICKER_BY_MS) < self.lag_ms(now_ms);
+        let chosen = match successor {
+            Successor::Next => fit.by_ref().min_by_key(|voter| voter.wrapping_sub(self.me())),
+            Successor::This(number) => fit.find(|&voter| voter == number),
+            Successor::Quicker => self.fittest_peer(now_ms).filter(is_quicker).map(|(_, number)| number),
+        };
+        drop(fit);
+        chosen.filter(|_| self.opening().is_some()).map(|successor| self.hand_over(host, successor)).is_some()
+    }
+
+    /// A link that comes and goes can let each ping through, and no entry together with its acknowledgement. Over a
+    /// sound one, however slow, the acknowledgement is ahead of every pong that is sent once the entry is written.
+    fn loses_acknowledgements(&mut self, now_ms: u64) -> bool {
+        let commit = self.commit();
+        let has_written = |voter| {
+            let (peer, matched) = (self.peers.get(&voter)?, self.matched(voter)?);
+            let report = peer.recent_report(now_ms).filter(|it| it.fsync_ms <= PROMPT_FSYNC_MS)?;
+            (report.last_index > commit && matched <= commit).then_some(now_ms - peer.heard_at_ms)
+        };
+        let heard_ms = self
+            .for_quorum(has_written)
+            .filter(|_| self.members.majority() > 1)
+            .map(|age_ms| now_ms - age_ms);
+        let patience_ms = UNACKNOWLEDGED_MS + 2 * self.round_trip_ms();
+        let unacknowledged = &mut self.lead.as_mut().expect("only a leader asks").unacknowledged;
+        *unacknowledged = heard_ms.and(unacknowledged.filter(|it| it.0 == commit).or(Some((commit, now_ms))));
+        heard_ms
+            .zip(*unacknowledged)
+            .is_some_and(|(heard_ms, (_, since_ms))| heard_ms >= since_ms + patience_ms)
+    }
+
     pub(super) fn consider_fitness(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
         if self.opening().is_none() {
+            return;
+        }
+        if self.loses_acknowledgements(now_ms) && self.pass_lead(host, Successor::Next) {
             return;
         }
         let spare_ms = self.lag_ms(now_ms).saturating_sub(MARGIN_MS);

@@ -36,6 +36,8 @@ pub(super) struct Lead {
     pub(super) since_ms: u64,
     /// Since when some peer has been clearly fitter.
     pub(super) outdone_since_ms: Option<u64>,
+    /// The commit index, and since when followers have said that they hold more without acknowledging it.
+    pub(super) unacknowledged: Option<(u64, u64)>,
     /// The blank entry that opened the lead, or reopened it after a hand-over was called off.
     opening: Position,
     followers: BTreeMap<u16, Follower>,
@@ -64,7 +66,7 @@ struct Follower {
 impl Lead {
     pub(super) fn excuse_followers_until(&mut self, until_ms: u64) {
         self.check_quorum_at_ms = self.check_quorum_at_ms.max(until_ms);
-        self.outdone_since_ms = None;
+        (self.outdone_since_ms, self.unacknowledged) = (None, None);
     }
 
     /// At every answer to a heartbeat, `raft` asks after the entries that are still on their way, or
@@ -94,6 +96,7 @@ impl Consensus {
             number,
             since_ms: now_ms,
             outdone_since_ms: None,
+            unacknowledged: None,
             opening,
             followers: BTreeMap::new(),
             offered: opening.index,

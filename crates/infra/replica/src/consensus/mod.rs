@@ -6,7 +6,7 @@
 mod archiving;
 mod divergence;
 mod election;
-mod fitness;
+pub(crate) mod fitness;
 mod gossip;
 mod hung_disks;
 mod lead;

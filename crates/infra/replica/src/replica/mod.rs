@@ -15,7 +15,7 @@ use sb_store::{Store, StoreError, fetch};
 
 use crate::{
     Barrier, Event, Heard, Machine, Mark, Operation, OperationError, ProposalId, ReplicaConfig,
-    ReplicaStatus, Standing,
+    ReplicaStatus, Standing, Successor,
     applier::{self, Applier, Checkpoint},
     consensus::Consensus,
     job::{self, Finished, Outcome, Started},
@@ -448,6 +448,17 @@ impl<M: Machine> Replica<M> {
             clock_ahead_of_group_ms,
             group_ahead_of_wall_ms,
         }
+    }
+
+    /// The uptime of its last turn.
+    pub fn turn_at_ms(&self) -> u64 {
+        self.consensus.turn_at_ms()
+    }
+
+    /// Begins to pass the lead on, if it leads and has such a `successor`. Says whether it has begun.
+    pub fn pass_lead(&mut self, host: &mut dyn Host, successor: Successor) -> bool {
+        self.is_stirred = true;
+        self.consensus.pass_lead(host, successor)
     }
 
     /// Carries out an operator's command.

@@ -53,9 +53,7 @@ fn a_single_is_final_within_2_s_through_eight_failovers() {
     assert!(waits_ms.iter().all(|&ms| ms <= 2000), "the waits, in ms: {waits_ms:?}");
 }
 
-// Known issue: a leader can be too slow to vote in time, and not slow enough to pass the lead on.
 #[test]
-#[should_panic(expected = "with a leader that is 90 ms slower, a bundle is pending after 5 s")]
 fn bundles_land_whatever_delay_a_ledgers_leader_gains_at_20_ms_each_way() {
     for by_ms in [60, 140, 90] {
         let network = Network { delay_ms: 20, ..Story::network(&THREE_LEDGERS) };

@@ -23,6 +23,8 @@ pub(crate) struct Liveness {
     lagging: BTreeSet<Name>,
     /// How many links in a row each ledger has missed, and when the last.
     misses: BTreeMap<Name, (u8, u64)>,
+    /// The ledgers that have yet to be told that they were late.
+    untold: BTreeSet<Name>,
 }
 
 impl Liveness {
@@ -34,6 +36,7 @@ impl Liveness {
             met_ms: now_ms,
             lagging: BTreeSet::new(),
             misses: BTreeMap::new(),
+            untold: BTreeSet::new(),
         }
     }
 
@@ -47,6 +50,7 @@ impl Liveness {
 
     pub(crate) fn left_out(&mut self, ledger: Name) {
         self.lagging.insert(ledger);
+        self.untold.insert(ledger);
     }
 
     pub(crate) fn read_in_time(&mut self, ledger: Name) {
@@ -56,6 +60,14 @@ impl Liveness {
     pub(crate) fn missed(&mut self, cx: &Context, ledger: Name) {
         let misses = self.misses.entry(ledger).or_default();
         *misses = (misses.0.saturating_add(1), cx.host.uptime_ms());
+        self.untold.insert(ledger);
+    }
+
+    /// A leader that is late may have a follower that would not be.
+    pub(crate) fn tell_the_late(&mut self, cx: &mut Context, ledgers: &Ledgers) {
+        std::mem::take(&mut self.untold)
+            .into_iter()
+            .for_each(|ledger| ledgers.complain_of_lateness(cx.host, ledger));
     }
 
     pub(crate) fn voted(&mut self, ledger: Name) {

@@ -187,6 +187,7 @@ impl Slot {
             Phase::Voting(voting) => self.collect_votes(world, voting),
         };
         self.enter(world.cx, phase);
+        self.liveness.tell_the_late(world.cx, world.ledgers);
         let next_ms = if self.growing().is_none() { self.prepare_next(world) } else { u64::MAX };
         wake_ms.min(next_ms).min(world.cx.uptime_at(now + 1, 0))
     }
