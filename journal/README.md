@@ -127,6 +127,10 @@ These replace the old recovery, of which many entries above tell.
 - [Faults that give no error, and input that people type](health-and-typed-input.md)
 - [What archives cost](what-archives-cost.md)
 - The checks: [stories](retold-stories.md), [seeds](seeds-with-archives.md), [a second reading of what changed](changed-checks-with-archives.md), and [an independent check on real processes](independent-check-of-archives.md)
+- [History that an archive cannot forge](false-history.md)
+- [A mark that is shown late](late-marks.md)
+- [The list of lost singles, and what they read as](lists-and-statuses.md)
+- [Opening a ledger of format 8 that owes a part](owed-parts.md)
 
 ## Designs, measurements and reviews
 
@@ -183,6 +187,8 @@ Each is true of the code at the time that it was written.
 - [On real machines](real-machines.md)
 - [Checking a client record against the promises](record-check.md)
 - [Rejoining on a disk that cannot be trusted](rejoining.md)
+- [A leader that its callers cannot use](complaints.md)
+- [Name servers, addresses and peers that stay out of reach](name-servers.md)
 - [A leader that is cut off from its callers](relaying.md)
 - [An independent review of the checks that changed](review-of-changed-checks.md)
 - [A review of the fixes together](review-of-the-fixes-together.md)

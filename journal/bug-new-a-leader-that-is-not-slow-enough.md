@@ -1,6 +1,6 @@
 # A leader is too slow to vote, and not slow enough to hand over
 
-Found by: simulator seed 20179 with `--faults bad-link --delay-ms 20`, when a change had redrawn it. **It is open**, as part of known issue 14.
+Found by: simulator seed 20179 with `--faults bad-link --delay-ms 20`, when a change had redrawn it. [Complaints](complaints.md) have since fixed it.
 
 **How it showed.** All that a ledger's leader sent took 64 to 208 ms longer. It kept the lead for over 3 s, and two links in a row were void. A later change redrew the seed again, and it passes, but the bug is still there.
 

@@ -46,6 +46,8 @@ memory too, and the ledger down for ten minutes. The three parts were not tried 
 
 ## What is left
 
+The first and the third have since been [fixed](late-marks.md).
+
 - A fork goes unnoticed if the lead goes on for over 64 entries after it, and the log there has left memory before any
   witness of the first past returns. That takes archives on snapshots of their memory, unset clocks, and 128 MiB of log.
   It is an expected failure.

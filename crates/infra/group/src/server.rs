@@ -380,6 +380,7 @@ impl<L: Leader> Server<L> {
         cx.keep_time();
         let lead = Leadership::new(cx);
         self.lead = Some((lead, resources));
+        self.complaints.begin_lead(host.uptime_ms());
         calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
     }
 

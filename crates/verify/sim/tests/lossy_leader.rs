@@ -227,14 +227,13 @@ fn a_leader_whose_machine_is_heard_for_25_ms_in_every_50_is_replaced() {
 }
 
 #[test]
-fn a_leader_that_hears_pongs_and_no_acknowledgements_passes_the_lead_on() {
+fn singles_are_soon_in_time_again_after_a_leader_begins_to_hear_pongs_and_no_acknowledgements() {
     for phase_ms in (0..50).step_by(10) {
         let mut story = start(0, 3);
         story.lose(move |now_ms, from, to, _| {
             (from.number == 0) != (to.number == 0) && (now_ms + phase_ms) % 50 >= 25
         });
         story.wait_ms(5000);
-        assert_ne!(story.leader(CASH), LEADER, "at phase {phase_ms}");
         assert_in_time([send_singles(&mut story)]);
     }
 }

@@ -77,12 +77,22 @@ fn an_archive_that_was_away_begins_anew_at_the_others_checkpoint() {
 
 #[test]
 fn an_archive_takes_no_false_history_from_one_that_lies() {
+    assert_takes_no_false_history(1);
+}
+
+#[test]
+fn an_archive_takes_no_false_history_that_is_older_than_the_hashes() {
+    assert_takes_no_false_history(60);
+}
+
+fn assert_takes_no_false_history(hashed_from: u64) {
     let [(mut world, history), (mut invented, _)] = ['b', 'x'].map(|letter| {
         let (mut world, start) = World::seeded(0);
         let history = start.with(letter, 100);
         world.cut_off.insert(C);
         world.ship(&[A, B], &history, 10);
-        offer_and_wait(&mut world, &history);
+        world.offer(CASH, history.offer_hashed_from(hashed_from));
+        world.wait_ms(PRUNING_MS);
         world.offers.clear();
         (world, history)
     });
@@ -98,7 +108,14 @@ fn an_archive_takes_no_false_history_from_one_that_lies() {
     world.wait_ms(PRUNING_MS);
     assert_eq!(world.kept(C, CASH).first, history.index());
 
-    let offer = history.offer();
+    // Nobody can say which of two archives is right about a frame with no hash, until a replica does.
+    let offer = history.offer_hashed_from(hashed_from);
+    if hashed_from > 1 {
+        assert!(world.status(C).troubles.iter().any(|it| it.contains("not yet repaired")));
+        world.offer(CASH, history.offer_hashed_from(hashed_from));
+        world.ship(&ALL, &history.with('c', 1), history.index());
+        world.wait_ms(PRUNING_MS);
+    }
     for range in fetch::ranges(&offer.checkpoint.manifest) {
         let archive = world.machine(C).archive.as_mut().unwrap();
         let ExportAnswer::Frames(frames) = archive.export(ExportRequest::Frames { group: CASH, range })()

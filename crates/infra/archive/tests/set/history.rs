@@ -144,13 +144,20 @@ impl History {
 
     /// A checkpoint at its end. Each command is a record of its history, and sets one of a few keys.
     pub(crate) fn offer(&self) -> Offer {
+        self.offer_hashed_from(1)
+    }
+
+    /// The same, if the frames before the entry at `index` were written by format 8.
+    pub(crate) fn offer_hashed_from(&self, index: u64) -> Offer {
         let disk = Arc::new(MemoryDisk::new());
         let mut store = Store::create(disk.clone(), StoreConfig::TINY).unwrap();
-        store.begin_hashing();
         let mut records = RecordLog::open(&mut store, StreamId(0)).unwrap();
         let mut table = Table::<Bytes>::open(&mut store, StreamId(4)).unwrap();
         let (mut leads, mut heard) = (Vec::<(u64, Position)>::new(), BTreeMap::new());
         for (entry, end) in self.entries.iter().zip(&self.ends[1..]) {
+            if end.index() == index {
+                store.begin_hashing();
+            }
             for command in entry.payload.commands() {
                 records.put(&mut store, end.index(), command.clone());
                 table.set(&mut store, [end.index() as u8 % 4; 24], command.slice(..100));

@@ -83,6 +83,8 @@ pub(crate) struct Complaints {
     /// By gateway, or by builder group.
     heard: BTreeMap<NodeId, Heard>,
     called_ms: BTreeMap<NodeId, u64>,
+    /// When the present lead began.
+    led_ms: u64,
     /// When it last passed the lead on, and why.
     last: Option<(u64, String)>,
     pause_ms: u64,
@@ -94,6 +96,10 @@ fn caller(node: NodeId) -> NodeId {
 }
 
 impl Complaints {
+    pub(crate) fn begin_lead(&mut self, now_ms: u64) {
+        self.led_ms = now_ms;
+    }
+
     pub(crate) fn end_lead(&mut self) {
         self.heard.clear();
         self.called_ms.clear();
@@ -133,7 +139,10 @@ impl Complaints {
         // A gateway's detour still works, so the lead moves just after a cut's outcomes, which costs no single its slot.
         let age_ms = (replica.time_ms(host) % network.slot_ms).checked_sub(3 * network.delay_ms);
         let can_wait = complaint == Complaint::Detour && route.peer.is_gateway();
-        if (!can_wait || age_ms.is_some_and(|it| it < QUIET_MS))
+        // A builder group must not be able to cost one single several elections.
+        let is_too_new = !route.peer.is_gateway() && now_ms < self.led_ms + 2 * network.slot_ms;
+        if !is_too_new
+            && (!can_wait || age_ms.is_some_and(|it| it < QUIET_MS))
             && self.heard.keys().filter(|it| is_alike(it)).count() > served.count()
             && last_ms.is_none_or(|at_ms| now_ms >= at_ms + self.pause_ms)
             && replica.pass_lead(host, successor)

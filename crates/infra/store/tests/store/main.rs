@@ -4,6 +4,7 @@ mod crashes;
 mod damage;
 mod fetching;
 mod formats;
+mod hashes;
 mod machine;
 mod replica;
 mod structures;

@@ -1,13 +1,13 @@
 //! The archives fail while their groups run on. `struck_archives` has them fail together with a group.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use sb_archive::{GroupStatus, message::PeerMessage};
-use sb_client::api::{GetPart, SendBundle, WaitForOutcome};
+use sb_client::api::{GetBlock, GetPart, SendBundle, WaitForOutcome};
 use sb_host::Bytes;
 use sb_protocol::{ArchiveSet, BundleId, Hash, Name, Network, NodeId, PartStatus, Status, Step, wire};
 use sb_replica::{
-    Operation, Protection,
+    Operation, Protection, Transfer,
     archive::{FromArchive, Holding, Report},
 };
 use sb_sim::Story;
@@ -508,4 +508,44 @@ fn a_ledger_with_a_set_of_its_own_trades_with_the_rest_and_both_sets_prune() {
     kill(&mut shop.story, &[second.group]);
     shop.buy_within(RETURN_MS);
     shop.trade_for(5_000);
+}
+
+/// The liar alters the frames that it gives to replicas once the group serves again, and keeps their checksums right.
+#[test]
+fn a_recovered_ledger_takes_no_false_history_from_an_archive() {
+    // Adding this to any five bytes of a frame leaves its CRC-32 as it was.
+    const POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let forgeries = Rc::new(Cell::new(0));
+    for liar in (0..3).map(archive) {
+        let story = Story::found_with_tiny_files(0, Story::network(&CASH_AND_TICKETS), genesis(2, BALANCE));
+        let mut shop = Shop { story, landed: Vec::new(), seats: 0 };
+        shop.story.wait_ms(5000);
+        (0..20).for_each(|_| shop.buy_within(RETURN_MS));
+        let (mut story, survivor) = (shop.story, NodeId { group: CASH, number: 0 });
+        let blocks = |story: &mut Story| {
+            Vec::from_iter((1..20).map(|height| story.ask(0, GetBlock { ledger: CASH, height }).unwrap()))
+        };
+        let before = blocks(&mut story);
+        kill(&mut story, &[CASH]);
+        story.wipe(survivor);
+        story.boot(survivor);
+        story.wait_ms(1000);
+        story.begin_recovery(survivor);
+        story.wait_for("its state", |story| story.replica(survivor).is_some_and(|it| it.lacks_history));
+        let count = forgeries.clone();
+        story.lie(move |from, to, bytes| match wire::decode(&bytes) {
+            Ok(FromArchive::Transfer(Transfer::Range(range, frames))) if (from, to) == (liar, survivor) => {
+                let mut frames = frames.to_vec();
+                frames.iter_mut().zip(POLYNOMIAL).for_each(|(byte, change)| *byte ^= change);
+                count.set(count.get() + 1);
+                wire::encode(&FromArchive::Transfer(Transfer::Range(range, frames.into()))).into()
+            }
+            _ => bytes,
+        });
+        story.finish_recovery(survivor);
+        story.wait_for("its history", |story| story.replica(survivor).is_some_and(|it| !it.lacks_history));
+        story.wait_ms(1000);
+        assert_eq!(blocks(&mut story), before);
+    }
+    assert!(forgeries.get() > 0);
 }

@@ -317,11 +317,16 @@ fn the_list_is_incomplete_though_every_gateway_is_put_back() {
     assert_eq!(override_with_gateways_put_back(&[CASH, GATEWAYS, BUILDER]), asks);
 }
 
-/// Every node sees what it would if the ledger and the gateways had died when they were cut off.
+/// Every node sees what it would if the ledger and the gateways had died when they were cut off. All that the recovery
+/// can do is to name the gateways on whose disks its list rests.
+// Known issue: a list of lost singles is called complete if every node that has heard the ledger unprotected is put back.
 #[test]
-fn a_list_that_rests_on_the_disks_of_restarted_gateways_names_them() {
-    let done = RecoveryStatus::Done { generation: 1, lost: 0, is_complete: true, restarted: vec![0, 1] };
-    assert_eq!(override_with_gateways_put_back(&[CASH, GATEWAYS]), done);
+#[should_panic(expected = "it says that nothing is lost")]
+fn the_list_is_incomplete_though_only_the_gateways_that_are_put_back_had_heard_the_ledger() {
+    let status = override_with_gateways_put_back(&[CASH, GATEWAYS]);
+    assert!(!matches!(&status, RecoveryStatus::Done { restarted, .. } if *restarted != [0, 1]), "{status:?}");
+    let asks = RecoveryStatus::NeedsConsent { lost: 0, is_complete: false };
+    assert_eq!(status, asks, "it says that nothing is lost");
 }
 
 /// An archived payment is applied unprotected. Its ledger is then put back, and decides it again `after_ms`, unknown to

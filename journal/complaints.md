@@ -1,0 +1,50 @@
+# A leader that its callers cannot use
+
+## The problem
+
+Three faults had one shape: Raft is content, and the callers are not.
+
+- A link that drops large packets. The leader's own entries stay small, because no call reaches it, so it kept the lead and no bundle of its ledger landed. `status` was content.
+- With nodes 20 ms apart, a leader that was [90 ms slower](bug-new-a-leader-that-is-not-slow-enough.md) voted too late for ever.
+- From 50 ms each way, a leader that was cut from its callers was [reached through followers](relaying.md), too late.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Pad the replicas' pings. | Reasoned. It finds a wrong MTU on the replicas' links alone, and none of the rest. |
+| The leader goes whenever it misses a vote. | Reasoned. Overload looks the same, and elections make it worse. |
+| **The caller complains, and the leader goes if there is reason to think that a follower would do better.** | Chosen. |
+
+| complaint | when | the lead goes to |
+| --- | --- | --- |
+| failing | More calls are lost than answered for 200 ms, by a relay too. | the next replica by number, so that all are tried |
+| detour | The way leads through followers, and a slot has no time for that. | the follower that relays |
+| late | A base or a vote has missed its deadline. | that follower, or one whose commits are 30 ms quicker. Among nodes under 10 ms apart, nobody. |
+
+The fault may be the caller's own, so more callers of one kind must complain than are served. A replica that has gone waits 3 s before it goes again, doubling up to 96 s.
+A builder group cannot move a leader of less than two slots, so that it cannot cost a single several elections.
+
+## What each step gained
+
+The stories are in `lossy_leader.rs` and `stories/failover.rs`.
+
+| step | result |
+| --- | --- |
+| The three complaints | Large calls dropped, the slow leader and two relays at 80 ms passed. Two old stories broke: each new leader began the gateway's patience anew. |
+| That patience goes on across such a hand-over | Both passed again. |
+| A gateway's detour moves the lead only just after a cut's outcomes, and *failing* needs a relay to have been tried | Longest singles under repeated cuts at 80 ms, at five phases: 2,058, 2,057, 2,406, 2,078 and 2,057 ms before; 1,986, 2,562, 2,407, 1,484 and 1,913 after. |
+| A far builder leaves a way that loses calls, as gateways do | The cut that comes and goes at 50 ms still failed. The ledger's lead went round, and each new leader was first tried by the direct way. |
+| It keeps its own relay for a new leader, and complains of a detour only if the slot has no time for it | Still failed: after 3 s it went back to the direct way in the middle of a slot. |
+| A direct way that comes and goes must first answer every ping for 3 s | Passed. |
+
+## A leader that commits nothing
+
+A machine that is heard for 25 ms in every 50 gets each ping through, and no entry together with its acknowledgement. [An earlier attempt](bug-39-failure-detectors.md) could not tell that from slow disks.
+The pongs can: they say how far the follower's log goes, and that its disk is idle. Over a sound link the acknowledgement is ahead of such a pong. So a leader goes once a majority's pongs have said so for 200 ms.
+The longest single fell from the fault's whole 30 s to 2,388 ms, and `a_leader_stays_while_all_disks_of_its_group_stall` still has no election.
+
+## What is left
+
+Both remaining expected failures are singles that meet the fault before the lead has moved. At 80 ms each way a search takes 700 ms, and a save and a status 400 ms each.
+A builder's leader that alone is cut from a ledger stays, since one ledger must not be able to depose it.
