@@ -28,6 +28,7 @@ So the group must be able to tell its own fingerprint at every index that it may
 
 The store has four bytes for each entry, in a stream of history. A fingerprint covers the leads too, so one rule serves both stories.
 A leader that cannot judge a mark from memory reads it, and answers the witness only then, so the witness keeps the evidence until it is judged.
+The mark from before a silence is logged, ahead of any later one. In a leader's memory it could be gone by the time that an override asked for it, and the override then ended the stop.
 A recovery waits for such reads before it goes on. A restore and a backup read them from the checkpoint's frames, or their cut would keep both decisions.
 
 The stream is pruned 1 GiB before the entry at which the most silent group was last heard, and by two values an entry at most, so that the return of that group does not drop what it is about to ask for.
@@ -38,5 +39,4 @@ Both expected failures passed unchanged, and both now also end in a restore that
 ## What is left
 
 - If no replica or archive within reach has the frame, the mark is presumed to be the group's own, and an error is logged. The witness would otherwise wait, and with a gateway its singles.
-- A ledger keeps its mark from before a silence only in its leader's memory, until the check half a second later. A failover just then can lose it, if the builder group has kept its lead.
 - Marks of format 8 have no fingerprint.

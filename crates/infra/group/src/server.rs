@@ -541,9 +541,10 @@ impl<L: Leader> Server<L> {
                 }
                 witness::answer(host, held, from, nonce, self.replica.has_been_led())
             }
-            (&WitnessMessage::Keep { signed, replaces }, Some((lead, _)), _) => {
-                lead.silences.hear(host.uptime_ms(), &self.newest.network, &lead.witness, from.group);
-                lead.silences.show(host, route, replaces);
+            (&WitnessMessage::Keep { signed, replaces }, Some(_), _) => {
+                self.end_silence(host, from.group);
+                let Some((lead, _)) = &mut self.lead else { return };
+                lead.witness.show_aside(host, route, replaces);
                 lead.latest_marks.hear(host, route, witness_message);
                 lead.witness.receive(host, &self.newest.network, route, witness_message);
                 // It will log that mark, and a restore must keep no mark of an entry that it gives up.
@@ -597,6 +598,16 @@ impl<L: Leader> Server<L> {
         }
     }
 
+    /// Call it before a mark of `group` is kept. One from before a silence is logged first, or a failover would lose it.
+    fn end_silence(&mut self, host: &mut dyn Host, group: Name) {
+        if let Some((lead, _)) = &mut self.lead
+            && lead.silences.is_ended_by(host.uptime_ms(), group)
+            && lead.witness.set_aside(&self.newest.network, group)
+        {
+            self.as_leader(host, |lead, cx| cx.propose_any(&Command::Witness(lead.witness.clone())));
+        }
+    }
+
     /// Has the log show, before its next command, that this group may act on what `signed` covers.
     fn note_heard(&mut self, group: Name, SignedMark { mark, signature, .. }: SignedMark) {
         if group != self.group && self.newest.network.members(group).is_some() {
@@ -622,9 +633,10 @@ impl<L: Leader> Server<L> {
             {
                 return;
             }
-            lead.silences.hear(host.uptime_ms(), network, &lead.witness, from.group);
+            self.end_silence(host, from.group);
+            let Some((lead, _)) = &mut self.lead else { return };
             lead.latest_marks.hear_pong(host, &route, &message);
-            lead.witness.overhear(network, from.group, &message);
+            lead.witness.overhear(&self.newest.network, from.group, &message);
             self.note_heard(from.group, mark);
         }
         self.as_leader(host, |lead, cx| match message {

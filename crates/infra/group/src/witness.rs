@@ -137,6 +137,8 @@ pub struct Witness {
     /// The latest of each lead that has yet to check the one in `marks`, or that came from a follower, which may be
     /// behind. These can stop a group, but are no ground for vouching. The oldest is first.
     pub(crate) told: BTreeMap<Name, Vec<SignedMark>>,
+    /// The last before a [silence](crate::silences), until that very mark has been checked.
+    pub(crate) aside: Marks,
 }
 
 impl Witness {
@@ -160,6 +162,8 @@ impl Witness {
 
     /// Takes the marks of the groups that `newer` has, in place of its own.
     pub(crate) fn extend(&mut self, newer: Self) {
+        self.aside.retain(|group, _| !newer.marks.contains_key(group));
+        self.aside.extend(newer.aside);
         self.marks.extend(newer.marks);
         self.told.extend(newer.told);
     }

@@ -112,8 +112,8 @@ impl<L: Leader> Server<L> {
         if self.replica.machine().is_some() && self.replica.has_applied_its_log() {
             let logged = Witness::logged(&self.newest.network, &self.replica, [to.group]);
             let in_memory = self.lead.as_ref().map_or(&self.witnessed, |(lead, _)| &lead.witness);
-            let unchecked = self.lead.as_ref().and_then(|(lead, _)| lead.silences.unchecked(to.group));
-            let others = unchecked.into_iter().chain(self.unprotected.get(&to.group).copied());
+            let others = [&logged.aside, &in_memory.aside, &self.unprotected];
+            let others = others.into_iter().filter_map(|it| it.get(&to.group).copied());
             let marks = logged.all(to.group).chain(in_memory.all(to.group)).chain(others).collect();
             RecoveryMessage::Marks {
                 nonce,

@@ -499,6 +499,18 @@ fn a_second_decision_ends_in_a_stop_and_a_restore_though_the_archives_go_on_from
     });
 }
 
+/// By then its leader has heard the builder group's later marks, which are of the same lead.
+#[test]
+fn the_ledger_that_has_shown_a_second_decision_still_knows_of_it_after_a_restart() {
+    let setback = Setback::Snapshots(ResumedClocks::Stale);
+    let (mut scene, _) = go_back_into_a_link(setback, Strike::Resumed(3), 1000, &[CASH]);
+    scene.story.wait_ms(5000);
+    boot(&mut scene.story, &[CASH]);
+    scene.story.wait_ms(3000);
+    kill(&mut scene.story, &[CASH]);
+    assert_whole_after_a_restore(stop_when_cash_returns(scene));
+}
+
 fn stop_long_after_a_second_decision(strike: Strike) {
     let (mut scene, _) = go_back_into_a_link(Setback::Snapshots(ResumedClocks::Stale), strike, 0, &[CASH]);
     scene.story.wait_ms(600_000);
