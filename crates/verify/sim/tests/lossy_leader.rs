@@ -215,9 +215,7 @@ fn a_client_leaves_a_gateway_whose_machine_is_heard_for_30_ms_in_every_150() {
 }
 
 /// The same machine is heard in step with the timers of its leader, so that it can commit nothing.
-// Known issue: a link that flaps in step with the pings can take a single just past 2 s.
 #[test]
-#[should_panic(expected = "the longest waits")]
 fn a_leader_whose_machine_is_heard_for_25_ms_in_every_50_is_replaced() {
     assert_in_time((0..50).step_by(10).map(|phase_ms| {
         longest_wait_ms(0, move |age_ms, from, to| {

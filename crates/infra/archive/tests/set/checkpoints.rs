@@ -87,11 +87,13 @@ fn an_archive_takes_no_false_history_that_is_older_than_the_hashes() {
 
 fn assert_takes_no_false_history(hashed_from: u64) {
     let [(mut world, history), (mut invented, _)] = ['b', 'x'].map(|letter| {
-        let (mut world, start) = World::seeded(0);
+        let (mut world, mut start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH));
+        start.hashed_from = hashed_from;
+        world.seed(&ALL, &start);
         let history = start.with(letter, 100);
         world.cut_off.insert(C);
         world.ship(&[A, B], &history, 10);
-        world.offer(CASH, history.offer_hashed_from(hashed_from));
+        world.offer(CASH, history.offer());
         world.wait_ms(PRUNING_MS);
         world.offers.clear();
         (world, history)
@@ -109,10 +111,10 @@ fn assert_takes_no_false_history(hashed_from: u64) {
     assert_eq!(world.kept(C, CASH).first, history.index());
 
     // Nobody can say which of two archives is right about a frame with no hash, until a replica does.
-    let offer = history.offer_hashed_from(hashed_from);
+    let offer = history.offer();
     if hashed_from > 1 {
         assert!(world.status(C).troubles.iter().any(|it| it.contains("not yet repaired")));
-        world.offer(CASH, history.offer_hashed_from(hashed_from));
+        world.offer(CASH, history.offer());
         world.ship(&ALL, &history.with('c', 1), history.index());
         world.wait_ms(PRUNING_MS);
     }

@@ -31,6 +31,8 @@ pub(crate) struct History {
     entries: Vec<Entry>,
     /// By index.
     ends: Vec<End>,
+    /// The frames before this entry were written by format 8.
+    pub(crate) hashed_from: u64,
 }
 
 /// A signed checkpoint, and the disk that has its frames.
@@ -42,7 +44,7 @@ pub(crate) struct Offer {
 impl History {
     /// It has a lead, has named its archives, and has some commands: ten entries in all.
     pub(crate) fn new(group: Name) -> Self {
-        let mut history = Self { group, entries: Vec::new(), ends: vec![End::default()] };
+        let mut history = Self { group, entries: Vec::new(), ends: vec![End::default()], hashed_from: 1 };
         history.push(Payload::Lead(1));
         history.push(Payload::Archives { set: Name::new("archive-0"), is_binding: true });
         history.with('a', 8)
@@ -108,6 +110,7 @@ impl History {
         let index = index as usize;
         Self {
             group: self.group,
+            hashed_from: self.hashed_from,
             entries: self.entries[..index].to_vec(),
             ends: self.ends[..=index].to_vec(),
         }
@@ -144,18 +147,13 @@ impl History {
 
     /// A checkpoint at its end. Each command is a record of its history, and sets one of a few keys.
     pub(crate) fn offer(&self) -> Offer {
-        self.offer_hashed_from(1)
-    }
-
-    /// The same, if the frames before the entry at `index` were written by format 8.
-    pub(crate) fn offer_hashed_from(&self, index: u64) -> Offer {
         let disk = Arc::new(MemoryDisk::new());
         let mut store = Store::create(disk.clone(), StoreConfig::TINY).unwrap();
         let mut records = RecordLog::open(&mut store, StreamId(0)).unwrap();
         let mut table = Table::<Bytes>::open(&mut store, StreamId(4)).unwrap();
         let (mut leads, mut heard) = (Vec::<(u64, Position)>::new(), BTreeMap::new());
         for (entry, end) in self.entries.iter().zip(&self.ends[1..]) {
-            if end.index() == index {
+            if end.index() == self.hashed_from {
                 store.begin_hashing();
             }
             for command in entry.payload.commands() {

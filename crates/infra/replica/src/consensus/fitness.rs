@@ -21,10 +21,12 @@ const MIN_LEAD_MS: u64 = 3_000;
 const UNREACHABLE_MS: u64 = 60_000;
 /// A longer round trip than this was a pause, and must not stretch the timeouts.
 const MAX_ROUND_TRIP_MS: u64 = 2_500;
-/// A leader goes if it has not learnt for this long, and two round trips, of an entry that a majority has written.
+/// A leader goes if it has not learnt for this long, and two round trips, of an entry that a majority should have written.
 const UNACKNOWLEDGED_MS: u64 = 200;
 /// A disk whose writes take longer than this may be what holds an acknowledgement up.
 const PROMPT_FSYNC_MS: u64 = 30;
+/// So much goes as quickly as a ping.
+const LITTLE_BYTES: u64 = 16 << 10;
 /// A peer is quicker if its lag is less by this much.
 const QUICKER_BY_MS: u64 = 30;
 
@@ -123,16 +125,22 @@ impl Consensus {
     }
 
     /// A link that comes and goes can let each ping through, and no entry together with its acknowledgement. Over a
-    /// sound one, however slow, the acknowledgement is ahead of every pong that is sent once the entry is written.
+    /// sound one, however slow, the acknowledgement is ahead of every pong that is sent once the entry is written,
+    /// and a little entry is written as soon as a ping is answered.
     fn loses_acknowledgements(&mut self, now_ms: u64) -> bool {
         let commit = self.commit();
-        let has_written = |voter| {
+        let is_waiting = self.log().last().index > commit && self.writer.fsync_ms(now_ms) <= PROMPT_FSYNC_MS;
+        let should_have_it = |voter| {
             let (peer, matched) = (self.peers.get(&voter)?, self.matched(voter)?);
             let report = peer.recent_report(now_ms).filter(|it| it.fsync_ms <= PROMPT_FSYNC_MS)?;
-            (report.last_index > commit && matched <= commit).then_some(now_ms - peer.heard_at_ms)
+            let lacks_little = is_waiting
+                && matched >= self.log().base().index
+                && self.log().bytes_after(matched) <= LITTLE_BYTES;
+            ((report.last_index > commit || lacks_little) && matched <= commit)
+                .then_some(now_ms - peer.heard_at_ms)
         };
         let heard_ms = self
-            .for_quorum(has_written)
+            .for_quorum(should_have_it)
             .filter(|_| self.members.majority() > 1)
             .map(|age_ms| now_ms - age_ms);
         let patience_ms = UNACKNOWLEDGED_MS + 2 * self.round_trip_ms();
