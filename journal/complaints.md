@@ -42,9 +42,10 @@ The stories are in `lossy_leader.rs` and `stories/failover.rs`.
 
 A machine that is heard for 25 ms in every 50 gets each ping through, and no entry together with its acknowledgement. [An earlier attempt](bug-39-failure-detectors.md) could not tell that from slow disks.
 The pongs can: they say how far the follower's log goes, and that its disk is idle. Over a sound link the acknowledgement is ahead of such a pong. So a leader goes once a majority's pongs have said so for 200 ms.
-The longest single fell from the fault's whole 30 s to 2,388 ms, and `a_leader_stays_while_all_disks_of_its_group_stall` still has no election.
+That was not enough: at one phase of five no entry reached a follower at all, for the fault's whole 30 s. So a pong also counts if the follower lacks 16 KiB at most, which would have come as quickly as the ping.
+Singles now take under 2 s at all five, and `a_leader_stays_while_all_disks_of_its_group_stall` still has no election.
 
 ## What is left
 
-Both remaining expected failures are singles that meet the fault before the lead has moved. At 80 ms each way a search takes 700 ms, and a save and a status 400 ms each.
+A single that meets the fault before the lead has moved can still be late, as in the remaining expected failure. At 80 ms each way a search takes 700 ms, and a save and a status 400 ms each.
 A builder's leader that alone is cut from a ledger stays, since one ledger must not be able to depose it.

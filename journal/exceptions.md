@@ -10,7 +10,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X1 | A cut that heals and strikes again takes a single past 2 s | **fixed** | [39](bug-39-failure-detectors.md): `a_single_is_final_within_2_s_though_that_cut_heals_and_strikes_again` | |
 | X2 | More than two failovers in a row, or distant replicas | **open** | Endless failovers are impossible to outlast: a leader can die each time before it commits, and telling that it has died takes time. That does not show that two is the most. | Distance. Issue 15: `a_single_outlasts_two_cuts_of_its_leader_from_the_gateways_at_80_ms_each_way`. More failovers. Issue 16: `a_single_is_final_within_2_s_through_eight_failovers` |
 | X3 | Late singles under overload; singles refused after a builder outage | **open** | The refusals: [36](bug-36-refused-after-an-outage.md). The longest single fell from 3.3 s to 2.4 s: [37](bug-37-late-singles-under-overload.md). | Issue 13: `a_single_that_is_sent_to_a_second_gateway_is_refused_or_final_within_2_s`. `overload.toml` misses its bound. |
-| X4 | Time at a frozen or cut-off gateway is not counted | **open** | A gateway now notices more kinds of bad link: [39](bug-39-failure-detectors.md). | The simulator still excuses that time. Issue 14: `a_leader_whose_machine_is_heard_for_25_ms_in_every_50_is_replaced` |
+| X4 | Time at a frozen or cut-off gateway is not counted | **open** | A gateway now notices more kinds of bad link: [39](bug-39-failure-detectors.md). | The simulator still excuses that time. Issue 14. |
 | X5 | One replica dead and one restarting stop a group of three | **impossible** | Two of three acknowledge a write, and they may be just those two. If the restarted disk is an old copy, the two that run see exactly what they would see had the write never been made. So a design that serves with one replica down, and loses nothing to one old disk, must wait. Five replicas outlast it. | A newer wait, for a witness, is issue 10. |
 | X6 | A single or a bundle fails as `held` | **open** | A single is held only if some fate of the open parts changes what it does: [20](bug-20-false-held.md). One that needs exactly what an undecided bundle holds can only wait, fail, or risk spending it twice. | Issue 12: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`. Issue 25: `no_rival_fails_as_held_by_a_bundle_that_never_lands` |
 | X7 | A linked section is in doubt while its builder group cannot be reached | **impossible** | A ledger that has voted, and then hears nobody, sees the same whether the bundle was committed on the other ledgers or voided. Either guess can split it. Every protocol for atomic commit blocks there. | |
