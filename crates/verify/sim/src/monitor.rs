@@ -123,7 +123,11 @@ impl Monitor {
                 .applied
                 .get(&replica.id.group)
                 .is_some_and(|&applied| (replica.generation, replica.applied_index) >= applied);
-        if replica.standing == Standing::Retired {
+        // An override fences the gateways, so the others serve nobody, however long it then waits for its archives.
+        let is_overridden = |&(id, generation): &(NodeId, u64)| {
+            (id.group, generation) == (replica.id.group, replica.generation)
+        };
+        if replica.standing == Standing::Retired || world.overridden.iter().any(is_overridden) {
             // The network file lists it until the operator has seen its removal, but it is part of no majority.
             self.caught_up_ms.remove(&replica.id);
         } else if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
