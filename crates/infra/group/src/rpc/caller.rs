@@ -294,29 +294,11 @@ impl<T> Caller<T> {
         let now_ms = host.uptime_ms();
         let mut again = Vec::new();
         match message {
-            Message::Answer { serial, stamp, mut response } => {
+            Message::Answer { serial, stamp, response } => {
                 // Any attempt's answer will do. If only the last counted, pongs that overtook the
                 // answers could keep a call open for ever.
                 let Some(call) = group.calls.remove(&(serial - serial % SERIALS_PER_CALL)) else { return };
-                let Call { tag, request, attempts, serial: last, .. } = call;
-                last.map(|last| group.attempts.remove(&last));
-                group.losing_since_ms = None;
-                group.leader.iter_mut().for_each(|leader| leader.losses.answered());
-                // A notice that overtook this answer may have been about a bundle that it names.
-                group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
-                let repeated = attempts > 1;
-                if !response.fits(&request, &self.network) {
-                    tracing::warn!(%from, "an answer does not fit its question");
-                    response = Response::Trouble(Trouble::Unavailable);
-                }
-                self.events.push_back(CallEvent::Answer {
-                    group: from.group,
-                    tag,
-                    request,
-                    response,
-                    repeated,
-                    mark: stamp.mark,
-                });
+                self.events.push_back(group.answered(&self.network, from, call, (stamp, response), now_ms));
             }
             Message::Notice { stamp, outcomes } => {
                 group.watches_lost |=
@@ -571,5 +553,27 @@ impl<T> Group<T> {
         leader.stamp.notices = seen.max(stamp.notices);
         leader.heard_ms = now_ms;
         Some(seen)
+    }
+
+    fn answered(
+        &mut self,
+        network: &Network,
+        from: NodeId,
+        call: Call<T>,
+        (stamp, mut response): (Stamp, Response),
+        now_ms: u64,
+    ) -> CallEvent<T> {
+        let Call { tag, request, attempts, serial: last, .. } = call;
+        last.map(|last| self.attempts.remove(&last));
+        self.losing_since_ms = None;
+        self.leader.iter_mut().for_each(|leader| leader.losses.answered());
+        // A notice that overtook this answer may have been about a bundle that it names.
+        self.watches_lost |= self.hear(stamp, now_ms) != Some(stamp.notices);
+        let repeated = attempts > 1;
+        if !response.fits(&request, network) {
+            tracing::warn!(%from, "an answer does not fit its question");
+            response = Response::Trouble(Trouble::Unavailable);
+        }
+        CallEvent::Answer { group: from.group, tag, request, response, repeated, mark: stamp.mark }
     }
 }
