@@ -110,6 +110,7 @@ async def experiment(options, record):
                                for gateway, ledger in zip(network.groups["gateway"], itertools.cycle([*MONEY, TICKETS]))
                                for followed in (ledger, None, None, None)], options.seed, record)
             clients.connect, clients.longest_life_s = connect, getattr(trial, "LAYOUT", {}).get("max_lifetime_s", math.inf) - 1
+            clients.waiting_share = options.waiting_share
             await clients.open()
             watchers = [asyncio.create_task(watch_machine(record["machine"])), asyncio.create_task(watch_disk(options.out / "fsync-probe", record))]
             faults = asyncio.create_task(trial.harm(Nemesis(network, clients.health, record["faults"]), clients, options))
@@ -171,6 +172,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
     parser.add_argument("--min-close-ms", type=int, help="makes links grow by batches until then, and aims the faults at those")
+    parser.add_argument("--waiting-share", type=float, default=0, help="of the sends, made by sb_sendAndWait; the trial batches has its own")
     parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")
     parser.add_argument("--rate", type=int, default=400, help="new bundles a second in the storm; the other trials send half")
     parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")

@@ -5,6 +5,7 @@ import time
 from functools import partial
 from itertools import permutations
 
+import crashes
 import mutations
 import promises
 from cables import both_ways, one_way
@@ -49,7 +50,7 @@ async def strand_a_link(network, clients, nodes, ledger):
     Returns the ways that are cut, and whether that worked."""
     delay_s = 0.03
     for attempt in range(ATTEMPTS):
-        await asyncio.sleep(1 - time.time() % 1 + delay_s)
+        await asyncio.sleep(1 - time.time() % 1 + crashes.close_s + delay_s)
         await network.cables.cut(ways := one_way(nodes, network.groups[ledger]))
         await asyncio.sleep(0.3)
         health = await clients.health()
