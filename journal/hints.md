@@ -60,6 +60,19 @@ is two fifths of the time. Doing that by the chord rule too might save 3 µs the
 | the builder's check, curve: the square root is new, and explains about 1.1 of the rise | 9.5 | 12.7 |
 | Keccak on all nodes: names' hashes are kept, and hinted keys are hashed as recovered ones were | 14.5 | 9.0 |
 
+A whole network, with one run of each: `capacity.toml` for 7 s with 12 million accounts, on 32 vCPUs of a host with busy neighbours. **Every run was overloaded**, refused
+bundles, and had a p99 of 6 to 9 s for them, with 21 to 25 cores busy. So these compare costs, and show no capacity.
+
+| | offered, tx/s | served | µs a transaction: all nodes | ledgers | builders |
+| --- | --- | --- | --- | --- | --- |
+| no hints, and no names kept | 119,000 | 98,000 | 229 | 174 | 20 |
+| the default | 119,000 | 105,000 | 203 | 147 | 25 |
+| the default | 170,000 | 118,000 | 201 | 151 | 20 |
+| `client_hints` | 240,000 | 184,000 | 114 | 78 | 8 |
+| `vector_signatures` | 272,000 | 139,000 | 183 | 138 | 13 |
+
+Refused bundles make the mix lighter, most of all in the last two rows. The last row should have been the cheapest, and we did not confirm that the vector code ran on that processor.
+
 ## Clients' hints
 
 With `client_hints`, the same batch checks singles and the builder's bundles. It is then the only check, so it is off by default. A gateway's call must
