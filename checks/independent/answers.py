@@ -26,6 +26,7 @@ ROOT = Path(__file__).resolve().parents[2]
 CALLERS = ["command", "send", "sendAndWait", "call", "call with an array", "send, then wait", "send, then cancel"]
 EXAMPLES = {"checkout.py": sys.executable, "checkout.mjs": "node"}
 NAMES = {"sb_getEvent": ["ledger", "event"], "sb_waitForOutcome": ["id"]}  # The examples give parameters by position.
+SENDS = ("sb_sendBundle", "sb_sendBundles", "sb_sendAndWait")
 FIRST = ["answer lost", "answer late", "delivered late", "proxy's error", "internal error", "never delivered"]
 LATER = ["passed", "never delivered", "unavailable", "overloaded"]
 OUT_OF_ORDER = ["first gateway hangs up", "first gateway is frozen", "first gateway is cut off", "overloaded for a while"]
@@ -77,7 +78,7 @@ class Relay:
         if hitch == "first gateway is cut off":
             return {"jsonrpc": "2.0", "id": call["id"], "error": ERRORS["unavailable"]}
         params, fate = call.get("params") or {}, "passed"
-        if call["method"].startswith("sb_sendBundle"):
+        if call["method"] in SENDS:
             signed = params[0] if isinstance(params, list) else params.get("bundle") or params["bundles"]
             id = self.enter(signed[0] if isinstance(signed, list) else signed)
             fate = case["later"] if case["ids"] else case["first"]
@@ -91,7 +92,7 @@ class Relay:
         if fate in ("unavailable", "overloaded"):
             refusal = {"error": ERRORS[fate]}
             return {"jsonrpc": "2.0", "id": call["id"]} | ({"result": [refusal]} if call["method"] == "sb_sendBundles" else refusal)
-        answer = await self.pass_on(call, params, id if call["method"].startswith("sb_sendBundle") else None)
+        answer = await self.pass_on(call, params, id if call["method"] in SENDS else None)
         await asyncio.sleep(LATE_S if fate == "answer late" else 0)
         answer = {"error": ERRORS[fate]} if fate in ERRORS else {key: answer[key] for key in ("result", "error") if key in answer}
         return {"jsonrpc": "2.0", "id": call["id"]} | answer if answer and fate != "answer lost" else None
@@ -99,7 +100,8 @@ class Relay:
     async def pass_on(self, call, params, id):
         if id:
             signed = self.clients.signed(id)
-            params = {"bundles": [signed]} if call["method"] == "sb_sendBundles" else {"bundle": signed}
+            others = {key: params[key] for key in ("timeoutMs",) if key in params}
+            params = {"bundles": [signed]} if call["method"] == "sb_sendBundles" else {"bundle": signed} | others
         params = dict(zip(NAMES[call["method"]], params)) if isinstance(params, list) else params
         annotate = noting(bundle=id) if id else noting(genuine=True) if call["method"] == "sb_cancel" else None
         return await self.clients.call(call["method"], annotate, **params)
