@@ -79,7 +79,7 @@ That is together with the backlog (2,239 connections had lost a second; now none
 | semaphores for blocks, with half for doubted ones | eight turns for each address and ledger, so a down ledger holds up no other's blocks |
 | a layer that fed the libraries line by line and frame by frame | reading a message in chunks, each charged as it comes |
 
-- By the rule of space alone, eight greedy addresses leave no room for a long message. So room is also kept for 96 late addresses; the old bounds gave way at 70.
+- By the rule of space alone, a handful of greedy addresses leave no room for a long message. So room is also kept for 96 late addresses; the old bounds gave way at 70.
 - A first version kept a half-sent message in one growing buffer, and failed its test with 420 MiB against 400. Doubling left as much behind as it held.
 - One address may now have 8,191 subscriptions to chains, where it had 512. It can no longer be one of 32 that take all.
 - `connections_per_address` went from 256 to 8,192, and the tests of strangers open that many.
