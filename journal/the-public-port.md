@@ -88,3 +88,22 @@ That is together with the backlog (2,239 connections had lost a second; now none
 
 A client that a trusted proxy names counts as one connection for 40 s after its last send. A new connection for each request would have given a flood a new sender's credit each time.
 The header is read from its end. nginx 1.22 and HAProxy 2.6 run in the tests; HAProxy speaks HTTP/2 to the gateway, and nginx cannot.
+
+## The scenarios
+
+One run each, on 32 cores of their own, with 12 million accounts. The host was busy: it withheld 6 to 8 cores' worth of time during both.
+
+| | healthy bundles' p99, ms | healthy singles' p99 and longest | refused | µs a transaction: gateways, driver | |
+| --- | --- | --- | --- | --- | --- |
+| `phones`, for 32 s with an outage of 15 s | 1,089 | 1,094; 1,221 | none | 556, 694 | **met all bounds** |
+| `crowd`, for 40 s | 62,482 | 57,461; 97,679 | 197,000, and 45% of the reads failed | 333, 498 | **collapsed** |
+| `crowd` at half its rates, for 10 s, on a shared machine with data in memory | 1,242 | 1,046; 1,118 | none; reads' p99 185, none failed | 320, 280 | missed the bundles' 1,150 |
+
+`phones` was shortened because its driver needs 45,000 open files for the whole minute's outage.
+
+In the collapse the slot kept its times, the gateways' own threads were 21% busy, and the driver ran over 2 s late. It was repeated on the shared machine and looked at there. A gateway had only some thousands of calls open,
+while megabytes of its answers lay unread in the driver's sockets. The driver's threads waited for a core four to six times as long as they ran, and 20 of its 32 were queued on locks, some of them the timers'.
+So the queue forms in the driver once cores are short, and that run says little of how the network would have done. Whether `crowd` passes on a quiet host is not known.
+
+Cores are short because a call by itself is dear: about 70 µs at a gateway and 60 in the driver, at 98,000 calls a second, is 13 cores. The floor is perhaps 10 µs. A third is the kernel's, much of it waking threads, and the rest is flat.
+Not tried: one runtime for each core in place of one that steals work, so that a connection's streams stay on one thread and take no lock; and fewer workers where several gateways share a machine.
