@@ -242,3 +242,18 @@ fn a_bulk_that_is_too_large_for_its_slot_loses_only_its_end() {
     assert_eq!(certified(&mut stage, a), committed(&ids[..6500]));
     assert!(stage.waits_ms(ids[25_999]) < 700);
 }
+
+/// They would wait for the next cut's singles, and then for the close too.
+#[test]
+fn small_links_stay_one_batch_where_many_bundles_are_short_of_funds() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let poor = Wallet::derive(0, "poor", 0);
+    empty(&mut stage, a, &poor);
+    for _ in 0..3 {
+        stage.wait_until(600);
+        stage.save_many([a, b], 1500);
+        (0..15).for_each(|_| _ = pay(&mut stage, &poor, Address([7; 20])));
+        stage.wait_until(590);
+        assert!(last_offer_ms(&mut stage, b) < 50);
+    }
+}

@@ -331,6 +331,7 @@ impl Slot {
         }
         let mut awaited_credits = mem::take(&mut draft.awaited);
         let short = simulation.short(draft);
+        self.close.note_short(schedule.slot, draft.bundles.len(), short.len());
         if !short.is_empty() && draft.lanes.iter().any(|lane| lane.copy.has_parts() && !lane.copy.is_live()) {
             let unread = draft.bundles.iter().filter(|it| !it.is_known(&draft.lanes));
             awaited_credits.extend(unread.flat_map(|it| credited(&it.bundle.bundle)));

@@ -84,6 +84,8 @@ pub(crate) struct Progress {
 pub(crate) struct Close {
     /// The slot of the last large link.
     busy_slot: Option<u64>,
+    /// The last slot in which one bundle in a hundred was short of funds.
+    short_slot: Option<u64>,
 }
 
 impl Close {
@@ -96,15 +98,24 @@ impl Close {
         least_ms: u64,
     ) -> Schedule {
         let Timing { usual_close_ms, latest_close_ms, batch_ms, .. } = one_batch.timing;
-        let is_busy = self.busy_slot.is_some_and(|it| one_batch.slot.abs_diff(it) <= BUSY_SLOTS);
-        let close_ms = if is_busy { usual_close_ms } else { 0 }.max(least_ms).min(latest_close_ms);
+        let is_recent = |slot: Option<u64>| slot.is_some_and(|it| one_batch.slot.abs_diff(it) <= BUSY_SLOTS);
         // A sudden load closes as soon as its bulk is held.
         let is_large = usual_close_ms > 0 && LinkSize::least_time_ms(weight) >= 2 * batch_ms;
+        // A bundle that waits for the next cut's funds waits for the next close too. Only a large link gains more than that.
+        let is_busy = is_recent(self.busy_slot) && (is_large || !is_recent(self.short_slot));
+        let close_ms = if is_busy { usual_close_ms } else { 0 }.max(least_ms).min(latest_close_ms);
         if close_ms == 0 && !is_large {
             return one_batch;
         }
         let announced_ms = one_batch.announced_ms.max(close_ms);
         Schedule { close_ms: Some(close_ms), ..Schedule::of_one_batch(network, one_batch.slot, announced_ms) }
+    }
+
+    /// Learns that of so many `bundles` in the bulk of `slot`, so many were `short` of funds.
+    pub(crate) fn note_short(&mut self, slot: u64, bundles: usize, short: usize) {
+        if short >= (bundles / 100).max(BUSY_BUNDLES / 100) {
+            self.short_slot = Some(slot);
+        }
     }
 
     /// Learns of the group's last link.
