@@ -6,7 +6,7 @@
 from the next link's last admission to its notices. With one batch that last part is the whole slot's work, about 290 ms. The release gave 1,369, 1,404 and 2,655 ms.
 With archives it gave 2,672, 3,927 and 5,568 ms, and refused bundles each time.
 
-Figures are from a 32-core EPYC VM. Unless they are said to be whole, runs have 6 million accounts, and `on-sale` has 14 s of its peak. They are single runs.
+Figures are from a 32-core EPYC VM. The new slot's runs have 6 million accounts, and unless it is said to be whole, `on-sale` has 14 s of its peak. They are single runs, and were not alternated with the release.
 
 ## What is built
 
@@ -21,7 +21,7 @@ The floor is therefore about 20 ms, and an ordinary day's slot takes 13 ms with 
 
 ## The close: fixed, or following the load
 
-Both were built. The follower rose at once to where the bulk had ended, then by 20 ms a slot to half as much again, and fell by 5 ms a slot. It is in [a patch](the-new-slot-following-close.patch).
+Both were built. The follower rose at once to where the bulk had ended, then by 20 ms a slot to half as much again, and fell by 5 ms a slot. It is in [a patch](the-new-slot-following-close.patch), which undoes the commit that fixed the close.
 
 | bundles' p99 / longest, ms | follows the load | fixed at 400 ms |
 | --- | --- | --- |
@@ -36,6 +36,21 @@ And it settled too near the bulk's end, so that the last batch stayed large. We 
 **Choice.** The close is at 400 ms for 64 slots after any link of 1,000 bundles. So it moves once, while few bundles wait. An idle network keeps one batch, with its early headers and receipts.
 A load that comes from nothing closes when its bulk is held, and pays once in each of two slots. `min_close_ms` avoids that. Several builder groups keep one batch, since a ledger holds only one group's at a time.
 
+**A third wrong guess: that a late close is free at a light load.** It took `busy-wallets` to a p99 of 1,346 ms. A bundle that waits for the funds of the next cut's singles also waits for the next close.
+So links under a weight of 15,000 stay one batch for 64 slots after one in a hundred of a bulk's bundles was short of funds. That gave 1,034 ms, on a busy shared machine. A large link of such bundles still pays the 400 ms.
+
+## The target is still missed
+
+| as built, but for that last rule | bundles' p99 / longest, ms | refused | builder's thread | the host's steal |
+| --- | --- | --- | --- | --- |
+| `on-sale` for its whole 45 s | 1,511 / 1,766 | 0 | 80% | 7 s |
+| the same again | 1,205 / 1,326 | 0 | 80% | 35 s |
+| `only-bundles` at 49,000 a second for 10 s | 1,151 / 1,230 | 0 | 88% | 14 s |
+| `only-bundles` at 70,000 a second for 8 s | 5,072 / 5,276, with an election | 107,000 | 74% | 1 s |
+
+The 1,088 ms above came from a short run on a quiet host. In the whole runs, the time from close to notices is 45 to 60 ms in the better half of the slots, and 100 to 330 ms in the worst fifth.
+Most of that is from the close to the last offers, on a thread that is 80% busy. The first run also had three slow slots at the step, and two at the end. Their causes were not found.
+
 ## What each part gains
 
 | change | gain by itself |
@@ -44,7 +59,7 @@ A load that comes from nothing closes when its bulk is held, and pays once in ea
 | telling first | 38 ms at the peak, which is from *told* to *booked* above. Small links of one batch skip it, since it costs them a round trip. |
 | shares hashed as the batches come | Reasoned: 10 ms after the close. |
 | a large bulk in up to four batches | Not measured alone. Before it, a starved machine with a backlog landed nothing at all: each link took 1.9 s, and all its ledgers had sealed. Now a link drops its end when time is up. |
-| late buyers hear at once that the seats are gone | Reasoned: otherwise they wait for the next bulk, up to 1,200 ms, and that is about 1.7% of on-sale's bundles. |
+| late buyers hear at once that the seats are gone | Reasoned, and not measured alone: otherwise they wait for the next bulk, up to 1,200 ms, and that is about 1.7% of on-sale's bundles. |
 | a leader does not decode its own entries of bundles | That decoding was 2% of the thread. |
 | the index holds the bundle, and not only its turn | That look-up was 24% of the thread in a collapse, when gateways ask again and again, and is 1.7% in a good run. |
 | a failure's keys are found once on each replica, not twice | Not measured. |
@@ -62,7 +77,7 @@ A load that comes from nothing closes when its bulk is held, and pays once in ea
 
 ## The thread: a miss
 
-The target was 8 µs a bundle, and with it 70,000 bundles a second. The leader's thread is still 74% busy at on-sale's peak, which is about 18 µs with its fixed costs, as before.
+The target was 8 µs a bundle, and with it 70,000 bundles a second. The leader's thread is still 74 to 80% busy at on-sale's peak, and 88% at 49,000 bundles a second. That is 18 to 20 µs with its fixed costs, as before.
 It now also sends hints, feeds three archives and compresses its entries. The profile is flat: copying memory takes 12%, and no other function of ours over 3%. By caller, at 10,000 a second:
 
 | sockets and TLS | applying entries | drafting | simulating | acknowledging | tracking what is staged | cloning for `Stage` | decoding calls | page faults |
