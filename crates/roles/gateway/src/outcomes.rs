@@ -221,11 +221,11 @@ impl Gateway {
                 let request = Request::Status { ids: question.ids.clone(), watch: true };
                 self.caller.call(host, name, request, Purpose::Watch(question));
             }
-            if let Some(ids) = group.watches.next_poll(now_ms) {
+            let leader = self.caller.leader(host, name);
+            if let Some(ids) = group.watches.next_poll(now_ms, leader) {
                 let poll = Message::Poll { ids, marks: self.caller.shown_marks(name).to_vec() };
                 let members = network.members(name).unwrap_or_default();
                 // A leader that is heard has the same question already, and is late because it is busy.
-                let leader = self.caller.leader(host, name);
                 let replicas = members.iter().map(|&number| NodeId { group: name, number });
                 replicas.filter(|&it| Some(it) != leader).for_each(|it| poll.send(host, it));
             }

@@ -7,7 +7,7 @@ use std::{
 
 use sb_client::{ApiError, Notice};
 use sb_group::{FairQueue, Message, NoStatus, Request, Space, Turn};
-use sb_protocol::{BundleId, Status};
+use sb_protocol::{BundleId, NodeId, Status};
 
 use crate::{CallId, FeedId, Map, Origin, Seed, plans::error_of};
 
@@ -94,6 +94,9 @@ pub(crate) struct Watches {
     questions_open: usize,
     next_round_ms: u64,
     next_poll_ms: u64,
+    /// The last replica that was heard to lead, and whether no poll has followed its election yet.
+    leader: Option<NodeId>,
+    is_leader_new: bool,
     /// When a round that is still open counts as lost, though the leader may answer pings and other calls.
     round_lost_ms: u64,
     /// When to warn subscribers, if there may be cause.
@@ -114,6 +117,8 @@ impl Watches {
             questions_open: 0,
             next_round_ms: 0,
             next_poll_ms: 0,
+            leader: None,
+            is_leader_new: false,
             round_lost_ms: 0,
             warn_at_ms: None,
         }
@@ -238,11 +243,17 @@ impl Watches {
     }
 
     /// Some of the watched ids, if the round is overdue and it is time to put them to every replica.
-    pub(crate) fn next_poll(&mut self, now_ms: u64) -> Option<Vec<BundleId>> {
-        if self.questions_open == 0 || self.by_id.is_empty() || now_ms < self.next_poll_ms {
+    ///
+    /// A new `leader` answers a round only once it has confirmed its lead. What was final before its election need not
+    /// wait for that, so it is polled for at once.
+    pub(crate) fn next_poll(&mut self, now_ms: u64, leader: Option<NodeId>) -> Option<Vec<BundleId>> {
+        let has_changed = leader.is_some_and(|new| self.leader.replace(new).is_some_and(|old| old != new));
+        self.is_leader_new = (self.is_leader_new || has_changed) && !self.by_id.is_empty();
+        let is_due = self.is_leader_new || now_ms >= self.next_poll_ms;
+        if self.questions_open == 0 || self.by_id.is_empty() || !is_due {
             return None;
         }
-        self.next_poll_ms = now_ms + POLL_GAP_MS;
+        (self.next_poll_ms, self.is_leader_new) = (now_ms + POLL_GAP_MS, false);
         Some(self.by_id.keys().take(Message::MAX_POLLED_IDS).copied().collect())
     }
 
