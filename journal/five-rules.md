@@ -32,7 +32,30 @@ and also where that failed (known issue 26).
 
 ## What each change gains by itself
 
-MEASURED
+On a 32-core EPYC with everything on it, 6 million accounts and 2 s of warm-up. The floods are shortened to 6 to 12 s. **Each figure is one run**, and one lost slot moves it by a second.
+Waits are the longest, in ms. The second block also has the new slot, hints and the new public port, so only rows within a block can be compared.
+
+| | `burst`: refused; its wait; others' | `twice-in-bundles`: bundles served a second | `twice-in-singles`: served; longest single |
+| --- | --- | --- | --- |
+| the rules, with no pace, on the old slot | 91,473; 7,154; 7,069; an election | 23,000 | 170,000; 3,457 |
+| | | | |
+| on the new slot, with a first link of 131,072 and no pace | 0; 3,737; 2,838 | 20,700; an election | |
+| with the pace | 0; 5,524; 3,811 | 29,100 | 231,000; 2,132 |
+| with the pace, and a first link of 90,000 | 0; 3,065; 2,245 | | |
+FINAL
+
+- **A wrong guess: that a long line is free.** The first version only let the builder's line grow to three links. Saving is about twice as fast as linking, and both use one thread. So intake made
+  links late, the controller shrank them, and the line grew further: `on-sale` had a p99 of 9,610 ms, where the quota had given 2,700 to 5,600. **The pace** (`pace.rs`) holds busy senders' calls to the rate of the links,
+  so the queue is in the gateways, and they refuse: the leader refused 555,842 bundles without it, each of which it had to decode, and none with it. In the burst it showed no gain.
+- **A link's size must be proven.** After an ordinary day the controller stood at its maximum, and the burst's first link took over a second. It is now 131,072 until a link of about that size was in time.
+  90,000 was better for the burst, but `on-sale` needs 106,000 in its first second.
+- **Every third slot was lost** in the overload: a link that followed a lost slot had the thread to itself, so the next grew from 45,000 bundles to 70,000 and was booked after its slot. A busy link now grows by an eighth at most.
+- **A light sender must pass the window too.** With the pace a builder's window stays full for up to a second, and 3,144 of 8,800 ordinary tickets were refused behind it.
+- **Late singles came only in an overload's first second**, before deadlines shrink: that second's p99 was 1,934, and the later ones' 1,196 to 1,540. So once a queue has stood for 0.4 s, a single gets 350 ms less.
+  And a leader refuses a copy that overlaps one which it has refused as late.
+- **Polls, relays and retries** are bounded by the window, since only what is in it can be relayed or sent again. In 11 s of overload the builder got 1,521 relayed calls, and the gateways made 583 polls. A leader that is heard is no longer polled. That was not measured by itself.
+
+The roofline for bundles is the builder's thread: at about 17 µs each it can take 59,000 a second, and at the 85% that a link may use, 50,000.
 
 ## Is Waste needed?
 
@@ -54,8 +77,8 @@ Counted in the files that admit sends: the gateway's `overload/` and `sends.rs`,
 | | before | after |
 | --- | --- | --- |
 | mechanisms | 22 | 4 rules, and 8 others |
-| named constants | 65 | CONSTS |
-| lines | 2,361 | LINES |
+| named constants | 65 | 57 |
+| lines | 2,361 | 3,040 |
 
 **There are more lines, not fewer.** The queue for bursts, light senders, the pace, the lanes and the counts by rule are new, and the shared types have their own documentation.
 
@@ -65,4 +88,7 @@ Screening stays because Space tells senders apart only by address, and a strange
 
 ## What is left
 
-LEFT
+- A single's wait in sockets, and at a first gateway that never passed it on, is timed by nobody. Closing that needs a client that says how long it has been trying.
+- A crowd of separate connections is all light. Its bundles are not paced, and other people's wait in line behind them.
+- A stranger with several addresses, or with the honest clients' own, can still fill the backlog of a ledger that is down.
+- Weight is a poor measure of the builder's thread, which works by the bundle. One first size cannot suit both a burst of two steps and `on-sale`'s mix.
