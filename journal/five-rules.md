@@ -42,7 +42,7 @@ Waits are the longest, in ms. The second block also has the new slot, hints and 
 | on the new slot, with a first link of 131,072 and no pace | 0; 3,737; 2,838 | 20,700; an election | |
 | with the pace | 0; 5,524; 3,811 | 29,100 | 231,000; 2,132 |
 | with the pace, and a first link of 90,000 | 0; 3,065; 2,245 | | |
-FINAL
+| with the pace, slower growth, the way past the window, and the fixed close | not run | 49,000, in seconds 4 to 8 about 68,000 | not run |
 
 - **A wrong guess: that a long line is free.** The first version only let the builder's line grow to three links. Saving is about twice as fast as linking, and both use one thread. So intake made
   links late, the controller shrank them, and the line grew further: `on-sale` had a p99 of 9,610 ms, where the quota had given 2,700 to 5,600. **The pace** (`pace.rs`) holds busy senders' calls to the rate of the links,
@@ -53,9 +53,13 @@ FINAL
 - **A light sender must pass the window too.** With the pace a builder's window stays full for up to a second, and 3,144 of 8,800 ordinary tickets were refused behind it.
 - **Late singles came only in an overload's first second**, before deadlines shrink: that second's p99 was 1,934, and the later ones' 1,196 to 1,540. So once a queue has stood for 0.4 s, a single gets 350 ms less.
   And a leader refuses a copy that overlaps one which it has refused as late.
-- **Polls, relays and retries** are bounded by the window, since only what is in it can be relayed or sent again. In 11 s of overload the builder got 1,521 relayed calls, and the gateways made 583 polls. A leader that is heard is no longer polled. That was not measured by itself.
+- **Polls, relays and retries** are bounded by the window, since only what is in it can be relayed or sent again. In 11 s of overload the builder got 1,521 relayed calls, and the gateways made 583 polls. A leader that is heard is no longer polled. That made singles later after a failover in the simulator, so the followers are now polled at once after a change of leader.
 
-The roofline for bundles is the builder's thread: at about 17 µs each it can take 59,000 a second, and at the 85% that a link may use, 50,000.
+The roofline for bundles is the builder's thread: at the 17 µs each that was profiled at `on-sale`, 59,000 a second, and at the 85% that a link may use, 50,000.
+The last row is about what `only-bundles` carried with nothing refused (49,000). Its best seconds beat the roofline, so a bundle of two steps in a large link costs less than 17 µs.
+
+`long-outage` met its bounds on three cores, with the first version. `builder-outage` on seven cores then had 4,190 bundles refused, where 15,000 to 18,000 had been. A bundle could wait
+2 s in its gateway then and can wait 3 s now, but that was not run again at full size. Wider windows that never shrink did not help `hot-ledger`: 129,000 served and 67,717 singles refused, against 133,000 and 9,804.
 
 ## Is Waste needed?
 
@@ -88,6 +92,9 @@ Screening stays because Space tells senders apart only by address, and a strange
 
 ## What is left
 
+- **In a mixed overload bundles wait longer than they did.** On a noisy host, 7 s of `capacity` gave them a p99 of 6 to 8 s, even at seven tenths of its rate, where the quota had given 2.4 to 3.2 s at the full rate on a quiet one.
+  Part of that is by design, since an overload's first seconds are queued like a burst. Whether the window or the pace also holds bundles back on a busy machine is not known: the runs that were to show it ran out of time.
+- Other people's bundles took 2.2 to 3.8 s beside the burst, and the target is 2 s.
 - A single's wait in sockets, and at a first gateway that never passed it on, is timed by nobody. Closing that needs a client that says how long it has been trying.
 - A crowd of separate connections is all light. Its bundles are not paced, and other people's wait in line behind them.
 - A stranger with several addresses, or with the honest clients' own, can still fill the backlog of a ledger that is down.
