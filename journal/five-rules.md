@@ -53,7 +53,7 @@ Waits are the longest, in ms. The second block also has the new slot, hints and 
 - **A light sender must pass the window too.** With the pace a builder's window stays full for up to a second, and 3,144 of 8,800 ordinary tickets were refused behind it.
 - **Late singles came only in an overload's first second**, before deadlines shrink: that second's p99 was 1,934, and the later ones' 1,196 to 1,540. So once a queue has stood for 0.4 s, a single gets 350 ms less.
   And a leader refuses a copy that overlaps one which it has refused as late.
-- **Polls, relays and retries** are bounded by the window, since only what is in it can be relayed or sent again. In 11 s of overload the builder got 1,521 relayed calls, and the gateways made 583 polls. A leader that is heard is no longer polled. That made singles later after a failover in the simulator, so the followers are now polled at once after a change of leader.
+- **Polls, relays and retries** are bounded by the window, since only what is in it can be relayed or sent again. In 11 s of overload the builder got 1,521 relayed calls, and the gateways made 583 polls. A leader that is heard is no longer polled. What that gains was not measured. The followers are polled at once after a change of leader.
 
 The roofline for bundles is the builder's thread: at the 17 µs each that was profiled at `on-sale`, 59,000 a second, and at the 85% that a link may use, 50,000.
 The last row is about what `only-bundles` carried with nothing refused (49,000). Its best seconds beat the roofline, so a bundle of two steps in a large link costs less than 17 µs.
