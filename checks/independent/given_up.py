@@ -34,11 +34,11 @@ def strike(history: History, call: dict[str, Any], group: str) -> list[dict[str,
         call["result"] = [report for report in result if report not in told]
         call.setdefault("forgotten", []).extend(told)
         return told
-    if "bundle" in call:
+    if "bundle" in call and method != "sb_sendAndWait":
         if history.home(call["bundle"]) == group and (isinstance(result, str) or "result" in result[0]):
             del call["result"]
             return [{"id": call["bundle"], "status": 100}]
-    elif method in ("sb_getStatus", "sb_waitForOutcome", "sb_cancel"):
+    elif method in ("sb_getStatus", "sb_waitForOutcome", "sb_sendAndWait", "sb_cancel"):
         if history.home(result["id"]) == group:
             return [call.pop("result")]
     elif method == "sb_block":
