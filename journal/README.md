@@ -167,6 +167,7 @@ Each is true of the code at the time that it was written.
 - [A bundle fails as `held` only if it really is](held-for-real.md)
 - [Inclusion or execution: what a bundle is promised](inclusion-or-execution.md)
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
+- [An independent check of the new slot](independent-check-of-the-slot.md)
 - [An independent check of the promises](independent-check.md)
 - [Instruments for the next bottleneck](instruments.md)
 - [Kind checks that were made strict](kind-checks-made-strict.md)
