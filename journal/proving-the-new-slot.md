@@ -45,10 +45,20 @@ Each takes 5 to 42 s on a busy machine. Six planted bugs are caught: `hold-any-b
 With a close of 30%, 563 of 588 stories passed. Most of the others need one batch to set their scene, or are expected failures that then pass. These were real:
 
 - **A receipt was pruned 58 ms too soon.** A link's retention began when it was opened, which is now up to half a slot before it is decided. It begins at the decision now.
-- **An override went on from a history in which a link was decided twice.** That has nothing to do with batches: they only changed the timing.
+- **An override went on from a history in which a link was decided twice.** That has nothing to do with batches: they only changed the timing. A witness now logs its last mark from before a silence.
 
 One kept seed failed for an older reason. With slots of 100 ms and slow machines, each link reached its ledgers about 10 ms after the slot's end, so a bundle landed by luck.
 Giving that seed longer slots would have hidden it. A ledger now stays open up to a quarter of such a slot longer. In that seed, blocks with a link in them went from 8 (13 with the old slot) to between 67 and 96.
+
+**A test of slack sat at its bound.** With leaders that fail and 20 ms each way, fewer than one single in 2,000 may take 1.5 s. It failed on its 200 seeds, and the first guess blamed the last few commits.
+On 400 other seeds the builds before and after them were level. The slow singles had just missed a cut, and their leader had failed just after the next. Their outcomes then waited for the new
+leader to confirm a read, or for a poll that came 140 ms later. A gateway now polls the followers as soon as it hears of a new leader.
+
+| seeds 0 to 600 | singles from 1.5 s | of |
+| --- | --- | --- |
+| before the slot was rewritten | 17 | 48,908 |
+| after that and the other changes of this release | 30 | 52,140 |
+| with the poll at once | 13 | 51,788 |
 
 A lying ledger first also voted before its seal. That failed a seed for the liar's own reads, and a builder cannot tell it from an early seal, so it was taken out.
 

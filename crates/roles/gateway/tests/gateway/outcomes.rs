@@ -167,6 +167,20 @@ fn any_replica_may_tell_an_outcome_once_the_leader_is_slow_to() {
 }
 
 #[test]
+fn followers_are_polled_at_once_after_a_change_of_leader() {
+    let (mut stage, _, id) = watching();
+    stage.pass(900);
+    stage.kill_leader(MONEY);
+    stage.elect(MONEY);
+    let is_asked = (0..1000).any(|_| {
+        assert_eq!(stage.polled, []);
+        stage.pass(1);
+        !stage.all_asked(MONEY).is_empty()
+    });
+    assert!(is_asked && stage.polled.iter().any(|(_, ids)| *ids == [id]));
+}
+
+#[test]
 fn only_its_home_is_believed_about_an_outcome() {
     let (mut stage, _, id) = watching();
     stage.answer_poll(NodeId { group: BUILDER, number: 1 }, vec![(id, APPLIED)]);
