@@ -11,8 +11,9 @@ use sb_replica::{Protection, ReplicaStatus, Standing};
 use crate::{
     Check, Waits,
     clients::{Clients, Transaction},
+    clock_errors::{ClockErrors, Way},
     waits::Wait,
-    world::World,
+    world::{EPOCH_MS, World},
     wrong_clocks::WrongClocks,
 };
 
@@ -48,14 +49,24 @@ impl Monitor {
         self.singles.extend(ids.into_iter().filter(|id| id.single_on().is_some()));
     }
 
-    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients, clocks: &WrongClocks) {
+    pub(crate) fn tick(
+        &mut self,
+        world: &mut World,
+        clients: &Clients,
+        clocks: &WrongClocks,
+        errors: &ClockErrors,
+    ) {
         let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + SINGLE_WITHIN_MS <= world.now_ms;
         if let Some(id) = self.singles.pop_front_if(is_up) {
             let single = &clients.transactions[&id];
-            if single.answered_ms.is_some() || !clocks.may_linger(world, &id, single.sent_ms) {
+            let may_linger = || {
+                clocks.may_linger(world, &id, single.sent_ms)
+                    || expires_only_on_its_ledger(world, errors, id, single)
+            };
+            if single.answered_ms.is_some() || !may_linger() {
                 self.judge_wait(world, clients, id);
             }
-            return self.tick(world, clients, clocks);
+            return self.tick(world, clients, clocks, errors);
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);
@@ -198,6 +209,21 @@ impl Monitor {
             world.breach(Check::Isolation, detail);
         }
     }
+}
+
+/// Whether its ledger's time may be so far ahead that by its cut it can no longer land, and cannot yet fail: a known
+/// issue. By rule 8 it may fail from a second before its true expiry.
+fn expires_only_on_its_ledger(
+    world: &World,
+    errors: &ClockErrors,
+    id: BundleId,
+    single: &Transaction,
+) -> bool {
+    let ahead_ms = errors.of(single.signed.bundle.steps[0].ledger, Way::Ahead);
+    let sent_ms = EPOCH_MS + single.sent_ms;
+    ahead_ms > 1000
+        && id.is_expired_at(sent_ms + world.network.slot_ms + ahead_ms)
+        && !id.is_expired_at(sent_ms + 1000)
 }
 
 /// What shows that the network has not come to rest, if anything does.

@@ -114,7 +114,7 @@ impl Run {
             world.now_ms,
             operator.unfinished().or_else(|| monitor::unrest(world))
         );
-        monitor.tick(world, clients, clocks);
+        monitor.tick(world, clients, clocks, &bundle_waits.clock_errors);
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
             bundle_waits.look(world, clients, monitor, clocks);
         }

@@ -499,3 +499,21 @@ fn a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow() 
     assert_eq!(story.tally(&ids), [("applied", ids.len())].into());
     assert!(ids.len() < 180, "the story needs a step");
 }
+
+// Known issue: a single that has expired only by its ledger's time waits for its true expiry.
+#[test]
+#[should_panic(expected = "it is pending after its second cut")]
+fn a_single_is_final_within_2_s_though_it_expires_by_its_ledgers_wrong_time() {
+    let mut story = three_ledgers();
+    story.members(CASH).into_iter().for_each(|id| story.move_clock(id, 2500));
+    story.wait_ms(25_000);
+    // The second misses the last cut at which it could land, and has room in the next.
+    let block_size = sb_ledger::BlockSize { singles: 1, ..Default::default() };
+    let leader = story.leader(CASH);
+    story.wait_until_slot_age(100);
+    let singles = [(); 2].map(|()| pay_on(&mut story, &[CASH], 3));
+    let ids = singles.map(|single| story.send(&single).unwrap());
+    story.change_policy(leader, sb_ledger::StandardPolicy { block_size, ..Default::default() });
+    story.wait_ms(1950);
+    assert!(ids.iter().all(|&id| story.status(id).is_final()), "it is pending after its second cut");
+}
