@@ -213,5 +213,7 @@ Each is true of the code at the time that it was written.
 - [The vector code is opt-in](vector-code-opt-in.md)
 - [The way back from wrong clocks](way-back.md)
 - [Weight](weight.md)
+- [Bytes on disk](bytes-on-disk.md)
+- [Figures from before links grew by batches](figures-before-batches.md)
 - [What an organizer can do](the-shop.md)
 - [What the fixes cost in time](what-the-fixes-cost.md)

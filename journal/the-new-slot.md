@@ -87,4 +87,10 @@ It now also sends hints, feeds three archives and compresses its entries. The pr
 So the slot's own work is about a quarter, and no local change halves the sum. What would, in order, none of it tried: sockets and TLS on a thread of their own;
 drafting and simulating in a job; and calls and `Stage` messages decoded and encoded on the checking threads.
 
-**A noisy host still breaks it.** In a sandbox whose processors waited 64 to 390 s for the host in each run, every on-sale run collapsed, also with its disks in memory. That was before the bulk was cut into batches and the intake was paced.
+**A noisy host still breaks it.** On a machine whose processors waited 64 to 390 s for the host in each run, every on-sale run collapsed, also with its disks in memory. That was before the bulk was cut into batches and the intake was paced.
+
+## Alternately with the release
+
+Three whole runs each, with 50 million accounts ([the lines](../bench/reports/batches/on-sale-alternated.txt)): 2,195, 4,672 and 4,770 ms with nothing refused, against 2,451, 2,781 and 2,270 with
+35,000 to 185,000 bundles refused. The two worst had a quiet host, and their mean slot was told at 490 ms. So the waits are in the line and not in the slot. The builder's thread was 78% busy there, and 68%
+on a quicker machine that gave 1,201. The shortened runs by which the close was chosen all ended before the seats ran out, and so never showed this.
