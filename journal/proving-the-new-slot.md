@@ -68,6 +68,7 @@ From an election to a single's outcome there are four round trips: the new leade
 before its true expiry. That follows from rule 8, and was not changed. It has an expected failure, and the simulator now excuses just such singles.
 
 A lying ledger first also voted before its seal. That failed a seed for the liar's own reads, and a builder cannot tell it from an early seal, so it was taken out.
+It came back in seed 2621, where another lie had first altered the answer. The liar then hid a lender, and refused its own certificate. It now goes by its true answer.
 
 Fresh seeds, on builds along the way: 575 in all modes of the sweep and 480 in five of them, with no failure.
 

@@ -217,6 +217,7 @@ impl Liar {
         if !self.subjects.contains(&subject) {
             self.subjects.push(subject);
         }
+        self.scripts.note_truth(to, &message);
         for index in 0..self.spells.len() {
             let spell = self.spells[index];
             if spell.times_left > 0

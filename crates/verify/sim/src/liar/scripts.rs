@@ -63,6 +63,14 @@ impl Scripts {
         }
     }
 
+    /// Notes what the liar's honest nodes would send. No vote may answer an offer before its block is sealed: a builder
+    /// could not tell that from an early seal, and the liar would only hide lenders that it does not know yet.
+    pub(super) fn note_truth(&mut self, to: NodeId, message: &Message) {
+        if let Message::Answer { serial, response: Response::Held { .. }, .. } = message {
+            self.offers.remove(&(to, *serial));
+        }
+    }
+
     /// Notes what the liar has sent in the end.
     pub(super) fn note_sent(&mut self, message: &[u8]) {
         match wire::decode(message) {
@@ -112,10 +120,6 @@ impl Scripts {
         dice: &mut Dice,
     ) {
         let Message::Answer { serial, response, .. } = message else { return };
-        if matches!(response, Response::Held { .. }) {
-            // A builder could not tell this from an early seal. It would only belie the liar's own reads after the healing.
-            return;
-        }
         let Some(offered @ (link, _)) = self.offers.get(&(to, *serial)) else { return };
         let mut parts = dice.pick(&self.batches[offered].candidates());
         if dice.percent(25) {
@@ -275,6 +279,26 @@ mod tests {
 
     use super::*;
     use crate::Story;
+
+    #[test]
+    fn a_liar_does_not_vote_before_its_seal_though_another_lie_has_altered_its_answer() {
+        let network = Story::network(&[(PAYMENTS, 0)]);
+        let [builder, ledger] =
+            [network.builders[0].name, network.ledgers[0].name].map(|group| NodeId { group, number: 0 });
+        let parts = vec![BundleId([1; 32])];
+        let offer =
+            Request::Offer { number: 1, base: Base::default(), first: 0, parts, chained: 0, last: false };
+        let call = Message::Call { serial: 0, request: Arc::new(offer), mark: None, shown: Vec::new() };
+        let answer = |response| Message::Answer { serial: 0, stamp: Default::default(), response };
+        let votes = |truth| {
+            let (mut scripts, mut altered) = (Scripts::new(ledger.group), answer(Response::Done));
+            scripts.overhear(&network, (builder, ledger), &call);
+            scripts.note_truth(builder, &answer(truth));
+            scripts.vote_at_random(&network, builder, &mut altered, &mut Dice::new(0, "test"));
+            matches!(altered, Message::Answer { response: Response::Vote { .. }, .. })
+        };
+        assert!(votes(Response::Missed) && !votes(Response::Held { covers: 1 }));
+    }
 
     #[test]
     fn a_liar_that_relents_repeats_what_its_instalment_decided_and_voids_the_rest() {
