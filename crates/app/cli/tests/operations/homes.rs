@@ -82,6 +82,13 @@ async fn a_new_builder_group_takes_no_bundle_that_was_saved_while_the_clocks_wer
     for id in fleet.file().members() {
         fleet.admin().switch(id, Switches::default()).await.unwrap();
     }
+    // Until a replica has looked at its clock again, it gives that clock's new time as its group's.
+    let has_noticed =
+        |status: &NodeStatus| status.role.replica.as_ref().is_none_or(|it| it.group_ahead_of_wall_ms > 2000);
+    eventually("every replica has noticed", async || {
+        fleet.statuses().await.iter().all(has_noticed).then_some(())
+    })
+    .await;
     let is_right = |status: &NodeStatus| (status.time_ms / 1000).abs_diff(now_s().into()) < 2;
     eventually("every group's time is right", async || {
         fleet.statuses().await.iter().all(is_right).then_some(())
