@@ -1,0 +1,1 @@
+//! A shop in Solidity, compiled, and the genesis that opens it.

@@ -1,0 +1,1 @@
+//! Runs contracts, and holds parts so that each succeeds whichever way the others go.

@@ -1,0 +1,1 @@
+//! The engine of an EVM ledger: its state, trie, blocks and receipts.
