@@ -75,6 +75,7 @@ impl Node {
             seal_check: self.file.seal_check_for(self.config.id.group),
             key: self.group_key(key)?,
             rulebook,
+            engine: None,
             policy: self
                 .policy
                 .make(&self.file.network)

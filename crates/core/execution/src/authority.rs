@@ -60,6 +60,10 @@ impl<R: Rules> Rules for Governed<R> {
         }
     }
 
+    fn gives_verdicts(&self) -> bool {
+        self.0.gives_verdicts()
+    }
+
     fn needs_grant(&self, step: &Step) -> bool {
         !governs(step) && self.0.needs_grant(step)
     }

@@ -36,6 +36,12 @@ pub trait Rules: Send + Sync {
     fn opening<'a>(&self, _genesis: &'a Genesis, _ledger: Name) -> Opening<'a> {
         Opening { counters: Box::new(std::iter::empty()), cells: Vec::new() }
     }
+
+    /// Whether only the ledger can run a step, on an engine of its own. Builders then ask it for its verdict on each
+    /// part, and of these rules only [`Rules::check`] is used.
+    fn gives_verdicts(&self) -> bool {
+        false
+    }
 }
 
 /// A ledger's opening state.

@@ -75,7 +75,7 @@ pub use recovery::{
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},
     complaints::Complaint,
-    message::{CancelOutcome, Message, NoStatus, OpenLinks, Request, Response, Stamp, Trouble},
+    message::{CancelOutcome, Message, NoStatus, OpenLinks, PartVerdict, Request, Response, Stamp, Trouble},
     responder::Call,
     route::Route,
 };

@@ -24,6 +24,7 @@ mod state;
 
 use std::{io, sync::Arc};
 
+use engine::EngineKind;
 pub use engine::built_in::BuiltIn;
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
@@ -54,6 +55,8 @@ pub struct LedgerConfig {
     pub key: GroupKey,
     /// Must have the rules of this ledger's kind.
     pub rulebook: Rulebook,
+    /// What runs its steps, if its kind [gives verdicts](sb_execution::Rules::gives_verdicts). Otherwise the rules do.
+    pub engine: Option<Box<dyn EngineKind>>,
     /// What it lets into its blocks while it leads.
     pub policy: Box<dyn Policy>,
     /// The opening state.
@@ -62,16 +65,19 @@ pub struct LedgerConfig {
 
 /// Starts a ledger's replica on `disk`.
 pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Ledger, Fatal> {
-    let LedgerConfig { replica, file, seal_check, key, rulebook, policy, genesis } = config;
+    let LedgerConfig { replica, file, seal_check, key, rulebook, engine, policy, genesis } = config;
     let (ledger, network) = (replica.id.group, &file.network);
     let rules = rulebook.of(network, ledger).cloned();
     let rules = rules.ok_or_else(|| Fatal::Mismatch(format!("this program has no rules for {ledger}")))?;
+    if rules.gives_verdicts() != engine.is_some() {
+        return Err(Fatal::Mismatch(format!("this program has no engine that fits the rules of {ledger}")));
+    }
     let setup = LedgerSetup {
         network: network.name,
         ledger,
         slot_ms: network.slot_ms,
         key: key.clone(),
-        engine: BuiltIn::kind(rules),
+        engine: engine.unwrap_or_else(|| BuiltIn::kind(rules)),
         genesis,
     };
     Server::new(

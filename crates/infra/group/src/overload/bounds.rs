@@ -47,6 +47,8 @@ impl Request {
     pub const MAX_LINK_WEIGHT: usize = 1 << 18;
     /// The most ids in one [`Request::Status`], [`Request::Recall`] or [`Request::Stage`].
     pub const MAX_IDS: usize = 16_384;
+    /// The longest question of a [`Request::Query`].
+    pub const MAX_QUESTION_BYTES: usize = 1 << 18;
 
     /// How much weight a ledger keeps staged for each builder group, so that none crowds out another.
     pub fn staged_share(network: &Network) -> usize {
@@ -74,6 +76,10 @@ impl Request {
                 let weights = parts.iter().map(|(bundle, _)| bundle.weight().max(1));
                 is_builder && weights.sum::<usize>() <= Self::MAX_BATCH_WEIGHT
             }
+            Self::Check { ids, .. } | Self::Judge { ids, .. } => {
+                is_builder && ids.len() <= Self::MAX_LINK_WEIGHT
+            }
+            Self::Query { question, .. } => is_gateway && question.len() <= Self::MAX_QUESTION_BYTES,
             Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
             // The number goes into a header, and every JSON reader must hold it exactly.
             Self::Offer { number, first, parts, .. } => {

@@ -25,6 +25,7 @@ impl Request {
                 Self::Status { ids, .. } => ids.iter().map(|id| Self::status_cost(id, time_ms)).sum(),
                 Self::Part(id) => Self::status_cost(id, time_ms),
                 Self::Header(_) | Self::Summaries { .. } => 16,
+                Self::Query { question, cost } => usize::from(*cost).max(16) + question.len() / 64,
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::CommitProof(_) => 512,

@@ -20,7 +20,7 @@ impl Response {
             (Request::Save { bundles, .. }, Self::Saved(verdicts)) => verdicts.len() == bundles.len(),
             (Request::Block(height), Self::Block(_)) => *height <= MAX_HEIGHT,
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
-            (_, Self::Base { base, .. }) => base.height <= MAX_HEIGHT,
+            (_, Self::Base { base, .. } | Self::Checked { base, .. }) => base.height <= MAX_HEIGHT,
             (_, Self::CommitProof(proof)) => proof.0.len() <= MAX_PARTS,
             (_, Self::OpenLinks(shown)) => shown.links.len() <= MAX_OPEN_LINKS * network.builders.len(),
             _ => true,

@@ -7,8 +7,8 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, Network, NodeId, PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader,
-    Status, Vote, wire,
+    Hasher, LinkAt, Name, Network, NodeId, PartProof, PartStatus, Pulse, Reason, Refusal, SignedBundle,
+    SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -160,13 +160,25 @@ pub enum Request {
     Rerun(Vec<(Bundle, Reading)>),
     /// Builder to a ledger: the links that it has open. The builder may prune the others.
     OpenLinks,
+
+    /// Builder to a ledger that gives verdicts, in place of a `Read`: how its parts of the staged bundles `ids` would fare
+    /// in the block of `slot`, one after the other. They are to follow the first `linked` places of the group's candidate,
+    /// so the ledger holds those first.
+    Check { slot: u64, ids: Vec<BundleId>, linked: u32, close_ms: u64 },
+    /// Builder to such a ledger, in place of a `Look`: how each of those parts would fare alone, now. If `patient`, first
+    /// wait briefly for the group's open links to be settled.
+    Judge { ids: Vec<BundleId>, patient: bool },
+    /// Gateway to such a ledger: a `question` for its engine, which may `cost` so much by [`Request::read_cost`]. One that
+    /// hangs on an open part waits briefly, and then gets [`Trouble::InDoubt`]. One about a block that is yet to come waits
+    /// likewise, and then gets [`Trouble::NotFound`].
+    Query { question: Bytes, cost: u16 },
 }
 
 impl Request {
     /// Whether its answer is about the present, so that the leader must first make sure that it
     /// still leads. The other answers are about what the log has committed, which stays true.
     pub(crate) fn reads(&self, network: &Network) -> bool {
-        if let Self::Read { .. } = self {
+        if let Self::Read { .. } | Self::Check { .. } = self {
             // An unconfirmed base fails no bundle, and the true leader refuses an offer on a false one.
             return network.has_time_to_confirm_bases();
         }
@@ -221,7 +233,7 @@ pub enum Response {
     /// To an `Offer` that is not the last, or that leaves a gap: the ledger has so many places of the candidate. This is
     /// only a hint of where to go on, since a new leader may have fewer.
     Held { covers: u32 },
-    /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
+    /// To `Read`, `Check` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
     Missed,
     /// To `Pass` or `Settle`.
     Done,
@@ -235,6 +247,28 @@ pub enum Response {
     OpenLinks(OpenLinks),
     /// To `Rerun`, one for each bundle.
     Reran(Vec<Option<Failure>>),
+    /// To `Check`, with one verdict for each id.
+    Checked { base: Base, verdicts: Vec<PartVerdict> },
+    /// To `Judge`, one for each id.
+    Judged(Vec<PartVerdict>),
+    /// To `Query`: the engine's answer.
+    Queried(Bytes),
+}
+
+/// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum PartVerdict {
+    /// It succeeds whichever way the other parts go.
+    Yes,
+    /// That `step` fails for that `reason` whichever way they go, and so also on the settled state.
+    No { step: u8, reason: Reason },
+    /// That `step` touches what another part holds.
+    Depends { step: u8 },
+    /// It needs more time than the ledger had left for it.
+    Busy,
+    /// It was not run: it is not staged, it is held or has landed already, or too many were asked about.
+    Untried,
 }
 
 impl Response {
@@ -245,7 +279,7 @@ impl Response {
             Self::Staged(_) | Self::Held { .. } | Self::Missed | Self::Trouble(Trouble::Unavailable) => false,
             // No state went into it.
             Self::Reran(_) => false,
-            Self::Base { .. } => network.has_time_to_confirm_bases(),
+            Self::Base { .. } | Self::Checked { .. } => network.has_time_to_confirm_bases(),
             _ => true,
         }
     }

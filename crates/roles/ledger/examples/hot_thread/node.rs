@@ -77,6 +77,7 @@ impl Node {
             seal_check: SealCheck::accept_all(),
             key: key_of(CASH),
             rulebook: Rulebook::standard(),
+            engine: None,
             policy: Box::new(StandardPolicy::default()),
             genesis: Box::new(move || Ok(genesis.clone())),
         };

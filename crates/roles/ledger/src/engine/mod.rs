@@ -8,13 +8,24 @@
 //! ```
 //!
 //! [`Engine::settle`] may come between any two commands, but only for a link that is sealed.
+//!
+//! A builder learns in one of two ways whether a part would succeed. It runs the part itself on [`Engine::views`] of its
+//! keys. Or, if the kind's rules [give verdicts](sb_execution::Rules::gives_verdicts), it asks: [`Engine::check`] and
+//! [`Engine::judge`]. Those, and [`Engine::query`], run only on the leader, and must change nothing that is replicated.
 
 pub(crate) mod built_in;
+mod workers;
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_group::Change;
+pub use sb_group::PartVerdict;
 use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, LinkAt, Name};
 use sb_store::{Store, StoreError};
+
+pub use self::workers::{Task, Workers};
 
 /// Makes the engines of one kind of ledger.
 pub trait EngineKind: Send + Sync {
@@ -33,6 +44,10 @@ pub trait EngineKind: Send + Sync {
 /// Runs one ledger's transactions. It is replicated: each answer and each write to the store must follow from the calls
 /// so far, and must be the same after a restore from a checkpoint, which may come between any two commands.
 pub trait Engine: Send {
+    /// Says that this single was saved, so that [`Workers`] can prepare it for its cut. It is only a hint: the single may
+    /// be cancelled or expire, and one that was restored from a checkpoint comes to its cut without this call.
+    fn expect_single(&mut self, _single: &Arc<CheckedBundle>) {}
+
     /// Begins a block with these singles, and says what became of each. Once `max_landed` have landed, the rest wait.
     /// Every held part is sealed, and a single lands only if it succeeds whichever way those go.
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing>;
@@ -74,8 +89,60 @@ pub trait Engine: Send {
     /// The state of these keys.
     fn views(&self, keys: &[Key], holds: HoldsShown) -> Vec<View>;
 
+    /// Tries `parts` one after the other, between a cut and its seal, and holds nothing. Each meets all held parts, and
+    /// those of this call that got a *yes* before it. So any subset of the *yeses* can then be held, in any order. It may try
+    /// them in another order, but answers in this one.
+    fn check(&self, parts: &[&CheckedBundle]) -> Vec<PartVerdict> {
+        vec![PartVerdict::Untried; parts.len()]
+    }
+
+    /// Tries each of `parts` alone beside the held ones, at any time, and holds nothing.
+    fn judge(&self, parts: &[&CheckedBundle]) -> Vec<PartVerdict> {
+        vec![PartVerdict::Untried; parts.len()]
+    }
+
+    /// Answers a gateway's question, which may be any bytes.
+    fn query(&self, _store: &Store, _question: &[u8]) -> Queried {
+        Queried { reply: Reply::Rejected, work_us: 0 }
+    }
+
+    /// The most weight that it has time to run in one cut. The same holds for one check, and for one block's parts.
+    fn max_weight(&self) -> usize {
+        usize::MAX
+    }
+
     /// How large its state is.
     fn usage(&self) -> Usage;
+
+    /// What needs the operator's attention, in words.
+    fn trouble(&self) -> Option<String> {
+        None
+    }
+}
+
+/// What came of a question.
+pub struct Queried {
+    /// The answer, or why there is none.
+    pub reply: Reply,
+    /// About how long running contracts or searching has kept the node's thread, by a count of steps and never by a clock.
+    /// Queries share a budget of that. A plain look-up counts as 0.
+    pub work_us: u64,
+}
+
+/// An engine's reply to a question.
+pub enum Reply {
+    /// The answer.
+    Now(Bytes),
+    /// A reading thread finds the answer.
+    FromDisk(Box<dyn FnOnce() -> Result<Bytes, StoreError> + Send>),
+    /// An open part could change the answer. It is asked again after each settling, and in the end the caller
+    /// hears [`Trouble::InDoubt`](sb_group::Trouble::InDoubt).
+    InDoubt,
+    /// The answer comes with a later block. It is asked again after each cut, seal and settling, and in the end the
+    /// caller hears [`Trouble::NotFound`](sb_group::Trouble::NotFound).
+    NotYet,
+    /// That is no question for this kind of ledger.
+    Rejected,
 }
 
 /// Encodes what [`Engine::head`] has copied.

@@ -83,6 +83,7 @@ fn start(number: u16, odd: u16) -> (Ledger, Machine) {
         seal_check: SealCheck::accept_all(),
         key: key_of(CASH),
         rulebook: if number == odd { standard.with(kind::PAYMENTS, Lenient) } else { standard },
+        engine: None,
         policy: Box::new(StandardPolicy::default()),
         genesis: Box::new(|| Ok(genesis())),
     };

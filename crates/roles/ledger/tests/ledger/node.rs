@@ -204,6 +204,7 @@ fn start(
         seal_check: SealCheck::accept_all(),
         key: key_of(replica.id.group),
         rulebook: rulebook.clone(),
+        engine: None,
         policy: Box::new(StandardPolicy::default()),
         genesis: Box::new(|| Ok(genesis())),
     };

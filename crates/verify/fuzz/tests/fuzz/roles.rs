@@ -246,6 +246,7 @@ fn start_replica(world: &mut World, file: Configuration, replica: ReplicaConfig,
             seal_check: SealCheck::accept_all(),
             key,
             rulebook,
+            engine: None,
             policy,
             genesis,
         };

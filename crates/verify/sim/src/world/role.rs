@@ -53,7 +53,7 @@ impl Role {
         }
         let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());
         let genesis = Box::new(move || Ok((*genesis).clone()));
-        let config = LedgerConfig { replica, file, seal_check, key, rulebook, policy, genesis };
+        let config = LedgerConfig { replica, file, seal_check, key, rulebook, engine: None, policy, genesis };
         Ok(Self::Ledger(sb_ledger::start(config, disk, host)?.into()))
     }
 
