@@ -56,6 +56,10 @@ impl<R: Rules> Rules for Governed<R> {
             SET_CAP => Field::check(step, &[Field::Amount], &[]),
             NAME_ISSUER => Field::check(step, &[], &[Field::To]),
             BECOME_ISSUER => Field::check(step, &[], &[]),
+            // Rules that were written before steps had data would ignore it.
+            _ if !step.data.is_empty() && !self.gives_verdicts() => {
+                Err(BadStep::Invalid("only a step on an EVM ledger takes `data`".into()))
+            }
             _ => self.0.check(step),
         }
     }

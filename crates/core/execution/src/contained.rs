@@ -43,12 +43,12 @@ impl<R: Rules> Rules for Contained<R> {
             .unwrap_or_else(|| Err(BadStep::Invalid("the ledger's rules could not check it".into())))
     }
 
-    fn gives_verdicts(&self) -> bool {
-        self.0.gives_verdicts()
-    }
-
     fn needs_grant(&self, step: &Step) -> bool {
         unless_it_panics(|| self.0.needs_grant(step)).unwrap_or(true)
+    }
+
+    fn gives_verdicts(&self) -> bool {
+        self.0.gives_verdicts()
     }
 
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {

@@ -18,6 +18,12 @@ pub trait Rules: Send + Sync {
         false
     }
 
+    /// Whether only the ledger can run its steps. Others then ask it for verdicts on whole parts, and not for keys.
+    /// Only the steps of such a kind may have [data](Step::data).
+    fn gives_verdicts(&self) -> bool {
+        false
+    }
+
     /// Every key that the step may touch: at most [`sb_protocol::KEYS_PER_WEIGHT`] for each unit of its
     /// [weight](Step::weight), and two fewer in all if it [needs a grant](Self::needs_grant). A builder reads just these.
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys;
@@ -35,12 +41,6 @@ pub trait Rules: Send + Sync {
     /// The opening state of the ledger `ledger`.
     fn opening<'a>(&self, _genesis: &'a Genesis, _ledger: Name) -> Opening<'a> {
         Opening { counters: Box::new(std::iter::empty()), cells: Vec::new() }
-    }
-
-    /// Whether only the ledger can run a step, on an engine of its own. Builders then ask it for its verdict on each
-    /// part, and of these rules only [`Rules::check`] is used.
-    fn gives_verdicts(&self) -> bool {
-        false
     }
 }
 
@@ -72,6 +72,7 @@ pub enum Field {
     Seat,
     Payment,
     Accepts,
+    Data,
 }
 
 impl Field {
@@ -86,6 +87,7 @@ impl Field {
             (Self::Price, "price", step.price != 0),
             (Self::Seat, "seat", step.seat != 0),
             (Self::Accepts, "accepts", !step.accepts.is_empty()),
+            (Self::Data, "data", !step.data.is_empty()),
         ];
         for (field, name, is_set) in fields {
             match (is_set, required.contains(&field)) {
@@ -109,13 +111,14 @@ pub struct Rulebook {
 }
 
 impl Rulebook {
-    /// The four built-in kinds.
+    /// The built-in kinds.
     pub fn standard() -> Self {
         Self { kinds: BTreeMap::new(), replaced: None }
             .with_trusted(kind::PAYMENTS, kinds::Money::Currency)
             .with_trusted(kind::LOYALTY, kinds::Money::Points)
             .with_trusted(kind::TICKETING, kinds::Ticketing)
             .with_trusted(kind::MARKETPLACE, kinds::Marketplace)
+            .with_trusted(kind::EVM, kinds::Evm)
     }
 
     /// Adds or replaces a kind. It gets the issuer's actions, such as `grant`, besides its own.
@@ -123,7 +126,7 @@ impl Rulebook {
     ///
     /// Replacing a built-in kind is for tests: no node starts on such rules.
     pub fn with(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
-        self.replaced = self.replaced.or(kind::ALL.contains(&kind).then_some(kind));
+        self.replaced = self.replaced.or((kind::ALL.contains(&kind) || kind == kind::EVM).then_some(kind));
         self.with_trusted(kind, Contained(rules))
     }
 
@@ -145,6 +148,11 @@ impl Rulebook {
     /// The rules that `ledger` runs.
     pub fn of(&self, network: &Network, ledger: Name) -> Option<&Arc<dyn Rules>> {
         self.kinds.get(&network.ledger(ledger)?.kind)
+    }
+
+    /// Whether `ledger` [gives verdicts](Rules::gives_verdicts).
+    pub fn gives_verdicts(&self, network: &Network, ledger: Name) -> bool {
+        self.of(network, ledger).is_some_and(|rules| rules.gives_verdicts())
     }
 
     /// Checks every step against its ledger's rules, without any state.

@@ -1,10 +1,10 @@
-//! The actions of the four built-in kinds of ledger, and the fields of a [`Step`] that each uses.
+//! The actions of the built-in kinds of ledger, and the fields of a [`Step`] that each uses.
 //!
 //! `from` always signs. A field that an action does not use must be left at zero.
 
-use crate::{Address, Name, Step};
+use crate::{Address, Data, Name, Step};
 
-/// Payments, loyalty: `from` gives `to` `amount`. The only action that can be a payment.
+/// Payments, loyalty, EVM: `from` gives `to` `amount`. The only action that can be a payment.
 pub const TRANSFER: Name = Name::new("transfer");
 /// Payments, loyalty: `from`, who must be the ledger's issuer, creates `amount` for `to`.
 pub const ISSUE: Name = Name::new("issue");
@@ -46,7 +46,12 @@ pub const DELIST: Name = Name::new("delist");
 /// Marketplace: `from` buys `amount` of `asset` from the listing of `to`, with `payment`.
 pub const BUY_ITEM: Name = Name::new("buy-item");
 
-/// Any kind: `from`, who must be the ledger's issuer, lets `to` create events, items and programmes.
+/// EVM: `from` calls the contract `to` with `data`, and sends it `amount` gwei. The contract may claim `payment`.
+pub const CALL: Name = Name::new("call");
+/// EVM: `data` is a signed Ethereum transaction. It is always a bundle's only step, and its `from` means nothing.
+pub const RAW: Name = Name::new("raw");
+
+/// Any kind: `from`, who must be the ledger's issuer, lets `to` create events, items, programmes and contracts.
 /// With [`ANYONE`] for `to`, every key may.
 pub const GRANT: Name = Name::new("grant");
 /// Any kind: `from`, who must be the ledger's issuer, takes back its grant to `to`. What was created stays.
@@ -76,7 +81,9 @@ pub mod kind {
     pub const TICKETING: Name = Name::new("ticketing");
     /// Points, under the same rules as money.
     pub const LOYALTY: Name = Name::new("loyalty");
-    /// All four.
+    /// Ethereum's accounts and contracts.
+    pub const EVM: Name = Name::new("evm");
+    /// The four whose steps any node can run, and which each name a family of ledgers. [`EVM`] is not among them.
     pub const ALL: [Name; 4] = [PAYMENTS, MARKETPLACE, TICKETING, LOYALTY];
 }
 
@@ -89,6 +96,16 @@ impl Step {
     /// A [`TRANSFER`].
     pub fn transfer(ledger: Name, from: Address, to: Address, amount: u64) -> Self {
         Self { to, amount, ..Self::new(ledger, TRANSFER, from) }
+    }
+
+    /// A [`CALL`] that sends no gwei, and names no payment.
+    pub fn call(ledger: Name, from: Address, to: Address, data: impl Into<Data>) -> Self {
+        Self { to, data: data.into(), ..Self::new(ledger, CALL, from) }
+    }
+
+    /// A [`RAW`]. `from` signs only the bundle around it.
+    pub fn raw(ledger: Name, from: Address, transaction: impl Into<Data>) -> Self {
+        Self { data: transaction.into(), ..Self::new(ledger, RAW, from) }
     }
 
     /// A [`BUY_TICKET`] of counted seats, paid for by step number `payment`.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeStru
 use smallvec::SmallVec;
 
 use crate::{
-    Address, Hash, Hint, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712,
+    Address, Data, Hash, Hint, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712,
     sabotage::Bug, text,
 };
 
@@ -53,7 +53,9 @@ impl BundleId {
 
 /// One action on one ledger. [`action`] says which fields each action uses.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+// The derived code serves only for JSON: see `step_format`.
+#[serde(deny_unknown_fields, remote = "Self")]
+#[schemars(rename = "Step")]
 pub struct Step {
     /// Where it runs.
     pub ledger: Name,
@@ -82,6 +84,9 @@ pub struct Step {
     /// The money that a seller takes: ledgers (`payments-0`) or families of them (`payments`).
     #[serde(default)]
     pub accepts: Vec<Name>,
+    /// On an EVM ledger, what the contract is called with. If any step has some, each step is signed with this field.
+    #[serde(default, skip_serializing_if = "Data::is_empty")]
+    pub data: Data,
 }
 
 /// A transfer, as seen by the step that it pays for.
@@ -132,6 +137,11 @@ impl Bundle {
         (1..=u8::MAX).zip(&self.steps).filter(move |(_, step)| step.ledger == ledger)
     }
 
+    /// Whether any step has [`Step::data`].
+    pub fn has_data(&self) -> bool {
+        self.steps.iter().any(|step| !step.data.is_empty())
+    }
+
     /// The transfer that `step` names as its payment.
     pub fn payment_of(&self, step: &Step) -> Option<Payment> {
         let paying = self.steps.get(usize::from(step.payment).checked_sub(1)?)?;
@@ -180,6 +190,13 @@ impl Bundle {
                 return Err(Refusal::AmountOverflow { step: number });
             }
             self.check_payment(number, step)?;
+            // Its sender has signed for no other step. Another kind's action of this name has no data.
+            if !step.data.is_empty() && step.action == action::RAW && self.steps.len() > 1 {
+                return Err(Refusal::InvalidStep {
+                    step: number,
+                    detail: "raw must be the only step".into(),
+                });
+            }
         }
         if self.weight() > MAX_WEIGHT { Err(Refusal::TooLarge) } else { Ok(()) }
     }

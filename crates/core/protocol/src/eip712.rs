@@ -1,4 +1,6 @@
 //! The EIP-712 encoding of bundles and cancellations, which any Ethereum wallet can sign.
+//!
+//! A bundle with any data signs a `Step` type that has one more field at its end, `bytes data`.
 
 use std::{cell::RefCell, hash::BuildHasher, sync::LazyLock};
 
@@ -30,25 +32,31 @@ const STEP: Fields = &[
     ("uint8", "payment"),
     ("string[]", "accepts"),
 ];
+const DATA: Fields = &[("bytes", "data")];
 
 struct Constants {
     domain: Word,
     bundle: Word,
     step: Word,
+    bundle_with_data: Word,
+    step_with_data: Word,
     cancel: Word,
     no_words: Word,
 }
 
 static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
-    let spell = |name: &str, fields: Fields| {
+    let spell = |name: &str, fields: &[(&str, &str)]| {
         let fields: Vec<String> = fields.iter().map(|(kind, name)| format!("{kind} {name}")).collect();
         format!("{name}({})", fields.join(","))
     };
     let domain_type = keccak(spell("EIP712Domain", DOMAIN));
+    let step_with_data = spell("Step", &[STEP, DATA].concat());
     Constants {
         domain: keccak([domain_type, keccak(DOMAIN_NAME), keccak(DOMAIN_VERSION)].as_flattened()),
         bundle: keccak(spell("Bundle", BUNDLE) + &spell("Step", STEP)),
         step: keccak(spell("Step", STEP)),
+        bundle_with_data: keccak(spell("Bundle", BUNDLE) + &step_with_data),
+        step_with_data: keccak(&step_with_data),
         cancel: keccak(spell("Cancel", CANCEL)),
         no_words: keccak(""),
     }
@@ -69,8 +77,8 @@ pub fn typed_data() -> Value {
 
 /// What a bundle's signers sign.
 pub fn bundle_digest(bundle: &Bundle) -> Hash {
-    let steps: SmallVec<[Word; 4]> =
-        bundle.steps.iter().map(|step| keccak(step_words(step).as_flattened())).collect();
+    let hash = if bundle.has_data() { step_hash_with_data } else { step_hash };
+    let steps: SmallVec<[Word; 4]> = bundle.steps.iter().map(hash).collect();
     digest(&bundle_words(bundle, keccak(steps.as_flattened())))
 }
 
@@ -79,7 +87,7 @@ pub fn bundle_digests(bundles: &[&Bundle], code: SignatureCode) -> Vec<Hash> {
     if !code.is_vector() {
         return bundles.iter().copied().map(bundle_digest).collect();
     }
-    let steps = struct_hashes(bundles.iter().flat_map(|bundle| &bundle.steps).map(step_words), code);
+    let steps = step_hashes(bundles, code);
     let mut rest = steps.as_slice();
     let lists = bundles
         .iter()
@@ -98,7 +106,34 @@ pub fn cancel_digest(network: Name, id: &BundleId) -> Hash {
 fn bundle_words(bundle: &Bundle, steps: Word) -> [Word; 5] {
     let mut salt = [0; 32];
     salt[..8].copy_from_slice(&bundle.salt.0);
-    [CONSTANTS.bundle, name_hash(bundle.network), steps, padded(&bundle.expires_at.to_be_bytes()), salt]
+    let kind = if bundle.has_data() { CONSTANTS.bundle_with_data } else { CONSTANTS.bundle };
+    [kind, name_hash(bundle.network), steps, padded(&bundle.expires_at.to_be_bytes()), salt]
+}
+
+/// The hashes of all steps, in order. Only those of bundles without data are hashed many at a time.
+fn step_hashes(bundles: &[&Bundle], code: SignatureCode) -> Vec<Word> {
+    let plain = bundles.iter().filter(|bundle| !bundle.has_data()).flat_map(|bundle| &bundle.steps);
+    let mut plain = struct_hashes(plain.map(step_words), code).into_iter();
+    let mut hashes = Vec::with_capacity(plain.len());
+    for bundle in bundles {
+        if bundle.has_data() {
+            hashes.extend(bundle.steps.iter().map(step_hash_with_data));
+        } else {
+            hashes.extend(plain.by_ref().take(bundle.steps.len()));
+        }
+    }
+    hashes
+}
+
+fn step_hash(step: &Step) -> Word {
+    keccak(step_words(step).as_flattened())
+}
+
+fn step_hash_with_data(step: &Step) -> Word {
+    let mut words = [CONSTANTS.step_with_data; 12];
+    words[1..11].copy_from_slice(&step_words(step)[1..]);
+    words[11] = if step.data.is_empty() { CONSTANTS.no_words } else { keccak(&*step.data) };
+    keccak(words.as_flattened())
 }
 
 fn step_words(step: &Step) -> [Word; 11] {

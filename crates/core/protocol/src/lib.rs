@@ -12,6 +12,7 @@ mod archives;
 mod block;
 mod bundle;
 mod check;
+mod data;
 pub mod eip712;
 mod genesis;
 mod group_key;
@@ -25,6 +26,7 @@ mod refusal;
 pub mod sabotage;
 mod schema;
 mod status;
+mod step_format;
 mod summary;
 pub mod text;
 mod timing;
@@ -40,6 +42,7 @@ pub use bundle::{
     SignedBundle, Step,
 };
 pub use check::Checks;
+pub use data::Data;
 pub use genesis::{Genesis, ScarceEvent};
 pub use group_key::{GroupKey, GroupSignature, PublicKey};
 pub use hash::{GrowingRoot, Hash, Hasher, Proof, Tree, root};
@@ -54,4 +57,6 @@ pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
 pub use summary::{BlockSummary, LinkSummary};
 pub use timing::Timing;
 pub use wallet::{Address, Hint, Signature, Wallet};
-pub use weight::{BYTES_PER_WEIGHT, KEYS_PER_WEIGHT, Load, MAX_WEIGHT};
+pub use weight::{
+    BYTES_PER_WEIGHT, DATA_BYTES_PER_WEIGHT, KEYS_PER_WEIGHT, Load, MAX_DATA_BYTES, MAX_WEIGHT,
+};

@@ -131,6 +131,7 @@ impl Network {
 
     /// Sellers accept money by the names of ledgers and of their families. So a ledger's name must
     /// cover no other ledger, a family must be of one kind, and that of a built-in kind of that kind.
+    /// An EVM ledger may be in any family, since its contracts say what it holds.
     pub fn check_ledger_names(&self) -> Result<(), String> {
         let mut families: BTreeMap<&str, Name> =
             kind::ALL.iter().map(|kind| (kind.as_str(), *kind)).collect();
@@ -139,7 +140,7 @@ impl Network {
             let text = name.as_str();
             let mut prefixes = text.match_indices('-').map(|(at, _)| &text[..at]);
             let family = prefixes.clone().next().unwrap_or(text);
-            let usual = families.entry(family).or_insert(*kind);
+            let usual = if *kind == kind::EVM { kind } else { families.entry(family).or_insert(*kind) };
             if usual != kind {
                 return Err(format!(
                     "{name} cannot be of the kind {kind}: sellers who accept `{family}` count on the kind {usual}"

@@ -12,7 +12,9 @@ use crate::Name;
 pub enum Refusal {
     #[error("malformed bundle: {detail}")]
     Malformed { detail: String },
-    #[error("the bundle has too many steps or numbered seats, or a step accepts too many kinds of money")]
+    #[error(
+        "the bundle has too many steps, numbered seats or bytes of data, or a step accepts too many kinds of money"
+    )]
     TooLarge,
     #[error("the bundle is for another network")]
     WrongNetwork,

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
-use crate::{Address, BundleId, GroupSignature, Hash, Hint, Name, PublicKey, Salt, Signature};
+use crate::{Address, BundleId, Data, GroupSignature, Hash, Hint, Name, PublicKey, Salt, Signature};
 
 macro_rules! text_schemas {
     ($($type:ident: $pattern:expr, $description:literal;)*) => {$(
@@ -29,6 +29,7 @@ text_schemas! {
     Address: hexadecimal::<Self>(), "An Ethereum address. One in mixed case must match its EIP-55 checksum.";
     Signature: hexadecimal::<Self>(), "An EIP-712 signature: `r`, `s` and `v`.";
     Hint: hexadecimal::<Self>(), "The `x` and `y` of a signer's key, and the `y` of the point whose `x` is the signature's `r`.";
+    Data: "^0x([0-9a-fA-F]{2})*$", "Any number of bytes.";
     Salt: hexadecimal::<Self>(), "Random bytes that tell two otherwise equal bundles apart.";
     BundleId: hexadecimal::<Self>(), "A bundle's id, which depends on its body alone.";
     Hash: hexadecimal::<Self>(), "A BLAKE3 hash.";

@@ -83,6 +83,8 @@ reasons! {
     SaleClosed = "sale_closed",
     /// The account would hold more of the event's tickets than its organizer allows.
     OverLimit = "over_limit",
+    /// A contract reverted, or ran out of gas. `sb_simulate` gives the revert data.
+    Reverted = "reverted",
 }
 
 /// A final failure. Nothing of the bundle took effect.

@@ -23,6 +23,9 @@ pub enum BadText {
         /// How many digits were found.
         digits: usize,
     },
+    /// A string of any number of bytes is not one.
+    #[error("expected bytes in hexadecimal: two of the digits 0-9 and a-f for each")]
+    Bytes,
     /// An address's capitals are not those of EIP-55.
     #[error("this address is mistyped: its capitals do not match its checksum (EIP-55)")]
     Checksum,

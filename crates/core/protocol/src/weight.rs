@@ -12,13 +12,18 @@ pub const MAX_WEIGHT: usize = 200;
 pub const KEYS_PER_WEIGHT: usize = 4;
 /// The most bytes that a unit of weight is encoded in, with its share of the id and the signatures.
 pub const BYTES_PER_WEIGHT: usize = 320;
+/// So many bytes of a step's data weigh one.
+pub const DATA_BYTES_PER_WEIGHT: usize = 256;
+/// The most data that a bundle of one step can have: enough for the longest code that Ethereum lets one deploy.
+pub const MAX_DATA_BYTES: usize = (MAX_WEIGHT - 1) * DATA_BYTES_PER_WEIGHT;
 
 impl Step {
-    /// One, and one more for each numbered seat and for every two names that it accepts.
+    /// One, and one more for each numbered seat, for every two names that it accepts, and for every
+    /// [`DATA_BYTES_PER_WEIGHT`] of data, rounded up.
     pub fn weight(&self) -> usize {
         // A step is weighed before it is checked, so its amount may be anything.
         let seats = if self.seat == 0 { 0 } else { self.amount.min(MAX_WEIGHT as u64) as usize };
-        1 + seats + self.accepts.len() / 2
+        1 + seats + self.accepts.len() / 2 + self.data.len().div_ceil(DATA_BYTES_PER_WEIGHT)
     }
 }
 

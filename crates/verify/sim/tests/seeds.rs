@@ -43,7 +43,11 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
-            lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),
+            lacking(
+                Reason::ALL,
+                &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy, Reason::Reverted],
+                &tally.failures,
+            ),
             lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]

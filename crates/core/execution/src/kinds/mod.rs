@@ -1,12 +1,14 @@
 //! The built-in kinds of ledger, their keys, and the records in their cells.
 
 mod event;
+mod evm;
 mod marketplace;
 mod money;
 mod ticketing;
 
 use bytes::Bytes;
 pub use event::{Event, Sale};
+pub use evm::Evm;
 pub use marketplace::Marketplace;
 pub use money::{Money, Programme};
 use sb_protocol::{Address, Genesis, Name, Payment, Reason, Step, action::kind, wire};

@@ -6,6 +6,7 @@ use sb_protocol::{Address, LedgerInfo, Name, Network, PublicKey, Refusal, Step, 
 use crate::steps::*;
 
 const THING: Name = Name::new("thing");
+const CONTRACTS: Name = Name::new("payments-evm");
 const FOREIGN: Name = Name::new("parking-0");
 
 fn check(step: Step) -> Result<(), Refusal> {
@@ -14,6 +15,7 @@ fn check(step: Step) -> Result<(), Refusal> {
         (POINTS, kind::LOYALTY),
         (TICKETS, kind::TICKETING),
         (MARKET, kind::MARKETPLACE),
+        (CONTRACTS, kind::EVM),
         (FOREIGN, Name::new("parking")),
     ];
     let ledger = |(name, kind)| LedgerInfo { name, kind, key: PublicKey::default(), members: vec![0] };
@@ -101,4 +103,16 @@ fn steps_that_can_never_run() {
     for (step, expected) in rows {
         assert_eq!(check(step.clone()), expected, "{step:?}");
     }
+}
+
+#[test]
+fn only_a_call_on_an_evm_ledger_has_data() {
+    let with_data = |step| Step { data: vec![1].into(), ..step };
+    assert_eq!(check(Step { payment: 1, amount: 5, ..Step::call(CONTRACTS, ALICE, SHOP, vec![1]) }), Ok(()));
+    assert_eq!(check(Step::call(CONTRACTS, ALICE, Address::default(), vec![1])), invalid("call needs `to`"));
+    assert_eq!(
+        check(with_data(Step::transfer(CONTRACTS, ALICE, BOB, 1))),
+        invalid("transfer takes no `data`")
+    );
+    assert_eq!(check(with_data(pay(ALICE, BOB, 1))), invalid("only a step on an EVM ledger takes `data`"));
 }

@@ -2,7 +2,7 @@
 
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use proptest::{collection::vec, prelude::*};
-use sb_protocol::{Address, Bundle, BundleId, Name, Salt, Step, eip712};
+use sb_protocol::{Address, Bundle, BundleId, Data, Name, Salt, SignatureCode, Step, eip712, wire};
 
 use crate::sample;
 
@@ -20,6 +20,17 @@ mod solidity {
     }
 }
 
+mod with_data {
+    #![allow(unreachable_pub, reason = "the macro makes everything public")]
+    alloy_sol_types::sol! {
+        struct Step {
+            string ledger; string action; address from; address to; string asset;
+            uint64 amount; uint64 price; uint32 seat; uint8 payment; string[] accepts; bytes data;
+        }
+        struct Bundle { string network; Step[] steps; uint32 expiresAt; bytes8 salt; }
+    }
+}
+
 fn name() -> impl Strategy<Value = Name> {
     prop_oneof![Just(Name::default()), "[a-z0-9_.-]{1,23}".prop_map(|text| Name::new(&text))]
 }
@@ -30,7 +41,7 @@ prop_compose! {
         (from, to, amount, price, seat, payment) in any::<([u8; 20], [u8; 20], u64, u64, u32, u8)>(),
         accepts in vec(name(), 0..3),
     ) -> Step {
-        Step { ledger, action, from: Address(from), to: Address(to), asset, amount, price, seat, payment, accepts }
+        Step { ledger, action, from: Address(from), to: Address(to), asset, amount, price, seat, payment, accepts, data: Data::default() }
     }
 }
 
@@ -49,7 +60,46 @@ fn in_solidity(step: &Step) -> solidity::Step {
     }
 }
 
+fn in_solidity_with_data(step: &Step) -> with_data::Step {
+    let solidity::Step { ledger, action, from, to, asset, amount, price, seat, payment, accepts } =
+        in_solidity(step);
+    let data = step.data.to_bytes().into();
+    with_data::Step { ledger, action, from, to, asset, amount, price, seat, payment, accepts, data }
+}
+
+/// Half of its steps have data.
+fn mixed_bundle() -> impl Strategy<Value = Bundle> {
+    let data = prop_oneof![Just(Vec::new()), vec(any::<u8>(), 1..300)];
+    let step = (step(), data).prop_map(|(step, data)| Step { data: data.into(), ..step });
+    vec(step, 0..4).prop_map(|steps| Bundle { steps, ..sample::single() })
+}
+
 proptest! {
+    #[test]
+    fn the_digest_of_a_bundle_with_data_is_alloys(ours in mixed_bundle().prop_filter("has data", Bundle::has_data)) {
+        let theirs = with_data::Bundle {
+            network: ours.network.to_string(),
+            steps: ours.steps.iter().map(in_solidity_with_data).collect(),
+            expiresAt: ours.expires_at,
+            salt: ours.salt.0.into(),
+        };
+        prop_assert_eq!(eip712::bundle_digest(&ours).0, theirs.eip712_signing_hash(&DOMAIN).0);
+    }
+
+    #[test]
+    fn bundles_with_and_without_data_may_be_hashed_together(bundles in vec(mixed_bundle(), 0..12)) {
+        let together = eip712::bundle_digests(&bundles.iter().collect::<Vec<_>>(), SignatureCode::new(true));
+        prop_assert_eq!(together, bundles.iter().map(eip712::bundle_digest).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_bundle_survives_both_encodings(bundle in mixed_bundle()) {
+        prop_assert_eq!(&wire::decode::<Bundle>(&wire::encode(&bundle)).unwrap(), &bundle);
+        let json = serde_json::to_string(&bundle).unwrap();
+        prop_assert_eq!(json.contains(r#""data":"#), bundle.has_data());
+        prop_assert_eq!(serde_json::from_str::<Bundle>(&json).unwrap(), bundle);
+    }
+
     #[test]
     fn a_bundles_digest_is_alloys(network in name(), steps in vec(step(), 0..5), expires_at: u32, salt: [u8; 8]) {
         let theirs = solidity::Bundle {

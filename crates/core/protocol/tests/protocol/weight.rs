@@ -1,6 +1,6 @@
 use sb_protocol::{
-    Address, BYTES_PER_WEIGHT, Bundle, CheckedBundle, Load, MAX_AMOUNT, MAX_STEPS, MAX_WEIGHT, Name, Refusal,
-    Step, action, wire,
+    Address, BYTES_PER_WEIGHT, Bundle, CheckedBundle, Load, MAX_AMOUNT, MAX_DATA_BYTES, MAX_STEPS,
+    MAX_WEIGHT, Name, Refusal, Step, action, wire,
 };
 
 use crate::sample::*;
@@ -34,6 +34,20 @@ fn weight_bounds_the_longest_encoding() {
         let bytes = wire::encode(&CheckedBundle::new(Default::default(), bundle, signatures)).len();
         assert!(bytes <= weight * BYTES_PER_WEIGHT, "{steps} steps that accept {accepts} take {bytes} bytes");
     }
+}
+
+#[test]
+fn weight_bounds_data() {
+    let call = |bytes: usize| {
+        let step = Step { data: vec![7; bytes].into(), ..single().steps.remove(0) };
+        Bundle { steps: vec![step], ..single() }
+    };
+    let size = |bundle: &Bundle| wire::encode(bundle).len();
+    for bundle in [1, 256, 257, MAX_DATA_BYTES].map(call) {
+        assert_eq!(bundle.check_form(&network()), Ok(()));
+        assert!(size(&bundle) - size(&call(0)) <= (bundle.weight() - 1) * BYTES_PER_WEIGHT);
+    }
+    assert_eq!(call(MAX_DATA_BYTES + 1).check_form(&network()), Err(Refusal::TooLarge));
 }
 
 #[test]
