@@ -1,0 +1,282 @@
+//! Reads a genesis as a stream. `alloy-genesis` would hold all of it in maps, and one token may have millions of slots.
+
+use std::{
+    fmt,
+    io::{BufRead, BufReader, Read},
+};
+
+use alloy_primitives::{
+    Address, Bytes, U256,
+    map::{AddressSet, HashSet},
+};
+use serde::{
+    Deserialize, Deserializer,
+    de::{DeserializeSeed, Error, IgnoredAny, MapAccess, Visitor},
+};
+
+use super::{
+    Account, Entry,
+    values::{Addressed, Code, Quantity, Word},
+};
+use crate::{Money, Settings, payments};
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+/// geth's fields that mean nothing here. Any other is taken for a slip of the pen.
+const IGNORED_FIELDS: &[&str] = &[
+    "nonce",
+    "gasLimit",
+    "difficulty",
+    "mixHash",
+    "mixhash",
+    "number",
+    "gasUsed",
+    "parentHash",
+    "excessBlobGas",
+    "blobGasUsed",
+    "slotNumber",
+];
+
+/// Why a genesis is refused. It prints the cause, the line and the column.
+#[derive(Debug, thiserror::Error)]
+#[error("the genesis is not valid: {0}")]
+pub struct BadGenesis(serde_json::Error);
+
+/// Gives each piece of the opening state to `take`, the predeploy's too, and returns the settings.
+///
+/// To find repeats, it holds every address, and the keys of one account.
+pub fn read(source: impl Read, mut take: impl FnMut(Entry)) -> Result<Settings, BadGenesis> {
+    read_from(Box::new(source), &mut take).map_err(BadGenesis)
+}
+
+fn read_from(source: Box<dyn Read + '_>, take: &mut dyn FnMut(Entry)) -> serde_json::Result<Settings> {
+    let mut source = BufReader::with_capacity(1 << 16, source);
+    if source.fill_buf().map_err(serde_json::Error::io)?.starts_with(BYTE_ORDER_MARK) {
+        source.consume(BYTE_ORDER_MARK.len());
+    }
+    let mut json = serde_json::Deserializer::from_reader(source);
+    let mut state =
+        State { take, addresses: Default::default(), contracts: Default::default(), wei: U256::ZERO };
+    let settings = Object(Top(&mut state)).deserialize(&mut json)?;
+    json.end()?;
+    if !state.addresses.contains(&payments::ADDRESS) {
+        (state.take)(Entry::Account(Account::predeploy()));
+    }
+    Ok(settings)
+}
+
+struct State<'a> {
+    take: &'a mut dyn FnMut(Entry),
+    addresses: AddressSet,
+    contracts: AddressSet,
+    /// The sum of the balances.
+    wei: U256,
+}
+
+/// Reads the fields of one kind of JSON object.
+trait Fields: Sized {
+    type Value;
+    const EXPECTED: &str;
+    /// What a null in its place means, if one is allowed.
+    const NULL: Option<Self::Value> = None;
+
+    fn read<'de, M: MapAccess<'de>>(self, map: M) -> Result<Self::Value, M::Error>;
+}
+
+struct Object<F>(F);
+
+impl<'de, F: Fields> DeserializeSeed<'de> for Object<F> {
+    type Value = F::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<F::Value, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de, F: Fields> Visitor<'de> for Object<F> {
+    type Value = F::Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(F::EXPECTED)
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, map: M) -> Result<F::Value, M::Error> {
+        self.0.read(map)
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<F::Value, E> {
+        F::NULL.ok_or_else(|| E::custom(format!("expected {}, but found null", F::EXPECTED)))
+    }
+}
+
+/// The name of an object's next field, which must not be among those `seen`.
+fn next_field<'de, M: MapAccess<'de>>(
+    map: &mut M,
+    seen: &mut Vec<String>,
+) -> Result<Option<String>, M::Error> {
+    let Some(name) = map.next_key::<String>()? else { return Ok(None) };
+    if seen.contains(&name) {
+        return Err(M::Error::custom(format!("duplicate field `{name}`")));
+    }
+    seen.push(name.clone());
+    Ok(Some(name))
+}
+
+#[derive(Deserialize)]
+struct Config {
+    superbuilder: Option<Ours>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+struct Ours {
+    money: Option<Addressed>,
+    money_scale: Option<Quantity<u128>>,
+    #[serde(default)]
+    deployers: Vec<Addressed>,
+    state_cap_bytes: Option<Quantity<u64>>,
+}
+
+impl Ours {
+    fn fill(self, settings: &mut Settings) -> Result<(), &'static str> {
+        settings.money = match (self.money, self.money_scale.map(|it| it.0)) {
+            (_, Some(0)) => return Err("`moneyScale` must be at least 1"),
+            (None, Some(_)) => return Err("`moneyScale` needs `money`"),
+            (token, scale) => token.map(|it| Money { token: it.0, scale: U256::from(scale.unwrap_or(1)) }),
+        };
+        settings.deployers = self.deployers.into_iter().map(|it| it.0).collect();
+        settings.state_cap_bytes = self.state_cap_bytes.map_or(settings.state_cap_bytes, |it| it.0);
+        Ok(())
+    }
+}
+
+struct Top<'a, 'b>(&'a mut State<'b>);
+
+impl Fields for Top<'_, '_> {
+    type Value = Settings;
+    const EXPECTED: &'static str = "a genesis in geth's format";
+
+    fn read<'de, M: MapAccess<'de>>(self, mut map: M) -> Result<Settings, M::Error> {
+        let (mut settings, mut seen) = (Settings::default(), Vec::new());
+        while let Some(name) = next_field(&mut map, &mut seen)? {
+            match name.as_str() {
+                "config" => {
+                    let ours = map.next_value::<Option<Config>>()?.and_then(|it| it.superbuilder);
+                    ours.map_or(Ok(()), |it| it.fill(&mut settings)).map_err(M::Error::custom)?;
+                }
+                "alloc" => map.next_value_seed(Object(Alloc(self.0)))?,
+                "baseFeePerGas" => {
+                    let fee = map.next_value::<Option<Quantity<u64>>>()?;
+                    settings.base_fee = fee.map_or(settings.base_fee, |it| it.0);
+                }
+                "coinbase" => settings.coinbase = map.next_value::<Addressed>()?.0,
+                // Block time never falls, so a time in milliseconds would stop it for good.
+                "timestamp" => settings.timestamp = map.next_value::<Quantity<u32>>()?.0.into(),
+                "extraData" | "extradata" => settings.extra_data = map.next_value::<Bytes>()?,
+                name if IGNORED_FIELDS.contains(&name) => _ = map.next_value::<IgnoredAny>()?,
+                name => return Err(M::Error::custom(format!("unknown field `{name}`"))),
+            }
+        }
+        if !seen.iter().any(|name| name == "alloc") {
+            return Err(M::Error::missing_field("alloc"));
+        }
+        match settings.money.filter(|money| !self.0.contracts.contains(&money.token)) {
+            Some(money) => Err(M::Error::custom(format!("the money {} has no code in `alloc`", money.token))),
+            None => Ok(settings),
+        }
+    }
+}
+
+struct Alloc<'a, 'b>(&'a mut State<'b>);
+
+impl Fields for Alloc<'_, '_> {
+    type Value = ();
+    const EXPECTED: &'static str = "accounts by their addresses";
+
+    fn read<'de, M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        while let Some(Addressed(address)) = map.next_key()? {
+            if !self.0.addresses.insert(address) {
+                return Err(M::Error::custom(format!("the account {address} is listed twice")));
+            }
+            map.next_value_seed(Object(OneAccount { state: self.0, address }))?;
+        }
+        Ok(())
+    }
+}
+
+struct OneAccount<'a, 'b> {
+    state: &'a mut State<'b>,
+    address: Address,
+}
+
+impl Fields for OneAccount<'_, '_> {
+    type Value = ();
+    const EXPECTED: &'static str = "an account";
+
+    fn read<'de, M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        let Self { state, address } = self;
+        let (mut account, mut has_slots) = (Account { address, ..Account::default() }, false);
+        let mut seen = Vec::new();
+        while let Some(name) = next_field(&mut map, &mut seen)? {
+            match name.as_str() {
+                "balance" => account.balance = map.next_value::<Quantity<U256>>()?.0,
+                "nonce" => {
+                    account.nonce = map.next_value::<Option<Quantity<u32>>>()?.map_or(0, |it| it.0.into())
+                }
+                "code" => account.code = map.next_value::<Option<Code>>()?.map(|it| it.0).unwrap_or_default(),
+                "storage" => has_slots = map.next_value_seed(Object(Storage { state, address }))?,
+                "secretKey" | "comment" => _ = map.next_value::<IgnoredAny>()?,
+                name => return Err(M::Error::unknown_field(name, &["balance", "nonce", "code", "storage"])),
+            }
+        }
+        state.add(account, has_slots).map_err(M::Error::custom)
+    }
+}
+
+impl State<'_> {
+    fn add(&mut self, account: Account, has_slots: bool) -> Result<(), String> {
+        let address = account.address;
+        if address == payments::ADDRESS && account.code[..] != *payments::CODE {
+            return Err(format!("{address} is kept for the ledger's own contract"));
+        }
+        // Nothing could ever read or clear them, and the account could cease to exist around them.
+        if has_slots && account.code.is_empty() {
+            return Err(format!("the account {address} has storage but no code"));
+        }
+        self.wei = self.wei.checked_add(account.balance).ok_or("the balances add up to 2^256 or more")?;
+        if !account.code.is_empty() {
+            self.contracts.insert(address);
+        }
+        if !account.is_empty() {
+            (self.take)(Entry::Account(account));
+        }
+        Ok(())
+    }
+}
+
+struct Storage<'a, 'b> {
+    state: &'a mut State<'b>,
+    address: Address,
+}
+
+impl Fields for Storage<'_, '_> {
+    /// Whether any slot has a value.
+    type Value = bool;
+    const EXPECTED: &'static str = "values by their slots";
+    const NULL: Option<bool> = Some(false);
+
+    fn read<'de, M: MapAccess<'de>>(self, mut map: M) -> Result<bool, M::Error> {
+        let Self { state, address } = self;
+        let (mut keys, mut has_slots) = (HashSet::<U256>::default(), false);
+        while let Some(Word(key)) = map.next_key()? {
+            if !keys.insert(key) {
+                return Err(M::Error::custom(format!("the slot {key:#x} of {address} is listed twice")));
+            }
+            let Word(value) = map.next_value()?;
+            if !value.is_zero() {
+                has_slots = true;
+                (state.take)(Entry::Slot { address, key, value });
+            }
+        }
+        Ok(has_slots)
+    }
+}
