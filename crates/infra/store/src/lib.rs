@@ -1,6 +1,6 @@
 //! A replica's durable state.
 //!
-//! A state machine keeps its state in four kinds of structure:
+//! A state machine keeps its state in five kinds of structure:
 //!
 //! | | in memory | on disk |
 //! | --- | --- | --- |
@@ -8,6 +8,7 @@
 //! | [`RecordLog`]: history, such as blocks | a sparse index | records by key |
 //! | [`IdIndex`]: what became of each id | ids that have not expired | their journal, and expired ids, sorted |
 //! | [`Series`]: four bytes for each number | nothing | the values, in order |
+//! | [`RecentIndex`]: a number for each of the newest hashes | all of it | its entries, in order |
 //!
 //! # Streams
 //!
@@ -53,6 +54,7 @@ mod id_index;
 mod laps;
 mod manifest;
 mod map;
+mod recent_index;
 mod record_log;
 mod run;
 mod series;
@@ -68,6 +70,7 @@ pub use gap::Gap;
 pub use hashes::Verdict;
 pub use id_index::{Id, IdIndex, IdIndexReader, PackedStatus};
 pub use manifest::Manifest;
+pub use recent_index::RecentIndex;
 pub use record_log::{Found, RecordLog, RecordLogReader};
 pub use series::Series;
 pub use store::{Store, StoreConfig};

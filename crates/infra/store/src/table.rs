@@ -15,10 +15,10 @@ use crate::stream::Stream;
 use crate::value::take_array;
 use crate::{Store, StoreError, StreamId, Value};
 
-const KEY_BYTES: usize = 24;
+const USUAL_KEY_BYTES: usize = 24;
 
-/// What a table is looked up by.
-pub type Key = [u8; KEY_BYTES];
+/// What a table is looked up by, unless it names another length.
+pub type Key = [u8; USUAL_KEY_BYTES];
 
 /// The most that one call to `tidy` copies.
 const MAX_TIDY_BYTES: u64 = 8 << 20;
@@ -33,7 +33,7 @@ const REMOVAL: u64 = 2;
 const KIND_BITS: u32 = 2;
 
 /// A map. It uses one stream.
-pub struct Table<V> {
+pub struct Table<V, const KEY_BYTES: usize = USUAL_KEY_BYTES> {
     journal: StreamId,
     map: Map<KEY_BYTES, V>,
     round: Round,
@@ -50,7 +50,7 @@ struct Round {
     tidied_offset: u64,
 }
 
-impl<V: Value> Table<V> {
+impl<V: Value, const KEY_BYTES: usize> Table<V, KEY_BYTES> {
     /// The table in `stream`, which is empty if the stream is. Blocks.
     pub fn open(store: &mut Store, stream: StreamId) -> Result<Self, StoreError> {
         let journal = store.reader(stream);
@@ -62,24 +62,24 @@ impl<V: Value> Table<V> {
     }
 
     /// The key's value, if it has one.
-    pub fn get(&self, key: &Key) -> Option<&V> {
+    pub fn get(&self, key: &[u8; KEY_BYTES]) -> Option<&V> {
         self.map.get(key)
     }
 
     /// Makes the next use of these keys quicker. It pays for some dozens to hundreds at a time.
-    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8; KEY_BYTES]>) {
         self.map.warm(keys);
     }
 
     /// Sets the key's value, and returns the one that it had.
-    pub fn set(&mut self, store: &mut Store, key: Key, value: V) -> Option<V> {
+    pub fn set(&mut self, store: &mut Store, key: [u8; KEY_BYTES], value: V) -> Option<V> {
         let (position, old) = self.map.set(key, value.detached());
         self.record(store.stream(self.journal), position, if old.is_some() { UPDATE } else { WHOLE });
         old
     }
 
     /// Deletes the key, and returns the value that it had.
-    pub fn remove(&mut self, store: &mut Store, key: &Key) -> Option<V> {
+    pub fn remove(&mut self, store: &mut Store, key: &[u8; KEY_BYTES]) -> Option<V> {
         let (position, old) = self.map.remove(key)?;
         let journal = store.stream(self.journal);
         journal.append_with(|buffer| {
@@ -92,11 +92,11 @@ impl<V: Value> Table<V> {
         Some(old)
     }
 
-    /// Sets millions of keys at genesis. It blocks, writing as it goes, so as to hold them only once.
-    pub fn load(&mut self, store: &mut Store, entries: impl Iterator<Item = (Key, V)>) {
-        for (count, (key, value)) in (1usize..).zip(entries) {
+    /// Sets millions of new keys at genesis, in one call or in many. It blocks, writing as it goes, so as to hold them only once.
+    pub fn load(&mut self, store: &mut Store, entries: impl Iterator<Item = ([u8; KEY_BYTES], V)>) {
+        for (key, value) in entries {
             self.set(store, key, value);
-            if count.is_multiple_of(LOAD_BATCH_ENTRIES) {
+            if self.len().is_multiple_of(LOAD_BATCH_ENTRIES) {
                 store.write_through();
             }
         }
@@ -114,7 +114,7 @@ impl<V: Value> Table<V> {
     }
 
     /// Every key and value, in an order that is the same on all replicas.
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, &V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8; KEY_BYTES], &V)> {
         self.map.entries().iter().map(|(key, value)| (key, value))
     }
 
@@ -159,7 +159,11 @@ impl<V: Value> Table<V> {
 
 /// Applies one record. The round that starts the journal fills any gap left here, and copies any
 /// entry whose update is skipped here.
-fn replay<V: Value>(bytes: &mut &[u8], max_entries: u64, entries: &mut Entries<(Key, V)>) -> Option<()> {
+fn replay<V: Value, const KEY_BYTES: usize>(
+    bytes: &mut &[u8],
+    max_entries: u64,
+    entries: &mut Entries<([u8; KEY_BYTES], V)>,
+) -> Option<()> {
     let tag = u64::decode(bytes).filter(|tag| tag >> KIND_BITS < max_entries)?;
     let position = (tag >> KIND_BITS) as usize;
     match tag % (1 << KIND_BITS) {
@@ -172,7 +176,7 @@ fn replay<V: Value>(bytes: &mut &[u8], max_entries: u64, entries: &mut Entries<(
         WHOLE => {
             let entry = (take_array(bytes)?, V::decode(bytes)?);
             while entries.len() <= position {
-                entries.push(Default::default());
+                entries.push(([0; KEY_BYTES], V::default()));
             }
             entries[position] = entry;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use sb_host::{Disk, MemoryDisk};
-use sb_store::{Found, Id, IdIndex, RecordLog, Store, StoreConfig, StoreError, StreamId, Table};
+use sb_store::{Found, Id, IdIndex, RecentIndex, RecordLog, Store, StoreConfig, StoreError, StreamId, Table};
 
 use crate::machine::{Random, id, key};
 use crate::replica::all_ranges;
@@ -253,4 +253,30 @@ fn an_id_that_expires_in_years_does_not_keep_the_journal_from_being_dropped() {
     let bytes: usize = all_ranges(written.manifest().unwrap()).iter().map(|range| range.bytes()).sum();
     let (shelf_bytes, journal_bytes) = (300_000 * 36, 100_000 * 40);
     assert!(bytes < shelf_bytes + journal_bytes, "{bytes} bytes");
+}
+
+#[test]
+fn a_recent_index_keeps_the_same_newest_hashes_whether_or_not_it_restarts() {
+    let hash = |number: u64| *blake3::hash(&number.to_be_bytes()).as_bytes();
+    let [(_, mut steady_store), (disk, mut store)] = [(); 2].map(|()| create(StoreConfig::TINY));
+    let mut steady = RecentIndex::open(&mut steady_store, STREAM, 80).unwrap();
+    let mut restarted = RecentIndex::open(&mut store, STREAM, 80).unwrap();
+    for newest in 0..400 {
+        steady.add(&mut steady_store, &hash(newest), newest);
+        restarted.add(&mut store, &hash(newest), newest);
+        if newest % 7 == 0 {
+            reopen(&disk, &mut store);
+            restarted = RecentIndex::open(&mut store, STREAM, 80).unwrap();
+        }
+        for number in 0..=newest {
+            let found = steady.get(&hash(number));
+            assert_eq!(found, restarted.get(&hash(number)));
+            match newest - number {
+                ..80 => assert_eq!(found, Some(number)),
+                80..90 => {}
+                _ => assert_eq!(found, None),
+            }
+        }
+    }
+    assert_eq!(store.digest(), steady_store.digest());
 }
