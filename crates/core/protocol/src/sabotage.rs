@@ -77,10 +77,68 @@ pub enum Bug {
     ForgetHeldBatches,
     /// A bundle whose outcome has been told reads as pending until it is booked.
     PendingAfterTold,
+    /// A constant minus a slot is given the range of a constant plus it.
+    EvmMinusAsPlus,
+    /// A part reaches one slot in two ways, and the counter behind either may still move.
+    EvmTwoWaysToOneKey,
+    /// A read of part of a word that moves pins nothing.
+    EvmTornWordIsPlain,
+    /// A part reads a balance without pinning it.
+    EvmBalanceIsPlain,
+    /// A part reads the gas that is left without pinning anything.
+    EvmGasIsPlain,
+    /// What a call returns is taken never to move.
+    EvmOutputIsPlain,
+    /// A precompile's input may move.
+    EvmPrecompileInputVaries,
+    /// A part needs no gas to spare for its stores.
+    EvmNoGasMargin,
+    /// A store that was reverted is taken to stand.
+    EvmRevertKeepsTags,
+    /// A column is taken to cover one row more than it reserves.
+    EvmColumnCoversOneMore,
+    /// Others may touch a slot in which a part leaves a value that varies.
+    EvmNeverSole,
+    /// A transaction may touch a row that is reserved.
+    EvmTouchReservedRow,
+    /// A hold keeps only the newest claim's range.
+    EvmForgetOlderRanges,
+    /// A counter may fall while numbers are drawn from it.
+    EvmCounterFalls,
+    /// A row is reserved though a part touches it otherwise.
+    EvmReserveHeldRow,
+    /// A row is reserved though it is not empty.
+    EvmReserveFullRow,
+    /// A revert is final though an open part may change what it read.
+    EvmFailureIsAlwaysSure,
+    /// A single draws numbers, and no further rows are reserved for the open parts.
+    EvmSingleKeepsRows,
+    /// Two columns may reserve one row.
+    EvmColumnsOverlap,
+    /// The lowest field of a packed word may carry into the next.
+    EvmCarryIntoHighBits,
+    /// A comparison between two slots narrows neither.
+    EvmForgetComparison,
+    /// A part does not claim the money that its gas limit needs.
+    EvmFeeNeedsNoFunds,
+    /// A part's fee is taken to be the same in every fate.
+    EvmFeeIsExact,
+    /// A contract that sends a value does not claim that it has it.
+    EvmValueNeedsNoFunds,
+    /// A balance is taken to be exact after an earlier step has paid its fee from it.
+    EvmBalanceIgnoresFee,
+    /// A contract may be deployed where an open part has found none.
+    EvmCodeIsNotHeld,
+    /// An account may stop being empty after an open part has found it so.
+    EvmEmptinessIsNotHeld,
+    /// The result of a `transfer` step may move.
+    EvmTransferResultVaries,
+    /// A part is settled with another block's number and time than it was held with.
+    EvmPartSeesLaterBlock,
 }
 
 impl Bug {
-    /// Every deliberate bug.
+    /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
     pub const ALL: [Self; 34] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
@@ -116,6 +174,39 @@ impl Bug {
         Self::LendTwice,
         Self::ForgetHeldBatches,
         Self::PendingAfterTold,
+    ];
+
+    /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.
+    pub const IN_EVM_GUARDS: [Self; 29] = [
+        Self::EvmMinusAsPlus,
+        Self::EvmTwoWaysToOneKey,
+        Self::EvmTornWordIsPlain,
+        Self::EvmBalanceIsPlain,
+        Self::EvmGasIsPlain,
+        Self::EvmOutputIsPlain,
+        Self::EvmPrecompileInputVaries,
+        Self::EvmNoGasMargin,
+        Self::EvmRevertKeepsTags,
+        Self::EvmColumnCoversOneMore,
+        Self::EvmNeverSole,
+        Self::EvmTouchReservedRow,
+        Self::EvmForgetOlderRanges,
+        Self::EvmCounterFalls,
+        Self::EvmReserveHeldRow,
+        Self::EvmReserveFullRow,
+        Self::EvmFailureIsAlwaysSure,
+        Self::EvmSingleKeepsRows,
+        Self::EvmColumnsOverlap,
+        Self::EvmCarryIntoHighBits,
+        Self::EvmForgetComparison,
+        Self::EvmFeeNeedsNoFunds,
+        Self::EvmFeeIsExact,
+        Self::EvmValueNeedsNoFunds,
+        Self::EvmBalanceIgnoresFee,
+        Self::EvmCodeIsNotHeld,
+        Self::EvmEmptinessIsNotHeld,
+        Self::EvmTransferResultVaries,
+        Self::EvmPartSeesLaterBlock,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

@@ -1,0 +1,143 @@
+//! The one type that decides: which singles land, which parts are held, and what a read may say.
+
+mod parts;
+mod reads;
+mod singles;
+
+use std::collections::BTreeMap;
+
+pub use parts::{Decided, Owed, Settled};
+pub use reads::Reading;
+use sb_eth::{BlockTime, Settings};
+use sb_protocol::{BundleId, Name, sabotage::Bug};
+use serde::{Deserialize, Serialize};
+pub use singles::{Landed, Recovery, Single};
+
+use crate::{
+    Claims, Fault, Key, Verdict, World,
+    guards::holds::{Fit, Holds, Layers, Misfit},
+    machine::{
+        Stop,
+        fuel::{Budget, Ration, Tank},
+        state::State,
+    },
+};
+
+/// What never changes about a ledger.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Config {
+    /// Its name, which tells its steps from the others in a bundle.
+    pub ledger: Name,
+    /// Its [`sb_eth::chain_id`].
+    pub chain_id: u64,
+    /// What its genesis has fixed.
+    pub settings: Settings,
+}
+
+/// What a ledger has promised for an open part. Store it: worked out again on a later state, it would be different.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// The bundle.
+    pub id: BundleId,
+    /// The block that the part sees, whenever it runs.
+    pub block: BlockTime,
+    /// What it has taken of the fuel that this block's parts share.
+    pub shared_fuel: u64,
+    /// What it needs of the state.
+    pub claims: Claims,
+}
+
+/// The open parts of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
+#[derive(Debug, Clone)]
+pub struct Evm {
+    config: Config,
+    open: BTreeMap<BundleId, Held>,
+    holds: Holds,
+}
+
+impl Evm {
+    /// One with nothing open.
+    pub fn new(config: Config) -> Self {
+        Self { config, open: BTreeMap::new(), holds: Holds::default() }
+    }
+
+    /// One with these parts open, in any order.
+    pub fn restore(config: Config, world: &dyn World, open: impl IntoIterator<Item = Held>) -> Self {
+        let mut evm =
+            Self { open: open.into_iter().map(|held| (held.id, held)).collect(), ..Self::new(config) };
+        evm.holds = holds_of(&evm.open, &State::new(world));
+        evm
+    }
+
+    /// What it was made with.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// The promise for this part, if it is open.
+    pub fn held(&self, id: BundleId) -> Option<&Held> {
+        self.open.get(&id)
+    }
+
+    /// All open parts, by id.
+    pub fn open(&self) -> impl ExactSizeIterator<Item = &Held> {
+        self.open.values()
+    }
+
+    /// How many words the open parts hold.
+    pub fn keys_held(&self) -> usize {
+        self.holds.len()
+    }
+
+    /// Whether an open part may change this word. If so, a read of it is in doubt.
+    pub fn may_change(&self, key: Key) -> bool {
+        self.holds.may_change(&key)
+    }
+
+    /// Whether all the open parts would be admitted again. That is always so, unless the guards have a flaw.
+    pub fn do_claims_hold(&self, world: &dyn World) -> bool {
+        let (mut holds, state) = (Holds::default(), State::new(world));
+        self.open().all(|held| {
+            let fit = Layers(&[&holds]).fit(&held.claims, &state, &mut Tank::new(u64::MAX));
+            fit.map(|fit| holds.hold(fit)).is_ok()
+        })
+    }
+}
+
+fn holds_of(open: &BTreeMap<BundleId, Held>, state: &State) -> Holds {
+    Holds::of(open.values().map(|held| &held.claims), state)
+}
+
+/// The verdict on a run that stopped after these `reads`. A failure is sure only if no open part may change any.
+fn verdict_on_stop(stop: Stop, reads: &[Key], holds: Layers) -> Verdict {
+    let Stop::Failed(rejection) = stop else { return Verdict::Busy };
+    let may_succeed =
+        reads.iter().any(|key| holds.may_change(key)) && !Bug::EvmFailureIsAlwaysSure.is_planted();
+    if may_succeed || matches!(rejection.fault, Fault::NonceTooHigh { .. }) {
+        return Verdict::Depends;
+    }
+    Verdict::No(rejection)
+}
+
+/// Fits claims beside `holds`, and pays for the rows as for one more run.
+fn fit(
+    holds: Layers,
+    claims: &Claims,
+    state: &State,
+    ration: Ration,
+    budget: &mut Budget,
+) -> Result<Fit, Verdict> {
+    let mut tank = budget.fill(ration);
+    let fit = holds.fit(claims, state, &mut tank);
+    budget.pay(ration, tank);
+    Ok(fit?)
+}
+
+impl From<Misfit> for Verdict {
+    fn from(misfit: Misfit) -> Self {
+        match misfit {
+            Misfit::Conflict => Self::Depends,
+            Misfit::OutOfFuel => Self::Busy,
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! A part's life: it is checked for a builder, held, and at last settled.
+
+use sb_eth::{BlockTime, Executed};
+use sb_protocol::{CheckedBundle, sabotage::Bug};
+use serde::{Deserialize, Serialize};
+
+use super::{Evm, Held, fit, holds_of, verdict_on_stop};
+use crate::{
+    Changes, Claims, Key, Rejection, Verdict, World,
+    guards::{
+        holds::{Holds, Layers},
+        order,
+    },
+    machine::{
+        Machine, Stop,
+        fuel::{Budget, Ration, SHARED_BY_PARTS, Tank},
+        transaction::Transaction,
+    },
+};
+
+/// How much one call of [`Evm::hold`] may spend on rows that turn out not to be free.
+const FUEL_FOR_ROWS_IN_VAIN: u64 = SHARED_BY_PARTS;
+
+/// A held part that has been decided.
+#[derive(Debug, Clone, Copy)]
+pub struct Decided<'a> {
+    /// Its body.
+    pub bundle: &'a CheckedBundle,
+    /// If not, it is void.
+    pub is_committed: bool,
+}
+
+/// A committed part that has failed. That takes a flaw in the guards.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owed {
+    /// Its body.
+    pub bundle: CheckedBundle,
+    /// The block that it was held with.
+    pub block: BlockTime,
+    /// What went wrong, for the operator.
+    pub trouble: String,
+}
+
+/// What came of a settling.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Settled {
+    /// The steps of the committed parts, in the order that they ran.
+    pub landed: Vec<Executed>,
+    /// The committed parts that failed. Keep them, raise an alarm, and [retry](Evm::retry) them at each cut.
+    pub owed: Vec<Owed>,
+    /// What has changed.
+    pub changes: Changes,
+}
+
+/// A part's run on the settled state. It does not depend on any holds.
+enum Trial {
+    Succeeded { claims: Claims, ration: Ration },
+    Stopped { stop: Stop, reads: Vec<Key> },
+    IsOpenAlready,
+}
+
+impl Trial {
+    fn claims(&self) -> Option<&Claims> {
+        if let Self::Succeeded { claims, .. } = self { Some(claims) } else { None }
+    }
+
+    /// The claims and the part's ration of fuel, or else the verdict.
+    fn into_claims(self, holds: Layers) -> Result<(Claims, Ration), Verdict> {
+        match self {
+            Self::Succeeded { claims, ration } => Ok((claims, ration)),
+            Self::Stopped { stop, reads } => Err(verdict_on_stop(stop, &reads, holds)),
+            Self::IsOpenAlready => Err(Verdict::Depends),
+        }
+    }
+}
+
+impl Evm {
+    /// Tries `parts` in line, and holds nothing. Any subset of the *yeses* can then be held, in any order.
+    pub fn check(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
+        let (mut machine, mut budget) =
+            (Machine::new(&self.config, world, block), self.budget_for_parts(block));
+        let mut trials: Vec<_> =
+            parts.iter().map(|part| Some(self.try_part(&mut machine, part, &mut budget))).collect();
+        let claims: Vec<_> = trials.iter().flatten().map(Trial::claims).collect();
+        let (mut line, mut verdicts) = (Holds::default(), vec![Verdict::Yes; parts.len()]);
+        for place in order::of_check(&claims, block.number) {
+            let holds = Layers(&[&line, &self.holds]);
+            let tried = trials[place].take().expect("each place comes once").into_claims(holds);
+            match tried.and_then(|(claims, ration)| fit(holds, &claims, machine.state(), ration, &mut budget))
+            {
+                Ok(fit) => line.hold(fit),
+                Err(verdict) => verdicts[place] = verdict,
+            }
+        }
+        verdicts
+    }
+
+    /// Tries each of `parts` alone beside the open ones, and holds nothing.
+    pub fn judge(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
+        let (mut machine, mut budget) =
+            (Machine::new(&self.config, world, block), Budget::new(SHARED_BY_PARTS));
+        let holds = Layers(&[&self.holds]);
+        let mut try_alone = |part: &CheckedBundle| {
+            let (claims, ration) = self.try_part(&mut machine, part, &mut budget).into_claims(holds)?;
+            fit(holds, &claims, machine.state(), ration, &mut budget)
+        };
+        parts.iter().map(|part| try_alone(part).err().unwrap_or(Verdict::Yes)).collect()
+    }
+
+    /// Holds, in order, each of `parts` that succeeds whichever way the open ones go. [`Evm::held`] then has the
+    /// promise for each *yes*.
+    pub fn hold(&mut self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
+        let (mut machine, mut budget) =
+            (Machine::new(&self.config, world, block), self.budget_for_parts(block));
+        // Who pays for a row depends on the order, which need not be that of the check. So here the rows that are
+        // reserved cost nothing. Their number has a bound of its own.
+        let mut fuel_in_vain = 0;
+        let mut verdicts = Vec::with_capacity(parts.len());
+        for part in parts {
+            let (holds, shared_before) = (Layers(&[&self.holds]), budget.shared);
+            let mut tank = Tank::new(if fuel_in_vain < FUEL_FOR_ROWS_IN_VAIN { u64::MAX } else { 0 });
+            let tried = self.try_part(&mut machine, part, &mut budget).into_claims(holds);
+            match tried.and_then(|(claims, _)| Ok((holds.fit(&claims, machine.state(), &mut tank)?, claims)))
+            {
+                Ok((fit, claims)) => {
+                    self.holds.hold(fit);
+                    self.open.insert(
+                        part.id,
+                        Held { id: part.id, block, shared_fuel: shared_before - budget.shared, claims },
+                    );
+                    verdicts.push(Verdict::Yes);
+                }
+                Err(verdict) => {
+                    fuel_in_vain += tank.used();
+                    verdicts.push(verdict);
+                }
+            }
+        }
+        verdicts
+    }
+
+    /// Runs the committed ones of these held parts for good, in order, and releases them all.
+    pub fn settle(&mut self, world: &dyn World, parts: &[Decided]) -> Settled {
+        let (mut machine, mut settled) =
+            (Machine::new(&self.config, world, BlockTime::default()), Settled::default());
+        for &Decided { bundle, is_committed } in parts {
+            let Held { block, .. } = self.open.remove(&bundle.id).expect("a part that is settled was held");
+            if is_committed {
+                let is_late = Bug::EvmPartSeesLaterBlock.is_planted();
+                machine.enter(if is_late {
+                    BlockTime { number: block.number + 1, timestamp: block.timestamp + 1 }
+                } else {
+                    block
+                });
+                let part =
+                    Transaction::of_part(&bundle.bundle, &self.config).expect("it ran when it was held");
+                match machine.run_promised(&part) {
+                    Ok(()) => machine.land(bundle, part, &mut settled.landed),
+                    Err(Rejection { step, fault }) => {
+                        settled.owed.push(Owed {
+                            bundle: bundle.clone(),
+                            block,
+                            trouble: format!("step {step}: {fault}"),
+                        });
+                    }
+                }
+            }
+        }
+        self.holds = holds_of(&self.open, machine.state());
+        Settled { changes: machine.into_state().into_changes(), ..settled }
+    }
+
+    /// Tries again the parts that are owed. Each lands if it could be held now.
+    pub fn retry(&mut self, world: &dyn World, owed: &[Owed]) -> Settled {
+        let (mut held, mut still_owed) = (Vec::new(), Vec::new());
+        for part in owed {
+            if self.hold(world, part.block, &[&part.bundle]) == [Verdict::Yes] {
+                held.push(Decided { bundle: &part.bundle, is_committed: true });
+            } else {
+                still_owed.push(part.clone());
+            }
+        }
+        let mut settled = if held.is_empty() { Settled::default() } else { self.settle(world, &held) };
+        settled.owed.extend(still_owed);
+        settled
+    }
+
+    /// What is left of the fuel that the parts of `block` share. It follows from the claims, so a restart keeps it.
+    fn budget_for_parts(&self, block: BlockTime) -> Budget {
+        let taken =
+            self.open().filter(|held| held.block.number == block.number).map(|held| held.shared_fuel).sum();
+        Budget::new(SHARED_BY_PARTS.saturating_sub(taken))
+    }
+
+    fn try_part(&self, machine: &mut Machine, part: &CheckedBundle, budget: &mut Budget) -> Trial {
+        if self.open.contains_key(&part.id) {
+            return Trial::IsOpenAlready;
+        }
+        match Transaction::of_part(&part.bundle, &self.config) {
+            Err(rejection) => Trial::Stopped { stop: Stop::Failed(rejection), reads: Vec::new() },
+            Ok(part) => match machine.track(&part, budget) {
+                Ok(claims) => Trial::Succeeded { claims, ration: part.ration(1) },
+                Err(stop) => Trial::Stopped { stop, reads: machine.state().reads.clone() },
+            },
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Runs that never land: `eth_call`, `eth_estimateGas` and `sb_simulate`.
+
+use alloy_primitives::{Bytes, U256};
+use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
+use sb_eth::{BlockTime, Call, Outcome, Simulation};
+use sb_protocol::{Bundle, Failure};
+
+use super::{Evm, fit, singles::admit, verdict_on_stop};
+use crate::{
+    Fault, Key, Pin, Verdict, World,
+    guards::{
+        holds::Layers,
+        tracker::{LEAST_GAS, NEW_ACCOUNT_SLACK_GAS, STORE_SLACK_GAS},
+    },
+    machine::{
+        Machine,
+        fuel::{Budget, MAX_SINGLE_FUEL, NS_PER_FUEL, SHARED_BY_SINGLES},
+        transaction::{Role, Transaction},
+    },
+};
+
+/// An estimate may be too high by one part in so many.
+const ESTIMATE_PRECISION: u64 = 64;
+/// What a call with a value gives its callee, beside the gas that it passes on.
+const STIPEND_GAS: u64 = 2300;
+
+/// What a read has found.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Reading<T> {
+    /// `None` is *in doubt*: an open part could change the answer.
+    pub answer: Option<T>,
+    /// About how long it took, by its fuel.
+    pub work_us: u64,
+}
+
+impl Evm {
+    /// What `call` returns.
+    pub fn call(&self, world: &dyn World, block: BlockTime, call: &Call) -> Reading<Outcome> {
+        self.read(world, block, |machine, budget| {
+            let transaction = Transaction::of_call(call, most_gas(world, call), Role::Read, &self.config);
+            match machine.run(&transaction, budget) {
+                Err(stop) => {
+                    outcome_of(verdict_on_stop(stop, &machine.state().reads, Layers(&[&self.holds])))
+                }
+                Ok(()) if machine.state().reads.iter().any(|key| self.holds.may_change(key)) => None,
+                Ok(()) => {
+                    Some(Outcome::Returned { output: output(machine), gas: machine.results[0].tx_gas_used() })
+                }
+            }
+        })
+    }
+
+    /// A gas limit with which `call` would land as a single, whichever way the open parts go.
+    pub fn estimate(&self, world: &dyn World, block: BlockTime, call: &Call) -> Reading<Outcome> {
+        self.read(world, block, |machine, budget| {
+            let most = most_gas(world, call);
+            let mut transaction = Transaction::of_call(call, most, Role::Single, &self.config);
+            if let Err(stop) = machine.run(&transaction, budget) {
+                return outcome_of(verdict_on_stop(stop, &machine.state().reads, Layers(&[&self.holds])));
+            }
+            let runs_code = call.to.is_none_or(|to| !machine.state().settled(&Key::Code(to)).is_zero());
+            let held =
+                machine.state().writes.iter().filter(|write| runs_code && self.holds.may_change(&write.key));
+            let slack = |key: &Key| {
+                if matches!(key, Key::Slot(..)) { STORE_SLACK_GAS } else { NEW_ACCOUNT_SLACK_GAS }
+            };
+            let slack: u64 = held.map(|write| slack(&write.key)).sum();
+            let gas = (least_gas(machine, &mut transaction, budget) + slack).min(most);
+            transaction.messages[0].env.gas_limit = gas;
+            match admit(machine, &self.holds, &transaction, slack > 0, budget) {
+                // Its output may differ between the fates of the open parts.
+                Ok(Some(_)) => Some(Outcome::Returned { output: Bytes::new(), gas }),
+                Ok(None) => Some(Outcome::Returned { output: output(machine), gas }),
+                Err(verdict) => outcome_of(verdict),
+            }
+        })
+    }
+
+    /// What would become of this ledger's steps of `bundle`, which nobody need have signed.
+    pub fn simulate(&self, world: &dyn World, block: BlockTime, bundle: &Bundle) -> Reading<Simulation> {
+        self.read(world, block, |machine, budget| match self.try_alone(machine, bundle, budget) {
+            Ok(pins) => Some(Simulation {
+                not_shared: pins.iter().map(Pin::to_string).collect(),
+                ..Simulation::default()
+            }),
+            Err(Verdict::No(rejection)) => Some(Simulation {
+                failure: Some(Failure::at(rejection.step, self.config.ledger, rejection.fault.reason())),
+                revert_data: if let Fault::Reverted(data) = rejection.fault { data } else { Bytes::new() },
+                ..Simulation::default()
+            }),
+            Err(_) => None,
+        })
+    }
+
+    /// What a bundle that would succeed needs to itself while it is open.
+    fn try_alone(
+        &self,
+        machine: &mut Machine,
+        bundle: &Bundle,
+        budget: &mut Budget,
+    ) -> Result<Vec<Pin>, Verdict> {
+        if bundle.only_ledger().is_some() {
+            let single = Transaction::of_single(bundle, None, &self.config).map_err(Verdict::No)?;
+            return admit(machine, &self.holds, &single, false, budget).map(|_| Vec::new());
+        }
+        let (part, holds) =
+            (Transaction::of_part(bundle, &self.config).map_err(Verdict::No)?, Layers(&[&self.holds]));
+        let claims = machine
+            .track(&part, budget)
+            .map_err(|stop| verdict_on_stop(stop, &machine.state().reads, holds))?;
+        fit(holds, &claims, machine.state(), part.ration(1), budget)?;
+        Ok(machine.pins(&claims))
+    }
+
+    fn read<T>(
+        &self,
+        world: &dyn World,
+        block: BlockTime,
+        work: impl FnOnce(&mut Machine, &mut Budget) -> Option<T>,
+    ) -> Reading<T> {
+        let mut budget = Budget::new(SHARED_BY_SINGLES);
+        let answer = work(&mut Machine::new(&self.config, world, block), &mut budget);
+        Reading { answer, work_us: budget.spent * NS_PER_FUEL / 1000 }
+    }
+}
+
+/// The gas that `call` names, or else all that its sender can pay for. No transaction has more than the cap.
+fn most_gas(world: &dyn World, call: &Call) -> u64 {
+    let spare = world.account(call.from).unwrap_or_default().balance.saturating_sub(call.value);
+    let affordable = call.gas_price.and_then(|price| spare.checked_div(U256::from(price)));
+    // A sender who cannot pay for any transaction should hear that, and not that the gas is too low.
+    let affordable = affordable.map(|gas| gas.saturating_to::<u64>()).filter(|gas| *gas >= LEAST_GAS);
+    call.gas.or(affordable).unwrap_or(u64::MAX).min(TX_GAS_LIMIT_CAP)
+}
+
+/// Nearly the least gas with which `transaction` succeeds. It has just done so with its present limit.
+fn least_gas(machine: &mut Machine, transaction: &mut Transaction, budget: &mut Budget) -> u64 {
+    let gas = machine.results[0].gas();
+    let spent = gas.total_gas_spent().max(gas.tx_gas_used());
+    let (mut too_little, mut enough) = (spent - 1, transaction.messages[0].env.gas_limit);
+    // Most need just what they spent, or as much more as a call keeps back.
+    let mut guesses = [spent, (spent + STIPEND_GAS) * 64 / 63].into_iter();
+    while enough - too_little > enough / ESTIMATE_PRECISION && budget.spent <= MAX_SINGLE_FUEL {
+        let halfway = too_little.midpoint(enough).min(2 * too_little);
+        let limit = guesses.find(|guess| *guess < enough).unwrap_or(halfway);
+        transaction.messages[0].env.gas_limit = limit;
+        *(if machine.run(transaction, budget).is_ok() { &mut enough } else { &mut too_little }) = limit;
+    }
+    enough
+}
+
+fn output(machine: &Machine) -> Bytes {
+    machine.results[0].output().cloned().unwrap_or_default()
+}
+
+/// The answer for a verdict other than *yes*.
+fn outcome_of(verdict: Verdict) -> Option<Outcome> {
+    let Verdict::No(rejection) = verdict else { return None };
+    Some(match rejection.fault {
+        Fault::Reverted(data) => Outcome::Reverted(data),
+        fault => Outcome::Failed(fault.to_string()),
+    })
+}

@@ -1,0 +1,135 @@
+//! A cut: lands each single that succeeds whichever way the open parts go.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::Address;
+use sb_eth::{BadTransaction, BlockTime, Executed, RawTransaction};
+use sb_protocol::{CheckedBundle, sabotage::Bug};
+
+use super::{Evm, fit, holds_of, verdict_on_stop};
+use crate::{
+    Changes, Claims, Verdict, World,
+    guards::holds::{Fit, Holds, Layers},
+    machine::{
+        Machine,
+        fuel::{Budget, SHARED_BY_SINGLES},
+        state::State,
+        transaction::{Form, Transaction},
+    },
+};
+
+/// What [`RawTransaction::decode`] makes of a raw step. It needs no state, so another thread can do it before the cut.
+pub type Recovery = Result<RawTransaction, BadTransaction>;
+
+/// A single that is due.
+#[derive(Debug, Clone, Copy)]
+pub struct Single<'a> {
+    /// Its body.
+    pub bundle: &'a CheckedBundle,
+    /// For a raw one, its transaction, if that has been decoded already.
+    pub raw: Option<&'a Recovery>,
+}
+
+/// What came of a cut.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Landed {
+    /// One for each single, in the order that they were given. Each *yes* has landed.
+    pub verdicts: Vec<Verdict>,
+    /// The steps of those, in the order that they ran.
+    pub landed: Vec<Executed>,
+    /// What they have changed.
+    pub changes: Changes,
+}
+
+/// A sender and one of its nonces.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    sender: Address,
+    nonce: u64,
+}
+
+/// The claims of a single that meets the open parts, and fits beside them.
+pub(super) struct Beside {
+    claims: Claims,
+    fit: Fit,
+}
+
+impl Evm {
+    /// Runs the singles of a cut in order, except that a raw one waits for its sender's earlier nonces.
+    pub fn land(&mut self, world: &dyn World, block: BlockTime, singles: &[Single]) -> Landed {
+        let mut machine = Machine::new(&self.config, world, block);
+        let mut budget = Budget::new(SHARED_BY_SINGLES);
+        let (mut verdicts, mut landed) =
+            (vec![Verdict::Depends; singles.len()], Vec::with_capacity(singles.len()));
+        let mut early = BTreeMap::<Turn, Vec<usize>>::new();
+        let mut line: Vec<usize> = (0..singles.len()).rev().collect();
+        // Singles that meet holds come in crowds, and a tracked run costs less than a plain one and a tracked one.
+        let mut last_met_holds = false;
+        while let Some(place) = line.pop() {
+            let Single { bundle, raw } = singles[place];
+            let transaction = match Transaction::of_single(&bundle.bundle, raw, &self.config) {
+                Ok(transaction) => transaction,
+                Err(rejection) => {
+                    verdicts[place] = Verdict::No(rejection);
+                    continue;
+                }
+            };
+            let raw = transaction.messages.first().filter(|message| message.form == Form::Raw);
+            let turn = raw.map(|raw| Turn { sender: raw.env.caller, nonce: raw.env.nonce });
+            if let Some(turn) =
+                turn.filter(|turn| turn.nonce > machine.state().settled_account(turn.sender).nonce)
+            {
+                early.entry(turn).or_default().push(place);
+                continue;
+            }
+            match admit(&mut machine, &self.holds, &transaction, last_met_holds, &mut budget) {
+                Err(verdict) => verdicts[place] = verdict,
+                Ok(beside) => {
+                    last_met_holds = beside.is_some();
+                    if let Some(Beside { claims, fit }) = beside {
+                        self.holds.make_way(fit, &claims, machine.state());
+                    }
+                    machine.land(bundle, transaction, &mut landed);
+                    verdicts[place] = Verdict::Yes;
+                    let next = turn.and_then(|turn| early.remove(&Turn { nonce: turn.nonce + 1, ..turn }));
+                    line.extend(next.into_iter().flatten().rev());
+                }
+            }
+        }
+        self.holds = holds_of(&self.open, machine.state());
+        Landed { verdicts, landed, changes: machine.into_state().into_changes() }
+    }
+}
+
+/// Runs a single, and says whether it may land beside `holds`. One that meets them passes the same test as a part.
+pub(super) fn admit(
+    machine: &mut Machine,
+    holds: &Holds,
+    single: &Transaction,
+    is_likely_to_meet: bool,
+    budget: &mut Budget,
+) -> Result<Option<Beside>, Verdict> {
+    let layers = Layers(&[holds]);
+    if !is_likely_to_meet {
+        machine.run(single, budget).map_err(|stop| verdict_on_stop(stop, &machine.state().reads, layers))?;
+        if !meets(holds, machine.state()) {
+            return Ok(None);
+        }
+    }
+    let claims = machine
+        .track(single, budget)
+        .map_err(|stop| verdict_on_stop(stop, &machine.state().reads, layers))?;
+    if !meets(holds, machine.state()) {
+        return Ok(None);
+    }
+    let fit = fit(layers, &claims, machine.state(), single.ration(1), budget)?;
+    Ok(Some(Beside { claims, fit }))
+}
+
+/// Whether the last run changed what an open part needs, or read what one may change.
+fn meets(holds: &Holds, state: &State) -> bool {
+    !holds.is_empty()
+        && !Bug::SinglesIgnoreHolds.is_planted()
+        && (state.writes.iter().any(|write| holds.has(&write.key))
+            || state.reads.iter().any(|key| holds.may_change(key)))
+}

@@ -1,0 +1,280 @@
+//! Runs transactions on stock revm. It knows nothing of holds.
+
+pub(crate) mod fuel;
+pub(crate) mod state;
+pub(crate) mod transaction;
+mod watch;
+
+use alloy_primitives::{B256, U256};
+use fuel::Budget;
+use revm::{
+    ExecuteEvm, InspectEvm, MainBuilder, MainContext, MainnetEvm,
+    context::{
+        BlockEnv, CfgEnv, TxEnv,
+        result::{EVMError, ExecutionResult},
+    },
+    primitives::hardfork::SpecId,
+};
+use sb_eth::{BLOCK_GAS_LIMIT, BlockTime, Executed, StepCall, StepContext, payments};
+use sb_protocol::CheckedBundle;
+use state::{State, Writes};
+use transaction::{Form, Message, Role, Transaction};
+use watch::Watch;
+
+use crate::{Claims, Config, Fault, Key, Pin, Rejection, World};
+
+/// The rules of the EVM. Changing them changes how every log replays.
+const FORK: SpecId = SpecId::OSAKA;
+/// How many times as long as a plain run a tracked one takes.
+const TRACKED_RATE: u64 = 2;
+
+type Context<'w> = revm::Context<BlockEnv, TxEnv, CfgEnv, State<'w>>;
+
+/// Why a run did not succeed.
+#[derive(Debug)]
+pub(crate) enum Stop {
+    /// It fails on this state.
+    Failed(Rejection),
+    /// It needs more than is left of the budget.
+    OutOfFuel,
+}
+
+/// revm with its state, for one command. It cannot be kept longer, since it is not `Send`.
+pub(crate) struct Machine<'w> {
+    evm: MainnetEvm<Context<'w>, Watch<'w>>,
+    /// One for each message of the last run that succeeded.
+    pub(crate) results: Vec<ExecutionResult>,
+}
+
+impl<'w> Machine<'w> {
+    pub(crate) fn new(config: &'w Config, world: &'w dyn World, block: BlockTime) -> Self {
+        let cfg = CfgEnv::new_with_spec(FORK).with_chain_id(config.chain_id);
+        let (beneficiary, basefee) = (config.settings.coinbase, config.settings.base_fee);
+        let context = revm::Context::mainnet()
+            .with_db(State::new(world))
+            .with_cfg(cfg)
+            .with_block(BlockEnv { beneficiary, basefee, gas_limit: BLOCK_GAS_LIMIT, ..BlockEnv::default() });
+        let mut machine =
+            Self { evm: context.build_mainnet_with_inspector(Watch::new(config)), results: Vec::new() };
+        machine.enter(block);
+        machine
+    }
+
+    /// Sets the block that the next runs see.
+    pub(crate) fn enter(&mut self, block: BlockTime) {
+        self.evm.ctx.block.number = U256::from(block.number);
+        self.evm.ctx.block.timestamp = U256::from(block.timestamp);
+    }
+
+    /// The state, with what the last run read and wrote.
+    pub(crate) fn state(&self) -> &State<'w> {
+        &self.evm.ctx.journaled_state.database
+    }
+
+    pub(crate) fn into_state(self) -> State<'w> {
+        self.evm.ctx.journaled_state.database
+    }
+
+    /// Tries a transaction.
+    pub(crate) fn run(&mut self, transaction: &Transaction, budget: &mut Budget) -> Result<(), Stop> {
+        self.evm.inspector.is_tracking = false;
+        self.metered(transaction, budget, |machine| machine.run_watched(transaction))
+    }
+
+    /// Tries a transaction, and finds its claims.
+    pub(crate) fn track(&mut self, transaction: &Transaction, budget: &mut Budget) -> Result<Claims, Stop> {
+        if let Some(claims) = self.track_once(transaction, None, budget)? {
+            return Ok(claims);
+        }
+        let writes = self.state().writes.clone();
+        Ok(self.track_once(transaction, Some(writes), budget)?.expect("no third run is ever wanted"))
+    }
+
+    /// The claims, unless a second run would pin less.
+    fn track_once(
+        &mut self,
+        transaction: &Transaction,
+        known_writes: Option<Writes>,
+        budget: &mut Budget,
+    ) -> Result<Option<Claims>, Stop> {
+        self.evm.inspector.is_tracking = true;
+        self.evm.inspector.tracker.begin(transaction.role == Role::Single, known_writes);
+        self.metered(transaction, budget, |machine| {
+            machine.run_watched(transaction)?;
+            let (Watch { tracker, tank, .. }, state) =
+                (&mut machine.evm.inspector, &machine.evm.ctx.journaled_state.database);
+            if tracker.wants_second_run(state) {
+                return Ok(None);
+            }
+            tracker.finish(state, tank).map(Some).ok_or_else(|| transaction.rejection(Fault::OutOfFuel))
+        })
+    }
+
+    /// What the last tracked run, which made these `claims`, has to itself.
+    pub(crate) fn pins(&self, claims: &Claims) -> Vec<Pin> {
+        self.evm.inspector.tracker.pins(claims)
+    }
+
+    /// Runs a part that was held. It keeps its path, so it needs no watching, and it may overshoot the cap.
+    pub(crate) fn run_promised(&mut self, transaction: &Transaction) -> Result<(), Rejection> {
+        self.run_messages(transaction, false)
+    }
+
+    /// Gives `work` its fuel, and pays for what it has burnt.
+    fn metered<T>(
+        &mut self,
+        transaction: &Transaction,
+        budget: &mut Budget,
+        work: impl FnOnce(&mut Self) -> Result<T, Rejection>,
+    ) -> Result<T, Stop> {
+        let ration = transaction.ration(if self.evm.inspector.is_tracking { TRACKED_RATE } else { 1 });
+        (self.evm.inspector.tank, self.evm.inspector.role) = (budget.fill(ration), transaction.role);
+        let result = work(self);
+        let tank = self.evm.inspector.tank;
+        budget.pay(ration, tank);
+        result.map_err(|rejection| match rejection.fault {
+            Fault::OutOfFuel if tank.used() < ration.most => Stop::OutOfFuel,
+            _ => Stop::Failed(rejection),
+        })
+    }
+
+    fn run_watched(&mut self, transaction: &Transaction) -> Result<(), Rejection> {
+        self.run_messages(transaction, true)?;
+        if transaction.role != Role::Read
+            && self.state().outgrows(self.evm.inspector.config.settings.state_cap_bytes)
+        {
+            return Err(transaction.rejection(Fault::StateFull));
+        }
+        Ok(())
+    }
+
+    fn run_messages(&mut self, transaction: &Transaction, is_watched: bool) -> Result<(), Rejection> {
+        self.evm.ctx.journaled_state.database.begin_run();
+        self.results.clear();
+        for message in &transaction.messages {
+            self.prepare(message);
+            let result = if is_watched {
+                self.send_watched(message)
+            } else {
+                judge(message, self.evm.transact_one(message.env.clone()))
+            };
+            let result =
+                self.conclude(message, result).map_err(|fault| Rejection { step: message.step, fault })?;
+            self.results.push(result);
+        }
+        Ok(())
+    }
+
+    fn prepare(&mut self, Message { env, form, .. }: &Message) {
+        let context = &mut self.evm.ctx;
+        context.cfg.disable_nonce_check = *form != Form::Raw;
+        context.cfg.disable_eip3607 = *form == Form::Unsigned;
+        context.cfg.disable_base_fee = *form == Form::Unsigned && env.gas_price == 0;
+        if let (Form::Call(Some(payment)), Some(target)) = (form, env.kind.to()) {
+            for (slot, word) in payments::transient_words(*target, payment).into_iter().enumerate() {
+                context.journaled_state.inner.transient_storage.insert_value(
+                    payments::ADDRESS,
+                    U256::from(slot),
+                    word,
+                );
+            }
+        }
+    }
+
+    fn send_watched(&mut self, message: &Message) -> Result<ExecutionResult, Fault> {
+        let watch = &mut self.evm.inspector;
+        watch.tank.burn(fuel::of_transaction(message.env.data.len()));
+        if watch.is_tracking {
+            watch.tracker.begin_step(&message.env, &self.evm.ctx.journaled_state.database);
+        }
+        let result = self.evm.inspect_one_tx(message.env.clone());
+        let watch = &mut self.evm.inspector;
+        if let Some(fault) = watch.refusal.take().or(watch.tank.has_run_out().then_some(Fault::OutOfFuel)) {
+            return Err(fault);
+        }
+        let result = judge(message, result)?;
+        if watch.is_tracking {
+            watch.tracker.end_step(&message.env, result.gas(), message.form == Form::Transfer);
+        }
+        Ok(result)
+    }
+
+    /// Empties revm's journal, and keeps what a message that succeeded has changed.
+    fn conclude(
+        &mut self,
+        message: &Message,
+        result: Result<ExecutionResult, Fault>,
+    ) -> Result<ExecutionResult, Fault> {
+        let (env, journal) = (&message.env, &mut self.evm.ctx.journaled_state);
+        // A transaction that reverts would fail with less money too, so its sender's balance is not what it fails by.
+        let needs_funds = match &result {
+            Ok(_) => {
+                matches!(message.form, Form::Raw | Form::Unsigned)
+                    && (env.gas_price > 0 || !env.value.is_zero())
+            }
+            Err(fault) => *fault == Fault::InsufficientFunds,
+        };
+        journal.database.reads.extend(needs_funds.then_some(Key::Balance(env.caller)));
+        if result.is_ok() {
+            if matches!(message.form, Form::Call(_) | Form::Transfer) {
+                journal.inner.state.get_mut(&env.caller).expect("revm has loaded the sender").info.nonce -= 1;
+            }
+            journal.database.absorb(&mut journal.inner.state);
+        }
+        journal.inner.state.clear();
+        result
+    }
+
+    /// Lands the last run, which was of `transaction` and succeeded, and adds its messages to `executed`.
+    pub(crate) fn land(
+        &mut self,
+        bundle: &CheckedBundle,
+        transaction: Transaction,
+        executed: &mut Vec<Executed>,
+    ) {
+        self.evm.ctx.journaled_state.database.land();
+        let (block, config) = (&self.evm.ctx.block, self.evm.inspector.config);
+        let ran_with = BlockTime { number: block.number.to(), timestamp: block.timestamp.to() };
+        for (Message { step: number, env, form }, result) in
+            transaction.messages.into_iter().zip(self.results.drain(..))
+        {
+            let from = env.caller;
+            let (transaction, step) = if form == Form::Raw {
+                (bundle.bundle.steps[0].data.to_bytes().into(), None)
+            } else {
+                let to = *env.kind.to().expect("a step is a call");
+                let call = StepCall { from, to, value: env.value, input: env.data };
+                let payment = if let Form::Call(payment) = form { payment } else { None };
+                let payment = payment.map(|payment| Box::new(payments::transient_words(to, &payment)));
+                let encoded = call.transaction(bundle.id, number, config.chain_id, &config.settings);
+                (encoded, Some(StepContext { number, ran_with, payment }))
+            };
+            let gas_used = result.tx_gas_used();
+            executed.push(Executed {
+                transaction,
+                from,
+                bundle: bundle.id,
+                step,
+                gas_used,
+                logs: result.into_logs(),
+            });
+        }
+    }
+}
+
+/// The result of a message, if it counts as a success.
+fn judge(
+    message: &Message,
+    result: Result<ExecutionResult, EVMError<std::convert::Infallible>>,
+) -> Result<ExecutionResult, Fault> {
+    match result? {
+        ExecutionResult::Revert { output, .. } => Err(Fault::Reverted(output)),
+        ExecutionResult::Halt { reason, .. } => Err(Fault::Halted(reason.to_string())),
+        ExecutionResult::Success { output, .. }
+            if message.form == Form::Transfer && output.data()[..] != B256::with_last_byte(1)[..] =>
+        {
+            Err(Fault::TransferNotTrue)
+        }
+        success => Ok(success),
+    }
+}

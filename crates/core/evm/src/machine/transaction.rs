@@ -1,0 +1,155 @@
+//! Turns the steps of a bundle, or a read, into what revm runs.
+
+use alloy_consensus::{Transaction as _, TxType, Typed2718};
+use alloy_primitives::TxKind;
+use revm::context::TxEnv;
+use sb_eth::{Call, RawTransaction, STEP_GAS, StepCall};
+use sb_protocol::{Bundle, Payment, Step, action};
+
+use super::fuel::{FUEL_PER_WEIGHT, MAX_PART_FUEL, MAX_SINGLE_FUEL, Ration};
+use crate::{Config, Fault, Recovery, Rejection};
+
+/// Why a transaction is being run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// It runs for good later, on another state.
+    Part,
+    /// It runs for good now.
+    Single,
+    /// It never lands.
+    Read,
+}
+
+/// One Ethereum transaction.
+#[derive(Debug, Clone)]
+pub(crate) struct Message {
+    /// The number of its step in the bundle.
+    pub(crate) step: u8,
+    pub(crate) env: TxEnv,
+    pub(crate) form: Form,
+}
+
+/// What a message was made from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Form {
+    Call(Option<Payment>),
+    Transfer,
+    Raw,
+    Unsigned,
+}
+
+/// Messages that take effect together or not at all.
+#[derive(Debug, Clone)]
+pub(crate) struct Transaction {
+    pub(crate) role: Role,
+    pub(crate) messages: Vec<Message>,
+    weight: u64,
+}
+
+impl Transaction {
+    /// This ledger's steps of a bundle that has several parts.
+    pub(crate) fn of_part(bundle: &Bundle, config: &Config) -> Result<Self, Rejection> {
+        Self::of_steps(bundle, Role::Part, config)
+    }
+
+    /// A single. If it is raw, and its signer has not been recovered yet, that is done here.
+    pub(crate) fn of_single(
+        bundle: &Bundle,
+        recovery: Option<&Recovery>,
+        config: &Config,
+    ) -> Result<Self, Rejection> {
+        let [step @ Step { action: action::RAW, .. }] = &bundle.steps[..] else {
+            return Self::of_steps(bundle, Role::Single, config);
+        };
+        let recovered;
+        let recovery = match recovery {
+            Some(recovery) => recovery,
+            None => {
+                recovered = RawTransaction::decode(&step.data, config.chain_id);
+                &recovered
+            }
+        };
+        let raw =
+            recovery.as_ref().map_err(|bad| Rejection { step: 1, fault: Fault::Invalid(bad.to_string()) })?;
+        let message = Message { step: 1, env: env_of_raw(raw), form: Form::Raw };
+        Ok(Self { role: Role::Single, messages: vec![message], weight: step.weight() as u64 })
+    }
+
+    /// A message that nobody has signed.
+    pub(crate) fn of_call(call: &Call, gas_limit: u64, role: Role, config: &Config) -> Self {
+        let env = TxEnv {
+            tx_type: TxType::Eip2930.into(),
+            caller: call.from,
+            gas_limit,
+            gas_price: call.gas_price.unwrap_or(0),
+            kind: call.to.into(),
+            value: call.value,
+            data: call.input.clone(),
+            chain_id: Some(config.chain_id),
+            access_list: call.access_list.clone(),
+            ..TxEnv::default()
+        };
+        Self { role, messages: vec![Message { step: 1, env, form: Form::Unsigned }], weight: 1 }
+    }
+
+    fn of_steps(bundle: &Bundle, role: Role, config: &Config) -> Result<Self, Rejection> {
+        let mut messages = Vec::with_capacity(bundle.part(config.ledger).count());
+        for (number, step) in bundle.part(config.ledger) {
+            let form = if step.action == action::TRANSFER {
+                Form::Transfer
+            } else {
+                Form::Call(bundle.payment_of(step))
+            };
+            let Some(call) = StepCall::of(step, &config.settings) else {
+                let unknown = || Fault::Invalid(format!("the action {} cannot run here", step.action));
+                return Err(Rejection {
+                    step: number,
+                    fault: if form == Form::Transfer { Fault::NoMoney } else { unknown() },
+                });
+            };
+            messages.push(Message { step: number, env: env_of_step(call, config), form });
+        }
+        Ok(Self { role, messages, weight: bundle.weight_on(config.ledger) as u64 })
+    }
+
+    /// What one run of it may take, if each unit of fuel counts for `rate`.
+    pub(crate) fn ration(&self, rate: u64) -> Ration {
+        let most = if self.role == Role::Part { MAX_PART_FUEL } else { MAX_SINGLE_FUEL };
+        Ration { own: FUEL_PER_WEIGHT * self.weight, most, rate }
+    }
+
+    /// A failure of the whole, which is put down to its first step.
+    pub(crate) fn rejection(&self, fault: Fault) -> Rejection {
+        Rejection { step: self.messages.first().map_or(1, |message| message.step), fault }
+    }
+}
+
+fn env_of_step(call: StepCall, config: &Config) -> TxEnv {
+    TxEnv {
+        caller: call.from,
+        gas_limit: STEP_GAS,
+        gas_price: config.settings.base_fee.into(),
+        kind: TxKind::Call(call.to),
+        value: call.value,
+        data: call.input,
+        chain_id: Some(config.chain_id),
+        ..TxEnv::default()
+    }
+}
+
+fn env_of_raw(RawTransaction { envelope, from, .. }: &RawTransaction) -> TxEnv {
+    TxEnv {
+        tx_type: envelope.ty(),
+        caller: *from,
+        gas_limit: envelope.gas_limit(),
+        gas_price: envelope.max_fee_per_gas(),
+        gas_priority_fee: envelope.max_priority_fee_per_gas(),
+        kind: envelope.kind(),
+        value: envelope.value(),
+        data: envelope.input().clone(),
+        nonce: envelope.nonce(),
+        chain_id: envelope.chain_id(),
+        access_list: envelope.access_list().cloned().unwrap_or_default(),
+        ..TxEnv::default()
+    }
+}

@@ -1,0 +1,142 @@
+//! Stands beside revm while it runs: counts fuel, refuses what a ledger does not do, and feeds the tracker.
+//!
+//! It never changes what a transaction that succeeds does. Whatever it stops fails whole, even in an inner call, so any
+//! other EVM can replay the blocks.
+
+use alloy_primitives::{Address, U256};
+use revm::{
+    Inspector,
+    bytecode::opcode as op,
+    handler::FrameResult,
+    interpreter::{CallInputs, CallOutcome, FrameInput, Interpreter, interpreter_types::Jumps},
+};
+
+use super::{
+    Context,
+    fuel::{self, Callee, Tank},
+    state::State,
+    transaction::Role,
+};
+use crate::{
+    Config, Fault, Key,
+    guards::tracker::{Purse, Tracker},
+};
+
+pub(super) struct Watch<'w> {
+    pub(super) config: &'w Config,
+    pub(super) role: Role,
+    pub(super) tank: Tank,
+    pub(super) refusal: Option<Fault>,
+    pub(super) tracker: Tracker,
+    pub(super) is_tracking: bool,
+}
+
+impl<'w> Watch<'w> {
+    pub(super) fn new(config: &'w Config) -> Self {
+        let (tank, tracker) = Default::default();
+        Self { config, role: Role::Read, tank, refusal: None, tracker, is_tracking: false }
+    }
+
+    /// With no fuel, each frame halts at its next opcode.
+    fn refuse(&mut self, fault: Fault) {
+        self.refusal.get_or_insert(fault);
+        self.tank.close();
+    }
+
+    /// Notes the balances that an opcode reads, and returns its fuel.
+    #[inline(never)]
+    fn look_closer(&mut self, interpreter: &Interpreter, state: &mut State) -> u64 {
+        let code = interpreter.bytecode.opcode();
+        let own = || Key::Balance(interpreter.input.target_address);
+        let named = || Key::Balance(Address::from_word(interpreter.stack.peek(0).unwrap_or_default().into()));
+        match code {
+            op::CREATE | op::CREATE2 | op::SELFDESTRUCT | op::BLOCKHASH if self.role == Role::Part => {
+                self.refuse(Fault::NotInPart { opcode: code });
+            }
+            op::BALANCE | op::EXTCODEHASH => state.reads.push(named()),
+            op::SELFBALANCE | op::CREATE | op::CREATE2 => state.reads.push(own()),
+            op::SELFDESTRUCT => state.reads.extend([own(), named()]),
+            _ => {}
+        }
+        fuel::of_opcode(code, interpreter)
+    }
+
+    /// Says whether the call may go ahead.
+    fn admit_call(&mut self, call: &CallInputs) -> bool {
+        match Callee::at(call.bytecode_address, call.input.len()) {
+            Callee::Account => true,
+            Callee::Precompile(fuel) => self.tank.burn(fuel),
+            Callee::Unsupported => {
+                self.refuse(Fault::UnsupportedPrecompile(call.bytecode_address));
+                false
+            }
+        }
+    }
+
+    /// A factory that has a grant deploys for anyone.
+    fn may_deploy(&self, sender: Address, creator: Address) -> bool {
+        self.role == Role::Read || [sender, creator].into_iter().any(|it| self.config.settings.may_deploy(it))
+    }
+
+    fn note_transfer(&mut self, context: &mut Context, call: &CallInputs, value: U256) {
+        let journal = &mut context.journaled_state;
+        let owners = [call.caller, call.target_address];
+        journal.database.reads.extend(owners.map(Key::Balance));
+        if self.is_tracking {
+            let [payer, payee] =
+                owners.map(|owner| Purse { owner, balance: journal.inner.state[&owner].info.balance });
+            self.tracker.transfer(payer, payee, value, &journal.database);
+        }
+    }
+}
+
+impl<'w> Inspector<Context<'w>> for Watch<'w> {
+    #[inline(always)]
+    fn step(&mut self, interpreter: &mut Interpreter, context: &mut Context<'w>) {
+        let state = &mut context.journaled_state.database;
+        let mut fuel = u64::from(fuel::FIXED[usize::from(interpreter.bytecode.opcode())]);
+        if fuel == 0 {
+            fuel = self.look_closer(interpreter, state);
+        }
+        if self.is_tracking {
+            fuel += self.tracker.step(interpreter, state);
+        }
+        if !self.tank.burn(fuel) {
+            interpreter.halt_oog();
+        }
+    }
+
+    fn frame_start(&mut self, context: &mut Context<'w>, input: &mut FrameInput) -> Option<FrameResult> {
+        if self.is_tracking {
+            self.tracker.enter(input, &context.journaled_state.database);
+        }
+        match input {
+            FrameInput::Call(call) => {
+                if let Some(value) = call.transfer_value().filter(|value| !value.is_zero()) {
+                    self.note_transfer(context, call, value);
+                }
+                if !self.admit_call(call) {
+                    let output = call.return_memory_offset.clone();
+                    return Some(FrameResult::Call(CallOutcome::new_oog(
+                        call.gas_limit,
+                        output,
+                        call.reservoir,
+                    )));
+                }
+            }
+            FrameInput::Create(create) if !self.may_deploy(context.tx.caller, create.caller()) => {
+                self.refuse(Fault::NoGrant)
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn frame_end(&mut self, _: &mut Context<'w>, _: &FrameInput, result: &mut FrameResult) {
+        let deployed = if let FrameResult::Create(created) = result { created.output().len() } else { 0 };
+        self.tank.burn(fuel::of_memory(32 * result.gas().memory().words_num) + deployed as u64);
+        if self.is_tracking {
+            self.tracker.leave(result);
+        }
+    }
+}

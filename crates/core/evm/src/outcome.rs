@@ -1,0 +1,104 @@
+//! What becomes of a transaction.
+
+use std::convert::Infallible;
+
+use alloy_primitives::{Address, Bytes};
+use revm::{
+    bytecode::opcode::OpCode,
+    context::result::{EVMError, InvalidTransaction},
+};
+use sb_protocol::Reason;
+
+/// The answer for a single or a part.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// It succeeds whichever way the open parts go, and so do they.
+    Yes,
+    /// It fails whichever way they go.
+    No(Rejection),
+    /// It touches what an open part holds. Or it is raw, and an earlier nonce of its sender has not landed.
+    Depends,
+    /// It needs more than its own fuel, and too little is left of what is shared.
+    Busy,
+}
+
+/// A failure. It costs nothing, and changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Rejection {
+    /// The number of the step in its bundle, counting from 1.
+    pub step: u8,
+    /// What went wrong.
+    pub fault: Fault,
+}
+
+/// What went wrong in a step. The words are geth's where it has any, since stock tools look for them.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Fault {
+    #[error("execution reverted")]
+    Reverted(Bytes),
+    #[error("{0}")]
+    Halted(String),
+    #[error("the token's transfer did not return true")]
+    TransferNotTrue,
+    #[error("it needs more fuel than one transaction may have")]
+    OutOfFuel,
+    #[error("a part of a bundle may not run {}", OpCode::name_by_op(*opcode))]
+    NotInPart { opcode: u8 },
+    #[error("the precompile at {0:#x} is not supported")]
+    UnsupportedPrecompile(Address),
+    #[error("insufficient funds for gas * price + value")]
+    InsufficientFunds,
+    #[error("nonce too low: next nonce {next}, tx nonce {found}")]
+    NonceTooLow { next: u64, found: u64 },
+    #[error("nonce too high: next nonce {next}, tx nonce {found}")]
+    NonceTooHigh { next: u64, found: u64 },
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the sender has no grant to deploy contracts")]
+    NoGrant,
+    #[error("the ledger's state is at its cap")]
+    StateFull,
+    #[error("the ledger's genesis names no token as money")]
+    NoMoney,
+}
+
+impl Fault {
+    /// The reason that a status gives.
+    pub fn reason(&self) -> Reason {
+        match self {
+            Self::Reverted(_)
+            | Self::Halted(_)
+            | Self::TransferNotTrue
+            | Self::OutOfFuel
+            | Self::NotInPart { .. }
+            | Self::UnsupportedPrecompile(_) => Reason::Reverted,
+            Self::InsufficientFunds => Reason::InsufficientFunds,
+            Self::NonceTooLow { .. } => Reason::AlreadyExists,
+            Self::NonceTooHigh { .. } | Self::Invalid(_) => Reason::RuleBroken,
+            Self::NoGrant => Reason::NotAuthorised,
+            Self::StateFull => Reason::StateFull,
+            Self::NoMoney => Reason::NotFound,
+        }
+    }
+}
+
+impl From<EVMError<Infallible>> for Fault {
+    fn from(error: EVMError<Infallible>) -> Self {
+        let EVMError::Transaction(invalid) = error else { return Self::Invalid(error.to_string()) };
+        match invalid {
+            InvalidTransaction::LackOfFundForMaxFee { .. }
+            | InvalidTransaction::OverflowPaymentInTransaction => Self::InsufficientFunds,
+            InvalidTransaction::NonceTooLow { tx, state } => Self::NonceTooLow { next: state, found: tx },
+            InvalidTransaction::NonceTooHigh { tx, state } => Self::NonceTooHigh { next: state, found: tx },
+            InvalidTransaction::GasPriceLessThanBasefee => {
+                Self::Invalid("max fee per gas less than block base fee".into())
+            }
+            InvalidTransaction::CallGasCostMoreThanGasLimit { .. }
+            | InvalidTransaction::GasFloorMoreThanGasLimit { .. } => {
+                Self::Invalid("intrinsic gas too low".into())
+            }
+            other => Self::Invalid(other.to_string()),
+        }
+    }
+}
