@@ -1,0 +1,279 @@
+//! Takes the chain's calls: asks `sb-evm`, and keeps what it returns.
+
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use sb_eth::{BlockTime, chain_id};
+use sb_evm::{Config, Decided, Evm, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World};
+use sb_execution::{CellView, Key, Range, View};
+use sb_group::Change;
+use sb_ledger::engine::{
+    Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, PartVerdict, Queried,
+    Settling, Single, Usage,
+};
+use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, wire};
+use sb_store::{Store, StoreError};
+
+use crate::{
+    Setup,
+    blocks::{Blocks, Closing},
+    format::{HashedBlock, Head, Tip},
+    links::Links,
+    state::{
+        Present, State,
+        undo::{Author, Undo},
+    },
+    trie::StateTrie,
+};
+
+pub(crate) struct EvmEngine {
+    pub(crate) evm: Evm,
+    /// The same with nothing open, for calls on the state of an earlier block.
+    pub(crate) evm_of_past: Evm,
+    pub(crate) state: State,
+    pub(crate) blocks: Blocks,
+    pub(crate) links: Links,
+    slot_ms: u64,
+    /// The hash of a block that this command has stored.
+    stored: Option<B256>,
+}
+
+/// What an engine is put together from.
+struct Opened {
+    head: Head,
+    latest: Arc<HashedBlock>,
+    state: State,
+    trie: StateTrie,
+}
+
+impl EngineKind for Setup {
+    fn found(
+        &self,
+        ledger: Name,
+        store: &mut Store,
+        genesis: &Genesis,
+    ) -> Result<Box<dyn Engine>, StoreError> {
+        let mut state = State::open(store, Undo::new(0, false))?;
+        let settings = state.load(store, (self.genesis)(genesis)?)?;
+        let (trie, root) = state.build_trie();
+        let tip = Tip::of_genesis(&settings, root);
+        let latest = Arc::clone(&tip.genesis);
+        let head = Head { settings, tip, links: Vec::new(), held: Vec::new(), owed: Vec::new() };
+        self.assemble(ledger, store, Opened { head, latest, state, trie })
+    }
+
+    fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
+        let (head, latest): (Head, _) = wire::decode(head).map_err(|_| StoreError::Malformed("EVM state"))?;
+        let state = State::open(store, Undo::new(head.tip.latest.number, !head.tip.settled.is_empty()))?;
+        let (trie, _) = state.build_trie();
+        self.assemble(ledger, store, Opened { head, latest, state, trie })
+    }
+}
+
+impl Setup {
+    fn assemble(
+        &self,
+        ledger: Name,
+        store: &mut Store,
+        opened: Opened,
+    ) -> Result<Box<dyn Engine>, StoreError> {
+        let Opened { head: Head { settings, tip, links, held, owed }, latest, state, trie } = opened;
+        let config = Config { ledger, chain_id: chain_id(self.network, ledger), settings };
+        let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
+        Ok(Box::new(EvmEngine {
+            links: Links::restore(links, owed, &config),
+            evm_of_past: Evm::new(config.clone()),
+            evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held),
+            state,
+            blocks,
+            slot_ms: self.slot_ms,
+            stored: None,
+        }))
+    }
+}
+
+impl Engine for EvmEngine {
+    fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
+        assert_eq!(block.height, self.next_block().number, "each cut closes one block");
+        self.blocks.advance_to(block.start_ms);
+        self.retry_what_is_owed(store);
+
+        // Those that fail take room too. Otherwise nothing would bound how many are run.
+        let tried = singles.iter().take(block.max_landed);
+        let tried = Vec::from_iter(tried.map(|single| sb_evm::Single { bundle: single.bundle, raw: None }));
+        let present = Present { state: &self.state, blocks: &self.blocks };
+        let landed = self.evm.land(&present, self.blocks.tip().next, &tried);
+        self.state.apply(store, landed.changes, Author::Singles);
+
+        let closing = Closing { singles: landed.landed, changes: self.state.take_unhashed() };
+        self.stored = Some(self.blocks.close(store, &self.evm.config().settings, closing));
+        self.state.undo.close_block();
+        self.blocks.advance_to(block.start_ms + self.slot_ms);
+
+        let mut verdicts = landed.verdicts.into_iter();
+        singles
+            .iter()
+            .map(|single| verdicts.next().map_or(Landing::Waits, |it| self.landing(single, it)))
+            .collect()
+    }
+
+    fn begin_batch(&mut self, link: LinkAt) {
+        self.links.begin_batch(link);
+    }
+
+    fn hold(&mut self, parts: &[&CheckedBundle], _: Option<Chaining>) -> Vec<Holding> {
+        let present = Present { state: &self.state, blocks: &self.blocks };
+        let verdicts = self.evm.hold(&present, self.blocks.tip().next, parts);
+        let note = |(part, verdict): (&&CheckedBundle, Verdict)| {
+            if verdict != Verdict::Yes {
+                return Holding::NotNow;
+            }
+            self.links.hold(part, self.evm.config());
+            Holding::Held { lenders: Vec::new() }
+        };
+        parts.iter().zip(verdicts).map(note).collect()
+    }
+
+    fn start_batch_over(&mut self) {
+        unreachable!("it never says that a part may not fit");
+    }
+
+    fn compare_held(&self, change: &mut Change, link: LinkAt, first: usize) {
+        change.compare(&Vec::from_iter(self.links.parts(link, first).map(|id| self.evm.held(id))));
+    }
+
+    fn seal(&mut self) {
+        self.links.drop_empty();
+    }
+
+    fn settle(&mut self, store: &mut Store, link: LinkAt, parts: &[Settling]) {
+        let (mut decided, mut hashes) = (Vec::with_capacity(parts.len()), Vec::with_capacity(parts.len()));
+        for &Settling { number, bundle, is_committed } in parts {
+            hashes.extend(self.links.release(link, number).into_iter().filter(|_| is_committed));
+            decided.push(Decided { bundle, is_committed });
+        }
+        self.links.drop_empty();
+        let settled = self.evm.settle(&Present { state: &self.state, blocks: &self.blocks }, &decided);
+        for part in &settled.owed {
+            let (id, trouble) = (part.bundle.id, &part.trouble);
+            tracing::error!(%id, trouble, "a committed part has failed, so its bundle is half applied");
+        }
+        self.land_parts(store, settled, hashes);
+    }
+
+    fn flush(&mut self, _: &mut Store, effects: &mut Hash) {
+        if let Some(block) = self.stored.take() {
+            *effects = Hasher::new("effects").bytes(&effects.0).bytes(&block.0).finish();
+        }
+    }
+
+    fn tidy(&mut self, store: &mut Store, pruned_below: u64) {
+        self.state.tidy(store);
+        self.blocks.prune_below(store, pruned_below);
+    }
+
+    fn head(&self) -> EngineHead {
+        let head = Head {
+            settings: self.evm.config().settings.clone(),
+            tip: self.blocks.tip().clone(),
+            links: self.links.open().to_vec(),
+            held: self.evm.open().cloned().collect(),
+            owed: self.links.owed().to_vec(),
+        };
+        let latest = self.blocks.latest().clone();
+        Box::new(move || wire::encode(&(&head, latest.get())))
+    }
+
+    /// It has none of the built-in kinds' keys. Gateways and builders know that, and never ask.
+    fn views(&self, keys: &[Key], _: HoldsShown) -> Vec<View> {
+        let empty = |key: &Key| match key.is_cell() {
+            true => View::Cell(CellView::default().into()),
+            false => View::Counter(Range { low: 0, high: 0 }),
+        };
+        keys.iter().map(empty).collect()
+    }
+
+    fn check(&self, parts: &[&CheckedBundle]) -> Vec<PartVerdict> {
+        self.for_builder(parts, self.evm.check(&self.present(), self.next_block(), parts))
+    }
+
+    fn judge(&self, parts: &[&CheckedBundle]) -> Vec<PartVerdict> {
+        self.for_builder(parts, self.evm.judge(&self.present(), self.next_block(), parts))
+    }
+
+    fn query(&self, store: &Store, question: &[u8]) -> Queried {
+        self.answer(store, question)
+    }
+
+    fn max_weight(&self) -> usize {
+        MAX_WEIGHT_PER_BLOCK
+    }
+
+    fn usage(&self) -> Usage {
+        Usage {
+            keys_stored: self.state.keys_stored(),
+            keys_held: self.evm.keys_held(),
+            bytes: self.present().state_bytes(),
+            cap_bytes: self.evm.config().settings.state_cap_bytes,
+        }
+    }
+
+    fn trouble(&self) -> Option<String> {
+        self.links.alarm()
+    }
+}
+
+impl EvmEngine {
+    pub(crate) fn present(&self) -> Present<'_> {
+        Present { state: &self.state, blocks: &self.blocks }
+    }
+
+    pub(crate) fn next_block(&self) -> BlockTime {
+        self.blocks.tip().next
+    }
+
+    fn retry_what_is_owed(&mut self, store: &mut Store) {
+        if !self.links.owed().is_empty() {
+            let settled =
+                self.evm.retry(&Present { state: &self.state, blocks: &self.blocks }, self.links.owed());
+            let hashes = self.links.release_owed();
+            self.land_parts(store, settled, hashes);
+        }
+    }
+
+    /// Keeps what came of running committed parts, whose steps have these `hashes`.
+    fn land_parts(&mut self, store: &mut Store, settled: Settled, mut hashes: Vec<B256>) {
+        if !settled.owed.is_empty() {
+            self.links.owe(settled.owed, self.evm.config());
+            hashes.retain(|hash| !self.links.is_in_doubt(hash));
+        }
+        self.state.apply(store, settled.changes, Author::Parts);
+        self.blocks.add_parts(settled.landed, hashes);
+    }
+
+    fn landing(&self, single: &Single, verdict: Verdict) -> Landing {
+        let failed = |step, reason| Landing::Failed(Failure::at(step, self.evm.config().ledger, reason));
+        match verdict {
+            Verdict::Yes => Landing::Landed,
+            Verdict::No(rejection) => failed(rejection.step, rejection.fault.reason()),
+            _ if single.may_wait => Landing::Waits,
+            Verdict::Depends => failed(1, Reason::Held),
+            Verdict::Busy => failed(1, Reason::TooBusy),
+        }
+    }
+
+    fn for_builder(&self, parts: &[&CheckedBundle], verdicts: Vec<Verdict>) -> Vec<PartVerdict> {
+        let convert = |(part, verdict): (&&CheckedBundle, Verdict)| match verdict {
+            Verdict::Yes => PartVerdict::Yes,
+            Verdict::No(rejection) => {
+                PartVerdict::No { step: rejection.step, reason: rejection.fault.reason() }
+            }
+            Verdict::Depends => {
+                let first = part.bundle.part(self.evm.config().ledger).next();
+                first.map_or(PartVerdict::Untried, |(step, _)| PartVerdict::Depends { step })
+            }
+            Verdict::Busy => PartVerdict::Busy,
+        };
+        parts.iter().zip(verdicts).map(convert).collect()
+    }
+}

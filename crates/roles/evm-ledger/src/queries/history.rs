@@ -1,0 +1,139 @@
+//! Reads of blocks, transactions and logs. The node's thread decides only whether one must wait.
+
+use alloy_primitives::B256;
+use sb_eth::{Answer, At, Detail, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
+use sb_ledger::engine::Reply;
+use sb_protocol::{sabotage::Bug, wire};
+use sb_store::Store;
+
+use super::now;
+use crate::{
+    blocks::{BlockReader, Miss, Place},
+    engine::EvmEngine,
+};
+
+/// A block, as far as the node's thread can tell without waiting for the hash of the latest.
+#[derive(Clone, Copy)]
+enum Named {
+    Number(u64),
+    LatestIf(B256),
+    Future,
+}
+
+impl Named {
+    fn number(self, blocks: &BlockReader) -> Result<u64, Unanswerable> {
+        match self {
+            Self::Number(number) => Ok(number),
+            Self::LatestIf(hash) => blocks.latest_with(hash),
+            Self::Future => Err(Unanswerable::NotFound),
+        }
+    }
+}
+
+impl EvmEngine {
+    pub(super) fn block(&self, store: &Store, at: At, detail: Detail) -> Reply {
+        let block = self.name(at);
+        self.read(store, move |blocks| Ok(Answer::Block(blocks.block(block.number(blocks)?, detail)?.into())))
+    }
+
+    pub(super) fn block_heads(&self, store: &Store, newest: At, count: u64) -> Reply {
+        let (newest, count) = (self.name(newest), count.min(MAX_HEADS));
+        self.read(store, move |blocks| Ok(Answer::BlockHeads(blocks.heads(newest.number(blocks)?, count)?)))
+    }
+
+    pub(super) fn transaction_at(&self, store: &Store, at: At, index: u32) -> Reply {
+        let block = self.name(at);
+        self.read(store, move |blocks| {
+            Ok(Answer::Transaction(blocks.transaction(Place { block: block.number(blocks)?, index })?.into()))
+        })
+    }
+
+    pub(super) fn transaction(&self, store: &Store, hash: B256) -> Reply {
+        if self.links.is_in_doubt(&hash) && !Bug::AbsentForOpenPart.is_planted() {
+            return Reply::InDoubt;
+        }
+        if self.blocks.tip().has_settled(&hash) {
+            return Reply::NotYet;
+        }
+        let indexed = self.blocks.indexed_transaction(&hash);
+        self.read(store, move |blocks| {
+            let place = indexed.or_else(|| blocks.find_in_latest(&hash)).ok_or(Unanswerable::NotFound)?;
+            // The index has only the start of each hash.
+            let found = Some(blocks.transaction(place)?).filter(|it| it.included.hash == hash);
+            Ok(Answer::Transaction(found.ok_or(Unanswerable::NotFound)?.into()))
+        })
+    }
+
+    pub(super) fn has_landed(&self, store: &Store, hash: B256) -> Reply {
+        if self.links.is_in_doubt(&hash) {
+            return Reply::InDoubt;
+        }
+        if self.blocks.tip().has_settled(&hash) || self.blocks.indexed_transaction(&hash).is_some() {
+            return now(Answer::Landed(true));
+        }
+        self.read(store, move |blocks| Ok(Answer::Landed(blocks.find_in_latest(&hash).is_some())))
+    }
+
+    pub(super) fn logs(&self, store: &Store, mut filter: LogFilter) -> Reply {
+        if matches!(self.name(filter.to), Named::Future) {
+            filter.to = At::Latest;
+        }
+        if let Some(wait) = self.wait_for_logs(&filter) {
+            return wait;
+        }
+        let (first, last) = (self.name(filter.from), self.name(filter.to));
+        if matches!((first, filter.to), (Named::Future, At::Latest)) {
+            return now(Answer::Logs(Vec::new()));
+        }
+        self.read(store, move |blocks| {
+            let first = if let Named::Future = first { u64::MAX } else { first.number(blocks)? };
+            let last = last.number(blocks)?;
+            if last.checked_sub(first).ok_or(Unanswerable::BadRange)? >= MAX_LOG_BLOCKS {
+                return Err(Unanswerable::TooLarge.into());
+            }
+            Ok(Answer::Logs(blocks.logs(first..=last, &filter)?))
+        })
+    }
+
+    /// A search that runs up to the present must not leave out a log of a part that another ledger may have shown.
+    fn wait_for_logs(&self, filter: &LogFilter) -> Option<Reply> {
+        let tip = self.blocks.tip();
+        let is_behind = match filter.to {
+            At::Latest => false,
+            At::Finalized => self.heads().finalized < tip.last_with_parts,
+            At::Number(_) | At::Hash(_) => return None,
+        };
+        if is_behind || self.links.oldest_height().is_some() {
+            return Some(Reply::InDoubt);
+        }
+        let mut settled = tip.settled.iter().flat_map(|it| &it.steps).flat_map(|step| &step.logs);
+        settled.any(|log| filter.matches(log)).then_some(Reply::NotYet)
+    }
+
+    fn name(&self, at: At) -> Named {
+        let heads = self.heads();
+        match at {
+            At::Latest => Named::Number(heads.latest),
+            At::Finalized => Named::Number(heads.finalized),
+            At::Number(number) if number <= heads.latest => Named::Number(number),
+            At::Number(_) => Named::Future,
+            At::Hash(hash) => self.blocks.indexed_block(&hash).map_or(Named::LatestIf(hash), Named::Number),
+        }
+    }
+
+    fn read(
+        &self,
+        store: &Store,
+        read: impl FnOnce(&BlockReader) -> Result<Answer, Miss> + Send + 'static,
+    ) -> Reply {
+        let blocks = self.blocks.reader(store);
+        Reply::FromDisk(Box::new(move || {
+            let answer = match read(&blocks) {
+                Ok(answer) => answer,
+                Err(Miss::Unanswerable(why)) => Answer::Unanswerable(why),
+                Err(Miss::Store(error)) => return Err(error),
+            };
+            Ok(wire::encode(&answer).into())
+        }))
+    }
+}

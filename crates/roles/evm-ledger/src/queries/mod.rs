@@ -1,0 +1,65 @@
+//! Answers to [`Query`]s.
+//!
+//! Nobody who has seen one part of a bundle may be told that another is absent. Another ledger may show its part as
+//! soon as the bundle is committed, while the part here is still open, or settled and in no block yet. So a question
+//! about the present, by a hash or at `latest` or `finalized`, waits until no such part could change its answer.
+//! A question about a numbered block never waits: that block will not change.
+
+mod history;
+mod state;
+
+use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
+use sb_evm::Key;
+use sb_ledger::engine::{Queried, Reply};
+use sb_protocol::wire;
+use sb_store::Store;
+
+use crate::engine::EvmEngine;
+
+impl EvmEngine {
+    pub(crate) fn answer(&self, store: &Store, question: &[u8]) -> Queried {
+        let Ok(query) = wire::decode(question) else {
+            return Queried { reply: refuse(Unanswerable::Malformed), work_us: 0 };
+        };
+        let reply = match query {
+            Query::Info => {
+                let config = self.evm.config();
+                now(Answer::Info(Box::new(Info {
+                    chain_id: config.chain_id,
+                    settings: config.settings.clone(),
+                })))
+            }
+            Query::Heads => now(Answer::Heads(self.heads())),
+            Query::Balance { account, at } => return self.word(Key::Balance(account), at),
+            Query::Nonce { account, at } => return self.word(Key::Nonce(account), at),
+            Query::Code { account, at } => return self.word(Key::Code(account), at),
+            Query::Storage { account, slot, at } => return self.word(Key::Slot(account, slot), at),
+            Query::MoneyBalance { account } => return self.money_balance(account),
+            Query::Call { call, at } => return self.call(&call, at),
+            Query::Estimate { call } => return self.estimate(&call),
+            Query::Simulate { bundle } => return self.simulate(&bundle),
+            Query::Block { at, detail } => self.block(store, at, detail),
+            Query::BlockHeads { newest, count } => self.block_heads(store, newest, count),
+            Query::Transaction { hash } => self.transaction(store, hash),
+            Query::TransactionAt { at, index } => self.transaction_at(store, at, index),
+            Query::Logs(filter) => self.logs(store, filter),
+            Query::HasLanded { hash } => self.has_landed(store, hash),
+        };
+        Queried { reply, work_us: 0 }
+    }
+
+    /// A link comes after the block of its own height, since that closed at the cut.
+    fn heads(&self) -> Heads {
+        let tip = self.blocks.tip();
+        let latest = tip.latest.number;
+        Heads { latest, finalized: self.links.oldest_height().unwrap_or(latest), oldest: tip.oldest() }
+    }
+}
+
+fn now(answer: Answer) -> Reply {
+    Reply::Now(wire::encode(&answer).into())
+}
+
+fn refuse(why: Unanswerable) -> Reply {
+    now(Answer::Unanswerable(why))
+}

@@ -1,0 +1,111 @@
+//! Reads of the state, and runs on it. They are answered on the node's thread.
+
+use alloy_primitives::{Address, U256, hex};
+use sb_eth::{Answer, At, BlockTime, Call, Outcome, Unanswerable};
+use sb_evm::{Evm, Key, Reading, World};
+use sb_ledger::engine::{Queried, Reply};
+use sb_protocol::Bundle;
+
+use super::{now, refuse};
+use crate::{engine::EvmEngine, state::undo::Past};
+
+/// The selector of `balanceOf(address)`.
+const BALANCE_OF: [u8; 4] = hex!("70a08231");
+/// Going back over so many blocks makes a look-up cost about its fuel once more.
+const BLOCKS_PER_LOOKUP: u64 = 16;
+
+/// A state to read, with the parts that put reads of it in doubt.
+struct Scene<'a> {
+    evm: &'a Evm,
+    world: &'a dyn World,
+    block: BlockTime,
+}
+
+impl EvmEngine {
+    pub(super) fn word(&self, key: Key, at: At) -> Queried {
+        self.read_at(at, |Scene { evm, world, .. }| {
+            let account = |address| world.account(address).unwrap_or_default();
+            let answer = match key {
+                Key::Slot(address, slot) => Answer::Word(world.slot(address, slot)),
+                Key::Balance(address) => Answer::Word(account(address).balance),
+                Key::Nonce(address) => Answer::Word(U256::from(account(address).nonce)),
+                Key::Code(address) => Answer::Code(world.code(account(address).code_hash).bytes()),
+            };
+            Queried { reply: if evm.may_change(key) { Reply::InDoubt } else { now(answer) }, work_us: 0 }
+        })
+    }
+
+    pub(super) fn call(&self, call: &Call, at: At) -> Queried {
+        self.read_at(at, |Scene { evm, world, block }| queried(evm.call(world, block, call), Answer::Ran))
+    }
+
+    pub(super) fn money_balance(&self, account: Address) -> Queried {
+        let Some(money) = self.evm.config().settings.money else {
+            return Queried { reply: refuse(Unanswerable::NoMoney), work_us: 0 };
+        };
+        let input = [&BALANCE_OF, &account.into_word()[..]].concat().into();
+        let call = Call { to: Some(money.token), input, ..Call::default() };
+        queried(self.evm.call(&self.present(), self.next_block(), &call), |outcome| match outcome {
+            Outcome::Returned { output, .. } if output.len() >= 32 => {
+                Answer::Word(U256::from_be_slice(&output[..32]) / money.scale)
+            }
+            _ => Answer::Unanswerable(Unanswerable::NoMoney),
+        })
+    }
+
+    pub(super) fn estimate(&self, call: &Call) -> Queried {
+        queried(self.evm.estimate(&self.present(), self.next_block(), call), Answer::Ran)
+    }
+
+    pub(super) fn simulate(&self, bundle: &Bundle) -> Queried {
+        queried(self.evm.simulate(&self.present(), self.next_block(), bundle), Answer::Simulated)
+    }
+
+    fn read_at(&self, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {
+        let tip = self.blocks.tip();
+        let number = match at {
+            At::Latest => {
+                // A contract must not see a time before that of a part whose writes it reads.
+                let block = if tip.settled.is_empty() { tip.latest } else { tip.next };
+                return read(Scene { evm: &self.evm, world: &self.present(), block });
+            }
+            At::Finalized => return self.read_finalized(read),
+            At::Number(number) => Some(number).filter(|&number| number <= tip.latest.number),
+            At::Hash(hash) => self
+                .blocks
+                .indexed_block(&hash)
+                .or_else(|| (self.blocks.latest().get().hash == hash).then_some(tip.latest.number)),
+        };
+        let too_old = Unanswerable::StateTooOld { oldest: self.state.undo.oldest() };
+        let past = number.ok_or(Unanswerable::NotFound).and_then(|it| self.past(it).ok_or(too_old));
+        match past {
+            Ok((past, block)) => self.read_past(Scene { evm: &self.evm_of_past, world: &past, block }, read),
+            Err(why) => Queried { reply: refuse(why), work_us: 0 },
+        }
+    }
+
+    /// A part that is open, or has landed after the finalized block, may be finalized on another ledger.
+    fn read_finalized(&self, read: impl FnOnce(Scene) -> Queried) -> Queried {
+        let heads = self.heads();
+        let wait = if heads.finalized < heads.latest { Reply::InDoubt } else { Reply::NotYet };
+        let Some((past, block)) = self.past(heads.finalized) else {
+            return Queried { reply: wait, work_us: 0 };
+        };
+        let queried = self.read_past(Scene { evm: &self.evm, world: &past, block }, read);
+        if past.has_undone_part() { Queried { reply: wait, ..queried } } else { queried }
+    }
+
+    fn past(&self, number: u64) -> Option<(Past<'_>, BlockTime)> {
+        Past::new(self.present(), number).zip(self.blocks.tip().recent_time(number))
+    }
+
+    fn read_past(&self, scene: Scene, read: impl FnOnce(Scene) -> Queried) -> Queried {
+        let age = self.blocks.tip().latest.number - scene.block.number;
+        let Queried { reply, work_us } = read(scene);
+        Queried { reply, work_us: work_us * (1 + age / BLOCKS_PER_LOOKUP) }
+    }
+}
+
+fn queried<T>(reading: Reading<T>, answer: impl FnOnce(T) -> Answer) -> Queried {
+    Queried { reply: reading.answer.map(answer).map_or(Reply::InDoubt, now), work_us: reading.work_us }
+}
