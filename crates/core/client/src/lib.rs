@@ -20,6 +20,7 @@ pub mod api;
 mod backoff;
 mod client;
 mod connection;
+pub mod eth;
 
 pub use api::{ApiError, Item, Method, Notice, Report, Submission};
 pub use client::Client;

@@ -3,9 +3,9 @@
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::eip2718::{Decodable2718, Encodable2718};
 use alloy_primitives::{Address, B256, keccak256};
-use sb_protocol::{Hash, Signature};
+use sb_protocol::{Data, Hash, Name, Signature, Step};
 
-use crate::to_eth;
+use crate::{from_eth, to_eth};
 
 /// A signed transaction whose form and signature have been checked.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,7 +46,21 @@ pub enum BadTransaction {
 impl RawTransaction {
     /// Checks the form of `bytes`, and finds who signed them. That takes some tens of microseconds.
     pub fn decode(bytes: &[u8], chain_id: u64) -> Result<Self, BadTransaction> {
-        let envelope = Self::check_form(bytes, chain_id)?;
+        Self::recover(Self::check_form(bytes, chain_id)?, bytes)
+    }
+
+    /// The same, for a caller who will [check the chain](Self::check_chain) later.
+    pub fn decode_for_any_chain(bytes: &[u8]) -> Result<Self, BadTransaction> {
+        Self::recover(Self::check_encoding(bytes)?, bytes)
+    }
+
+    /// The step that sends it to `ledger`, given the `bytes` that it was decoded from.
+    pub fn step(&self, ledger: Name, bytes: impl Into<Data>) -> Step {
+        let to = from_eth(self.envelope.to().unwrap_or_default());
+        Step { to, ..Step::raw(ledger, from_eth(self.from), bytes) }
+    }
+
+    fn recover(envelope: TxEnvelope, bytes: &[u8]) -> Result<Self, BadTransaction> {
         let signature = envelope.signature();
         if signature.normalize_s().is_some() {
             return Err(BadTransaction::BadSignature);
@@ -58,6 +72,11 @@ impl RawTransaction {
 
     /// All of [`RawTransaction::decode`] but the signature.
     pub fn check_form(bytes: &[u8], chain_id: u64) -> Result<TxEnvelope, BadTransaction> {
+        let envelope = Self::check_encoding(bytes)?;
+        Self::check_chain(&envelope, chain_id).map(|()| envelope)
+    }
+
+    fn check_encoding(bytes: &[u8]) -> Result<TxEnvelope, BadTransaction> {
         if matches!(bytes.first(), Some(3..0x80)) {
             return Err(BadTransaction::UnsupportedType);
         }
@@ -67,10 +86,15 @@ impl RawTransaction {
         if envelope.encode_2718_len() != bytes.len() {
             return Err(BadTransaction::Undecodable("its encoding is not canonical".into()));
         }
+        Ok(envelope)
+    }
+
+    /// Checks that `envelope` was signed for the chain with this id, and no other.
+    pub fn check_chain(envelope: &TxEnvelope, chain_id: u64) -> Result<(), BadTransaction> {
         match envelope.chain_id() {
             None => Err(BadTransaction::Unprotected),
             Some(found) if found != chain_id => Err(BadTransaction::WrongChain { found, expected: chain_id }),
-            Some(_) => Ok(envelope),
+            Some(_) => Ok(()),
         }
     }
 }

@@ -48,7 +48,8 @@ pub const BUY_ITEM: Name = Name::new("buy-item");
 
 /// EVM: `from` calls the contract `to` with `data`, and sends it `amount` gwei. The contract may claim `payment`.
 pub const CALL: Name = Name::new("call");
-/// EVM: `data` is a signed Ethereum transaction. It is always a bundle's only step, and its `from` means nothing.
+/// EVM: `data` is an Ethereum transaction that `from` has signed, to `to` or else to no one. It is always a bundle's only
+/// step, and that bundle has no signatures of its own.
 pub const RAW: Name = Name::new("raw");
 
 /// Any kind: `from`, who must be the ledger's issuer, lets `to` create events, items, programmes and contracts.
@@ -103,7 +104,7 @@ impl Step {
         Self { to, data: data.into(), ..Self::new(ledger, CALL, from) }
     }
 
-    /// A [`RAW`]. `from` signs only the bundle around it.
+    /// A [`RAW`] whose `to` is still to be set, unless it deploys.
     pub fn raw(ledger: Name, from: Address, transaction: impl Into<Data>) -> Self {
         Self { data: transaction.into(), ..Self::new(ledger, RAW, from) }
     }

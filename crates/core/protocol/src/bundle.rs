@@ -235,7 +235,7 @@ fn distinct<T: PartialEq>(items: impl Iterator<Item = T>) -> SmallVec<[T; 4]> {
 pub struct SignedBundle {
     /// What is signed.
     pub bundle: Bundle,
-    /// One for each of [`Bundle::signers`].
+    /// One for each of [`Bundle::signers`]. A `raw` step has its signature in its data, and none here.
     pub signatures: SmallVec<[Signature; 1]>,
     /// None, or one for each signature. They make the check cheaper on nodes that have `client_hints`. A wrong one
     /// changes no answer.

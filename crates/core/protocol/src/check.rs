@@ -5,7 +5,7 @@
 
 use sb_signatures::{Claim, MIN_BATCH, SignatureCode, all_hold, keccak};
 
-use crate::{Address, CheckedBundle, Hash, Hint, Network, Refusal, SignedBundle, eip712, sabotage::Bug};
+use crate::{Address, CheckedBundle, Hash, Hint, Network, Refusal, SignedBundle, eip712, raw, sabotage::Bug};
 
 /// How signatures are checked. By default `libsecp256k1` recovers the key of each.
 #[derive(Debug, Clone, Copy, Default)]
@@ -46,7 +46,8 @@ impl SignedBundle {
 
     /// Bounds the number of its signatures and hints, before any work is spent on them.
     pub fn check_counts(&self) -> Result<(), Refusal> {
-        if self.signatures.len() != self.bundle.signers().len() {
+        let wanted = if self.bundle.raw_transaction().is_some() { 0 } else { self.bundle.signers().len() };
+        if self.signatures.len() != wanted {
             return Err(Refusal::BadSignature);
         }
         if !self.hints.is_empty() && self.hints.len() != self.signatures.len() {
@@ -67,7 +68,11 @@ impl SignedBundle {
 
     fn pending(&self, digest: &Hash) -> impl Iterator<Item = Pending> {
         self.bundle.signers().into_iter().enumerate().map(|(at, signer)| Pending {
-            claim: self.signatures[at].claim(digest),
+            claim: match self.signatures.get(at) {
+                Some(signature) => signature.claim(digest),
+                // Its counts were checked, so it wraps a raw transaction.
+                None => raw::claim_in(&self.bundle.steps[0]),
+            },
             signer,
             hint: self.hints.get(at).map(Hint::parts),
             confirmed: None,
@@ -95,7 +100,7 @@ impl Checks {
         let (mut pending, mut digests) = (pending.as_slice(), digests.iter());
         let judge = |(signed, form): (SignedBundle, Result<(), Refusal>)| {
             form?;
-            let own = pending.split_off(..signed.signatures.len()).expect("one for each signature");
+            let own = pending.split_off(..signed.signatures.len().max(1)).expect("one for each signature");
             let digest = digests.next().expect("one for each of good form");
             let hints = self.judge(own).ok_or(Refusal::BadSignature)?;
             let id = signed.bundle.id_from(digest, network).expect("the form was checked");

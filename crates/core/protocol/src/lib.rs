@@ -21,6 +21,7 @@ mod link;
 mod name;
 mod network;
 mod pulse;
+mod raw;
 mod receipt;
 mod refusal;
 pub mod sabotage;

@@ -16,6 +16,7 @@ use sb_protocol::{Name, Network, NodeId, Status, eip712};
 
 use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
+    eth::RawSends,
     feeds::Feeds,
     group::Group,
     merged_reads::Merged,
@@ -64,6 +65,7 @@ pub struct Gateway {
     deadlines: BinaryHeap<Reverse<(u64, Name, sb_group::CallId)>>,
     pub(crate) groups: BTreeMap<Name, Group>,
     pub(crate) sendings: Map<CallId, Sending>,
+    pub(crate) raw_sends: RawSends,
     pub(crate) queries: Map<CallId, Query>,
     pub(crate) waits: Waits,
     pub(crate) feeds: Feeds,
@@ -92,6 +94,7 @@ impl Gateway {
             deadlines: BinaryHeap::new(),
             groups: BTreeMap::new(),
             sendings: Map::with_hasher(seed.clone()),
+            raw_sends: RawSends::new(&seed),
             queries: Map::with_hasher(seed.clone()),
             waits: Waits::default(),
             feeds: Feeds::default(),
@@ -196,6 +199,7 @@ impl Gateway {
             }
             Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, origin, &it)?,
             Request::WaitForHeight(it) => self.wait_for_height(host, call, origin, &it)?,
+            Request::Eth(it) => self.start_eth(host, call, queued_ms, origin, it)?,
             Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
             Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
             Request::Ping(_) if !self.hears_a_leader(host) => return Err(ApiError::Unavailable),
@@ -217,7 +221,9 @@ impl Gateway {
     }
 
     pub(crate) fn answer(&mut self, call: CallId, answer: Result<Reply, ApiError>) {
-        self.outputs.push(Output::Answer(call, answer));
+        if let Some(answer) = self.raw_sends.intercept(call, answer) {
+            self.outputs.push(Output::Answer(call, answer));
+        }
     }
 
     pub(crate) fn group(&mut self, name: Name) -> &mut Group {
@@ -404,13 +410,15 @@ impl Process for Gateway {
         self.end_overdue_waits(host);
         self.waste.advance(self.advanced_ms);
         self.renew_watches(host);
+        self.conclude_raw_sends(host);
         let reads_due_ms = self.send_reads(host);
         self.serve_queues(host);
         let batch_due_ms = self.send_due_batches(host);
         self.give_up_overdue_calls(host);
         let (network, reading) = (&self.config.network, reading(host));
         self.teller.advance(host, network, network.groups(), reading);
-        Ok(batch_due_ms.min(reads_due_ms).min(self.caller.advance(host)))
+        let sequels_due_ms = if self.raw_sends.has_ended() { self.advanced_ms } else { u64::MAX };
+        Ok(batch_due_ms.min(reads_due_ms).min(sequels_due_ms).min(self.caller.advance(host)))
     }
 }
 

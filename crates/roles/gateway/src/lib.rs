@@ -13,6 +13,7 @@
 //! - **Outcomes** come as notices for watched bundles. After a change of leader or a lost notice,
 //!   all of that group's are asked for again.
 //! - **Reads** are plans: questions for one or more leaders, and what to make of the answers.
+//! - **Ethereum's methods** are built on those three: a read is a plan, and a raw transaction is sent as a single.
 //! - **Calls wait through an election**, but fail at once for a group of which no majority answers.
 //! - **Bounds** are for each group, so that one that is down takes no room from the others. Bundles queue
 //!   fairly for a short window at each leader. If they would wait too long, those with the most queued are
@@ -21,6 +22,7 @@
 //!   Reads are brief, so they queue for a window at each leader, and clients take turns by their cost.
 //!   Those who ask for the same header, block or keys share one read of it, and small reads share one message.
 
+mod eth;
 mod feeds;
 mod gateway;
 mod group;

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, net::IpAddr};
 
 use sb_execution::Key;
 use sb_group::{FairQueue, Request, Turn};
+use sb_protocol::{Hash, Hasher};
 
 use crate::{
     Origin,
@@ -32,6 +33,8 @@ pub(crate) enum Topic {
     Keys([Option<Key>; FEW_KEYS]),
     Header(u64),
     Block(u64),
+    /// By the hash of the question.
+    Query(Hash),
 }
 
 impl Topic {
@@ -39,6 +42,9 @@ impl Topic {
     pub(crate) fn of(request: &Request, sealed_height: u64) -> Option<Self> {
         match *request {
             Request::Header(None) => Some(Self::Head),
+            Request::Query { ref question, .. } => {
+                Some(Self::Query(Hasher::new("query").bytes(question).finish()))
+            }
             Request::Look { ref keys, patient: true } if keys.len() <= FEW_KEYS => {
                 Some(Self::Keys(std::array::from_fn(|place| keys.get(place).copied())))
             }
@@ -51,7 +57,7 @@ impl Topic {
     /// If it does, a call may join its read only until that is sent. The leader might otherwise have read it
     /// before the call was made, and so have missed a write that the caller knows of.
     fn changes(self) -> bool {
-        matches!(self, Self::Head | Self::Keys(_))
+        matches!(self, Self::Head | Self::Keys(_) | Self::Query(_))
     }
 }
 

@@ -9,7 +9,8 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use jsonrpsee::types::error::reject_too_big_batch_response;
 use sb_client::{
     ApiError,
-    api::{self, MAX_REQUEST_BYTES, Request},
+    api::{self, MAX_REQUEST_BYTES, Reply, Request},
+    eth::{self, EthError},
 };
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
@@ -17,7 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::{
     bridge::Arrival,
     faults::Cause,
-    json_rpc::{self, Action, Answer, Entry, Json, Parsed, json},
+    json_rpc::{self, Action, Answer, Entry, Json, Parsed, Parser, json},
     overload::memory::LEAST_CALL_BYTES,
     session::{Charge, Client, Patience},
     subscriptions::{Opening, Subscriptions},
@@ -82,12 +83,14 @@ pub(super) async fn handle(
 
 /// Parses a message, and takes the memory for it. If there is no room for either, all its calls are refused.
 async fn admit(client: &Client, text: Vec<u8>) -> (Box<Parsed>, Option<Charge<'_>>) {
-    let (port, parser) = (&client.session.port, client.session.port.parser);
+    let port = &client.session.port;
+    let parser = Parser { eth_ledger: client.eth_ledger.as_deref().copied(), ..port.parser };
+    let cost = parser.cost(text.len());
     let refusal = match client.charge(text.len()) {
-        Ok(charge) if text.len() <= SHORT_MESSAGE_BYTES => {
+        Ok(charge) if cost <= SHORT_MESSAGE_BYTES => {
             return (parser.parse(&text, None).into(), Some(charge));
         }
-        Ok(charge) => match port.cores.wait(client.origin, text.len()).await {
+        Ok(charge) => match port.cores.wait(client.origin, cost).await {
             Ok(turn) => return (turn.spend(move || parser.parse(&text, None).into()).await, Some(charge)),
             Err(refusal) => refusal,
         },
@@ -107,7 +110,12 @@ async fn run(
     let answer: Answer = match entry.action {
         Ok(Action::Call(request)) => {
             let patience = if entry.id.is_some() { Patience::Clients } else { Patience::None };
-            call(client, request, arrival, patience).await.map_err(Into::into)
+            let is_eth = matches!(*request, Request::Eth(_));
+            call(client, request, arrival, patience).await.map_err(|error| match error {
+                CallError::Api(error) if is_eth => eth::error_object(error),
+                CallError::Api(error) => error.into(),
+                CallError::Eth(error) => error.into(),
+            })
         }
         Ok(Action::Discover) => {
             client.session.until_flowing().await;
@@ -127,17 +135,33 @@ async fn run(
     entry.id.map(|id| json_rpc::response(&id, answer))
 }
 
+/// Why a call has no result.
+enum CallError {
+    Api(ApiError),
+    Eth(EthError),
+}
+
+impl From<ApiError> for CallError {
+    fn from(error: ApiError) -> Self {
+        Self::Api(error)
+    }
+}
+
+fn result_in(reply: Reply) -> Result<Reply, CallError> {
+    if let Reply::Eth(Err(error)) = reply { Err(CallError::Eth(error)) } else { Ok(reply) }
+}
+
 async fn call(
     client: &Client,
     request: Box<Request>,
     arrival: Arrival,
     patience: Patience,
-) -> Result<Json, ApiError> {
+) -> Result<Json, CallError> {
     if let Some(group) = request.long_read_of() {
-        return Box::pin(client.read_long(group, false, request, arrival, Ok)).await;
+        return Box::pin(client.read_long(group, false, request, arrival, result_in)).await;
     }
     let changes_something = request.is_write();
-    let result = json(&client.call(request, arrival, patience).await?);
+    let result = json(&result_in(client.call(request, arrival, patience).await?)?);
     // An error in place of a write's answer would say that it had done nothing.
     if !changes_something {
         client.check_room_for(&result)?;

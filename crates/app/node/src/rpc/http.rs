@@ -60,7 +60,13 @@ pub(super) fn client_of<B>(session: &Arc<Session>, request: &Request<B>) -> Clie
         Some(client) => client,
         None => session.origin,
     };
-    Client { session: session.clone(), origin }
+    // What is no name at all is answered like any other ledger that there is not.
+    let ledger = |name: &str| Arc::new(name.trim_end_matches('/').parse().unwrap_or_default());
+    Client {
+        session: session.clone(),
+        origin,
+        eth_ledger: request.uri().path().strip_prefix("/eth/").map(ledger),
+    }
 }
 
 /// Reads the rest of a request.

@@ -9,8 +9,9 @@ use jsonrpsee::types::{
 use sb_client::{
     ApiError,
     api::{self, MAX_REQUEST_BYTES, Request},
+    eth::{self, EthCall, EthError, EthMethod, EthSubscription},
 };
-use sb_protocol::SignatureCode;
+use sb_protocol::{Name, SignatureCode};
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{Error, IgnoredAny, MapAccess, SeqAccess, Visitor},
@@ -18,6 +19,11 @@ use serde::{
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::subscriptions::{Subscribe, Unsubscribe};
+
+/// Recovering a transaction's sender takes as long as parsing so many bytes.
+const RECOVERY_BYTES: usize = 2_500;
+/// No call that sends a transaction is shorter.
+const LEAST_SEND_BYTES: usize = 80;
 
 pub(super) type Json = Box<RawValue>;
 /// The outcome of one call.
@@ -49,24 +55,32 @@ pub(super) enum Action {
 pub(super) struct Parser {
     pub(super) batch_calls: usize,
     pub(super) code: SignatureCode,
+    /// The ledger that Ethereum's methods go to. With none, they are not served.
+    pub(super) eth_ledger: Option<Name>,
 }
 
 impl Parser {
+    /// What parsing a message of this length may cost, in bytes.
+    pub(super) fn cost(self, bytes: usize) -> usize {
+        bytes
+            + self.eth_ledger.map_or(0, |_| (bytes / LEAST_SEND_BYTES).min(self.batch_calls) * RECOVERY_BYTES)
+    }
+
     /// With a `refusal`, it only finds the calls' ids, and that is the answer to each.
     pub(super) fn parse(self, text: &[u8], refusal: Option<&ApiError>) -> Parsed {
-        let Self { batch_calls, code } = self;
+        let batch_calls = self.batch_calls;
         let invalid = |error: ErrorObjectOwned| Parsed::One(Entry::invalid(None, error));
         let Ok(text) = str::from_utf8(text) else { return invalid(ErrorCode::ParseError.into()) };
         let text = text.trim_start_matches('\u{feff}').trim_ascii_start();
         if !text.starts_with('[') {
-            return Parsed::One(Entry::parse(text, code, refusal));
+            return Parsed::One(Entry::parse(text, self, refusal));
         }
         match whole(text, |json| json.deserialize_seq(Calls { most: batch_calls })) {
             Err(_) => invalid(ErrorCode::ParseError.into()),
             Ok(None) => invalid(reject_too_big_batch_request(batch_calls)),
             Ok(Some(calls)) if calls.is_empty() => invalid(ErrorCode::InvalidRequest.into()),
             Ok(Some(calls)) => {
-                Parsed::Batch(calls.iter().map(|it| Entry::parse(it.get(), code, refusal)).collect())
+                Parsed::Batch(calls.iter().map(|it| Entry::parse(it.get(), self, refusal)).collect())
             }
         }
     }
@@ -74,7 +88,7 @@ impl Parser {
 
 impl Entry {
     /// A well-formed send is scanned once. Anything else is scanned for its envelope, and then for its parameters.
-    fn parse(text: &str, code: SignatureCode, refusal: Option<&ApiError>) -> Self {
+    fn parse(text: &str, parser: Parser, refusal: Option<&ApiError>) -> Self {
         let scan = |reads_sends| {
             whole(text, |json| json.deserialize_map(Envelope { reads_sends, ..Envelope::default() }))
         };
@@ -91,15 +105,19 @@ impl Entry {
         let (Some("2.0"), Some(method), true) = (version.as_deref(), method, has_valid_id) else {
             return Self::invalid(id.filter(|_| has_valid_id), ErrorCode::InvalidRequest.into());
         };
-        let mut action = match (refusal, send) {
-            (Some(refusal), _) => Err(refusal.clone().into()),
-            (None, Some(send)) => Ok(Action::Call(send.into())),
-            (None, None) => {
-                Action::parse(&method, params.map(RawValue::get).filter(|&it| it != "null").unwrap_or("{}"))
+        let params = params.map(RawValue::get).filter(|&it| it != "null");
+        let eth_ledger = parser.eth_ledger.filter(|_| !method.starts_with("sb_") && method != "rpc.discover");
+        let mut action = match (refusal, send, eth_ledger) {
+            (Some(refusal), _, None) => Err(refusal.clone().into()),
+            (Some(refusal), _, Some(_)) => Err(eth::error_object(refusal.clone())),
+            (None, Some(send), _) => Ok(Action::Call(send.into())),
+            (None, None, None) => Action::parse(&method, params.unwrap_or("{}")),
+            (None, None, Some(ledger)) => {
+                Action::parse_eth(ledger, &method, params.unwrap_or("[]")).map_err(Into::into)
             }
         };
         if let Ok(Action::Call(request)) = &mut action {
-            request.digest_bundles(code);
+            request.digest_bundles(parser.code);
         }
         Self { id: id.map(ToOwned::to_owned), action }
     }
@@ -117,8 +135,23 @@ impl Action {
             .or_else(|| (method == "rpc.discover").then_some(Ok(Self::Discover)))
             .or_else(|| Subscribe::parse(method, params).map(|it| it.map(Self::Subscribe)))
             .or_else(|| Unsubscribe::parse(method, params).map(|it| Ok(Self::Unsubscribe(it))));
-        let action = action.ok_or(ErrorCode::MethodNotFound)?;
+        let action = action.ok_or_else(|| match method.starts_with("eth_") {
+            true => ErrorObjectOwned::from(EthError::NoLedgerInPath),
+            false => ErrorCode::MethodNotFound.into(),
+        })?;
         action.map_err(|error| ApiError::InvalidRequest(api::complaint(&error)).into())
+    }
+
+    fn parse_eth(ledger: Name, method: &str, params: &str) -> Result<Self, EthError> {
+        Ok(match method {
+            "eth_subscribe" => {
+                Self::Subscribe(Subscribe::Eth { ledger, wanted: EthSubscription::parse(params)? })
+            }
+            "eth_unsubscribe" => Self::Unsubscribe(Unsubscribe::eth(EthSubscription::number_in(params))),
+            _ => {
+                Self::Call(Request::Eth(EthCall { ledger, method: EthMethod::parse(method, params)? }).into())
+            }
+        })
     }
 }
 
@@ -227,7 +260,7 @@ pub(super) fn response(id: &RawValue, answer: Answer) -> String {
     [r#"{"jsonrpc":"2.0","id":"#, id.get(), name, value.get(), "}"].concat()
 }
 
-pub(super) fn notification(method: &str, subscription: u64, item: Answer) -> String {
+pub(super) fn notification(method: &str, subscription: &RawValue, item: Answer) -> String {
     let (name, value) = outcome(item);
     format!(
         r#"{{"jsonrpc":"2.0","method":"{method}","params":{{"subscription":{subscription}{name}{value}}}}}"#

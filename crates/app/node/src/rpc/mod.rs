@@ -1,4 +1,5 @@
-//! A gateway's public port: JSON-RPC over HTTP/1.1, HTTP/2 and WebSocket, and a few plain pages.
+//! A gateway's public port: JSON-RPC over HTTP/1.1, HTTP/2 and WebSocket, and a few plain pages. At `/eth/LEDGER` it
+//! also has Ethereum's methods for that ledger.
 //!
 //! All decisions are made by [`sb_gateway::Gateway`], on the core thread. This layer runs on one worker for each
 //! core. It does all that needs none of the gateway's state (TLS, JSON, hashing), and bounds what one client can hold.
@@ -15,6 +16,7 @@ mod calls;
 mod certificate;
 mod chains;
 mod config;
+mod eth_subscriptions;
 mod faults;
 mod http;
 mod http1;

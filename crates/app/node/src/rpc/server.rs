@@ -73,7 +73,7 @@ impl Port {
     ) -> Self {
         Self {
             limits: config.limits,
-            parser: Parser { batch_calls: config.limits.batch_calls as usize, code },
+            parser: Parser { batch_calls: config.limits.batch_calls as usize, code, eth_ledger: None },
             proxies: Proxies::new(config),
             pages,
             bridge,

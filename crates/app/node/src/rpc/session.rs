@@ -221,6 +221,8 @@ impl Drop for Undo<'_> {
 pub(super) struct Client {
     pub(super) session: Arc<Session>,
     pub(super) origin: Origin,
+    /// The ledger in the path `/eth/LEDGER`, if it calls there. Each waiting call has a copy, so it is kept small.
+    pub(super) eth_ledger: Option<Arc<Name>>,
 }
 
 /// For how long a call that waits may do so.
@@ -285,14 +287,14 @@ impl Client {
 
     /// Reads a block or a certificate of `group` and, if it passes `check`, writes it as JSON on another thread.
     /// It `is_doubted` if it was in doubt or out of reach when last asked for.
-    pub(super) async fn read_long(
+    pub(super) async fn read_long<E: From<ApiError>>(
         &self,
         group: Name,
         is_doubted: bool,
         request: Box<Request>,
         arrival: Arrival,
-        check: impl FnOnce(Reply) -> Result<Reply, ApiError>,
-    ) -> Result<Json, ApiError> {
+        check: impl FnOnce(Reply) -> Result<Reply, E>,
+    ) -> Result<Json, E> {
         let (port, lane) = (&self.session.port, Lane { address: self.origin.address, group, is_doubted });
         let _turn = loop {
             // A client that does not read must hold no turn meanwhile.
@@ -305,8 +307,23 @@ impl Client {
                 break turn;
             }
         };
-        let reply = self.call(request, arrival, Patience::Own).await.and_then(check)?;
+        let reply = check(self.call(request, arrival, Patience::Own).await?)?;
         Ok(port.block_writers.wait(self.origin, 1).await?.spend(move || json(&reply)).await)
+    }
+
+    /// Makes a subscription's next read, and writes the result as JSON if it passes `check`.
+    pub(super) async fn read_for_subscriber(
+        &self,
+        request: Box<Request>,
+        is_doubted: bool,
+        check: impl FnOnce(Reply) -> Result<Reply, ApiError>,
+    ) -> Result<Json, ApiError> {
+        match request.long_read_of() {
+            Some(group) => self.read_long(group, is_doubted, request, Arrival::now(), check).await,
+            None => {
+                self.call(request, Arrival::now(), Patience::Own).await.and_then(check).map(|it| json(&it))
+            }
+        }
     }
 
     /// Begins to take in a message.
@@ -410,7 +427,7 @@ impl PartialMessage<'_> {
     }
 
     pub(super) fn extend(&mut self, mut piece: &[u8]) -> Result<(), Fault> {
-        let (Client { session, origin }, bytes) = (self.client, self.len() + piece.len());
+        let (Client { session, origin, .. }, bytes) = (self.client, self.len() + piece.len());
         // Its answer may be as long, since that repeats its id.
         if bytes > RESERVE_BYTES && !session.port.memory.unread.has_room(*origin, bytes) {
             return Err(Cause::NoMemory.because("a long message came while too many answers are unread"));

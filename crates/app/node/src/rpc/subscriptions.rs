@@ -17,6 +17,7 @@ use sb_client::{
         GetBlock, GetHead, GetHeader, Request, SubscribeBlocks, SubscribeHeaders, SubscribeOutcomes,
         Subscription, WaitForHeight, WatchOutcomes,
     },
+    eth::{EthCall, EthMethod, EthSubscription},
 };
 use sb_gateway::FeedId;
 use sb_protocol::{Name, SignedHeader, text};
@@ -27,7 +28,9 @@ use tokio::sync::oneshot;
 use super::{
     bridge::Arrival,
     chains::{Ends, Start, pass_on},
+    eth_subscriptions::EthFollower,
     json_rpc::{self, Answer, Json, json},
+    overload::memory::Claim,
     session::Patience,
     websocket::Outbox,
 };
@@ -37,6 +40,7 @@ pub(super) enum Subscribe {
     Outcomes(SubscribeOutcomes),
     Blocks(SubscribeBlocks),
     Headers(SubscribeHeaders),
+    Eth { ledger: Name, wanted: EthSubscription },
 }
 
 impl Subscribe {
@@ -59,6 +63,10 @@ pub(super) struct Unsubscribe {
 }
 
 impl Unsubscribe {
+    pub(super) fn eth(subscription: Option<u64>) -> Self {
+        Self { method: "eth_unsubscribe", subscription }
+    }
+
     /// `None` if `method` is not one of these.
     pub(super) fn parse(method: &str, params: &str) -> Option<Self> {
         #[derive(Deserialize)]
@@ -118,10 +126,15 @@ pub(super) async fn serve(outbox: &Outbox, Opening { id, call, arrival }: Openin
             let read = |height| GetHeader { ledger, height };
             subscriber.serve(subscriber.follow(chain, arrival, read, |seal| seal)).await;
         }
+        Subscribe::Eth { ledger, wanted } => {
+            let subscriber = Subscriber::of_eth(outbox, id);
+            subscriber.serve(Box::pin(subscriber.follow_eth(ledger, wanted, arrival))).await;
+        }
     }
 }
 
 /// What a subscriber to blocks or headers has asked for.
+#[derive(Clone, Copy)]
 struct Chain {
     ledger: Name,
     from_height: Option<u64>,
@@ -130,6 +143,8 @@ struct Chain {
 struct Subscriber<'a> {
     outbox: &'a Outbox,
     number: u64,
+    /// The same, as the client sees it.
+    name: Json,
     notification: &'static str,
     closer: Unsubscribe,
     /// The id of the call that opens it, until that is answered.
@@ -138,10 +153,34 @@ struct Subscriber<'a> {
 
 impl<'a> Subscriber<'a> {
     fn new<S: Subscription>(outbox: &'a Outbox, id: Json) -> Self {
-        static NUMBERS: AtomicU64 = AtomicU64::new(1);
-        let number = NUMBERS.fetch_add(1, Relaxed);
+        let number = Self::next_number();
         let closer = Unsubscribe { method: S::UNSUBSCRIBE, subscription: Some(number) };
-        Self { outbox, number, notification: S::NOTIFICATION, closer, unanswered: Mutex::new(Some(id)) }
+        Self {
+            outbox,
+            number,
+            name: json(&number),
+            notification: S::NOTIFICATION,
+            closer,
+            unanswered: Mutex::new(Some(id)),
+        }
+    }
+
+    fn of_eth(outbox: &'a Outbox, id: Json) -> Self {
+        let number = Self::next_number();
+        let (name, closer) = (json(&format!("{number:#x}")), Unsubscribe::eth(Some(number)));
+        Self {
+            outbox,
+            number,
+            name,
+            notification: "eth_subscription",
+            closer,
+            unanswered: Mutex::new(Some(id)),
+        }
+    }
+
+    fn next_number() -> u64 {
+        static NUMBERS: AtomicU64 = AtomicU64::new(1);
+        NUMBERS.fetch_add(1, Relaxed)
     }
 
     /// Runs `serving`, which must accept the subscription before it sends anything else, until that is closed.
@@ -172,7 +211,7 @@ impl<'a> Subscriber<'a> {
     }
 
     fn accept(&self) {
-        self.tell(Ok(json(&self.number)));
+        self.tell(Ok(self.name.clone()));
     }
 
     /// The first thing told is the answer to the call, and the rest are notifications.
@@ -180,7 +219,7 @@ impl<'a> Subscriber<'a> {
         self.outbox.client.session.note_progress();
         self.outbox.send(match self.unanswered.lock().expect("a panic stops the process").take() {
             Some(id) => json_rpc::response(&id, item),
-            None => json_rpc::notification(self.notification, self.number, item),
+            None => json_rpc::notification(self.notification, &self.name, item),
         });
     }
 
@@ -205,14 +244,39 @@ impl<'a> Subscriber<'a> {
 
     async fn follow<M: Method>(
         &self,
-        Chain { ledger, from_height }: Chain,
+        chain: Chain,
         arrival: Arrival,
         read: impl Fn(u64) -> M,
         seal_of: fn(&M::Output) -> &SignedHeader,
     ) -> Result<(), ApiError> {
+        let (start, _room) = self.begin_following(chain, arrival).await?;
+        pass_on(self, start, chain.ledger, read, seal_of).await
+    }
+
+    async fn follow_eth(
+        &self,
+        ledger: Name,
+        wanted: EthSubscription,
+        arrival: Arrival,
+    ) -> Result<(), ApiError> {
+        let client = &self.outbox.client;
+        // This fails for any other kind of ledger.
+        let chain_id = Request::Eth(EthCall { ledger, method: EthMethod::ChainId });
+        client.call(chain_id.into(), Arrival::now(), Patience::Own).await?;
+        let (start, _room) = self.begin_following(Chain { ledger, from_height: None }, arrival).await?;
+        let follower = EthFollower { subscriber: self, client, ledger, wanted, next: start.height.into() };
+        pass_on(&follower, start, ledger, |height| GetHeader { ledger, height }, |seal| seal).await
+    }
+
+    /// Accepts the subscription. Returns where it begins, and the room that it holds.
+    async fn begin_following(
+        &self,
+        Chain { ledger, from_height }: Chain,
+        arrival: Arrival,
+    ) -> Result<(Start, Claim), ApiError> {
         let client = &self.outbox.client;
         let room = client.session.port.memory.followers.take(client.origin, 1);
-        let _room =
+        let room =
             room.ok_or_else(|| ApiError::OverLimit("too many subscriptions to blocks and headers".into()))?;
         let height = match from_height {
             Some(0) => return Err(ApiError::InvalidRequest("heights count from 1".into())),
@@ -222,7 +286,7 @@ impl<'a> Subscriber<'a> {
             None => self.call_as(GetHead { ledger }, arrival).await?.height + 1,
         };
         self.accept();
-        pass_on(self, Start { height, is_from_head: from_height.is_none() }, ledger, read, seal_of).await
+        Ok((Start { height, is_from_head: from_height.is_none() }, room))
     }
 }
 

@@ -11,6 +11,7 @@ use super::{
     EncodedBlock, Event, Head, Health, Hex, Item, Listing, Method, NetworkInfo, Reading, Report, Simulation,
     Submission, Subscription, Traffic, Value, bounded,
 };
+use crate::eth::{EthCall, EthResult};
 
 macro_rules! parameters {
     ($(#[$doc:meta])* $call:ident { $($(#[$about:meta])* $field:ident: $type:ty,)* }) => {
@@ -29,6 +30,8 @@ macro_rules! methods {
         #[derive(Debug, Clone)]
         pub enum Request {
             $(#[doc = $name] $call($call),)*
+            /// Any of Ethereum's methods.
+            Eth(EthCall),
         }
 
         impl Request {
@@ -46,6 +49,9 @@ macro_rules! methods {
         #[serde(untagged)]
         pub enum Reply {
             $(#[doc = $name] $call($output),)*
+            /// Of any of Ethereum's methods.
+            #[serde(serialize_with = "crate::eth::write_either")]
+            Eth(EthResult),
         }
 
         $(

@@ -20,6 +20,7 @@ impl Request {
     /// Whether it can change anything on a ledger.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::SendBundle(_) | Self::SendAndWait(_) | Self::SendBundles(_) | Self::Cancel(_))
+            || matches!(self, Self::Eth(it) if it.method.is_write())
     }
 
     /// Whether it may wait for an outcome or a block.
@@ -32,6 +33,7 @@ impl Request {
         match self {
             Self::GetBlock(it) => Some(it.ledger),
             Self::GetEncodedBlock(it) => Some(it.ledger),
+            Self::Eth(it) if it.method.is_long_read() => Some(it.ledger),
             Self::GetCertificate(it) => Some(it.group),
             Self::GetSettledCertificate(it) => Some(it.ledger),
             _ => None,

@@ -17,7 +17,7 @@ impl Rules for Evm {
         match step.action {
             CALL => Field::check(step, &[Field::To], &[Field::Amount, Field::Payment, Field::Data]),
             TRANSFER => Field::check(step, &[Field::To, Field::Amount], &[]),
-            RAW => Field::check(step, &[Field::Data], &[]),
+            RAW => Field::check(step, &[Field::Data], &[Field::To]),
             _ => Err(unknown_action(step)),
         }
     }

@@ -23,7 +23,7 @@ pub(crate) type LedgerTimes<'a> = dyn Fn(Name) -> Option<u64> + 'a;
 pub(crate) type TimedSequel = Box<dyn FnOnce(&LedgerTimes<'_>) -> Result<Plan, ApiError> + Send>;
 
 /// A leader's answer that does not fit the question is as good as none.
-const MISFIT: ApiError = ApiError::Unavailable;
+pub(crate) const MISFIT: ApiError = ApiError::Unavailable;
 
 /// The next step towards a reply.
 pub(crate) enum Plan {
@@ -37,7 +37,7 @@ pub(crate) enum Plan {
 }
 
 impl Plan {
-    fn ask(
+    pub(crate) fn ask(
         group: Name,
         request: Request,
         sequel: impl FnOnce(Heard) -> Result<Self, ApiError> + Send + 'static,
@@ -95,6 +95,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         | Call::GetNetwork(_)
         | Call::GetHealth(_)
         | Call::GetTraffic(_)
+        | Call::Eth(_)
         | Call::Ping(_) => unreachable!("the gateway answers these itself"),
     }
 }

@@ -1,0 +1,119 @@
+//! Errors, with the codes and words that stock tools look for.
+
+use alloy_primitives::{B256, Bytes};
+use alloy_sol_types::{Panic, Revert, SolError};
+use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned};
+use sb_eth::{BadTransaction, Unanswerable};
+use sb_protocol::{Reason, Refusal};
+use serde::{Serialize, Serializer};
+use serde_json::json;
+
+use crate::ApiError;
+
+const REVERTED: i32 = 3;
+/// Of EIP-7966.
+const NO_RECEIPT_YET: i32 = 4;
+/// Of EIP-4444.
+const PRUNED: i32 = 4444;
+// These are of EIP-1474.
+const INVALID_INPUT: i32 = -32000;
+const UNAVAILABLE: i32 = -32002;
+const REJECTED: i32 = -32003;
+const LIMIT_EXCEEDED: i32 = -32005;
+
+/// Why an Ethereum call has no result, other than for trouble that any call can meet.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EthError {
+    /// A call or a transaction reverted with this data.
+    #[error("execution reverted{}", words_in(.0))]
+    Reverted(Bytes),
+    /// A call halted, or could not start.
+    #[error("{0}")]
+    Halted(String),
+    /// A transaction failed at its cut without reverting, and has not landed before.
+    #[error("{message}")]
+    Failed {
+        /// As a bundle's status would give it.
+        reason: Reason,
+        /// In geth's words, where it has any.
+        message: String,
+    },
+    /// The bytes are no transaction for this ledger.
+    #[error(transparent)]
+    BadTransaction(#[from] BadTransaction),
+    /// The transaction with this hash has landed, but its receipt could not be had in time.
+    #[error("the transaction has landed, but its receipt is not ready: ask for it by the hash")]
+    NoReceiptYet(B256),
+    /// There is no such block so far. The words are geth's.
+    #[error("header not found")]
+    NoSuchBlock,
+    /// The ledger cannot answer that.
+    #[error(transparent)]
+    Unanswerable(#[from] Unanswerable),
+    /// The parameters do not fit the method.
+    #[error("invalid params: {0}")]
+    BadParameters(String),
+    /// The call was not made at a ledger's path.
+    #[error("Method not found: Ethereum's methods are served at /eth/LEDGER")]
+    NoLedgerInPath,
+    /// There is no such method here.
+    #[error("the method {method} does not exist/is not available: {why}")]
+    LeftOut {
+        /// Its name.
+        method: String,
+        /// Why not, or what to use instead.
+        why: &'static str,
+    },
+}
+
+/// What Solidity's `require` or a panic has put in revert data, as geth shows it.
+fn words_in(data: &[u8]) -> String {
+    let panic = || Some(Panic::abi_decode(data).ok()?.kind()?.to_string());
+    let words = Revert::abi_decode(data).ok().map(|it| it.reason).or_else(panic);
+    words.map(|words| format!(": {words}")).unwrap_or_default()
+}
+
+impl From<EthError> for ErrorObjectOwned {
+    fn from(error: EthError) -> Self {
+        let (code, data) = match &error {
+            EthError::Reverted(data) => (REVERTED, Some(json!(data))),
+            EthError::Failed { reason, .. } => (INVALID_INPUT, Some(json!({ "reason": reason }))),
+            EthError::NoReceiptYet(hash) => (NO_RECEIPT_YET, Some(json!(hash))),
+            EthError::Unanswerable(Unanswerable::Pruned { .. }) => (PRUNED, None),
+            EthError::BadParameters(_)
+            | EthError::Unanswerable(Unanswerable::BadRange | Unanswerable::TooLarge) => {
+                (ErrorCode::InvalidParams.code(), None)
+            }
+            EthError::LeftOut { .. } | EthError::NoLedgerInPath => (ErrorCode::MethodNotFound.code(), None),
+            EthError::Halted(_)
+            | EthError::NoSuchBlock
+            | EthError::BadTransaction(_)
+            | EthError::Unanswerable(_) => (INVALID_INPUT, None),
+        };
+        ErrorObject::owned(code, error.to_string(), data)
+    }
+}
+
+impl Serialize for EthError {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        ErrorObjectOwned::from(self.clone()).serialize(serializer)
+    }
+}
+
+/// `error` as an Ethereum call gets it. It has Ethereum's code if there is one, since tools back off by those.
+pub fn error_object(error: ApiError) -> ErrorObjectOwned {
+    let code = match error {
+        ApiError::Refused(Refusal::Overloaded { .. }) | ApiError::OverLimit(_) => LIMIT_EXCEEDED,
+        ApiError::Refused(_) => REJECTED,
+        ApiError::Unavailable => UNAVAILABLE,
+        ApiError::Pruned => PRUNED,
+        _ => error.code(),
+    };
+    let message = match error {
+        ApiError::OutcomeUnknown => "outcome unknown: the transaction may or may not land, so send the same \
+            signed bytes again"
+            .to_owned(),
+        _ => error.to_string(),
+    };
+    ErrorObject::owned(code, message, Some(error))
+}

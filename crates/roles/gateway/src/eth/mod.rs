@@ -1,0 +1,64 @@
+//! Ethereum's JSON-RPC for EVM ledgers. A read is one query of the ledger's leader, and a send is a single.
+
+mod reads;
+mod sends;
+mod views;
+
+use sb_client::{
+    ApiError,
+    api::Reply,
+    eth::{EthCall, EthMethod, EthResult},
+};
+use sb_host::Host;
+use sb_protocol::{Name, Network, action::kind};
+pub(crate) use sends::RawSends;
+
+use self::sends::{RawSend, Wanted};
+use crate::{
+    CallId, Gateway, Origin,
+    plans::{Plan, known_ledger},
+};
+
+/// What a plan needs to know of an EVM ledger.
+#[derive(Clone, Copy)]
+struct Chain {
+    ledger: Name,
+    id: u64,
+    slot_ms: u64,
+}
+
+impl Chain {
+    fn of(network: &Network, ledger: Name) -> Result<Self, ApiError> {
+        if known_ledger(network, ledger)?.kind != kind::EVM {
+            return Err(ApiError::InvalidRequest(format!("{ledger} is not an EVM ledger")));
+        }
+        Ok(Self { ledger, id: sb_eth::chain_id(network.name, ledger), slot_ms: network.slot_ms })
+    }
+}
+
+impl Gateway {
+    pub(crate) fn start_eth(
+        &mut self,
+        host: &mut dyn Host,
+        call: CallId,
+        queued_ms: u64,
+        origin: Origin,
+        EthCall { ledger, method }: EthCall,
+    ) -> Result<(), ApiError> {
+        let chain = Chain::of(&self.config.network, ledger)?;
+        let (transaction, wanted) = match method {
+            EthMethod::Send(transaction) => (transaction, Wanted::Hash),
+            EthMethod::SendForReceipt(transaction) => (transaction, Wanted::Receipt),
+            read => {
+                self.pursue(host, call, origin, Ok(reads::plan(chain, read)));
+                return Ok(());
+            }
+        };
+        self.send_raw(host, call, queued_ms, RawSend { chain, origin, transaction, wanted });
+        Ok(())
+    }
+}
+
+fn done(result: EthResult) -> Plan {
+    Plan::Reply(Box::new(Reply::Eth(result)))
+}

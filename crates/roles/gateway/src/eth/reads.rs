@@ -1,0 +1,202 @@
+//! Which query each read makes, and what it makes of the answer.
+
+use alloy_primitives::{B256, U256};
+use sb_client::{
+    ApiError,
+    api::Reply,
+    eth::{EthError, EthMethod, EthReply, EthResult},
+};
+use sb_eth::{Answer, At, BlockHead, Detail, Located, MAX_HEADS, Outcome, Query, Transactions, Unanswerable};
+use sb_group::{Request, Response};
+use sb_protocol::wire;
+
+use super::{Chain, done, views};
+use crate::plans::{Heard, MISFIT, Plan};
+
+/// A ledger waits at least this long for a block that is yet to come, before it has a query asked again.
+const LEDGERS_WAIT_MS: u64 = 500;
+/// A longer answer is decoded on another thread.
+const SHORT_ANSWER_BYTES: usize = 8 << 10;
+/// A transaction is encoded in fewer than 64 [pieces](wire::decode_within), and fuel keeps a block far below 2^18 of them.
+const MAX_ANSWER_PIECES: usize = 64 << 18;
+
+/// Makes a result of an answer, or `None` if that is the answer to another kind of query.
+trait Show: FnOnce(Answer) -> Option<EthResult> + Send + 'static {}
+
+impl<F: FnOnce(Answer) -> Option<EthResult> + Send + 'static> Show for F {}
+
+macro_rules! show {
+    ($answer:pat => $result:expr) => {
+        move |answer| if let $answer = answer { Some($result) } else { None }
+    };
+}
+
+pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
+    let known = |reply| done(Ok(reply));
+    let word = show!(Answer::Word(word) => Ok(EthReply::Quantity(word)));
+    let transaction = show!(Answer::Transaction(it) => views::located_transaction(*it).map(Ok)?);
+    match method {
+        EthMethod::ChainId => known(quantity(chain.id)),
+        EthMethod::NetVersion => known(EthReply::Text(chain.id.to_string())),
+        EthMethod::ClientVersion => {
+            known(EthReply::Text(concat!("superbuilder/v", env!("CARGO_PKG_VERSION")).into()))
+        }
+        EthMethod::Listening => known(EthReply::Flag(true)),
+        // Every answer is a leader's, and no replica leads until it has caught up.
+        EthMethod::Syncing => known(EthReply::Flag(false)),
+        EthMethod::Accounts => known(EthReply::Accounts(Vec::new())),
+        // A tip buys no place in a block.
+        EthMethod::MaxPriorityFee => known(quantity(0)),
+        EthMethod::BlockNumber => {
+            chain.read(Query::Heads, show!(Answer::Heads(it) => Ok(quantity(it.latest))))
+        }
+        EthMethod::GasPrice => {
+            chain.read(Query::Info, show!(Answer::Info(it) => Ok(quantity(it.settings.base_fee))))
+        }
+        EthMethod::FeeHistory { count, newest, percentiles } => chain.read(
+            Query::BlockHeads { newest, count: count.min(MAX_HEADS) },
+            show!(Answer::BlockHeads(heads) => Ok(views::fee_history(&heads, percentiles))),
+        ),
+        EthMethod::Balance { account, at } => chain.read(Query::Balance { account, at }, word),
+        EthMethod::Nonce { account, at } => chain.read(Query::Nonce { account, at }, word),
+        EthMethod::Code { account, at } => {
+            chain.read(Query::Code { account, at }, show!(Answer::Code(code) => Ok(EthReply::Data(code))))
+        }
+        EthMethod::Storage { account, slot, at } => chain.read(
+            Query::Storage { account, slot, at },
+            show!(Answer::Word(word) => Ok(EthReply::Word(word.into()))),
+        ),
+        EthMethod::Call { call, at } => chain.read(
+            Query::Call { call, at },
+            show!(Answer::Ran(it) => returned(it).map(|it| EthReply::Data(it.output))),
+        ),
+        EthMethod::EstimateGas(call) => chain.read(
+            Query::Estimate { call },
+            show!(Answer::Ran(it) => returned(it).map(|it| quantity(it.gas))),
+        ),
+        EthMethod::Block { at, detail } => {
+            chain.find(Query::Block { at, detail }, show!(Answer::Block(it) => Ok(views::block(*it)?)))
+        }
+        EthMethod::Header(at) => chain.head(at, |head| EthReply::Header(views::header(head).into())),
+        EthMethod::TransactionCount(at) => chain.head(at, |head| quantity(head.transaction_count.into())),
+        EthMethod::BlockReceipts(at) => chain.find(Query::Block { at, detail: Detail::Full }, block_receipts),
+        EthMethod::Transaction(hash) => chain.find(Query::Transaction { hash }, transaction),
+        EthMethod::TransactionAt { at, index } => chain.find(Query::TransactionAt { at, index }, transaction),
+        EthMethod::Receipt(hash) => chain.find(
+            Query::Transaction { hash },
+            show!(Answer::Transaction(it) => Ok(views::located_receipt(*it)?)),
+        ),
+        EthMethod::Logs(filter) => {
+            chain.read(Query::Logs(*filter), show!(Answer::Logs(logs) => Ok(views::logs(logs))))
+        }
+        EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),
+    }
+}
+
+/// The receipt of a transaction that is known to have landed. Whatever goes wrong, the answer says that much.
+pub(super) fn receipt_of_landed(chain: Chain, hash: B256) -> Plan {
+    chain.ask_patiently(request(&Query::Transaction { hash }), chain.attempts(), move |heard| {
+        let located: Option<Located> = match answer_in(heard) {
+            Ok(Answer::Transaction(located)) => Some(*located),
+            _ => None,
+        };
+        Ok(done(located.and_then(views::located_receipt).ok_or(EthError::NoReceiptYet(hash))))
+    })
+}
+
+impl Chain {
+    /// A read of something that is there whenever its block is.
+    fn read(self, query: Query, show: impl Show) -> Plan {
+        let conclude = |heard| {
+            let result = match answer_in(heard)? {
+                missing @ Answer::Unanswerable(Unanswerable::NotFound) => {
+                    show(missing).unwrap_or(Err(EthError::NoSuchBlock))
+                }
+                Answer::Unanswerable(why) => Err(why.into()),
+                answer => show(answer).ok_or(MISFIT)?,
+            };
+            Ok(Reply::Eth(result))
+        };
+        self.ask_patiently(request(&query), self.attempts(), |heard| match &heard {
+            Ok(Response::Queried(bytes)) if bytes.len() > SHORT_ANSWER_BYTES => {
+                Ok(Plan::Compute(Box::new(|| conclude(heard))))
+            }
+            _ => Ok(Plan::Reply(conclude(heard)?.into())),
+        })
+    }
+
+    /// A read whose result is `null` if there is no such thing.
+    fn find(self, query: Query, show: impl Show) -> Plan {
+        self.read(query, |answer| match answer {
+            Answer::Unanswerable(Unanswerable::NotFound) => Some(Ok(EthReply::Null)),
+            answer => show(answer),
+        })
+    }
+
+    fn head(self, at: At, show: fn(BlockHead) -> EthReply) -> Plan {
+        self.find(
+            Query::BlockHeads { newest: at, count: 1 },
+            show!(Answer::BlockHeads(mut heads) => Ok(show(heads.pop()?))),
+        )
+    }
+
+    /// Enough to wait for two slots.
+    fn attempts(self) -> u64 {
+        (2 * self.slot_ms).div_ceil(LEDGERS_WAIT_MS).max(2)
+    }
+
+    /// Asks again while the answer hangs on a block that is yet to come. That must never be told as absent.
+    fn ask_patiently(
+        self,
+        request: Request,
+        attempts: u64,
+        sequel: impl FnOnce(Heard) -> Result<Plan, ApiError> + Send + 'static,
+    ) -> Plan {
+        Plan::ask(self.ledger, request.clone(), move |heard| match heard {
+            Err(ApiError::NotFound) if attempts > 1 => Ok(self.ask_patiently(request, attempts - 1, sequel)),
+            Err(ApiError::NotFound) => sequel(Err(ApiError::Unavailable)),
+            heard => sequel(heard),
+        })
+    }
+}
+
+pub(super) fn request(query: &Query) -> Request {
+    // As `Request::read_cost` counts: a key in memory is 1, and a block 2,048.
+    let cost = match query {
+        Query::Block { .. } | Query::Logs(_) => 2_048,
+        Query::Estimate { .. } | Query::Simulate { .. } => 512,
+        Query::Call { .. } | Query::MoneyBalance { .. } => 128,
+        Query::Transaction { .. } | Query::TransactionAt { .. } => 64,
+        &Query::BlockHeads { count, .. } => 16 + count.min(MAX_HEADS) as u16,
+        _ => 16,
+    };
+    Request::Query { question: wire::encode(query).into(), cost }
+}
+
+pub(super) fn answer_in(heard: Heard) -> Result<Answer, ApiError> {
+    let Response::Queried(bytes) = heard? else { return Err(MISFIT) };
+    wire::decode_within(&bytes, MAX_ANSWER_PIECES).or(Err(MISFIT))
+}
+
+pub(super) struct Returned {
+    output: alloy_primitives::Bytes,
+    gas: u64,
+}
+
+pub(super) fn returned(outcome: Outcome) -> Result<Returned, EthError> {
+    match outcome {
+        Outcome::Returned { output, gas } => Ok(Returned { output, gas }),
+        Outcome::Reverted(data) => Err(EthError::Reverted(data)),
+        Outcome::Failed(why) => Err(EthError::Halted(why)),
+    }
+}
+
+fn block_receipts(answer: Answer) -> Option<EthResult> {
+    let Answer::Block(block) = answer else { return None };
+    let Transactions::Full(all) = block.transactions else { return None };
+    views::receipts(&block.head, all).map(Ok)
+}
+
+fn quantity(number: u64) -> EthReply {
+    EthReply::Quantity(U256::from(number))
+}

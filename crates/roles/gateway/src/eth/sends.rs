@@ -1,0 +1,214 @@
+//! `eth_sendRawTransaction`, which is answered at the cut.
+//!
+//! Each call wraps its transaction in a new single, and waits for that single's outcome. The nonce lets at most one
+//! wrapper of a transaction land. So a wrapper's failure is not yet the transaction's: the ledger is first asked
+//! whether another has landed.
+
+use alloy_consensus::Transaction;
+use sb_client::{
+    ApiError, Report,
+    api::Reply,
+    eth::{EthError, EthReply, SignedTransaction},
+};
+use sb_eth::{Answer, At, Call, Query, RawTransaction};
+use sb_host::Host;
+use sb_protocol::{Bundle, Name, Reason, Refusal, Salt, SignedBundle, Status};
+
+use super::{
+    Chain, done,
+    reads::{self, answer_in, request, returned},
+};
+use crate::{
+    CallId, Gateway, Map, Origin, Seed,
+    plans::{Heard, Plan},
+    sends::Sending,
+};
+
+/// A wrapper lives for this long, which outlasts an election, and for [`LIFE_SLOTS`] more. Its call waits no longer,
+/// so with slots of a second a client hears something within the 10 s that viem allows.
+const LIFE_MS: u64 = 4_000;
+/// It may miss one cut, and wait through another.
+const LIFE_SLOTS: u64 = 3;
+
+/// What a call returns if its transaction lands.
+#[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    Hash,
+    Receipt,
+}
+
+pub(super) struct RawSend {
+    pub(super) chain: Chain,
+    pub(super) origin: Origin,
+    pub(super) transaction: Box<SignedTransaction>,
+    pub(super) wanted: Wanted,
+}
+
+/// A call whose wrapper has come to an end, and what is left to do for it.
+struct Sequel {
+    call: CallId,
+    origin: Origin,
+    plan: Result<Plan, ApiError>,
+}
+
+/// The calls that send raw transactions. To the rest of the gateway, each is an `sb_sendAndWait` of its wrapper.
+pub(crate) struct RawSends {
+    waiting: Map<CallId, RawSend>,
+    ended: Vec<Sequel>,
+}
+
+impl RawSends {
+    pub(crate) fn new(seed: &Seed) -> Self {
+        Self { waiting: Map::with_hasher(seed.clone()), ended: Vec::new() }
+    }
+
+    /// Takes `answer` if it is about a wrapper, and else gives it back.
+    pub(crate) fn intercept(
+        &mut self,
+        call: CallId,
+        answer: Result<Reply, ApiError>,
+    ) -> Option<Result<Reply, ApiError>> {
+        if self.waiting.is_empty() {
+            return Some(answer);
+        }
+        let Some(send) = self.waiting.remove(&call) else { return Some(answer) };
+        self.ended.push(Sequel { call, origin: send.origin, plan: send.conclude(answer) });
+        None
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
+    }
+}
+
+impl Gateway {
+    pub(super) fn send_raw(&mut self, host: &mut dyn Host, call: CallId, queued_ms: u64, send: RawSend) {
+        let (SignedTransaction { bytes, decoded }, origin) = (&*send.transaction, send.origin);
+        if let Err(error) = RawTransaction::check_chain(&decoded.envelope, send.chain.id) {
+            return self.answer(call, Ok(Reply::Eth(Err(error.into()))));
+        }
+        let network = &self.config.network;
+        let life_ms = LIFE_MS + LIFE_SLOTS * network.slot_ms + 8 * network.delay_ms;
+        let life_s = life_ms.div_ceil(1000).min(network.max_lifetime_s.into());
+        let expires_at =
+            (self.time_on(host, send.chain.ledger) / 1000 + life_s).try_into().unwrap_or(u32::MAX);
+        let wrapper = Bundle {
+            network: network.name,
+            steps: vec![decoded.step(send.chain.ledger, bytes.clone())],
+            expires_at,
+            // An earlier wrapper's failure is final, though its cause may be gone.
+            salt: Salt(host.random().to_le_bytes()),
+        };
+        self.raw_sends.waiting.insert(call, send);
+        let sending = Sending::waiting(call, queued_ms, host.uptime_ms() + life_ms);
+        self.send(host, sending, origin, vec![SignedBundle::new(wrapper, Default::default()).into()], None);
+    }
+
+    /// By the ledger's own clock if its leader is being heard, since a client cannot make up for a wrong one here.
+    fn time_on(&self, host: &dyn Host, ledger: Name) -> u64 {
+        let pulse = self.caller.leader(host, ledger).and(self.caller.pulse(ledger));
+        pulse.map_or(host.wall_ms(), |pulse| pulse.time_ms)
+    }
+
+    pub(crate) fn conclude_raw_sends(&mut self, host: &mut dyn Host) {
+        for Sequel { call, origin, plan } in std::mem::take(&mut self.raw_sends.ended) {
+            self.pursue(host, call, origin, plan);
+        }
+    }
+}
+
+impl RawSend {
+    fn conclude(self, answer: Result<Reply, ApiError>) -> Result<Plan, ApiError> {
+        match answer {
+            Ok(Reply::SendAndWait(Report { status: Status::Applied { .. }, .. })) => Ok(self.landed()),
+            Ok(Reply::SendAndWait(Report { status: Status::Failed(it), .. })) => Ok(self.inquire(it.reason)),
+            Ok(_) | Err(ApiError::InDoubt) => Err(ApiError::OutcomeUnknown),
+            // The expiry was this gateway's choice, and says nothing of the transaction.
+            Err(ApiError::Refused(Refusal::Expired | Refusal::LivesTooLong)) => Err(ApiError::Unavailable),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn landed(&self) -> Plan {
+        let hash = self.transaction.decoded.hash;
+        match self.wanted {
+            Wanted::Hash => done(Ok(EthReply::Word(hash))),
+            Wanted::Receipt => reads::receipt_of_landed(self.chain, hash),
+        }
+    }
+
+    /// Asks whether the transaction has landed in another wrapper, and for the details that a status has no room for.
+    fn inquire(self, reason: Reason) -> Plan {
+        let RawTransaction { hash, from, .. } = self.transaction.decoded;
+        let details = match reason {
+            Reason::AlreadyExists | Reason::Held => Some(Query::Nonce { account: from, at: At::Latest }),
+            Reason::Reverted | Reason::RuleBroken => {
+                Some(Query::Call { call: self.as_call(), at: At::Latest })
+            }
+            _ => None,
+        };
+        let queries = [Query::HasLanded { hash }].into_iter().chain(details);
+        let questions = queries.map(|query| (self.chain.ledger, request(&query))).collect();
+        let judge = move |heard: Vec<Heard>| {
+            let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
+            match answers.next().flatten() {
+                Some(Answer::Landed(true)) => return Ok(self.landed()),
+                Some(Answer::Landed(false)) => {}
+                // It ran, so its nonce was still unused at the cut.
+                _ if reason == Reason::Reverted => {}
+                _ => return Err(ApiError::OutcomeUnknown),
+            }
+            Ok(done(Err(self.explain(reason, answers.next().flatten()))))
+        };
+        Plan::Ask(questions, Box::new(judge))
+    }
+
+    fn as_call(&self) -> Box<Call> {
+        let RawTransaction { envelope, from, .. } = &self.transaction.decoded;
+        Box::new(Call {
+            from: *from,
+            to: envelope.to(),
+            value: envelope.value(),
+            input: envelope.input().clone(),
+            gas: Some(envelope.gas_limit()),
+            gas_price: Some(envelope.max_fee_per_gas()),
+            access_list: envelope.access_list().cloned().unwrap_or_default(),
+        })
+    }
+
+    /// The `details` were read just after the cut. The `reason` is the cut's own, and stands whatever they say.
+    fn explain(&self, reason: Reason, details: Option<Answer>) -> EthError {
+        let nonce = self.transaction.decoded.envelope.nonce();
+        let (next, rerun) = match details {
+            Some(Answer::Word(next)) => (Some(next.saturating_to::<u64>()), None),
+            Some(Answer::Ran(outcome)) => (None, returned(outcome).err()),
+            _ => (None, None),
+        };
+        let message = match (reason, next, rerun) {
+            (Reason::Reverted | Reason::RuleBroken, _, Some(EthError::Halted(why))) => why,
+            (Reason::Reverted, _, rerun) => return rerun.unwrap_or(EthError::Reverted(Default::default())),
+            (Reason::AlreadyExists, Some(next), _) => {
+                format!("nonce too low: next nonce {next}, tx nonce {nonce}")
+            }
+            (Reason::Held, Some(next), _) if next < nonce => {
+                format!("nonce too high: next nonce {next}, tx nonce {nonce}")
+            }
+            _ => words_for(reason).to_owned(),
+        };
+        EthError::Failed { reason, message }
+    }
+}
+
+fn words_for(reason: Reason) -> &'static str {
+    match reason {
+        Reason::AlreadyExists => "nonce too low",
+        Reason::InsufficientFunds => "insufficient funds for gas * price + value",
+        Reason::RuleBroken => "invalid transaction: check its gas limit and its fees",
+        Reason::NotAuthorised => "the sender has no grant to deploy contracts",
+        Reason::StateFull => "the ledger's state is at its cap",
+        Reason::Held => "it waited in vain for an earlier nonce, or for an undecided bundle: send it again",
+        Reason::TooBusy => "the ledger had no time left to run it: send it again",
+        Reason::Cancelled => "its sender has cancelled it",
+        _ => "it did not land: send it again",
+    }
+}
