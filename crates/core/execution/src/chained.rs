@@ -15,7 +15,7 @@ use crate::{Access, Effect, Effects, Key, Rules, State, rules::run_steps};
 pub type Shortfalls = SmallVec<[(Key, u64); 1]>;
 
 /// A part that succeeds if credits land that make up for its shortfalls.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Chained {
     /// All that it does.
     pub effects: Effects,

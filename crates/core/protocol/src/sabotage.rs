@@ -77,6 +77,10 @@ pub enum Bug {
     ForgetHeldBatches,
     /// A bundle whose outcome has been told reads as pending until it is booked.
     PendingAfterTold,
+    /// A builder lets a ledger's verdict blame any step, for any reason.
+    BelieveAnyVerdict,
+    /// A builder fails a bundle whose part, by its ledger's verdict, only depends on another.
+    FailWhatDepends,
     /// A constant minus a slot is given the range of a constant plus it.
     EvmMinusAsPlus,
     /// A part reaches one slot in two ways, and the counter behind either may still move.
@@ -139,7 +143,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 34] = [
+    pub const ALL: [Self; 36] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -174,6 +178,8 @@ impl Bug {
         Self::LendTwice,
         Self::ForgetHeldBatches,
         Self::PendingAfterTold,
+        Self::BelieveAnyVerdict,
+        Self::FailWhatDepends,
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.

@@ -87,6 +87,22 @@ reasons! {
     Reverted = "reverted",
 }
 
+impl Reason {
+    /// Whether running a step can come to it. The others say what became of a transaction while it waited.
+    pub fn is_of_a_step(self) -> bool {
+        !matches!(
+            self,
+            Self::Expired
+                | Self::Held
+                | Self::Vetoed
+                | Self::Cancelled
+                | Self::Overridden
+                | Self::TooBusy
+                | Self::Lost
+        )
+    }
+}
+
 /// A final failure. Nothing of the bundle took effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Failure {

@@ -16,6 +16,8 @@ const MAX_RUNNING: usize = 4;
 impl Request {
     /// A gateway asks a leader no more while its unanswered reads cost this much.
     pub const READ_WINDOW: usize = 1 << 15;
+    /// The cost of a [`Request::Query`] that runs no contract and makes no search. Such a one waits for no other.
+    pub const LOOK_UP_COST: u16 = 16;
 
     /// Roughly what answering it costs at `time_ms`, where looking up one key in memory costs 1.
     pub fn read_cost(&self, time_ms: u64) -> usize {
@@ -25,7 +27,9 @@ impl Request {
                 Self::Status { ids, .. } => ids.iter().map(|id| Self::status_cost(id, time_ms)).sum(),
                 Self::Part(id) => Self::status_cost(id, time_ms),
                 Self::Header(_) | Self::Summaries { .. } => 16,
-                Self::Query { question, cost } => usize::from(*cost).max(16) + question.len() / 64,
+                Self::Query { question, cost } => {
+                    usize::from(Self::LOOK_UP_COST.max(*cost)) + question.len() / 64
+                }
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::CommitProof(_) => 512,

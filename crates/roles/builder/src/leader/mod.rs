@@ -258,7 +258,10 @@ impl BuilderLeader {
         match asked {
             Asked::Stage(shipment) => self.staging.answered(ledger, &shipment, response, cx.host.uptime_ms()),
             Asked::Recall(bundles) => self.staging.recalled(cx, ledger, bundles, response),
-            Asked::Read => self.slot.was_read(cx, ledger, response),
+            Asked::Read => {
+                let world = &mut World { cx, ledgers: &mut self.ledgers, staging: &mut self.staging };
+                self.slot.was_read(world, ledger, response);
+            }
             Asked::Offer { number } => self.slot.offer_answered(cx, ledger, number, response),
             Asked::Pass => {}
             Asked::Judge(recheck) => {

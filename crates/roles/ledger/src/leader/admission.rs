@@ -7,7 +7,6 @@ use hashbrown::HashSet;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
 
 use super::Context;
-use crate::state::MAX_OWN_WEIGHT;
 
 #[derive(Clone, Copy, Default)]
 struct Singles {
@@ -49,9 +48,10 @@ impl Admission {
         Self { logged: Singles::waiting(cx), ..Self::default() }
     }
 
-    pub(super) fn fits(&self, single: &Bundle, max_singles: u32) -> bool {
+    pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
         let Singles { count, load } = self.logged + self.behind_cut + self.gathered;
-        count < max_singles as usize && load.has_room(single.weight(), MAX_OWN_WEIGHT)
+        count < cx.settings.policy.block_size().singles as usize
+            && load.has_room(single.weight(), cx.core().max_own_weight())
     }
 
     pub(super) fn has(&self, id: &BundleId) -> bool {

@@ -1,9 +1,11 @@
 //! What a ledger's leader does.
 
 mod admission;
+mod queries;
 mod readers;
 mod slot;
 mod staging;
+mod verdicts;
 
 use sb_execution::{Reading, Rulebook};
 use sb_group::{
@@ -15,8 +17,9 @@ use sb_replica::ProposalId;
 
 use self::{
     admission::Admission,
+    queries::Queries,
     readers::Readers,
-    slot::{Offer, Read, Slot},
+    slot::{Offer, Read, Slot, Subject},
     staging::Staging,
 };
 use crate::{BadCertificate, LedgerCommand, LedgerEvent, LedgerState, Policy, engine::Usage};
@@ -38,6 +41,7 @@ pub struct LedgerLeader {
     slot: Slot,
     staging: Staging,
     readers: Readers,
+    queries: Queries,
     admission: Admission,
     /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
     settling: Vec<(ProposalId, Hash, Call)>,
@@ -56,6 +60,7 @@ impl Leader for LedgerLeader {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
+            queries: Queries::default(),
             admission: Admission::new(cx),
             settling: Vec::new(),
             refused_certificates: LogLimit::default(),
@@ -63,7 +68,7 @@ impl Leader for LedgerLeader {
     }
 
     fn find_room(&mut self, cx: &Context, Applicant { bundle, .. }: Applicant) -> Result<(), Rule> {
-        self.admission.fits(bundle, cx.settings.policy.block_size().singles).then_some(()).ok_or(Rule::Space)
+        self.admission.fits(cx, bundle).then_some(()).ok_or(Rule::Space)
     }
 
     fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
@@ -75,7 +80,7 @@ impl Leader for LedgerLeader {
         if !cx.is_new(&single.id) || self.admission.has(&single.id) {
             return Ok(());
         }
-        if !self.admission.fits(&single.bundle, cx.settings.policy.block_size().singles) {
+        if !self.admission.fits(cx, &single.bundle) {
             return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
         }
         self.admission.take(single);
@@ -100,7 +105,14 @@ impl Leader for LedgerLeader {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
-            Request::Read { slot, keys, close_ms } => self.slot.read(cx, Read { call, slot, keys }, close_ms),
+            Request::Read { slot, keys, close_ms } => {
+                self.slot.read(cx, Read { call, slot, subject: Subject::Keys(keys) }, close_ms)
+            }
+            Request::Check { slot, ids, linked, close_ms } => {
+                self.slot.read(cx, Read { call, slot, subject: Subject::Parts { ids, linked } }, close_ms)
+            }
+            Request::Judge { ids, patient } => self.slot.trials.judge(cx, call, ids, patient),
+            Request::Query { question, cost } => self.queries.take(cx, call, question, cost),
             Request::Offer { number, base, first, parts, chained, last } => {
                 self.slot.offer(cx, call, base, Offer { number, first, parts, chained, last })
             }
@@ -128,6 +140,7 @@ impl Leader for LedgerLeader {
             LedgerEvent::Cut { held } => {
                 self.admission.was_cut(cx);
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
+                self.queries.retry(cx);
                 return self.slot.was_cut(cx);
             }
             LedgerEvent::Held => return self.slot.was_held(cx, proposal_id),
@@ -150,10 +163,11 @@ impl Leader for LedgerLeader {
             }
         }
         self.readers.retry(cx);
+        self.queries.retry(cx);
     }
 
     fn advance(&mut self, cx: &mut Context) -> u64 {
-        self.slot.advance(cx).min(self.readers.advance(cx))
+        self.slot.advance(cx).min(self.readers.advance(cx)).min(self.queries.advance(cx))
     }
 
     fn waiting_for(&self, _: &Context, _: &BundleId) -> WaitingFor {
@@ -185,7 +199,11 @@ impl Leader for LedgerLeader {
         let near_cap = (percent >= STATE_ALARM_PERCENT).then(|| {
             format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
         });
-        near_cap.into_iter().chain(chain.owed_trouble()).reduce(|one, other| format!("{one}; {other}"))
+        near_cap
+            .into_iter()
+            .chain(chain.owed_trouble())
+            .chain(chain.engine().trouble())
+            .reduce(|one, other| format!("{one}; {other}"))
     }
 }
 

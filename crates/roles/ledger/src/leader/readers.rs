@@ -15,6 +15,10 @@ use crate::state::{HistoryReader, Miss};
 /// A read waits for as long as a builder waits for votes, and this much more.
 const PATIENCE_MS: u64 = 100;
 
+pub(super) fn patience_ms(cx: &Context) -> u64 {
+    cx.network.timing().votes_ms + PATIENCE_MS
+}
+
 #[derive(Default)]
 pub(super) struct Readers {
     /// Each with the uptime at which its patience ends, soonest first. Their callers' allowances bound them.
@@ -24,7 +28,7 @@ pub(super) struct Readers {
 impl Readers {
     pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
         if is_in_doubt(cx, &request) {
-            let until_ms = cx.host.uptime_ms() + cx.network.timing().votes_ms + PATIENCE_MS;
+            let until_ms = cx.host.uptime_ms() + patience_ms(cx);
             self.waiting.push_back((until_ms, call, request));
         } else {
             answer(cx, call, request);

@@ -5,7 +5,7 @@ use std::mem;
 use sb_group::Change;
 use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, sabotage::Bug};
 
-use super::{LedgerState, MAX_OWN_WEIGHT, Unsealed, owed::Filled};
+use super::{LedgerState, Unsealed, owed::Filled};
 use crate::engine::{Cut, Landing, Single};
 
 /// What [`LedgerCommand::Cut`](super::LedgerCommand::Cut) says.
@@ -28,7 +28,7 @@ impl LedgerState {
                 self.settle_with(change, link, |_| Decision::Void);
             }
         }
-        let start_ms = slot * self.slot_ms;
+        let (start_ms, max_weight) = (slot * self.slot_ms, self.max_own_weight());
         let mut filled = Filled { height, max_singles, count: 0, weight: 0 };
         let owed_first = self.retry_owed(change, &mut filled);
         let singles = mem::take(&mut self.head.singles);
@@ -45,7 +45,7 @@ impl LedgerState {
                 } else {
                     Landing::Waits
                 })
-            } else if weight < MAX_OWN_WEIGHT {
+            } else if weight < max_weight {
                 weight += single.bundle.weight();
                 let may_wait = (patient_from_ms..=change.time_ms).contains(&single.since_ms);
                 due.push(Single { bundle: &single.bundle, may_wait });

@@ -388,6 +388,21 @@ impl LedgerState {
         self.held_parts.get(id).is_some_and(|&height| height <= self.height())
     }
 
+    /// Whether the part of the bundle `id` is held and not yet settled, be it sealed or not.
+    pub(crate) fn is_held(&self, id: &BundleId) -> bool {
+        self.held_parts.contains_key(id)
+    }
+
+    /// What runs its steps.
+    pub fn engine(&self) -> &dyn Engine {
+        &*self.engine
+    }
+
+    /// The most that a block's own section may weigh.
+    pub(crate) fn max_own_weight(&self) -> usize {
+        MAX_OWN_WEIGHT.min(self.engine.max_weight())
+    }
+
     /// How many keys are held, by open parts or by batches.
     pub fn keys_held(&self) -> usize {
         self.usage().keys_held

@@ -1,68 +1,118 @@
 //! What the builder knows of one ledger's base, as far as the slot's bundles touch it.
 //!
-//! Only this module knows that a ledger is asked for the values of keys. The slot adds parts, sends one question to each
-//! ledger for each batch, and asks how the parts that are known would run. So a ledger that answers with verdicts
-//! needs only another kind of copy.
+//! The slot adds parts, sends one question to each ledger for each batch, and asks how the parts that are known would run.
+//! Most ledgers show the values of keys, on which the builder runs the parts. The others give [`Verdicts`].
 
 use std::sync::Arc;
 
 use sb_execution::{Chained, Effects, PartKeys, Reading, Rules, Scratch, Verdict};
 use sb_group::{Request, Response};
-use sb_protocol::{Base, Bundle, Name};
+use sb_protocol::{Base, Bundle, CheckedBundle, Name};
+
+use super::verdicts::{CheckOrder, Verdicts};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Contact {
     /// No question is out.
     Idle,
-    /// It has been asked for so many keys.
+    /// It has been asked about so many keys or parts.
     Asked(usize),
     /// It takes no more parts in this slot.
     Ended,
+}
+
+/// Names a part that was added to a copy.
+#[derive(Clone, Copy)]
+pub(crate) enum Part {
+    /// The builder runs it, on these keys.
+    Run(PartKeys),
+    /// Its ledger does. This is its name among the [`Verdicts`].
+    Checked(u32),
+}
+
+/// What a question says besides its keys or parts.
+pub(crate) struct Asking<'a> {
+    pub(crate) slot: u64,
+    pub(crate) close_ms: u64,
+    /// How many parts the link has on the ledger.
+    pub(crate) linked: u32,
+    pub(crate) order: &'a CheckOrder,
 }
 
 /// It lasts from batch to batch, with the holds and the credits of all that has been linked.
 pub(crate) struct LedgerCopy {
     pub(crate) ledger: Name,
     rules: Arc<dyn Rules>,
+    /// Whether its parts are in `verdicts`. Otherwise they are in `state`.
+    pub(crate) gives_verdicts: bool,
+    pub(crate) verdicts: Verdicts,
     state: Scratch,
     contact: Contact,
-    /// Its first answer, whose values have none of this slot's holds.
-    first: Option<(Base, Reading)>,
+    base: Option<Base>,
+    /// The values of its first answer, which have none of this slot's holds.
+    first: Option<Reading>,
 }
 
 impl LedgerCopy {
     pub(crate) fn new(ledger: Name, rules: Arc<dyn Rules>) -> Self {
-        Self { ledger, rules, state: Scratch::default(), contact: Contact::Idle, first: None }
+        Self {
+            ledger,
+            gives_verdicts: rules.gives_verdicts(),
+            rules,
+            verdicts: Verdicts::new(ledger),
+            state: Scratch::default(),
+            contact: Contact::Idle,
+            base: None,
+            first: None,
+        }
     }
 
-    /// Adds the ledger's part of `bundle`, to be asked about next time.
-    pub(crate) fn add(&mut self, bundle: &Bundle) -> PartKeys {
-        self.state.add(&*self.rules, bundle, self.ledger)
+    /// Adds the ledger's part of the `bundle` with this `turn`, to be asked about next time.
+    pub(crate) fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>) -> Part {
+        if self.gives_verdicts {
+            Part::Checked(self.verdicts.add(turn, bundle))
+        } else {
+            Part::Run(self.state.add(&*self.rules, &bundle.bundle, self.ledger))
+        }
     }
 
     pub(crate) fn has_parts(&self) -> bool {
-        self.state.has_parts()
+        self.state.has_parts() || self.verdicts.has_parts()
     }
 
     /// What to ask the ledger now, unless there is nothing new, or it has yet to answer the last question.
-    pub(crate) fn ask(&mut self, slot: u64, close_ms: u64) -> Option<Request> {
+    pub(crate) fn ask(&mut self, Asking { slot, close_ms, linked, order }: Asking) -> Option<Request> {
         let keys = self.state.unread();
-        (self.contact == Contact::Idle && (self.first.is_none() || !keys.is_empty())).then(|| {
-            self.contact = Contact::Asked(keys.len());
-            Request::Read { slot, keys: keys.to_vec(), close_ms }
+        let has_question = self.base.is_none() || !keys.is_empty() || self.verdicts.has_question();
+        (self.contact == Contact::Idle && has_question).then(|| {
+            if self.gives_verdicts {
+                let ids = self.verdicts.ask(order);
+                self.contact = Contact::Asked(ids.len());
+                Request::Check { slot, ids, linked, close_ms }
+            } else {
+                self.contact = Contact::Asked(keys.len());
+                Request::Read { slot, keys: keys.to_vec(), close_ms }
+            }
         })
     }
 
     /// Takes the ledger's answer, and says whether it is of use. If not, the ledger is not asked again in this `slot`.
     pub(crate) fn hear(&mut self, slot: u64, response: Response) -> bool {
+        let fits = |base: Base, count: usize| {
+            self.contact == Contact::Asked(count)
+                && base.slot == slot
+                && self.base.is_none_or(|own| own == base)
+        };
         let is_good = match response {
-            Response::Base { base, views, checksums }
-                if self.contact == Contact::Asked(views.len())
-                    && base.slot == slot
-                    && self.base().is_none_or(|own| own == base) =>
-            {
-                self.first.get_or_insert_with(|| (base, Reading { views: views.clone(), checksums }));
+            Response::Base { base, views, checksums } if !self.gives_verdicts && fits(base, views.len()) => {
+                self.base = Some(base);
+                self.first.get_or_insert_with(|| Reading { views: views.clone(), checksums });
                 self.state.take_in(views)
+            }
+            Response::Checked { base, verdicts } if self.gives_verdicts && fits(base, verdicts.len()) => {
+                self.base = Some(base);
+                self.verdicts.take_in(verdicts);
+                true
             }
             _ => false,
         };
@@ -77,44 +127,65 @@ impl LedgerCopy {
 
     /// The base that the ledger has shown.
     pub(crate) fn base(&self) -> Option<Base> {
-        self.first.as_ref().map(|&(base, _)| base)
+        self.base
     }
 
     /// Whether it has answered, and may take parts.
     pub(crate) fn is_live(&self) -> bool {
-        self.first.is_some() && self.contact != Contact::Ended
+        self.base.is_some() && self.contact != Contact::Ended
+    }
+
+    /// Whether its verdicts on some parts are yet to come.
+    pub(crate) fn is_checking(&self) -> bool {
+        self.gives_verdicts && matches!(self.contact, Contact::Asked(1..))
     }
 
     /// Whether the part can be run.
-    pub(crate) fn knows(&self, part: PartKeys) -> bool {
-        self.is_live() && self.state.has_read(part)
+    pub(crate) fn knows(&self, part: Part) -> bool {
+        self.is_live()
+            && match part {
+                Part::Run(keys) => self.state.has_read(keys),
+                Part::Checked(part) => self.verdicts.has_tried(part),
+            }
     }
 
     /// Runs the part of `bundle` with all that has been held as open.
-    pub(crate) fn run(&self, bundle: &Bundle, part: PartKeys) -> Verdict {
-        self.state.run(&*self.rules, bundle, self.ledger, part)
+    pub(crate) fn run(&self, bundle: &Bundle, part: Part) -> Verdict {
+        match part {
+            Part::Run(keys) => self.state.run(&*self.rules, bundle, self.ledger, keys),
+            Part::Checked(part) => self.verdicts.verdict(part),
+        }
     }
 
     /// Whether anything that has been held credits one of the part's keys. This is much quicker than running it.
-    pub(crate) fn may_lend_to(&self, part: PartKeys) -> bool {
-        self.knows(part) && self.state.has_credit(part)
+    pub(crate) fn may_lend_to(&self, part: Part) -> bool {
+        self.knows(part) && matches!(part, Part::Run(keys) if self.state.has_credit(keys))
     }
 
-    /// Runs it as if those credits land.
-    pub(crate) fn run_chained(&self, bundle: &Bundle, part: PartKeys) -> Option<Chained> {
-        self.state.run_chained(&*self.rules, bundle, self.ledger, part)
+    /// Runs it as if those credits land. A ledger that gives verdicts lends nothing.
+    pub(crate) fn run_chained(&self, bundle: &Bundle, part: Part) -> Option<Chained> {
+        match part {
+            Part::Run(keys) => self.state.run_chained(&*self.rules, bundle, self.ledger, keys),
+            Part::Checked(part) => self.verdicts.is_accepted(part).then(Chained::default),
+        }
     }
 
-    pub(crate) fn hold(&mut self, part: PartKeys, effects: &Effects) {
-        self.state.hold(part, effects);
+    pub(crate) fn hold(&mut self, part: Part, effects: &Effects) {
+        match part {
+            Part::Run(keys) => self.state.hold(keys, effects),
+            Part::Checked(part) => self.verdicts.link(part),
+        }
     }
 
-    pub(crate) fn hold_chained(&mut self, part: PartKeys, chained: &Chained) {
-        self.state.hold_chained(part, chained);
+    pub(crate) fn hold_chained(&mut self, part: Part, chained: &Chained) {
+        match part {
+            Part::Run(keys) => self.state.hold_chained(keys, chained),
+            Part::Checked(part) => self.verdicts.link(part),
+        }
     }
 
     /// What the ledger has shown of a part of the first batch, by which the group can run that again.
-    pub(crate) fn evidence(&self, part: PartKeys) -> Reading {
-        self.state.share_of(&self.first.as_ref().expect("it has answered").1, part)
+    pub(crate) fn evidence(&self, keys: PartKeys) -> Reading {
+        self.state.share_of(self.first.as_ref().expect("it has answered"), keys)
     }
 }

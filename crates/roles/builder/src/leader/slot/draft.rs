@@ -7,12 +7,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::{HashMap, HashSet};
-use sb_execution::PartKeys;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Name, Network};
 use smallvec::SmallVec;
 
 use super::{
-    copy::LedgerCopy,
+    copy::{LedgerCopy, Part},
     deferrals::{Account, credited},
     size::LinkSize,
 };
@@ -26,6 +25,8 @@ use crate::leader::{
 const MAX_AGE_MS: u64 = 4000;
 /// The most weight that is drafted of the bundles that are stuck on one ledger. They take other ledgers' room too.
 const MAX_STUCK_WEIGHT: usize = 8192;
+/// A ledger that gives verdicts takes about so many times as long over a part as one that shows values.
+const CHECK_FACTOR: usize = 16;
 
 /// One ledger's side of a draft.
 pub(crate) struct Lane {
@@ -46,7 +47,7 @@ pub(crate) struct Drafted {
     pub(crate) id: BundleId,
     pub(crate) bundle: Arc<CheckedBundle>,
     /// Each with its place in [`Draft::lanes`].
-    pub(crate) parts: SmallVec<[(u16, PartKeys); 4]>,
+    pub(crate) parts: SmallVec<[(u16, Part); 4]>,
 }
 
 impl Drafted {
@@ -150,6 +151,17 @@ impl Draft {
         self.lanes.iter().any(|it| it.left_over.total() > 0 && it.cap < size.per_slot_on(it.copy.ledger))
     }
 
+    /// The weight of ordinary bundles that would take as long as its longest check.
+    pub(crate) fn check_weight(&self) -> usize {
+        let checked = self.lanes.iter().filter(|lane| lane.copy.gives_verdicts);
+        CHECK_FACTOR * checked.map(|lane| lane.load.total()).max().unwrap_or(0)
+    }
+
+    /// Whether any of its parts are on a ledger that gives verdicts.
+    pub(crate) fn has_checks(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.copy.verdicts.has_parts())
+    }
+
     /// The first turn that it has not looked at.
     pub(crate) fn next_turn(&self) -> u64 {
         self.next_turn
@@ -209,7 +221,7 @@ impl Draft {
     }
 
     fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>, places: &[u16]) {
-        let add = |&place: &u16| (place, self.lanes[usize::from(place)].copy.add(&bundle.bundle));
+        let add = |&place: &u16| (place, self.lanes[usize::from(place)].copy.add(turn, bundle));
         let parts = places.iter().map(add).collect();
         self.bundles.push(Drafted { turn, id: bundle.id, bundle: bundle.clone(), parts });
     }

@@ -1,5 +1,6 @@
 //! No bundle fails by one replica's rules. The group runs a failing part again if its ledger is of a built-in kind.
-//! Otherwise that ledger does, on the same state, before the failure is logged.
+//! Otherwise that ledger does, on the same state, before the failure is logged. A ledger that gives verdicts has
+//! run the part in the first place, and its word is taken, as for a veto.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,7 +32,10 @@ impl Failures {
     /// Has these `parts` run again, and their bundles failed.
     pub(crate) fn fail(&mut self, cx: &mut Context, ledgers: &mut Ledgers, mut parts: Vec<FailedPart>) {
         let mut by_ledger = BTreeMap::<_, Vec<_>>::new();
-        for part in parts.extract_if(.., |it| !is_replayed(cx.network, it.ledger)) {
+        let is_rerun = |it: &mut FailedPart| {
+            !is_replayed(cx.network, it.ledger) && !cx.settings.rulebook.gives_verdicts(cx.network, it.ledger)
+        };
+        for part in parts.extract_if(.., is_rerun) {
             let bundle = cx.core().pending(&part.id).map(|it| it.bundle.clone());
             by_ledger.entry(part.ledger).or_default().extend(bundle.map(|bundle| (bundle, part)));
         }

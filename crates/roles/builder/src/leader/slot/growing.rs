@@ -5,12 +5,13 @@ use std::{
     mem,
 };
 
-use sb_group::Response;
+use sb_group::{Response, RoleState};
 use sb_host::Point;
-use sb_protocol::{BundleId, Name};
+use sb_protocol::{BundleId, Load, Name};
 
 use super::{
     Phase, Slot, Step, World,
+    copy::Asking,
     deferrals::credited,
     draft::{Draft, Drafted, Lane, Limits},
     liveness::Liveness,
@@ -21,7 +22,7 @@ use super::{
     voting::{Origin, Voting},
 };
 use crate::{
-    BuilderCommand, Opening,
+    BuilderCommand, FailedPart, Opening,
     leader::{Asked, Context, staging::Staging},
 };
 
@@ -36,6 +37,8 @@ pub(super) struct Growing {
     asked: BTreeSet<Name>,
     /// The uptime since which neither the builder nor a ledger has had work for the link.
     idle_since_ms: Option<u64>,
+    /// Whether verdicts have come since the last round began.
+    has_new_verdicts: bool,
 }
 
 /// A round whose reads are out.
@@ -100,10 +103,29 @@ impl Growing {
     /// Sends the ledger of the lane at `place` its question for the batch that begins now, if there is one.
     fn ask(&mut self, world: &mut World, slot: &mut Slot, place: usize) -> Option<Name> {
         let copy = &mut self.origin.draft.lanes[place].copy;
-        let request = copy.ask(self.schedule.slot, self.schedule.announced_ms)?;
+        let request = copy.ask(Asking {
+            slot: self.schedule.slot,
+            close_ms: self.schedule.announced_ms,
+            linked: world.cx.core().undecided().map_or(0, |link| link.parts_of(copy.ledger).len() as u32),
+            order: &slot.check_order,
+        })?;
         slot.calls.push(world.ledgers.call(world.cx.host, copy.ledger, request, Asked::Read));
         self.asked.insert(copy.ledger);
         Some(copy.ledger)
+    }
+
+    /// The ledgers whose verdicts are yet to come.
+    fn checking(&self) -> impl Iterator<Item = Name> {
+        self.origin.draft.lanes.iter().filter(|lane| lane.copy.is_checking()).map(|lane| lane.copy.ledger)
+    }
+
+    /// How far into the slot the bulk waits for verdicts, if the link closes late enough to take them in a later batch.
+    /// It waits a little, so that their bundles keep their places in line unless the check is slow.
+    fn verdicts_wait_ms(&self) -> Option<u64> {
+        self.schedule
+            .close_ms
+            .filter(|&close_ms| 2 * close_ms >= self.schedule.timing.read_ms)
+            .map(|it| it / 4)
     }
 }
 
@@ -133,7 +155,8 @@ impl Slot {
     /// Begins the first round. The ledgers that can have no part in the link are told not to wait.
     pub(super) fn begin(&mut self, world: &mut World, mut draft: Draft) -> Phase {
         draft.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
-        let (World { cx, ledgers, .. }, weight) = (&*world, draft.weight + self.held.weight());
+        let (World { cx, ledgers, .. }, weight) =
+            (&*world, draft.weight + self.held.weight() + draft.check_weight());
         let up =
             draft.lanes.iter().map(|it| it.copy.ledger).filter(|&it| ledgers.leader(cx.host, it).is_some());
         let singles = up.filter_map(|ledger| Some(ledgers.pulse(ledger)?.pending)).max().unwrap_or(0);
@@ -157,6 +180,7 @@ impl Slot {
             offers: None,
             asked: BTreeSet::new(),
             idle_since_ms: None,
+            has_new_verdicts: false,
         };
         for place in 0..growing.origin.draft.lanes.len() {
             let copy = &mut growing.origin.draft.lanes[place].copy;
@@ -174,9 +198,11 @@ impl Slot {
     }
 
     /// Takes the answer of `ledger` to a read. One that comes too late for its batch serves the next.
-    pub(crate) fn was_read(&mut self, cx: &Context, ledger: Name, response: Response) {
-        let (since_ms, timing) = (cx.since_ms(self.slot), self.timing);
-        if matches!(response, Response::Base { .. }) && since_ms < timing.last_read_ms {
+    pub(crate) fn was_read(&mut self, world: &mut World, ledger: Name, response: Response) {
+        let (since_ms, timing) = (world.cx.since_ms(self.slot), self.timing);
+        if matches!(response, Response::Base { .. } | Response::Checked { .. })
+            && since_ms < timing.last_read_ms
+        {
             self.liveness.read_in_time(ledger);
         }
         let (growing, holds_up_first) = match &mut self.phase {
@@ -188,13 +214,20 @@ impl Slot {
             }
             Phase::Idle | Phase::Voting(_) => return,
         };
-        let Origin { draft, late_readers, .. } = &mut growing.origin;
+        let Origin { draft, late_readers, first_late_turn, .. } = &mut growing.origin;
         let lane = draft.lane(ledger).expect("it was asked in this slot");
         late_readers.extend((holds_up_first && since_ms > timing.read_ms).then_some(ledger));
-        if !lane.copy.hear(growing.schedule.slot, response) && holds_up_first {
+        growing.has_new_verdicts |= lane.copy.is_checking();
+        let is_for_bulk = holds_up_first || lane.copy.is_checking() && lane.copy.base().is_none();
+        if !lane.copy.hear(growing.schedule.slot, response) && is_for_bulk {
             // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
             self.size.ledger_missed(ledger, lane.load.total());
             self.admission.left_over(ledger, lane.load);
+        }
+        // Those that came after the cut wait for the next, since their senders may count on a single that it will run.
+        let failed = lane.copy.verdicts.take_failed(*first_late_turn);
+        if !failed.is_empty() {
+            self.fail_on_base(world, failed);
         }
     }
 
@@ -217,6 +250,7 @@ impl Slot {
                 if matches!(reads.kind, Kind::First { .. }) {
                     self.end_first_reads(world.cx, &mut growing, &reads.awaited);
                 }
+                growing.has_new_verdicts = false;
                 let leave = self.leave(world, growing.schedule.slot);
                 growing.simulation.begin_round(&growing.origin.draft, reads.end, &leave);
                 self.simulate(world, growing, matches!(reads.kind, Kind::Later { is_last: true, .. }))
@@ -233,12 +267,19 @@ impl Slot {
     fn await_first_ms(
         &self,
         World { cx, ledgers, staging }: &World,
-        Growing { schedule: Schedule { slot, timing, .. }, origin: Origin { draft, .. }, .. }: &Growing,
+        growing: &Growing,
         awaited: &BTreeSet<Name>,
         staged_through: &mut Option<usize>,
     ) -> Option<u64> {
+        let Growing { schedule: Schedule { slot, timing, .. }, origin: Origin { draft, .. }, .. } = growing;
         if self.liveness.has_just_met(cx) {
             staged_through.get_or_insert(0);
+        }
+        if let Some(wait_ms) = growing.verdicts_wait_ms()
+            && !awaited.is_empty()
+            && growing.checking().count() == awaited.len()
+        {
+            return Some(cx.uptime_at(*slot, wait_ms));
         }
         if awaited.is_empty() {
             let through = staged_through.as_mut()?;
@@ -252,17 +293,25 @@ impl Slot {
 
     /// Notes which ledgers were too `late` for the bulk.
     fn end_first_reads(&mut self, cx: &mut Context, growing: &mut Growing, late: &BTreeSet<Name>) {
+        let has_time_for_checks = growing.verdicts_wait_ms().is_some();
         let (draft, read_ms) = (&mut growing.origin.draft, cx.since_ms(growing.schedule.slot));
         for &ledger in late {
-            let load = draft.lane(ledger).expect("it was asked").load;
-            self.size.ledger_missed(ledger, load.total());
-            self.liveness.left_out(ledger);
-            self.admission.left_over(ledger, load);
+            let lane = draft.lane(ledger).expect("it was asked");
+            if !(has_time_for_checks && lane.copy.gives_verdicts) {
+                self.leave_out(lane);
+            }
         }
         self.size.note_reads(read_ms);
         if !draft.bundles.is_empty() {
             cx.host.observe("read_ms", read_ms);
         }
+    }
+
+    /// Notes that the ledger of `lane` has not answered in time.
+    fn leave_out(&mut self, Lane { copy, load, .. }: &Lane) {
+        self.size.ledger_missed(copy.ledger, load.total());
+        self.liveness.left_out(copy.ledger);
+        self.admission.left_over(copy.ledger, *load);
     }
 
     /// Simulates the next batch of a round whose reads are over, and logs what it links.
@@ -278,7 +327,9 @@ impl Slot {
         let slot = schedule.slot;
         let portion = schedule.portion(world.cx.since_ms(slot));
         let Linked { plain, chained } = simulation.run_batch(draft, portion, &self.leave(world, slot));
-        let is_full = draft.weight >= self.size.per_slot() && simulation.has_tried_all(draft);
+        let is_full = draft.weight >= self.size.per_slot()
+            && simulation.has_tried_all(draft)
+            && !draft.lanes.iter().any(|lane| lane.copy.is_checking());
         let is_late = matches!(schedule.next(progress.closed_ms, world.cx.since_ms(slot), true), Next::Close);
         let then = match simulation.is_in_round() {
             true => Then::MoreOfRound { is_last: is_last_round },
@@ -332,13 +383,22 @@ impl Slot {
         let mut awaited_credits = mem::take(&mut draft.awaited);
         let short = simulation.short(draft);
         self.close.note_short(schedule.slot, draft.bundles.len(), short.len());
-        if !short.is_empty() && draft.lanes.iter().any(|lane| lane.copy.has_parts() && !lane.copy.is_live()) {
+        let may_lack_answers =
+            |Lane { copy, .. }: &Lane| copy.has_parts() && (copy.gives_verdicts || !copy.is_live());
+        if !short.is_empty() && draft.lanes.iter().any(may_lack_answers) {
             let unread = draft.bundles.iter().filter(|it| !it.is_known(&draft.lanes));
             awaited_credits.extend(unread.flat_map(|it| credited(&it.bundle.bundle)));
         }
         self.deferrals.grant(&short, &awaited_credits);
-        let mut failed = simulation.take_failed(draft);
-        failed.retain(|part| !self.deferrals.has(&part.id));
+        let failed = simulation.take_failed(draft, |id| self.deferrals.has(id));
+        self.fail_on_base(world, failed);
+        for (ledger, ids) in world.staging.take_to_screen(world.cx.core()) {
+            self.judge(world, ledger, ids, Moment::Settled);
+        }
+    }
+
+    /// Fails the bundles whose parts have `failed` on their ledgers' bases.
+    fn fail_on_base(&mut self, world: &mut World, failed: Vec<FailedPart>) {
         if world.cx.network.has_time_to_confirm_bases() {
             self.failures.fail(world.cx, world.ledgers, failed);
         } else {
@@ -346,13 +406,21 @@ impl Slot {
             failed.into_iter().for_each(|part| by_ledger.entry(part.ledger).or_default().push(part.id));
             by_ledger.into_iter().for_each(|(ledger, ids)| self.judge(world, ledger, ids, Moment::Now));
         }
-        for (ledger, ids) in world.staging.take_to_screen(world.cx.core()) {
-            self.judge(world, ledger, ids, Moment::Settled);
-        }
     }
 
     /// Once the last batch has been simulated: notes what is left waiting, and lets go of the ledgers that have no part.
-    fn end_batches(&mut self, world: &mut World, Growing { origin, simulation, asked, .. }: &mut Growing) {
+    fn end_batches(&mut self, world: &mut World, growing: &mut Growing) {
+        if growing.verdicts_wait_ms().is_some() {
+            let silent = growing
+                .origin
+                .draft
+                .lanes
+                .iter()
+                .filter(|it| it.copy.gives_verdicts && it.copy.base().is_none());
+            silent.filter(|it| it.copy.is_checking()).for_each(|lane| self.leave_out(lane));
+        }
+        let Growing { origin, simulation, asked, .. } = growing;
+        self.end_checks(world, origin);
         self.held.replace(&simulation.blocked(&origin.draft));
         for lane in origin.draft.lanes.iter().filter(|it| !it.is_used && asked.remove(&it.copy.ledger)) {
             let ledger = lane.copy.ledger;
@@ -362,6 +430,24 @@ impl Slot {
                 self.size.ledger_worked(ledger, 0, 0);
                 self.fail_if_held(world, ledger, base);
             }
+        }
+    }
+
+    /// Learns from a slot's verdicts, once it has had its last batch.
+    pub(super) fn end_checks(&mut self, World { cx, staging, .. }: &mut World, origin: &Origin) {
+        self.check_order.retain(|id| cx.core().pending(id).is_some());
+        for lane in origin.draft.lanes.iter().filter(|it| it.copy.gives_verdicts && it.copy.base().is_some())
+        {
+            let (ledger, now_ms, mut left_over) = (lane.copy.ledger, cx.host.uptime_ms(), Load::default());
+            self.check_order.note(&lane.copy.verdicts, origin.draft.next_turn());
+            for bundle in lane.copy.verdicts.untried(origin.first_late_turn) {
+                if staging.is_staged(&bundle.id, now_ms) {
+                    // The ledger has had no time for it, or has lost it.
+                    left_over.insert(bundle.bundle.weight_on(ledger));
+                    staging.put_off(ledger, bundle);
+                }
+            }
+            self.admission.left_over(ledger, left_over);
         }
     }
 
@@ -396,7 +482,8 @@ impl Slot {
     /// Drafts what has come since the last batch, and begins the next when it is due.
     pub(super) fn gather(&mut self, world: &mut World, mut growing: Box<Growing>) -> Step {
         growing.send_offers(world);
-        let Growing { schedule, origin, offers, idle_since_ms, .. } = &mut *growing;
+        let Growing { schedule, origin, simulation, offers, idle_since_ms, has_new_verdicts, .. } =
+            &mut *growing;
         let (slot, now_ms, since_ms) =
             (schedule.slot, world.cx.host.uptime_ms(), world.cx.since_ms(schedule.slot));
         let open = offers.as_ref().zip(world.cx.core().undecided());
@@ -409,6 +496,12 @@ impl Slot {
             self.end_batches(world, &mut growing);
             return self.close(world, growing);
         };
+        if *has_new_verdicts && !(is_last && since_ms >= at_ms) {
+            // A slow check's bundles get a batch at once, so that the ledger holds them before its next check.
+            origin.idle_ms += idle_since_ms.take().map_or(0, |from_ms| now_ms - from_ms);
+            let (end, kind) = (simulation.tried(), Kind::Later { until_ms: 0, is_last: false });
+            return (Phase::Reading(growing, Reads { end, awaited: BTreeSet::new(), kind }), 0);
+        }
         let is_drafted = self.draft(world, &mut origin.draft, since_ms >= at_ms);
         if since_ms < at_ms {
             return (Phase::Gathering(growing), if is_drafted { world.cx.uptime_at(slot, at_ms) } else { 0 });
@@ -420,7 +513,10 @@ impl Slot {
         let left_ms = schedule.close_ms.map_or(0, |close_ms| close_ms.saturating_sub(since_ms));
         let until_ms = now_ms + (left_ms / 2).max(schedule.timing.batch_ms * 3 / 2);
         let (end, lanes) = (origin.draft.bundles.len(), origin.draft.lanes.len());
-        let awaited = (0..lanes).filter_map(|place| growing.ask(world, self, place)).collect();
+        simulation.ask_again(&mut origin.draft);
+        let mut awaited: BTreeSet<_> =
+            (0..lanes).filter_map(|place| growing.ask(world, self, place)).collect();
+        awaited.extend(growing.checking().filter(|_| is_last));
         (Phase::Reading(growing, Reads { end, awaited, kind: Kind::Later { until_ms, is_last } }), 0)
     }
 

@@ -26,6 +26,7 @@ pub(crate) mod recheck;
 mod schedule;
 mod simulation;
 mod size;
+mod verdicts;
 mod voting;
 
 use std::mem;
@@ -42,6 +43,7 @@ use self::{
     recheck::{Moment, Recheck},
     schedule::Close,
     size::LinkSize,
+    verdicts::CheckOrder,
     voting::Voting,
 };
 use super::{
@@ -97,6 +99,7 @@ pub(crate) struct Slot {
     /// How much weight the last whole draft left out because of one ledger. Each has its own bound.
     passed_over: usize,
     close: Close,
+    check_order: CheckOrder,
     pub(crate) size: LinkSize,
     pub(crate) failures: Failures,
     pub(crate) held: Held,
@@ -115,6 +118,7 @@ impl Slot {
             next: Draft::default(),
             passed_over: 0,
             close: Close::default(),
+            check_order: CheckOrder::default(),
             size: LinkSize::new(),
             failures: Failures::default(),
             held: Held::default(),

@@ -7,11 +7,12 @@
 
 use std::{collections::BTreeMap, mem};
 
-use sb_execution::{Chained, Effects, PartKeys, Verdict};
+use sb_execution::{Chained, Effects, Verdict};
 use sb_protocol::{BundleId, Failure, Name, Reason, sabotage::Bug};
 use smallvec::SmallVec;
 
 use super::{
+    copy::Part,
     deferrals::Short,
     draft::{Draft, Drafted, Lane},
     recheck::lacks_seats,
@@ -82,8 +83,8 @@ pub(crate) enum Portion {
 struct Waiting {
     at: usize,
     /// The part that stopped it at its first try, and the one at its last.
-    first_stop: (u16, PartKeys),
-    last_stop: (u16, PartKeys),
+    first_stop: (u16, Part),
+    last_stop: (u16, Part),
     /// The step that depends on an open part, or how it fails on the base.
     first_try: Result<u8, Failure>,
     /// Whether only the silence of a ledger kept it from being chained.
@@ -92,15 +93,15 @@ struct Waiting {
 
 impl Simulation {
     /// Begins a round, of the draft's bundles up to `end` that have been in none, and of those that were not ready.
-    pub(crate) fn begin_round(
-        &mut self,
-        Draft { bundles, lanes, .. }: &Draft,
-        end: usize,
-        permits: &impl Permits,
-    ) {
+    pub(crate) fn begin_round(&mut self, draft: &Draft, end: usize, permits: &impl Permits) {
         assert!(!self.is_in_round(), "a round ends before the next begins");
         let is_bulk = !mem::replace(&mut self.has_begun, true);
-        let mut order = mem::take(&mut self.unready);
+        let (Draft { bundles, lanes, .. }, mut order) = (draft, mem::take(&mut self.unready));
+        if draft.has_checks() {
+            let is_freed = |&mut Waiting { last_stop: (lane, part), .. }: &mut Waiting| matches!(part, Part::Checked(part) if lanes[usize::from(lane)].copy.verdicts.is_accepted(part));
+            order.extend(self.waiting.extract_if(.., is_freed).map(|it| it.at));
+            order.sort_unstable();
+        }
         order.extend(mem::replace(&mut self.tried, end)..end);
         let doubted: Vec<_> = lanes.iter().map(|lane| permits.doubts(lane)).collect();
         if doubted.contains(&true) {
@@ -108,6 +109,22 @@ impl Simulation {
         }
         let resting = self.waiting.split_off(self.waiting.len().min(order.len().max(MIN_RETRIED)));
         self.round = Round { is_bulk, order, done: 0, carried: self.waiting.len(), resting };
+    }
+
+    /// Has the ledgers that give verdicts be asked again about the bundles that wait for them.
+    pub(crate) fn ask_again(&self, draft: &mut Draft) {
+        for &Waiting { last_stop: (lane, part), .. } in
+            if draft.has_checks() { &self.waiting[..] } else { &[] }
+        {
+            if let Part::Checked(part) = part {
+                draft.lanes[usize::from(lane)].copy.verdicts.ask_again(part);
+            }
+        }
+    }
+
+    /// How many of the draft's bundles have been in a round.
+    pub(crate) fn tried(&self) -> usize {
+        self.tried
     }
 
     /// Whether some of the round has yet to be run.
@@ -203,12 +220,20 @@ impl Simulation {
         self.waiting.iter().filter_map(short).collect()
     }
 
-    /// Takes out those that surely fail on the base. Call it straight after the bulk.
-    pub(crate) fn take_failed(&mut self, Draft { bundles, lanes, .. }: &Draft) -> Vec<FailedPart> {
+    /// Takes out those that surely fail on the copy of a base. Call it straight after the bulk. One that `is_deferred` stays, to be
+    /// chained in a later batch if the bundle that pays it is linked then.
+    pub(crate) fn take_failed(
+        &mut self,
+        Draft { bundles, lanes, .. }: &Draft,
+        is_deferred: impl Fn(&BundleId) -> bool,
+    ) -> Vec<FailedPart> {
         assert!(self.is_bulk() && !self.is_in_round(), "only the bulk fails bundles");
         let mut failed = Vec::new();
         self.waiting.retain(|&Waiting { at, first_stop: (lane, part), first_try, .. }| {
-            let Err(failure) = first_try else { return true };
+            let (Err(failure), Part::Run(part)) = (first_try, part) else { return true };
+            if is_deferred(&bundles[at].id) {
+                return true;
+            }
             let copy = &lanes[usize::from(lane)].copy;
             failed.push(FailedPart {
                 id: bundles[at].id,

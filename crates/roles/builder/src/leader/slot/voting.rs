@@ -24,7 +24,7 @@ pub(super) struct Origin {
     /// It is kept until the link is booked, so that freeing its bundles is not in the way.
     pub(super) draft: Draft,
     /// The bundles before this turn were saved before the slot began. The others wait for the next cut before they fail.
-    first_late_turn: u64,
+    pub(super) first_late_turn: u64,
     /// The ledgers for whose reads the first batch has waited beyond the usual time.
     pub(super) late_readers: Vec<Name>,
     /// Until the last batch, `closed_ms` is when the latest one began.

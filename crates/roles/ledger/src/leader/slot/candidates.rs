@@ -113,6 +113,11 @@ impl Candidates {
         self.by_group.get(&group).map(|candidate| candidate.progress)
     }
 
+    /// How many places of the candidate of `group` it has taken.
+    pub(super) fn covers(&self, group: Name) -> u32 {
+        self.by_group.get(&group).map_or(0, |candidate| candidate.covers)
+    }
+
     /// The groups that have offered a batch, and not yet their last.
     pub(super) fn growing_groups(&self) -> impl Iterator<Item = Name> {
         self.by_group.iter().filter(|(_, it)| !it.progress.has_ended).map(|(&group, _)| group)
@@ -193,6 +198,7 @@ impl Candidates {
             self.by_group.iter().filter(|&(&group, it)| it.entries > 0 && self.growing != Some(group));
         let sharers = (whole.count() + line.len()).max(1);
         let max_parts = cx.settings.policy.block_size().parts as usize;
+        let max_weight = MAX_LINKED_WEIGHT.min(cx.core().engine().max_weight());
         let share = max_parts / sharers;
         let claim = |group: &Name| match self.by_group.get(group) {
             Some(candidate) if candidate.progress.has_ended => candidate.queued_parts().min(share),
@@ -205,7 +211,7 @@ impl Candidates {
             reserved -= claim;
             let limit = Limit {
                 parts: max_parts - reserved,
-                weight: MAX_LINKED_WEIGHT - (line.len() - 1 - place) * (MAX_LINKED_WEIGHT / sharers),
+                weight: max_weight - (line.len() - 1 - place) * (max_weight / sharers),
             };
             let candidate =
                 self.by_group.get_mut(&group).expect("only groups that have offered are reviewed");

@@ -18,7 +18,7 @@ use std::{
 use sb_execution::{Key, Reading};
 use sb_group::{Call, Response};
 use sb_host::Point;
-use sb_protocol::{Base, Name, NodeId, sabotage::Bug};
+use sb_protocol::{Base, BundleId, Name, NodeId, sabotage::Bug};
 use sb_replica::ProposalId;
 
 pub(super) use self::candidates::Offer;
@@ -27,18 +27,24 @@ use self::{
     candidates::{Candidates, Taken},
     grace::Grace,
 };
-use super::Context;
+use super::{Context, verdicts::Trials};
 use crate::{Batch, LedgerCommand};
 
-/// The most reads of one builder group that wait for a cut. They may be attempts at the same call, and
+/// The most reads of one builder group that wait. They may be attempts at the same call, and
 /// the first answer to any of them ends it.
 const MAX_EARLY_READS: usize = 4;
 
-/// As in [`sb_group::Request::Read`].
+/// As in [`sb_group::Request::Read`] or [`sb_group::Request::Check`].
 pub(super) struct Read {
     pub(super) call: Call,
     pub(super) slot: u64,
-    pub(super) keys: Vec<Key>,
+    pub(super) subject: Subject,
+}
+
+/// What a builder wants to know along with the base.
+pub(super) enum Subject {
+    Keys(Vec<Key>),
+    Parts { ids: Vec<BundleId>, linked: u32 },
 }
 
 enum Phase {
@@ -71,10 +77,11 @@ pub(super) struct Slot {
     phase: Phase,
     cadence: Cadence,
     grace: Grace,
-    /// The reads of a base that is yet to be cut, by builder group.
+    /// The reads of a base that is yet to be cut, and the checks that have yet to run, by builder group.
     early_reads: BTreeMap<Name, VecDeque<Read>>,
     holders: Vec<Holder>,
     voters: Vec<Voter>,
+    pub(super) trials: Trials,
 }
 
 impl Phase {
@@ -96,6 +103,7 @@ impl Slot {
             early_reads: BTreeMap::new(),
             holders: Vec::new(),
             voters: Vec::new(),
+            trials: Trials::new(),
         }
     }
 
@@ -149,12 +157,11 @@ impl Slot {
     }
 
     fn show_base(&mut self, cx: &mut Context, read: Read) {
-        if let Some(base) = self.open_base(read.slot) {
-            let Reading { views, checksums } =
-                Reading::new(&read.keys, cx.core().views_for_batch(&read.keys));
+        if let (Some(base), Subject::Keys(keys)) = (self.open_base(read.slot), &read.subject) {
+            let Reading { views, checksums } = Reading::new(keys, cx.core().views_for_batch(keys));
             cx.answer(read.call, Response::Base { base, views, checksums });
             cx.reach_once_answered(Point::AfterRead);
-        } else if self.is_coming(cx, read.slot) {
+        } else if self.counts(cx, read.slot) {
             let waiting = self.early_reads.entry(read.call.from.group).or_default();
             waiting.push_back(read);
             if waiting.len() > MAX_EARLY_READS {
@@ -162,6 +169,33 @@ impl Slot {
             }
         } else {
             cx.answer(read.call, Response::Missed);
+        }
+    }
+
+    /// Runs each check whose parts can now meet all that their builder has linked before them.
+    fn run_checks(&mut self, cx: &mut Context) {
+        let Phase::Open(candidates) = &self.phase else { return };
+        let base = candidates.base;
+        for (&group, waiting) in &mut self.early_reads {
+            let is_holding = self.holders.iter().any(|it| it.voter.call.from.group == group);
+            waiting.retain(|read| match &read.subject {
+                Subject::Parts { ids, linked }
+                    if read.slot == base.slot && *linked <= candidates.covers(group) && !is_holding =>
+                {
+                    let verdicts = self.trials.check(cx, group, ids);
+                    cx.answer(read.call, Response::Checked { base, verdicts });
+                    cx.reach_once_answered(Point::AfterRead);
+                    false
+                }
+                _ => true,
+            });
+        }
+    }
+
+    /// Answers the waiting reads that a cut or a seal has decided.
+    fn review_reads(&mut self, cx: &mut Context) {
+        for read in mem::take(&mut self.early_reads).into_values().flatten() {
+            self.show_base(cx, read);
         }
     }
 
@@ -197,9 +231,8 @@ impl Slot {
         let cut_ms = cx.since_ms(self.cadence.slot());
         cx.host.observe("cut_ms", cut_ms);
         cx.host.reach(Point::AfterCut);
-        for read in mem::take(&mut self.early_reads).into_values().flatten() {
-            self.show_base(cx, read);
-        }
+        self.trials.was_cut();
+        self.review_reads(cx);
     }
 
     pub(super) fn was_held(&mut self, cx: &mut Context, entry: Option<ProposalId>) {
@@ -240,6 +273,12 @@ impl Slot {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
+        let wake_ms = self.advance_phase(cx);
+        self.run_checks(cx);
+        wake_ms.min(self.trials.advance(cx))
+    }
+
+    fn advance_phase(&mut self, cx: &mut Context) -> u64 {
         if let Phase::Open(candidates) = &mut self.phase {
             let (Base { height, slot, .. }, start_ms) = (candidates.base, self.cadence.start_ms());
             let due_ms =
@@ -256,6 +295,7 @@ impl Slot {
             self.voters.extend(self.holders.drain(..).map(|holder| holder.voter));
             self.grace.forget(|it| it == slot);
             self.phase = Phase::Closed { height };
+            self.review_reads(cx);
         }
 
         let slot = cx.slot();

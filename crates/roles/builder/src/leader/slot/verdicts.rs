@@ -1,0 +1,201 @@
+//! What a ledger that runs its parts itself has said of one slot's parts.
+//!
+//! It tries each question's parts in line, beside all that has been linked before. So any subset of one answer's *yeses*
+//! fits. A *yes* that is linked only after a later question may no longer fit, and the ledger then vetoes it as *not now*.
+
+use std::{collections::BTreeSet, iter, mem, sync::Arc};
+
+use hashbrown::HashMap;
+use sb_execution::{Effects, Reading, Verdict};
+use sb_group::PartVerdict;
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
+
+use crate::FailedPart;
+
+/// A question repeats so many of the parts that depended, and two more for each *yes* that has not been linked. The
+/// losers of a sale would only depend again.
+const MIN_ASKED_AGAIN: usize = 64;
+
+/// A ledger's `verdict` on its part of `bundle`, unless it has not tried that, or has said what is not its to say. It may
+/// blame only its own steps, and only for a step's reasons.
+pub(crate) fn believed(verdict: PartVerdict, bundle: &Bundle, ledger: Name) -> Option<Verdict> {
+    let is_trusting = Bug::BelieveAnyVerdict.is_planted();
+    let is_own = |step: u8| bundle.part(ledger).any(|(number, _)| number == step);
+    match verdict {
+        PartVerdict::Yes => Some(Verdict::Yes(Effects::new())),
+        PartVerdict::No { step, reason } => (is_own(step) && reason.is_of_a_step() || is_trusting)
+            .then(|| Verdict::No(Failure::at(step, ledger, reason))),
+        PartVerdict::Depends { step } if Bug::FailWhatDepends.is_planted() => {
+            Some(Verdict::No(Failure::at(step, ledger, Reason::Reverted)))
+        }
+        PartVerdict::Depends { step } => is_own(step).then_some(Verdict::Depends(step)),
+        PartVerdict::Busy => {
+            Some(Verdict::No(Failure::at(bundle.part(ledger).next()?.0, ledger, Reason::TooBusy)))
+        }
+        PartVerdict::Untried => None,
+    }
+}
+
+impl FailedPart {
+    /// One that fails on its ledger's word alone.
+    pub(crate) fn by_verdict(id: BundleId, ledger: Name, failure: Failure) -> Self {
+        Self { id, ledger, reading: Reading::new(&[], Vec::new()), failure }
+    }
+}
+
+struct Entry {
+    turn: u64,
+    bundle: Arc<CheckedBundle>,
+    /// The latest, and always one that is [`believed`] or untried.
+    verdict: PartVerdict,
+    is_linked: bool,
+}
+
+/// Parts are named by the order in which they were added.
+pub(crate) struct Verdicts {
+    ledger: Name,
+    entries: Vec<Entry>,
+    /// The parts for the next question, and those of the one that is out.
+    to_ask: BTreeSet<u32>,
+    asked: Vec<u32>,
+    /// How many have a *yes*, and are not linked.
+    unused: usize,
+    /// How many of the next question's have depended.
+    asked_again: usize,
+    /// Those that the last answer has failed, each with its bundle's turn.
+    failed: Vec<(u64, FailedPart)>,
+}
+
+impl Verdicts {
+    pub(crate) fn new(ledger: Name) -> Self {
+        let (entries, to_ask, asked, failed) = Default::default();
+        Self { ledger, entries, to_ask, asked, unused: 0, asked_again: 0, failed }
+    }
+
+    pub(crate) fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>) -> u32 {
+        let part = self.entries.len() as u32;
+        self.entries.push(Entry {
+            turn,
+            bundle: bundle.clone(),
+            verdict: PartVerdict::Untried,
+            is_linked: false,
+        });
+        self.to_ask.insert(part);
+        part
+    }
+
+    pub(crate) fn has_parts(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    /// Has a part that depended go into the next question, if that has room. What stood in its way may not have been linked.
+    pub(crate) fn ask_again(&mut self, part: u32) {
+        let has_room = self.asked.is_empty() && self.asked_again < MIN_ASKED_AGAIN + 2 * self.unused;
+        if has_room && matches!(self.entries[part as usize].verdict, PartVerdict::Depends { .. }) {
+            self.asked_again += usize::from(self.to_ask.insert(part));
+        }
+    }
+
+    pub(crate) fn has_question(&self) -> bool {
+        !self.to_ask.is_empty()
+    }
+
+    /// The ids of the next question, in line.
+    pub(crate) fn ask(&mut self, order: &CheckOrder) -> Vec<BundleId> {
+        (self.asked, self.asked_again) = (Vec::from_iter(mem::take(&mut self.to_ask)), 0);
+        self.asked.sort_by_cached_key(|&part| order.turn_of(&self.entries[part as usize]));
+        self.asked.iter().map(|&part| self.entries[part as usize].bundle.id).collect()
+    }
+
+    /// Takes the answer, which has one verdict for each id.
+    pub(crate) fn take_in(&mut self, verdicts: Vec<PartVerdict>) {
+        for (part, verdict) in iter::zip(mem::take(&mut self.asked), verdicts) {
+            let entry = &mut self.entries[part as usize];
+            match believed(verdict, &entry.bundle.bundle, self.ledger) {
+                None => {
+                    self.to_ask.insert(part);
+                    continue;
+                }
+                Some(Verdict::Yes(_)) => self.unused += 1,
+                Some(Verdict::No(failure)) => self
+                    .failed
+                    .push((entry.turn, FailedPart::by_verdict(entry.bundle.id, self.ledger, failure))),
+                Some(Verdict::Depends(_)) => {}
+            }
+            entry.verdict = verdict;
+        }
+    }
+
+    /// The parts that the last answer has failed, of the bundles before this turn.
+    pub(crate) fn take_failed(&mut self, before_turn: u64) -> Vec<FailedPart> {
+        self.failed.drain(..).filter(|&(turn, _)| turn < before_turn).map(|(_, part)| part).collect()
+    }
+
+    pub(crate) fn has_tried(&self, part: u32) -> bool {
+        self.entries[part as usize].verdict != PartVerdict::Untried
+    }
+
+    pub(crate) fn is_accepted(&self, part: u32) -> bool {
+        self.entries[part as usize].verdict == PartVerdict::Yes
+    }
+
+    /// That of a part which it [has tried](Self::has_tried).
+    pub(crate) fn verdict(&self, part: u32) -> Verdict {
+        let Entry { bundle, verdict, .. } = &self.entries[part as usize];
+        believed(*verdict, &bundle.bundle, self.ledger).expect("it was tried")
+    }
+
+    pub(crate) fn link(&mut self, part: u32) {
+        self.unused -= usize::from(self.is_accepted(part));
+        self.entries[part as usize].is_linked = true;
+    }
+
+    /// The bundles before this turn that the ledger has not tried.
+    pub(crate) fn untried(&self, before_turn: u64) -> impl Iterator<Item = &Arc<CheckedBundle>> {
+        let early = self.entries.iter().take_while(move |it| it.turn < before_turn);
+        early.filter(|it| it.verdict == PartVerdict::Untried).map(|it| &it.bundle)
+    }
+}
+
+/// The line in which ledgers are asked about bundles. It is the same on all, so that two rivals do not each win on one.
+///
+/// A bundle that gets a *yes* stands in the way of those behind it, even if another ledger keeps it out of slot after
+/// slot. So one that has done that goes to the end of this line.
+#[derive(Default)]
+pub(crate) struct CheckOrder {
+    /// The turns that such bundles have in place of their own.
+    moved: HashMap<BundleId, CheckTurn>,
+    /// How often any have been moved.
+    moves: u64,
+}
+
+/// A place in that line: at this `turn` of the builder's own line, or so many `moves` behind it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CheckTurn {
+    turn: u64,
+    moves: u64,
+}
+
+impl CheckOrder {
+    fn turn_of(&self, entry: &Entry) -> CheckTurn {
+        let own = CheckTurn { turn: entry.turn, moves: 0 };
+        self.moved.get(&entry.bundle.id).map_or(own, |&moved| moved.max(own))
+    }
+
+    /// Learns from the `verdicts` of a slot that has had its last batch. All its bundles are before `next_turn`.
+    pub(crate) fn note(&mut self, verdicts: &Verdicts, next_turn: u64) {
+        if verdicts.unused > 0
+            && verdicts.entries.iter().any(|it| matches!(it.verdict, PartVerdict::Depends { .. }))
+        {
+            self.moves += 1;
+            let unused = verdicts.entries.iter().filter(|it| it.verdict == PartVerdict::Yes && !it.is_linked);
+            self.moved.extend(
+                unused.map(|it| (it.bundle.id, CheckTurn { turn: next_turn - 1, moves: self.moves })),
+            );
+        }
+    }
+
+    pub(crate) fn retain(&mut self, is_pending: impl Fn(&BundleId) -> bool) {
+        self.moved.retain(|id, _| is_pending(id));
+    }
+}

@@ -1,0 +1,120 @@
+//! Gateways' questions for the engine. They may run contracts on the node's thread, so they share a budget of its time.
+//!
+//! Like any read, one that hangs on an open part waits briefly, and then hears *in doubt*.
+
+use std::mem;
+
+use bytes::Bytes;
+use sb_group::{Call, FairQueue, Request, Response, Trouble};
+use sb_host::Point;
+use sb_protocol::NodeId;
+
+use super::{Context, readers::patience_ms};
+use crate::engine::{Queried, Reply};
+
+/// Queries get so many microseconds of each millisecond...
+const US_PER_MS: u64 = 250;
+/// ...and may take this much at a stretch.
+const BURST_US: u64 = 20_000;
+/// Look-ups do not queue, unless the budget is overdrawn by this much. Only a gateway that passes other questions off as
+/// look-ups can bring that about.
+const MAX_OVERDRAFT_US: u64 = 150_000;
+
+/// How often it looks for queries whose patience has ended.
+const SWEEP_MS: u64 = 25;
+
+struct Query {
+    call: Call,
+    question: Bytes,
+    cost: u16,
+    /// The uptime at which its patience ends.
+    until_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Queries {
+    /// Those that wait for the budget. Their callers' allowances bound these, and the next.
+    queued: FairQueue<NodeId, Query>,
+    /// Those that wait for a change of the state, each with what it hears if none frees it.
+    waiting: Vec<(Query, Trouble)>,
+    /// The uptime at which to look for overdue ones, while there may be any queries.
+    due_ms: Option<u64>,
+    /// The work that the budget had yet to make up for at the uptime `counted_ms`.
+    owed_us: u64,
+    counted_ms: u64,
+}
+
+impl Queries {
+    pub(super) fn take(&mut self, cx: &mut Context, call: Call, question: Bytes, cost: u16) {
+        let until_ms = cx.host.uptime_ms() + patience_ms(cx);
+        self.due_ms.get_or_insert(until_ms);
+        self.start(cx, Query { call, question, cost, until_ms });
+    }
+
+    /// Asks again those that a cut, a seal or a certificate may have freed.
+    pub(super) fn retry(&mut self, cx: &mut Context) {
+        mem::take(&mut self.waiting).into_iter().for_each(|(query, _)| self.start(cx, query));
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
+        let Some(due_ms) = self.due_ms else { return u64::MAX };
+        self.count_budget(cx);
+        while self.owed_us < BURST_US
+            && let Some(query) = self.queued.pop()
+        {
+            self.ask(cx, query);
+        }
+        if due_ms <= self.counted_ms {
+            self.give_up_overdue(cx);
+        }
+        let refilled_ms = self.counted_ms + self.owed_us.saturating_sub(BURST_US) / US_PER_MS + 1;
+        self.due_ms.unwrap_or(u64::MAX).min(if self.queued.is_empty() { u64::MAX } else { refilled_ms })
+    }
+
+    fn count_budget(&mut self, cx: &Context) {
+        let now_ms = cx.host.uptime_ms();
+        let passed_ms = now_ms - mem::replace(&mut self.counted_ms, now_ms);
+        self.owed_us = self.owed_us.saturating_sub(passed_ms * US_PER_MS);
+    }
+
+    fn start(&mut self, cx: &mut Context, query: Query) {
+        self.count_budget(cx);
+        if query.cost <= Request::LOOK_UP_COST && self.owed_us < MAX_OVERDRAFT_US {
+            self.ask(cx, query);
+        } else {
+            self.queued.push(
+                query.call.from,
+                query.cost.into(),
+                query.cost.max(Request::LOOK_UP_COST).into(),
+                query,
+            );
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context, query: Query) {
+        let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question);
+        self.owed_us += work_us;
+        match reply {
+            Reply::Now(answer) => cx.answer(query.call, Response::Queried(answer)),
+            Reply::FromDisk(read) => cx.answer_from_disk(query.call, || read().map(Response::Queried)),
+            Reply::InDoubt => self.waiting.push((query, Trouble::InDoubt)),
+            Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),
+            Reply::Rejected => cx.answer(query.call, Response::Trouble(Trouble::Rejected)),
+        }
+    }
+
+    fn give_up_overdue(&mut self, cx: &mut Context) {
+        let now_ms = self.counted_ms;
+        for query in self.queued.remove_where(|query| query.until_ms <= now_ms) {
+            cx.answer(query.call, Response::Trouble(Trouble::Unavailable));
+        }
+        for (query, trouble) in self.waiting.extract_if(.., |(query, _)| query.until_ms <= now_ms) {
+            if trouble == Trouble::InDoubt {
+                cx.host.reach(Point::InDoubtRead);
+            }
+            cx.answer(query.call, Response::Trouble(trouble));
+        }
+        let is_idle = self.queued.is_empty() && self.waiting.is_empty();
+        self.due_ms = (!is_idle).then_some(now_ms + SWEEP_MS);
+    }
+}

@@ -1,0 +1,118 @@
+//! Verdicts on parts, for builders that cannot run them.
+//!
+//! The engine runs those parts on the node's thread, which must soon be back for its followers and its singles. So each
+//! call, and each builder group's calls in one slot, get a bounded time. What does not fit is left untried.
+
+use std::collections::BTreeMap;
+
+use sb_group::{Call, PartVerdict, Response};
+use sb_protocol::{BundleId, CheckedBundle, Name};
+
+use super::{Context, readers::patience_ms};
+use crate::engine::Engine;
+
+/// The shares of a slot that one call may take, and all calls together.
+const CALL_PERCENT: u64 = 15;
+const SLOT_PERCENT: u64 = 50;
+/// What a unit of weight is taken to cost until that has been measured: about as much as minting a token.
+const FIRST_US_PER_WEIGHT: u64 = 80;
+/// A call is given at least this weight, and a lighter one says too little of the pace.
+const MIN_WEIGHT: usize = 256;
+
+/// [`Engine::check`] or [`Engine::judge`].
+type Trial = fn(&dyn Engine, &[&CheckedBundle]) -> Vec<PartVerdict>;
+
+pub(super) struct Trials {
+    us_per_weight: u64,
+    /// The time that each builder group has had since the last cut.
+    spent_us: BTreeMap<Name, u64>,
+    /// Their callers' allowances bound them.
+    to_judge: Vec<ToJudge>,
+}
+
+/// As in [`sb_group::Request::Judge`].
+struct ToJudge {
+    call: Call,
+    ids: Vec<BundleId>,
+    /// Until this uptime it waits for its group's links to be settled.
+    until_ms: u64,
+}
+
+impl Trials {
+    pub(super) fn new() -> Self {
+        Self { us_per_weight: FIRST_US_PER_WEIGHT, spent_us: BTreeMap::new(), to_judge: Vec::new() }
+    }
+
+    pub(super) fn was_cut(&mut self) {
+        self.spent_us.clear();
+    }
+
+    /// The verdicts on the parts that `group` has staged as `ids`, one after the other.
+    pub(super) fn check(&mut self, cx: &Context, group: Name, ids: &[BundleId]) -> Vec<PartVerdict> {
+        self.run(cx, group, ids, |engine, parts| engine.check(parts))
+    }
+
+    /// Takes a call for the verdict on each part alone.
+    pub(super) fn judge(&mut self, cx: &Context, call: Call, ids: Vec<BundleId>, is_patient: bool) {
+        let until_ms = if is_patient { cx.host.uptime_ms() + patience_ms(cx) } else { 0 };
+        self.to_judge.push(ToJudge { call, ids, until_ms });
+    }
+
+    /// Answers those calls that need wait no longer, and returns when to be called again.
+    pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
+        let is_due = |it: &mut ToJudge| {
+            it.until_ms <= cx.host.uptime_ms()
+                || cx.core().open_links().all(|link| link.group != it.call.from.group)
+        };
+        for ToJudge { call, ids, .. } in Vec::from_iter(self.to_judge.extract_if(.., is_due)) {
+            let verdicts = self.run(cx, call.from.group, &ids, |engine, parts| engine.judge(parts));
+            cx.answer(call, Response::Judged(verdicts));
+        }
+        self.to_judge.iter().map(|it| it.until_ms).min().unwrap_or(u64::MAX)
+    }
+
+    fn run(&mut self, cx: &Context, group: Name, ids: &[BundleId], trial: Trial) -> Vec<PartVerdict> {
+        let (chain, max_weight) = (cx.core(), self.max_weight(cx, group));
+        let (mut places, mut parts, mut weight) = (Vec::new(), Vec::new(), 0);
+        for (place, id) in ids.iter().enumerate() {
+            // A part that is held, from a link that is not yet settled, would stand in its own way.
+            let Some(bundle) = chain.staged(group, id).filter(|_| !chain.is_held(id) && cx.is_new(id)) else {
+                continue;
+            };
+            let with_it = weight + bundle.bundle.weight_on(cx.group);
+            if with_it > max_weight {
+                break;
+            }
+            weight = with_it;
+            places.push(place);
+            parts.push(&**bundle);
+        }
+        let mut verdicts = vec![PartVerdict::Untried; ids.len()];
+        if !parts.is_empty() {
+            let began_ms = cx.host.uptime_ms();
+            let given = trial(chain.engine(), &parts);
+            assert_eq!(given.len(), parts.len(), "the engine answers for each part");
+            places.into_iter().zip(given).for_each(|(place, verdict)| verdicts[place] = verdict);
+            // The clock shows whole milliseconds, and no call may be free.
+            let took_us = (cx.host.uptime_ms() - began_ms + 1) * 1000;
+            *self.spent_us.entry(group).or_default() += took_us;
+            if 2 * weight >= MIN_WEIGHT {
+                self.us_per_weight = (self.us_per_weight + took_us / weight as u64).div_ceil(2);
+            }
+        }
+        verdicts
+    }
+
+    /// The most weight to run for the next call of `group`.
+    fn max_weight(&self, cx: &Context, group: Name) -> usize {
+        let percent_us = cx.network.slot_ms.min(1000) * 10;
+        let share_us = SLOT_PERCENT * percent_us / cx.network.builders.len() as u64;
+        match share_us.checked_sub(self.spent_us.get(&group).copied().unwrap_or(0)) {
+            None => 0,
+            Some(left_us) => {
+                let weight = left_us.min(CALL_PERCENT * percent_us) / self.us_per_weight;
+                (weight as usize).max(MIN_WEIGHT).min(cx.core().engine().max_weight())
+            }
+        }
+    }
+}
