@@ -9,9 +9,9 @@ use crate::map::Map;
 use crate::value::take_array;
 use crate::{Store, StoreError, StreamId};
 
-/// So much of a hash is kept. Nobody can find a second one that begins as a given one does.
-const PREFIX_BYTES: usize = 16;
-const ENTRY_BYTES: u64 = PREFIX_BYTES as u64 + 8;
+/// A hash is kept as its [`short_form`], which has this length.
+const SHORT_BYTES: usize = 16;
+const ENTRY_BYTES: u64 = SHORT_BYTES as u64 + 8;
 /// How many full generations are kept.
 const GENERATIONS: u64 = 8;
 
@@ -20,7 +20,7 @@ pub struct RecentIndex {
     stream: StreamId,
     generation_bytes: u64,
     /// Oldest first.
-    generations: VecDeque<Map<PREFIX_BYTES, u64>>,
+    generations: VecDeque<Map<SHORT_BYTES, u64>>,
 }
 
 impl RecentIndex {
@@ -29,8 +29,8 @@ impl RecentIndex {
         let generation_bytes = kept.div_ceil(GENERATIONS) * ENTRY_BYTES;
         let mut index = Self { stream, generation_bytes, generations: VecDeque::new() };
         store.reader(stream).scan("index of hashes", |offset, bytes| {
-            let (prefix, number) = (take_array(bytes)?, take_array(bytes)?);
-            index.insert(offset, prefix, u64::from_le_bytes(number));
+            let (short, number) = (take_array(bytes)?, take_array(bytes)?);
+            index.insert(offset, short, u64::from_le_bytes(number));
             Some(())
         })?;
         Ok(index)
@@ -38,7 +38,7 @@ impl RecentIndex {
 
     /// The number that `hash` was last added with, if it is kept.
     pub fn get(&self, hash: &[u8; 32]) -> Option<u64> {
-        self.generations.iter().rev().find_map(|generation| generation.get(prefix_of(hash))).copied()
+        self.generations.iter().rev().find_map(|generation| generation.get(&short_form(hash))).copied()
     }
 
     /// Adds a hash.
@@ -46,26 +46,27 @@ impl RecentIndex {
         let stream = store.stream(self.stream);
         let offset = stream.end();
         stream.append_with(|buffer| {
-            buffer.extend_from_slice(prefix_of(hash));
+            buffer.extend_from_slice(&short_form(hash));
             buffer.extend_from_slice(&number.to_le_bytes());
         });
         if offset.is_multiple_of(self.generation_bytes) {
             stream.drop_below(offset.saturating_sub(GENERATIONS * self.generation_bytes));
         }
-        self.insert(offset, *prefix_of(hash), number);
+        self.insert(offset, short_form(hash), number);
     }
 
-    fn insert(&mut self, offset: u64, prefix: [u8; PREFIX_BYTES], number: u64) {
+    fn insert(&mut self, offset: u64, short: [u8; SHORT_BYTES], number: u64) {
         if offset.is_multiple_of(self.generation_bytes) || self.generations.is_empty() {
             if self.generations.len() as u64 > GENERATIONS {
                 self.generations.pop_front();
             }
             self.generations.push_back(Map::new());
         }
-        self.generations.back_mut().expect("one was added").set(prefix, number);
+        self.generations.back_mut().expect("one was added").set(short, number);
     }
 }
 
-fn prefix_of(hash: &[u8; 32]) -> &[u8; PREFIX_BYTES] {
-    hash.first_chunk().expect("a hash is longer")
+/// Its two halves, combined. Nobody can find a second input whose hash has the form of a given one.
+fn short_form(hash: &[u8; 32]) -> [u8; SHORT_BYTES] {
+    std::array::from_fn(|place| hash[place] ^ hash[SHORT_BYTES + place])
 }

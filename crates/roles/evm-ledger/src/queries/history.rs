@@ -58,7 +58,7 @@ impl EvmEngine {
         let indexed = self.blocks.indexed_transaction(&hash);
         self.read(store, move |blocks| {
             let place = indexed.or_else(|| blocks.find_in_latest(&hash)).ok_or(Unanswerable::NotFound)?;
-            // The index has only the start of each hash.
+            // The index has only a short form of each hash.
             let found = Some(blocks.transaction(place)?).filter(|it| it.included.hash == hash);
             Ok(Answer::Transaction(found.ok_or(Unanswerable::NotFound)?.into()))
         })

@@ -1,0 +1,218 @@
+//! Blocks, receipts and logs, against alloy's own encodings and roots.
+
+use alloy_consensus::{Block, BlockBody, proofs};
+use alloy_primitives::{B256, Bloom, TxKind, U256, hex, logs_bloom};
+use alloy_rlp::Encodable;
+use alloy_sol_types::SolEvent;
+use alloy_trie::root::state_root_ref_unhashed;
+use sb_contracts::{MONEY, Money, tickets_address};
+use sb_eth::{Answer, At, Detail, LogFilter, Query, Transactions, Unanswerable};
+use sb_ledger::engine::{Landing, Single, Workers};
+use sb_protocol::{Failure, Reason};
+
+use crate::{ledger::*, shop::*};
+
+/// Its block 2 has two checkouts, and then 40 singles of all forms.
+fn busy_ledger() -> (Ledger, Vec<B256>) {
+    let mut ledger = Ledger::found();
+    ledger.cut(&[]);
+    let sales = [0, 1, 2].map(checkout);
+    let link = ledger.link(&sales.each_ref());
+    ledger.settle(link, &[void(1, &sales[1]), committed(2, &sales[2])]);
+    ledger.settle(link, &[committed(0, &sales[0])]);
+    let singles =
+        Vec::from_iter((0..20).flat_map(|it| [pay(3, it % 3, 1), raw(4, it, address(5).into(), &[])]));
+    ledger.cut(&Vec::from_iter(&singles));
+    (ledger, [&sales[2], &sales[0]].into_iter().chain(&singles).flat_map(hashes).collect())
+}
+
+#[test]
+fn a_block_lists_parts_as_they_were_settled_and_then_singles_under_stock_roots() {
+    let (mut ledger, expected) = busy_ledger();
+    let from_memory = ledger.block(At::Latest).unwrap();
+    ledger.cut(&[]);
+    let (head, transactions) = ledger.block(At::Number(2)).unwrap();
+    assert_eq!((&head, &transactions), (&from_memory.0, &from_memory.1));
+
+    let envelopes = Vec::from_iter(transactions.iter().map(|it| it.executed.envelope().unwrap()));
+    let receipts = Vec::from_iter(transactions.iter().map(|it| it.receipt()));
+    let header = &head.header;
+    assert_eq!(Vec::from_iter(envelopes.iter().map(|it| *it.tx_hash())), expected);
+    assert_eq!(header.transactions_root, proofs::calculate_transaction_root(&envelopes));
+    assert_eq!(header.receipts_root, proofs::calculate_receipt_root(&receipts));
+    assert!(receipts.iter().zip(&envelopes).all(|(receipt, it)| receipt.tx_type() == it.tx_type()));
+    assert_eq!(header.logs_bloom, logs_bloom(transactions.iter().flat_map(|it| &it.executed.logs)));
+    assert_ne!(header.logs_bloom, Bloom::ZERO);
+    assert_eq!(header.gas_used, transactions.iter().map(|it| it.executed.gas_used).sum::<u64>());
+    assert_eq!(header.parent_hash, ledger.block(At::Number(1)).unwrap().0.hash);
+    assert_eq!((head.hash, header.timestamp), (header.hash_slow(), START_MS / 1000 + 1));
+    let body =
+        BlockBody { transactions: envelopes, ommers: Vec::new(), withdrawals: Some(Default::default()) };
+    assert_eq!(head.size_bytes, Block::new(header.clone(), body).length() as u64);
+}
+
+#[test]
+fn each_block_and_transaction_is_found_by_its_hash_before_and_after_it_is_stored() {
+    let (mut ledger, expected) = busy_ledger();
+    let (head, transactions) = ledger.block(At::Latest).unwrap();
+    let not_found = Err(No::Because(Unanswerable::NotFound));
+    for _ in 0..2 {
+        let at = At::Hash(head.hash);
+        let Ok(Answer::Block(block)) = ledger.ask(Query::Block { at, detail: Detail::Hashes }) else {
+            panic!()
+        };
+        assert_eq!(block.transactions, Transactions::Hashes(expected.clone()));
+        for transaction in &transactions {
+            let found = ledger.ask(Query::Transaction { hash: transaction.hash });
+            assert_eq!(found, ledger.ask(Query::TransactionAt { at, index: transaction.index }));
+            let Ok(Answer::Transaction(found)) = found else { panic!("{found:?}") };
+            assert_eq!(
+                (found.block_hash, found.base_fee, &found.included),
+                (head.hash, BASE_FEE, transaction)
+            );
+            assert_eq!(ledger.ask(Query::HasLanded { hash: transaction.hash }), Ok(Answer::Landed(true)));
+        }
+        let mistyped = |hash: B256| hash ^ B256::with_last_byte(1);
+        assert_eq!(ledger.ask(Query::Transaction { hash: mistyped(expected[0]) }), not_found);
+        assert_eq!(ledger.ask(Query::HasLanded { hash: mistyped(expected[0]) }), Ok(Answer::Landed(false)));
+        assert_eq!(ledger.ask(Query::TransactionAt { at, index: u32::MAX }), not_found);
+        for at in [At::Hash(mistyped(head.hash)), At::Number(ledger.height + 1), At::Number(u64::MAX)] {
+            assert_eq!(ledger.ask(Query::Block { at, detail: Detail::Full }), not_found);
+            assert_eq!(ledger.ask(Query::BlockHeads { newest: at, count: 2 }), not_found);
+            assert_eq!(ledger.ask(Query::Balance { account: MONEY, at }), not_found);
+        }
+        ledger.cut(&[]);
+    }
+}
+
+#[test]
+fn each_state_root_is_what_alloy_makes_of_the_state_as_of_that_block() {
+    let mut ledger = Ledger::found();
+    ledger.cut(&[&pay(0, 1, OPENING_MONEY), &raw(2, 0, address(3).into(), &[])]);
+    let swap = swap(1, 2, 5);
+    let link = ledger.link(&[&swap]);
+    ledger.cut(&[]);
+    ledger.settle(link, &[committed(0, &swap)]);
+    ledger.cut(&[&pay(2, 0, 7)]);
+
+    let mut genesis: alloy_genesis::Genesis = serde_json::from_slice(&genesis_file()).unwrap();
+    let root = |number| ledger.block(At::Number(number)).unwrap().0.header.state_root;
+    assert_eq!(root(0), state_root_ref_unhashed(&genesis.alloc));
+    for number in 1..=3 {
+        for (&account, it) in &mut genesis.alloc {
+            let at = At::Number(number);
+            it.balance = ledger.word(Query::Balance { account, at }).unwrap();
+            it.nonce = Some(ledger.word(Query::Nonce { account, at }).unwrap().to());
+            for (&slot, value) in it.storage.iter_mut().flatten() {
+                *value = ledger.word(Query::Storage { account, slot: slot.into(), at }).unwrap().into();
+            }
+        }
+        assert_eq!(root(number), state_root_ref_unhashed(&genesis.alloc));
+    }
+    assert!(root(0) != root(1) && root(1) == root(2) && root(2) != root(3));
+}
+
+#[test]
+fn logs_are_found_by_contract_and_topic_with_their_places() {
+    let (mut ledger, _) = busy_ledger();
+    ledger.cut(&[&pay(6, 0, 1)]);
+    let search = |filter| match ledger.ask(Query::Logs(filter))? {
+        Answer::Logs(logs) => {
+            Ok(Vec::from_iter(logs.iter().map(|it| (it.block.number, it.transaction_index, it.log_index))))
+        }
+        other => panic!("{other:?}"),
+    };
+    let all = LogFilter { from: At::Number(0), ..LogFilter::default() };
+    assert_eq!(search(all.clone()).unwrap().len(), 4 + 20 + 1);
+    assert_eq!(
+        search(LogFilter { addresses: vec![tickets_address(GIG)], ..all.clone() }),
+        Ok(vec![(2, 1, 1), (2, 3, 3)])
+    );
+    let from = [3, 6].map(|user| address(user).into_word()).to_vec();
+    let topics = [vec![Money::Transfer::SIGNATURE_HASH], from, vec![address(0).into_word()], Vec::new()];
+    let expected = (0..20).step_by(3).map(|it| (2, 4 + 2 * it, 4 + it)).chain([(3, 0, 0)]);
+    assert_eq!(search(LogFilter { topics, to: At::Number(99), ..all.clone() }), Ok(expected.collect()));
+    assert_eq!(search(LogFilter { from: At::Number(4), ..all.clone() }), Ok(Vec::new()));
+    assert_eq!(
+        search(LogFilter { from: At::Latest, to: At::Number(1), ..all }),
+        Err(No::Because(Unanswerable::BadRange))
+    );
+}
+
+#[test]
+fn pruning_keeps_the_genesis_and_never_calls_a_pruned_thing_absent() {
+    let (mut ledger, expected) = busy_ledger();
+    (0..3).for_each(|_| ledger.cut(&[]));
+    ledger.command(|engine, store| engine.tidy(store, 4));
+    let pruned = Err(No::Because(Unanswerable::Pruned { oldest: 4 }));
+    assert_eq!(ledger.heads().oldest, 4);
+    assert_eq!(ledger.ask(Query::Block { at: At::Number(3), detail: Detail::Hashes }), pruned);
+    assert_eq!(ledger.ask(Query::Transaction { hash: expected[0] }), pruned);
+    assert_eq!(ledger.ask(Query::Logs(LogFilter { from: At::Number(0), ..LogFilter::default() })), pruned);
+    assert_eq!(ledger.block(At::Number(0)).unwrap().0.header.number, 0);
+    let Ok(Answer::BlockHeads(heads)) = ledger.ask(Query::BlockHeads { newest: At::Latest, count: u64::MAX })
+    else {
+        panic!("some are kept")
+    };
+    assert_eq!(Vec::from_iter(heads.iter().map(|it| it.header.number)), [4, 5]);
+}
+
+#[test]
+fn a_deployed_contract_sees_the_hash_of_the_block_before() {
+    // Deploys the code `sstore(0, blockhash(number() - 1))`.
+    let (creation, code) = (hex!("66 60014303405f55 5f52 6007 6019 f3"), hex!("60014303405f55"));
+    let (mut ledger, account) = (Ledger::found(), address(SELLER).create(0));
+    ledger.cut(&[&raw(SELLER, 0, TxKind::Create, &creation)]);
+    ledger.cut(&[&raw(0, 0, account.into(), &[])]);
+    let seen = ledger.word(Query::Storage { account, slot: U256::ZERO, at: At::Latest });
+    assert_eq!(seen, Ok(ledger.block(At::Number(1)).unwrap().0.hash.into()));
+    assert_eq!(ledger.ask(Query::Code { account, at: At::Latest }), Ok(Answer::Code(code.into())));
+    assert_eq!(ledger.ask(Query::Code { account, at: At::Number(0) }), Ok(Answer::Code([].into())));
+}
+
+#[test]
+fn block_time_stands_still_after_clocks_were_ahead() {
+    let mut ledger = Ledger::found();
+    let times = [0, 60, 2, 3, 62].map(|start_s| {
+        ledger.start_ms = START_MS + 1000 * start_s;
+        ledger.cut(&[]);
+        ledger.block(At::Latest).unwrap().0.header.timestamp - START_MS / 1000
+    });
+    // Parts may have been held with the time of the slot after.
+    assert_eq!(times, [0, 60, 61, 61, 62]);
+}
+
+#[test]
+fn the_effects_of_the_next_block_cover_a_blocks_hash() {
+    let [one, other] = [1, 2].map(|amount| {
+        let mut ledger = Ledger::found();
+        ledger.cut(&[&raw(0, 0, address(amount).into(), &[])]);
+        ledger.cut(&[]);
+        ledger.steady.effects
+    });
+    assert_ne!(one, other);
+}
+
+#[test]
+fn singles_wait_for_room_and_for_holds_while_they_may() {
+    let mut ledger = Ledger::found();
+    ledger.cut(&[]);
+    ledger.link(&[&swap(0, 1, OPENING_MONEY)]);
+    let [held, also_held, poor, good, extra] =
+        [(0, 1), (0, 1), (2, 9_999), (3, 1), (4, 1)].map(|it| pay(it.0, 5, it.1));
+    let mut singles =
+        [&held, &also_held, &poor, &good, &extra].map(|bundle| Single { bundle, may_wait: false });
+    singles[1].may_wait = true;
+    let failed = |reason| Landing::Failed(Failure::at(1, LEDGER, reason));
+    let expected =
+        [failed(Reason::Held), Landing::Waits, failed(Reason::Reverted), Landing::Landed, Landing::Waits];
+    assert_eq!(ledger.try_cut(&singles, 4), expected);
+}
+
+#[test]
+fn a_bad_genesis_or_question_is_refused() {
+    let error =
+        Replica::found(b"{\"alloc\":\n{\"0x1\": {}}}".into(), Workers::default()).err().unwrap().to_string();
+    assert!(error.contains("0x1 is no address") && error.contains("line 2"), "{error}");
+    assert_eq!(Ledger::found().steady.ask_bytes(&[0xff; 3]), Err(No::Because(Unanswerable::Malformed)));
+}

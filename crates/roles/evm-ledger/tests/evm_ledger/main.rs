@@ -1,0 +1,7 @@
+//! The engine, driven as a chain would drive it, with the shop's real contracts.
+
+mod blocks;
+mod doubt;
+mod ledger;
+mod past;
+mod shop;
