@@ -1,13 +1,14 @@
 //! `superbuilder admin`
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_node::admin::{Admin, AdminError, Operation};
-use sb_node::deploy::{self, Deployment, Host, Role};
-use sb_node::{NetworkFile, OperatorFolder};
-use sb_protocol::{Name, NodeId};
+use sb_node::deploy::{self, Deployment, EvmLedger, Host, Role};
+use sb_node::{EvmOpening, NetworkFile, OperatorFolder};
+use sb_protocol::{Name, NodeId, action::kind};
 
 use crate::output::{note, say};
 use crate::overriding;
@@ -75,9 +76,12 @@ enum Change {
     AddLedger {
         /// Its name.
         name: Name,
-        /// Which rules it runs.
+        /// Which rules it runs, such as payments or evm.
         #[arg(long)]
         kind: Name,
+        /// For the kind evm, its opening state in geth's format. The default has an ERC-20 that the issuer may mint.
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
         #[command(flatten)]
         replicas: Replicas,
     },
@@ -214,7 +218,12 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             return deployment.add_host(Host { name, address, listen: None, site, runs });
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
-        Change::AddLedger { name, kind, replicas } => {
+        Change::AddLedger { name, kind, genesis: Some(path), replicas } => {
+            ensure!(kind == kind::EVM, "--genesis is only for --kind evm");
+            let ledger = EvmLedger { name, opening: EvmOpening::File(path) };
+            deployment.add_evm_ledger(&ledger, replicas.count, &replicas.on)?
+        }
+        Change::AddLedger { name, kind, genesis: None, replicas } => {
             deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
         }
         Change::WithdrawLedger { name } => deployment.withdraw(name, Role::Ledger).map(|()| Vec::new())?,

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -64,6 +64,11 @@ pub(crate) fn write_public(path: &Path, bytes: &[u8]) -> Result<(), SetupError> 
     replace(path, bytes, 0o644).in_file(path)
 }
 
+/// As [`write_public`], for more than is to be held in memory.
+pub(crate) fn copy_public(path: &Path, source: impl Read) -> Result<(), SetupError> {
+    replace(path, source, 0o644).in_file(path)
+}
+
 /// Removes the file, if it is there.
 pub(crate) fn remove(path: &Path) -> Result<(), SetupError> {
     match fs::remove_file(path) {
@@ -92,13 +97,13 @@ pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
 }
 
 /// Durably, and in one step, since all the nodes of a host read and write one network file.
-fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+fn replace(path: &Path, mut source: impl Read, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     create_folder(folder)?;
     let draft = path.with_extension(format!("{:016x}", rand::random::<u64>()));
     let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-    file.write_all(bytes)?;
+    io::copy(&mut source, &mut file).inspect_err(|_| drop(fs::remove_file(&draft)))?;
     file.sync_data()?;
     fs::rename(draft, &path)?;
     File::open(folder)?.sync_all()

@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | core | runs the role's [`Process`](sb_host::Process), and reads and writes the sockets to other nodes |
 //! | log, store, read, compute | run the process's jobs, one pool for each [`Lane`](sb_host::Lane) |
+//! | engine | on an EVM ledger, hash the trie |
 //! | side | dials, shakes hands, and serves the admin and monitor ports |
 //! | probe | checks that an idle disk still saves what it is given |
 //! | rpc | on a gateway, serve the public API |
@@ -32,6 +33,7 @@ mod core_thread;
 pub mod deploy;
 mod dialer;
 mod disk_trend;
+mod evm_genesis;
 mod files;
 mod host;
 mod listener;
@@ -51,6 +53,7 @@ mod transport;
 pub use child::{NodeProcess, die_with};
 pub use config::{Listen, NodeConfig};
 pub use core_thread::{Hosted, Remote};
+pub use evm_genesis::{EvmGenesis, EvmOpening};
 pub use files::{SetupError, read_text};
 pub use host::{FileDisk, ReadOnlyDisk};
 pub use network_file::{Announcement, Endpoint, NetworkFile, Revision, Seal};

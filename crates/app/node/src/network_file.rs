@@ -8,13 +8,13 @@ use sb_archive::restore::Known;
 use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_protocol::{
     ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network,
-    NodeId, PublicKey, wire,
+    NodeId, PublicKey, action::kind, wire,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Identity;
 use crate::deploy::Role;
 use crate::files::{self, InFile, SetupError};
+use crate::{EvmGenesis, Identity};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
 const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
@@ -42,6 +42,9 @@ pub struct NetworkFile {
     /// Which archives keep each group's log. A network of format 8 has none until they are added.
     #[serde(default, skip_serializing_if = "ArchiveSets::is_empty")]
     pub archives: ArchiveSets,
+    /// The genesis of each EVM ledger.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub evm: BTreeMap<Name, EvmGenesis>,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -127,6 +130,7 @@ impl NetworkFile {
             starting: BTreeSet::new(),
             announcement: None,
             archives: ArchiveSets::default(),
+            evm: BTreeMap::new(),
             network,
             nodes: BTreeMap::new(),
         }
@@ -331,6 +335,9 @@ impl NetworkFile {
         if !self.archives.is_empty() {
             meaning.extend(wire::encode(&self.archives));
         }
+        if !self.evm.is_empty() {
+            meaning.extend(wire::encode(&("evm", &self.evm)));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
@@ -376,6 +383,10 @@ impl NetworkFile {
             return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
         }
         network.check_ledger_names()?;
+        let evm_ledgers = network.ledgers.iter().filter(|it| it.kind == kind::EVM).map(|it| &it.name);
+        if !self.evm.keys().eq(BTreeSet::from_iter(evm_ledgers)) {
+            return Err("`evm` must name the genesis of each EVM ledger, and no other".into());
+        }
         if let Some(early) = self.founded_ledgers().iter().find(|ledger| self.founding.contains(&ledger.name))
         {
             return Err(format!("`founding`: {} is not the last ledger", early.name));
@@ -458,6 +469,8 @@ impl NetworkFile {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
             Err("`network.ledgers` only ever grows at its end".into())
+        } else if self.founded_ledgers().iter().any(|it| self.evm.get(&it.name) != next.evm.get(&it.name)) {
+            Err("`evm`: a ledger's genesis never changes".into())
         } else if next.confirmed_builders().len() < builders || !new.extends(old, 0, builders) {
             Err("`network.builders` only ever grows at its end".into())
         } else if let Some(group) = old.groups().find(|&group| self.moves_log_of(group, next)) {

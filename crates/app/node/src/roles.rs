@@ -10,6 +10,7 @@ use sb_builder::{BuilderConfig, BuilderLeader, BuilderState};
 use sb_execution::Rulebook;
 use sb_group::{Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
+use sb_ledger::engine::EngineKind;
 use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
 use sb_protocol::{GroupKey, PublicKey};
 use sb_replica::unfinished_work;
@@ -17,6 +18,7 @@ use sb_replica::unfinished_work;
 use crate::admin::{
     Health, ListedSingle, MemberStatus, Operation, Protection, ReplicaStatus, RoleStatus, Standing,
 };
+use crate::host::engine_workers;
 use crate::operator::read_group_key;
 use crate::rpc::live_page;
 use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
@@ -34,7 +36,7 @@ pub struct Extensions {
 }
 
 impl Default for Extensions {
-    /// The four built-in kinds, and [`standard_policy`].
+    /// The built-in kinds, and [`standard_policy`].
     fn default() -> Self {
         Self { rulebook: Rulebook::standard(), policy: standard_policy }
     }
@@ -75,7 +77,7 @@ impl Node {
             seal_check: self.file.seal_check_for(self.config.id.group),
             key: self.group_key(key)?,
             rulebook,
-            engine: None,
+            engine: self.evm_engine(&genesis),
             policy: self
                 .policy
                 .make(&self.file.network)
@@ -83,6 +85,18 @@ impl Node {
             genesis: Box::new(move || file.read_genesis(&genesis).map_err(io::Error::other)),
         };
         self.run(|host, _| Ok(sb_ledger::start(config, self.disk(), host)?))
+    }
+
+    /// The engine of an EVM ledger, whose genesis is found beside the network's.
+    fn evm_engine(&self, network_genesis: &Path) -> Option<Box<dyn EngineKind>> {
+        let (ledger, folder) = (self.config.id.group, network_genesis.with_file_name(""));
+        let own = *self.file.evm.get(&ledger)?;
+        Some(sb_evm_ledger::kind(sb_evm_ledger::Setup {
+            network: self.file.network.name,
+            slot_ms: self.file.network.slot_ms,
+            genesis: Box::new(move |genesis| own.open(genesis, ledger, &folder)),
+            workers: engine_workers(),
+        }))
     }
 
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {

@@ -1,9 +1,9 @@
 //! The changes that an operator can begin. Each needs [`Deployment::finish`] afterwards, for the nodes that it returns.
 
-use anyhow::{Result, bail, ensure};
-use sb_protocol::{LedgerInfo, Name, NodeId, PublicKey};
+use anyhow::{Context, Result, bail, ensure};
+use sb_protocol::{LedgerInfo, Name, NodeId, PublicKey, action::kind};
 
-use super::{Deployment, Host, Role, description};
+use super::{Deployment, EvmLedger, Host, Role, description};
 use crate::admin::NodeStatus;
 use crate::files::InFile;
 
@@ -158,6 +158,31 @@ impl Deployment {
         replicas: u16,
         hosts: &[Name],
     ) -> Result<Vec<NodeId>> {
+        if kind == kind::EVM {
+            return self.add_evm_ledger(&EvmLedger::shop(name), replicas, hosts);
+        }
+        let added = self.place_ledger(name, kind, replicas, hosts)?;
+        self.save_new_ledger(name).map(|()| added)
+    }
+
+    /// Adds an EVM ledger, unless its genesis is bad.
+    pub fn add_evm_ledger(
+        &mut self,
+        ledger: &EvmLedger,
+        replicas: u16,
+        hosts: &[Name],
+    ) -> Result<Vec<NodeId>> {
+        let added = self.place_ledger(ledger.name, kind::EVM, replicas, hosts)?;
+        let genesis = || {
+            let genesis = self.file.read_genesis(&self.template().genesis_file());
+            genesis.context("without the network's genesis, an EVM ledger needs a file of its own")
+        };
+        let prepared = ledger.prepare(&self.operator, genesis)?;
+        self.file.evm.insert(ledger.name, prepared);
+        self.save_new_ledger(ledger.name).map(|()| added)
+    }
+
+    fn place_ledger(&mut self, name: Name, kind: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
         ensure!(self.role(name).is_err(), "there is a group {name} already");
         if let Some(other) = self.file.new_ledger() {
             bail!(
@@ -169,9 +194,13 @@ impl Deployment {
         let added = self.grow(name, replicas.into(), hosts)?;
         self.file.founding.insert(name);
         self.give_to_archives(name);
+        Ok(added)
+    }
+
+    fn save_new_ledger(&mut self, name: Name) -> Result<()> {
         let key = self.draw_key(name)?;
         self.file.network.ledgers.last_mut().expect("it has just been added").key = key;
-        self.save_revision().map(|()| added)
+        self.save_revision()
     }
 
     /// A new group's key is a file, so it is drawn only once nothing is left to refuse.
@@ -217,6 +246,7 @@ impl Deployment {
         self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
         self.file.announcement.take_if(|_| role == Role::Builder);
         self.file.founding.remove(&name);
+        self.file.evm.remove(&name);
         self.save_revision()
     }
 }

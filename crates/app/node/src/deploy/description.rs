@@ -10,7 +10,7 @@ use sb_protocol::{Address, Name};
 use serde::{Deserialize, Serialize};
 
 use super::Shape;
-use crate::{Listen, SetupError, files};
+use crate::{EvmOpening, Listen, SetupError, files};
 
 /// The hosts and groups of a network that is yet to be founded. `deploy/example.toml` shows every key.
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -33,9 +33,15 @@ pub struct Description {
 }
 
 impl Description {
-    /// Reads the file.
+    /// Reads the file. The path of a genesis counts from its folder.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
-        files::read_toml(path)
+        let mut description: Self = files::read_toml(path)?;
+        for ledger in &mut description.network.evm {
+            if let EvmOpening::File(genesis) = &mut ledger.opening {
+                *genesis = path.with_file_name(&genesis);
+            }
+        }
+        Ok(description)
     }
 }
 

@@ -46,7 +46,7 @@ pub use recovery::{LostSingles, Singles};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use setup::{Renewed, Setup};
-pub use shape::Shape;
+pub use shape::{EvmLedger, Shape};
 
 use crate::admin::{Admin, NodeStatus, Operation};
 use crate::files::{self, InFile};

@@ -1,5 +1,6 @@
 //! What a network is made of.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
@@ -7,7 +8,7 @@ use sb_protocol::action::kind;
 use sb_protocol::{ArchiveSet, ArchiveSets, BuilderInfo, Genesis, LedgerInfo, Name, Network};
 use serde::{Deserialize, Deserializer};
 
-use crate::{NetworkFile, OperatorFolder};
+use crate::{EvmGenesis, EvmOpening, NetworkFile, OperatorFolder};
 
 /// The usual size of a set of archives, which outlasts the loss of one.
 pub(super) const FULL_SET: u16 = 3;
@@ -21,6 +22,9 @@ pub struct Shape {
     /// How many ledgers there are of each kind. They are named `KIND-0`, `KIND-1`, and so on.
     #[serde(deserialize_with = "from_table")]
     pub ledgers: Vec<(Name, u16)>,
+    /// The ledgers that are EVM ones. A name that `ledgers` does not give is a further ledger.
+    #[serde(deserialize_with = "evm_from_table")]
+    pub evm: Vec<EvmLedger>,
     /// The replicas of each ledger and builder group, numbered from 0.
     pub replicas: u16,
     /// Named `builder-0`, and so on.
@@ -48,6 +52,34 @@ pub struct Shape {
     pub retention_s: Option<u32>,
 }
 
+/// An EVM ledger that is yet to be founded.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EvmLedger {
+    /// Its name.
+    pub name: Name,
+    /// What it opens with.
+    pub opening: EvmOpening,
+}
+
+impl EvmLedger {
+    /// One that opens with the shop, at the usual fee.
+    pub fn shop(name: Name) -> Self {
+        Self { name, opening: EvmOpening::default() }
+    }
+
+    /// What the network file is to say of it. A file is checked, and `operator` keeps a copy.
+    pub(super) fn prepare<G: Borrow<Genesis>>(
+        &self,
+        operator: &OperatorFolder,
+        genesis: impl FnOnce() -> Result<G>,
+    ) -> Result<EvmGenesis> {
+        Ok(match &self.opening {
+            EvmOpening::File(path) => EvmGenesis::import(path, self.name, operator.path())?,
+            EvmOpening::Shop { base_fee } => EvmGenesis::of_shop(genesis()?.borrow(), self.name, *base_fee)?,
+        })
+    }
+}
+
 impl Default for Shape {
     fn default() -> Self {
         Self {
@@ -58,6 +90,7 @@ impl Default for Shape {
                 (kind::TICKETING, 3),
                 (kind::LOYALTY, 2),
             ],
+            evm: Vec::new(),
             replicas: 3,
             builder_groups: 1,
             gateways: 1,
@@ -77,7 +110,29 @@ impl Shape {
     pub fn file(&self, operator: &OperatorFolder, genesis: &Genesis) -> Result<NetworkFile> {
         let mut file = NetworkFile::new(self.describe(operator)?, genesis);
         file.archives = self.archives_for(&file.network)?;
+        for LedgerInfo { name, .. } in file.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
+            let ledger =
+                self.evm.iter().find(|it| it.name == *name).cloned().unwrap_or(EvmLedger::shop(*name));
+            file.evm.insert(*name, ledger.prepare(operator, || Ok(genesis))?);
+        }
         Ok(file)
+    }
+
+    /// The name and the kind of each of its ledgers, in order.
+    pub fn ledger_kinds(&self) -> Result<Vec<(Name, Name)>> {
+        let mut ledgers = Vec::new();
+        for &(kind, count) in &self.ledgers {
+            for index in 0..count {
+                ledgers.push((format!("{kind}-{index}").parse()?, kind));
+            }
+        }
+        for evm in &self.evm {
+            match ledgers.iter_mut().find(|(name, _)| *name == evm.name) {
+                Some((_, kind)) => *kind = kind::EVM,
+                None => ledgers.push((evm.name, kind::EVM)),
+            }
+        }
+        Ok(ledgers)
     }
 
     /// Its sets of archives, for the groups of `network`.
@@ -114,8 +169,7 @@ impl Shape {
     /// The first revision of a network of this shape, whose groups' keys `operator` draws and keeps.
     pub fn describe(&self, operator: &OperatorFolder) -> Result<Network> {
         let members: Vec<u16> = (0..self.replicas).collect();
-        let ledger = |(kind, index): (Name, u16)| {
-            let name = format!("{kind}-{index}").parse()?;
+        let ledger = |(name, kind)| {
             Ok(LedgerInfo { name, kind, key: operator.group_key(name)?, members: members.clone() })
         };
         let builder = |index| {
@@ -127,8 +181,6 @@ impl Shape {
                 from_expiry_s: 0,
             })
         };
-        let ledgers =
-            self.ledgers.iter().flat_map(|&(kind, count)| (0..count).map(move |index| (kind, index)));
         Ok(Network {
             name: self.name,
             revision: 1,
@@ -136,7 +188,7 @@ impl Shape {
             delay_ms: self.delay_ms,
             max_lifetime_s: self.max_lifetime_s,
             retention_s: self.retention_s,
-            ledgers: ledgers.map(ledger).collect::<Result<_>>()?,
+            ledgers: self.ledger_kinds()?.into_iter().map(ledger).collect::<Result<_>>()?,
             builders: (0..self.builder_groups).map(builder).collect::<Result<_>>()?,
             gateways: (0..self.gateways).collect(),
         })
@@ -145,4 +197,9 @@ impl Shape {
 
 fn from_table<'de, D: Deserializer<'de>>(table: D) -> Result<Vec<(Name, u16)>, D::Error> {
     Ok(BTreeMap::deserialize(table)?.into_iter().collect())
+}
+
+fn evm_from_table<'de, D: Deserializer<'de>>(table: D) -> Result<Vec<EvmLedger>, D::Error> {
+    let ledgers = BTreeMap::deserialize(table)?.into_iter();
+    Ok(ledgers.map(|(name, opening)| EvmLedger { name, opening }).collect())
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::thread;
 
 use sb_host::{Done, Job, Lane};
+use sb_ledger::engine::Workers;
 
 use super::pool::{Pool, Priority};
 use crate::mailbox::Mailbox;
@@ -23,7 +24,7 @@ pub(super) struct Lanes {
 
 impl Lanes {
     pub(super) fn new(done: &Mailbox<Done>) -> Self {
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_COMPUTE_THREADS);
+        let (threads, done) = (compute_threads(), Some(done));
         Self {
             log: Pool::new("log", 1, Priority::Normal, done),
             store: Pool::new("store", 1, Priority::Normal, done),
@@ -42,4 +43,19 @@ impl Lanes {
             Lane::Singles => self.singles.spawn(job),
         }
     }
+}
+
+/// The threads on which an engine prepares what its ledger will need. The core thread may wait for them.
+pub(crate) fn engine_workers() -> Workers {
+    let pool = Pool::new("engine", compute_threads(), Priority::Normal, None);
+    Workers::new(move |work| {
+        pool.spawn(Box::new(|| {
+            work();
+            Box::new(())
+        }));
+    })
+}
+
+fn compute_threads() -> usize {
+    thread::available_parallelism().map_or(1, usize::from).min(MAX_COMPUTE_THREADS)
 }

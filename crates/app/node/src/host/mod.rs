@@ -15,6 +15,7 @@ use disk_health::DiskHealth;
 use faults::Faults;
 pub(crate) use faults::Snare;
 use lanes::Lanes;
+pub(crate) use lanes::engine_workers;
 pub use read_only::ReadOnlyDisk;
 use rustix::time::{ClockId, clock_gettime};
 use sb_host::{Bytes, Channel, Done, Host, Job, Lane, Point};

@@ -31,7 +31,8 @@ pub(super) struct Pool {
     name: &'static str,
     max_threads: usize,
     priority: Priority,
-    done: Mailbox<Done>,
+    /// Without one, what the jobs return is dropped.
+    done: Option<Mailbox<Done>>,
     state: Mutex<State>,
 }
 
@@ -48,9 +49,9 @@ impl Pool {
         name: &'static str,
         max_threads: usize,
         priority: Priority,
-        done: &Mailbox<Done>,
+        done: Option<&Mailbox<Done>>,
     ) -> Arc<Self> {
-        Arc::new(Self { name, max_threads, priority, done: done.clone(), state: Mutex::default() })
+        Arc::new(Self { name, max_threads, priority, done: done.cloned(), state: Mutex::default() })
     }
 
     pub(super) fn spawn(self: &Arc<Self>, job: Job) {
@@ -73,7 +74,10 @@ impl Pool {
     fn work(&self) {
         self.priority.assume();
         loop {
-            self.done.post(self.next_job()());
+            let result = self.next_job()();
+            if let Some(done) = &self.done {
+                done.post(result);
+            }
         }
     }
 

@@ -253,6 +253,11 @@ impl LocalNetwork {
         Ok(())
     }
 
+    /// Its network file, as it was at the start.
+    pub fn file(&self) -> &NetworkFile {
+        &self.file
+    }
+
     /// Its public description.
     pub fn network(&self) -> &Network {
         &self.file.network

@@ -1,0 +1,165 @@
+//! Where an EVM ledger's opening state comes from, and how every founder is held to the same one.
+//!
+//! A replica reads its genesis only if it can get no checkpoint, as when its ledger is founded.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use sb_eth::Settings;
+use sb_protocol::{Genesis, Hash, Hasher, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, InFile, SetupError};
+
+/// The folder for these files, beside `genesis.bin`.
+const FOLDER: &str = "evm";
+
+/// What an operator wants an EVM ledger to open with.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "OpeningKeys")]
+pub enum EvmOpening {
+    /// A genesis in geth's format.
+    File(PathBuf),
+    /// The contracts of [`sb_contracts`], with the accounts and events of the network's [`Genesis`].
+    Shop {
+        /// The price of gas, in wei.
+        base_fee: u64,
+    },
+}
+
+impl Default for EvmOpening {
+    /// There is a fee, since without one any stranger could fill the state up to its cap.
+    fn default() -> Self {
+        Self::Shop { base_fee: Settings::BASE_FEE }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OpeningKeys {
+    genesis: Option<PathBuf>,
+    base_fee: Option<u64>,
+}
+
+impl TryFrom<OpeningKeys> for EvmOpening {
+    type Error = &'static str;
+
+    fn try_from(keys: OpeningKeys) -> Result<Self, Self::Error> {
+        match (keys.genesis, keys.base_fee) {
+            (Some(_), Some(_)) => {
+                Err("with a `genesis`, give the fee as its `baseFeePerGas`, and no `base_fee`")
+            }
+            (Some(path), None) => Ok(Self::File(path)),
+            (None, fee) => Ok(fee.map(|base_fee| Self::Shop { base_fee }).unwrap_or_default()),
+        }
+    }
+}
+
+/// What the network file says of an EVM ledger's genesis.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EvmGenesis {
+    /// The hash of its bytes, in geth's format.
+    pub hash: Hash,
+    /// Set for an [`EvmOpening::Shop`], whose bytes each founder makes for itself.
+    pub shop_base_fee: Option<u64>,
+}
+
+impl EvmGenesis {
+    /// Checks all of the file at `source`, and keeps a copy of it in the operator's `folder`.
+    pub(crate) fn import(source: &Path, ledger: Name, folder: &Path) -> Result<Self, SetupError> {
+        let mut reader = Hashing::new(File::open(source).in_file(source)?, None);
+        sb_eth::genesis::read(&mut reader, drop).in_file(source)?;
+        let imported = Self { hash: reader.hasher.finish(), shop_base_fee: None };
+        imported.copy_file(source, &imported.path(ledger, folder)).map(|()| imported)
+    }
+
+    /// That of an [`EvmOpening::Shop`].
+    pub(crate) fn of_shop(genesis: &Genesis, ledger: Name, base_fee: u64) -> io::Result<Self> {
+        let mut reader = Hashing::new(shop(genesis, ledger, base_fee)?, None);
+        io::copy(&mut reader, &mut io::sink())?;
+        Ok(Self { hash: reader.hasher.finish(), shop_base_fee: Some(base_fee) })
+    }
+
+    /// Whether this is what `opening` would give now. A shop's accounts are not looked at.
+    pub fn comes_from(&self, opening: &EvmOpening) -> bool {
+        match opening {
+            EvmOpening::Shop { base_fee } => self.shop_base_fee == Some(*base_fee),
+            EvmOpening::File(path) => {
+                self.open_file(path).is_ok_and(|mut file| io::copy(&mut file, &mut io::sink()).is_ok())
+            }
+        }
+    }
+
+    /// Where the operator's or a host's `folder` keeps the file. The name has part of the hash, since a ledger that was
+    /// withdrawn may leave its name to another.
+    pub(crate) fn path(&self, ledger: Name, folder: &Path) -> PathBuf {
+        folder.join(FOLDER).join(format!("{ledger}.{}.json", const_hex::encode(&self.hash.0[..4])))
+    }
+
+    /// Gives the folder `to` the file, if it lacks it and the folder `from` has it.
+    pub(crate) fn hand_on(&self, ledger: Name, from: &Path, to: &Path) -> Result<(), SetupError> {
+        let (source, copy) = (self.path(ledger, from), self.path(ledger, to));
+        if source.exists() && !copy.exists() { self.copy_file(&source, &copy) } else { Ok(()) }
+    }
+
+    /// Its bytes, for a founder on the host whose `folder` this is. Reading fails at their end if they have another hash.
+    pub(crate) fn open(&self, genesis: &Genesis, ledger: Name, folder: &Path) -> io::Result<Box<dyn Read>> {
+        let Some(base_fee) = self.shop_base_fee else {
+            return Ok(Box::new(self.open_file(&self.path(ledger, folder)).map_err(io::Error::other)?));
+        };
+        let complaint = format!(
+            "the network file has another genesis for {ledger}: found it with the release that added it"
+        );
+        let expected = Expected { hash: self.hash, complaint };
+        Ok(Box::new(Hashing::new(shop(genesis, ledger, base_fee)?, Some(expected))))
+    }
+
+    fn open_file(&self, path: &Path) -> Result<Hashing<File>, SetupError> {
+        let complaint = format!("{} is not the genesis that the network file names", path.display());
+        Ok(Hashing::new(File::open(path).in_file(path)?, Some(Expected { hash: self.hash, complaint })))
+    }
+
+    fn copy_file(&self, source: &Path, copy: &Path) -> Result<(), SetupError> {
+        files::copy_public(copy, self.open_file(source)?)
+    }
+}
+
+/// The shop's genesis as a stream, since it may have hundreds of megabytes.
+fn shop(genesis: &Genesis, ledger: Name, base_fee: u64) -> io::Result<io::PipeReader> {
+    let ((reader, writer), genesis) = (io::pipe()?, genesis.clone());
+    // Writing fails only if the reader has given up.
+    let write = move || drop(sb_contracts::write_genesis(&genesis, ledger, base_fee, writer));
+    std::thread::Builder::new().name("genesis".into()).spawn(write).map(|_| reader)
+}
+
+/// Hashes what is read through it.
+struct Hashing<R> {
+    source: R,
+    hasher: Hasher,
+    expected: Option<Expected>,
+}
+
+struct Expected {
+    hash: Hash,
+    complaint: String,
+}
+
+impl<R> Hashing<R> {
+    fn new(source: R, expected: Option<Expected>) -> Self {
+        Self { source, hasher: Hasher::new("evm-genesis"), expected }
+    }
+}
+
+impl<R: Read> Read for Hashing<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.source.read(buffer)?;
+        self.hasher.bytes(&buffer[..count]);
+        let is_end = count == 0 && !buffer.is_empty();
+        match self.expected.as_ref().filter(|it| is_end && it.hash != self.hasher.finish()) {
+            Some(expected) => Err(io::Error::new(io::ErrorKind::InvalidData, expected.complaint.clone())),
+            None => Ok(count),
+        }
+    }
+}
