@@ -27,7 +27,7 @@ export function buildBundle({ network }: NetworkInfo, steps: StepInput[], option
   }
 }
 
-function buildStep(step: StepInput): Step {
+function buildStep({ data = '0x', ...step }: StepInput): Step {
   const { from, to = zeroAddress, asset = '', amount = 0, price = 0, seat = 0, payment = 0, accepts = [] } = step
   return {
     ...step,
@@ -39,7 +39,25 @@ function buildStep(step: StepInput): Step {
     seat: exactNumber('seat', seat),
     payment: exactNumber('payment', payment),
     accepts,
+    // A gateway of version 0.1 refuses the field.
+    ...(data !== '0x' && { data: checkedData(data) }),
   }
+}
+
+/** viem would pad an odd digit, and hash any other text as text. */
+function checkedData(data: Hex): Hex {
+  if (/^0x([0-9a-fA-F]{2})*$/.test(data)) return data
+  throw new Error('data: expected 0x, and then two hexadecimal digits for each byte')
+}
+
+/** What a bundle's signers sign. If any step has data, then every step is signed with that field. */
+export function typedDataOf({ typedData }: NetworkInfo, bundle: Bundle) {
+  const hasData = bundle.steps.some(({ data = '0x' }) => data !== '0x')
+  if (!hasData) return { ...typedData, primaryType: 'Bundle', message: bundle }
+  const fields = [...(typedData.types['Step'] ?? []), { name: 'data', type: 'bytes' }]
+  const types: typeof typedData.types = { ...typedData.types, Step: fields }
+  const steps = bundle.steps.map((step) => ({ ...step, data: step.data ?? '0x' }))
+  return { ...typedData, types, primaryType: 'Bundle', message: { ...bundle, steps } }
 }
 
 /** An address in capitals alone has no checksum, but viem would refuse it. */
@@ -57,7 +75,7 @@ function exactNumber(field: string, value: number | bigint): number {
 
 /** The id that the network will give it: four bytes of expiry, two of home, and 26 of the digest. */
 export function bundleId(info: NetworkInfo, bundle: Bundle): Hex {
-  const digest = hashTypedData({ ...info.typedData, primaryType: 'Bundle', message: bundle })
+  const digest = hashTypedData(typedDataOf(info, bundle))
   return concat([toHex(bundle.expiresAt, { size: 4 }), toHex(home(info, bundle), { size: 2 }), slice(digest, 6)])
 }
 
@@ -80,16 +98,13 @@ export async function signBundle(info: NetworkInfo, bundle: Bundle, signers: Sig
   for (const address of signersOf(bundle)) {
     const signer = signers.find((it) => isAddressEqual('account' in it ? it.account.address : it.address, address))
     if (!signer) throw new Error(`${address} must sign this bundle`)
-    signatures.push(await sign(info, signer, 'Bundle', bundle))
+    signatures.push(await (signer as LocalAccount).signTypedData(typedDataOf(info, bundle)))
   }
   return { bundle, signatures }
 }
 
 /** One of a bundle's signers' wish that it should not land. */
 export function signCancellation(info: NetworkInfo, id: Hex, signer: Signer): Promise<Hex> {
-  return sign(info, signer, 'Cancel', { network: info.network.name, id })
-}
-
-function sign({ typedData }: NetworkInfo, signer: Signer, primaryType: string, message: Record<string, unknown>) {
-  return (signer as LocalAccount).signTypedData({ ...typedData, primaryType, message })
+  const message = { network: info.network.name, id }
+  return (signer as LocalAccount).signTypedData({ ...info.typedData, primaryType: 'Cancel', message })
 }

@@ -2,14 +2,15 @@
 
 import { concat, hashTypedData, hexToBigInt, parseSignature, recoverPublicKey, slice, toHex } from 'viem'
 import type { Hex } from 'viem'
+import { typedDataOf } from './bundle.js'
 import type { NetworkInfo, SignedBundle } from './types.js'
 
 /** The prime of secp256k1, whose points have y² = x³ + 7. */
 const PRIME = 2n ** 256n - 2n ** 32n - 977n
 
 /** The same bundle with a hint for each signature. It takes no secret, so it works with any wallet. */
-export async function withHints({ typedData }: NetworkInfo, signed: SignedBundle): Promise<SignedBundle> {
-  const hash = hashTypedData({ ...typedData, primaryType: 'Bundle', message: signed.bundle })
+export async function withHints(info: NetworkInfo, signed: SignedBundle): Promise<SignedBundle> {
+  const hash = hashTypedData(typedDataOf(info, signed.bundle))
   return { ...signed, hints: await Promise.all(signed.signatures.map((signature) => hint(hash, signature))) }
 }
 

@@ -6,6 +6,7 @@ export {
   signBundle,
   signCancellation,
   signersOf,
+  typedDataOf,
 } from './bundle.js'
 export { type Client, type ClientOptions, connect } from './client.js'
 export { ApiError, Code } from './errors.js'

@@ -19,6 +19,8 @@ export type Step = {
   payment: number
   /** The money that a seller takes: ledgers, or families of them. */
   accepts: string[]
+  /** On an EVM ledger, what the contract is called with. */
+  data?: Hex
 }
 
 /** A step without the fields that its action does not use. A number may be a bigint. */
@@ -71,7 +73,14 @@ export type Outcome = Exclude<
 >
 
 /** What a bundle would do now: `failure` is null if it would succeed. */
-export type Simulation = { failure: Failure | null; asOf: Record<string, { height: number; sealed: boolean }> }
+export type Simulation = {
+  failure: Failure | null
+  asOf: Record<string, { height: number; sealed: boolean }>
+  /** What the failing step would revert with, if it is on an EVM ledger. */
+  revertData?: Hex
+  /** For each EVM ledger on which only one such bundle could land in a slot, the reasons. */
+  notShared?: Record<string, string[]>
+}
 
 /** The answer to `sb_getNetwork`. */
 export type NetworkInfo = {
