@@ -183,9 +183,9 @@ methods! {
         ids: Vec<BundleId>,
     } -> ();
 
-    /// An account's money or points.
+    /// An account's money or points. On an EVM ledger, its balance of the token that the genesis names as money, in the units of a step's `amount`.
     "sb_getBalance": GetBalance {
-        /// A payments or loyalty ledger.
+        /// A payments, loyalty or EVM ledger.
         ledger: Name,
         /// The account.
         account: Address,

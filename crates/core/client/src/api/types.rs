@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use sb_protocol::{
-    Address, AsOf, Block, Bundle, Failure, Hash, Name, Network, Pulse, Refusal, SignedBundle, eip712, wire,
+    Address, AsOf, Block, Bundle, Data, Failure, Hash, Name, Network, Pulse, Refusal, SignedBundle, eip712,
+    wire,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -117,13 +118,19 @@ pub struct Listing {
 }
 
 /// What a bundle would do now.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Simulation {
     /// Why it would fail, or nothing if it would succeed.
     pub failure: Option<Failure>,
     /// The point at which each of its ledgers was read.
     pub as_of: BTreeMap<Name, AsOf>,
+    /// What the failing step would revert with, if it is on an EVM ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revert_data: Option<Data>,
+    /// For each EVM ledger on which only one such bundle could land in a slot, the reasons.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub not_shared: BTreeMap<Name, Vec<String>>,
 }
 
 /// The end of a ledger's chain.

@@ -2,6 +2,8 @@
 
 mod bundles;
 mod chain;
+mod evm;
+mod simulation;
 mod state;
 
 pub(crate) use bundles::{error_of, status};
@@ -69,7 +71,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
-        Call::Simulate(it) => state::simulate(config, it.bundle),
+        Call::Simulate(it) => simulation::simulate(config, it.bundle),
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),
         Call::GetSeatOwner(it) => state::seat_owner(network, &it),

@@ -1,33 +1,33 @@
 //! Questions about a ledger's state.
 
-use std::collections::BTreeMap;
-
 use sb_client::{
     ApiError,
     api::{
         Event, GetBalance, GetEvent, GetItems, GetListing, GetSeatOwner, GetTickets, GetValues, Hex, Listing,
-        MayCreate, Reading, Reply, Simulation, Value,
+        MayCreate, Reading, Reply, Value,
     },
 };
 use sb_execution::{
-    Authority, Footprint, Key, Verdict, View,
+    Authority, Key, View,
     kinds::{self, Marketplace, Money, Terms, Ticketing},
 };
 use sb_group::{Request, Response};
 use sb_protocol::{
-    Bundle, Failure, Name, Network, Reason,
+    Name, Network,
     action::{
         ANYONE,
-        kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+        kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
     wire,
 };
 use serde::de::DeserializeOwned;
 
-use super::{Heard, LedgerTimes, MISFIT, Plan, known_ledger, reply};
-use crate::GatewayConfig;
+use super::{MISFIT, Plan, evm, known_ledger, reply};
 
 pub(super) fn balance(network: &Network, call: &GetBalance) -> Result<Plan, ApiError> {
+    if known_ledger(network, call.ledger)?.kind == EVM {
+        return Ok(evm::balance(call));
+    }
     let ledger = of_kind(network, call.ledger, &[PAYMENTS, LOYALTY])?;
     Ok(look(ledger, vec![Money::balance(call.account)], |it| counter(&it[0]), Reply::GetBalance))
 }
@@ -99,7 +99,7 @@ pub(super) fn listing(network: &Network, call: &GetListing) -> Result<Plan, ApiE
 pub(super) fn may_create(network: &Network, call: &MayCreate) -> Result<Plan, ApiError> {
     let keys = [ANYONE, call.account].map(Authority::grant).into();
     let read = |grants: Vec<Value>| Ok(cell::<bool>(&grants[0])?.or(cell(&grants[1])?).is_some());
-    Ok(look(known_ledger(network, call.ledger)?.name, keys, read, Reply::MayCreate))
+    Ok(look(with_keys(network, call.ledger)?, keys, read, Reply::MayCreate))
 }
 
 pub(super) fn values(network: &Network, call: &GetValues) -> Result<Plan, ApiError> {
@@ -110,54 +110,23 @@ pub(super) fn values(network: &Network, call: &GetValues) -> Result<Plan, ApiErr
     let count = keys.len();
     keys.extend(keys.iter().filter_map(Marketplace::counter_of).collect::<Vec<_>>());
     let asked_for = move |values: Vec<Value>| Ok(values.into_iter().take(count).collect());
-    Ok(look(known_ledger(network, call.ledger)?.name, keys, asked_for, Reply::GetValues))
-}
-
-/// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
-pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, ApiError> {
-    bundle.check_form(&config.network)?;
-    config.rulebook.check(&config.network, &bundle)?;
-    let expiry_ms = u64::from(bundle.expires_at) * 1000;
-    let part = |ledger| {
-        let rules = config.rulebook.of(&config.network, ledger).expect("the bundle was checked").clone();
-        let mut footprint = Footprint::default();
-        (ledger, footprint.add(&*rules, &bundle, ledger), footprint, rules)
-    };
-    let parts: Vec<_> = bundle.ledgers().into_iter().map(part).collect();
-    let look = |footprint: &Footprint| Request::Look { keys: footprint.keys().to_vec(), patient: true };
-    let questions = parts.iter().map(|(ledger, _, footprint, _)| (*ledger, look(footprint))).collect();
-    let judge = move |heard: Vec<Heard>, time_ms: &LedgerTimes<'_>| {
-        let (mut as_of, mut failures, mut trouble) = (BTreeMap::new(), Vec::new(), None);
-        for ((ledger, keys, footprint, rules), heard) in parts.into_iter().zip(heard) {
-            let verdict = heard.and_then(|response| {
-                let Response::Seen { as_of: point, views, .. } = response else { return Err(MISFIT) };
-                as_of.insert(ledger, point);
-                if time_ms(ledger).ok_or(ApiError::Unavailable)? > expiry_ms {
-                    return Ok(Verdict::No(Failure::whole(Reason::Expired)));
-                }
-                Ok(footprint.fill(views).ok_or(MISFIT)?.run(&*rules, &bundle, ledger, keys))
-            });
-            match verdict {
-                Ok(Verdict::Yes(_)) => {}
-                Ok(Verdict::No(failure)) => failures.push(failure),
-                Ok(Verdict::Depends(_)) => trouble = Some(ApiError::InDoubt),
-                Err(error) => trouble = Some(error),
-            }
-        }
-        match (failures.into_iter().min_by_key(|failure| failure.step), trouble) {
-            (None, Some(error)) => Err(error),
-            (failure, _) => reply(Reply::Simulate(Simulation { failure, as_of })),
-        }
-    };
-    let sequel = move |heard| Ok(Plan::Time(Box::new(move |time_ms| judge(heard, time_ms))));
-    Ok(Plan::Ask(questions, Box::new(sequel)))
+    Ok(look(with_keys(network, call.ledger)?, keys, asked_for, Reply::GetValues))
 }
 
 /// Another kind's rules may mean something else by the same keys.
 fn of_kind(network: &Network, ledger: Name, kinds: &[Name]) -> Result<Name, ApiError> {
-    match known_ledger(network, ledger)?.kind {
+    match known_ledger(network, with_keys(network, ledger)?)?.kind {
         kind if kinds.contains(&kind) => Ok(ledger),
         kind => Err(ApiError::InvalidRequest(format!("this method does not apply to a {kind} ledger"))),
+    }
+}
+
+fn with_keys(network: &Network, ledger: Name) -> Result<Name, ApiError> {
+    match known_ledger(network, ledger)?.kind {
+        EVM => Err(ApiError::InvalidRequest(format!(
+            "this method does not apply to an EVM ledger: read its contracts with eth_call at /eth/{ledger}"
+        ))),
+        _ => Ok(ledger),
     }
 }
 

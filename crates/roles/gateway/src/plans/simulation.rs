@@ -1,0 +1,124 @@
+//! `sb_simulate`: what each of a bundle's parts would do now.
+
+use std::sync::Arc;
+
+use sb_client::{
+    ApiError,
+    api::{Reply, Simulation},
+};
+use sb_execution::{Footprint, PartKeys, Rules, Verdict};
+use sb_group::{Request, Response};
+use sb_protocol::{AsOf, Bundle, Failure, Name, Reason};
+
+use super::{Heard, LedgerTimes, MISFIT, Plan, evm, reply};
+use crate::GatewayConfig;
+
+/// Who runs a part.
+enum Runner {
+    /// The gateway, on the keys that the ledger shows.
+    Gateway { rules: Arc<dyn Rules>, footprint: Footprint, keys: PartKeys },
+    /// The ledger itself.
+    Ledger,
+}
+
+struct Part {
+    ledger: Name,
+    runner: Runner,
+}
+
+/// What running a part came to.
+struct Ran {
+    as_of: AsOf,
+    /// `None` if that hangs on an open part.
+    result: Option<sb_eth::Simulation>,
+}
+
+pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, ApiError> {
+    bundle.check_form(&config.network)?;
+    config.rulebook.check(&config.network, &bundle)?;
+    let parts: Vec<_> =
+        bundle.ledgers().into_iter().map(|ledger| Part::new(config, &bundle, ledger)).collect();
+    let questions = parts.iter().map(|part| (part.ledger, part.request(&bundle))).collect();
+    let sequel = move |heard| Ok(Plan::Time(Box::new(move |time_ms| judge(&bundle, parts, heard, time_ms))));
+    Ok(Plan::Ask(questions, Box::new(sequel)))
+}
+
+/// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
+fn judge(
+    bundle: &Bundle,
+    parts: Vec<Part>,
+    heard: Vec<Heard>,
+    time_ms: &LedgerTimes<'_>,
+) -> Result<Plan, ApiError> {
+    let (mut whole, mut trouble) = (Simulation::default(), None);
+    for (part, heard) in parts.into_iter().zip(heard) {
+        let ledger = part.ledger;
+        let result = heard.and_then(|response| {
+            let Ran { as_of, result } = part.run(bundle, response)?;
+            whole.as_of.insert(ledger, as_of);
+            if time_ms(ledger).ok_or(ApiError::Unavailable)? > u64::from(bundle.expires_at) * 1000 {
+                return Ok(failing(Failure::whole(Reason::Expired)));
+            }
+            result.ok_or(ApiError::InDoubt)
+        });
+        match result {
+            Ok(result) => add(&mut whole, ledger, result),
+            Err(error) => trouble = Some(error),
+        }
+    }
+    match trouble {
+        Some(error) if whole.failure.is_none() => Err(error),
+        _ => reply(Reply::Simulate(whole)),
+    }
+}
+
+/// The bundle fails as its earliest failing step does.
+fn add(whole: &mut Simulation, ledger: Name, part: sb_eth::Simulation) {
+    if let Some(failure) = part.failure.filter(|it| whole.failure.is_none_or(|known| it.step < known.step)) {
+        whole.failure = Some(failure);
+        let has_reverted = failure.reason == Reason::Reverted || !part.revert_data.is_empty();
+        whole.revert_data = has_reverted.then(|| part.revert_data.0.into());
+    }
+    if !part.not_shared.is_empty() {
+        whole.not_shared.insert(ledger, part.not_shared);
+    }
+}
+
+fn failing(failure: Failure) -> sb_eth::Simulation {
+    sb_eth::Simulation { failure: Some(failure), ..Default::default() }
+}
+
+impl Part {
+    fn new(config: &GatewayConfig, bundle: &Bundle, ledger: Name) -> Self {
+        let rules = config.rulebook.of(&config.network, ledger).expect("the bundle was checked").clone();
+        if rules.gives_verdicts() {
+            return Self { ledger, runner: Runner::Ledger };
+        }
+        let mut footprint = Footprint::default();
+        let keys = footprint.add(&*rules, bundle, ledger);
+        Self { ledger, runner: Runner::Gateway { rules, footprint, keys } }
+    }
+
+    fn request(&self, bundle: &Bundle) -> Request {
+        match &self.runner {
+            Runner::Gateway { footprint, .. } => {
+                Request::Look { keys: footprint.keys().to_vec(), patient: true }
+            }
+            Runner::Ledger => evm::simulation_request(bundle, self.ledger),
+        }
+    }
+
+    fn run(self, bundle: &Bundle, response: Response) -> Result<Ran, ApiError> {
+        let Runner::Gateway { rules, footprint, keys } = self.runner else {
+            let (as_of, result) = evm::simulation(bundle, self.ledger, response)?;
+            return Ok(Ran { as_of, result: Some(result) });
+        };
+        let Response::Seen { as_of, views, .. } = response else { return Err(MISFIT) };
+        let result = match footprint.fill(views).ok_or(MISFIT)?.run(&*rules, bundle, self.ledger, keys) {
+            Verdict::Yes(_) => Some(sb_eth::Simulation::default()),
+            Verdict::No(failure) => Some(failing(failure)),
+            Verdict::Depends(_) => None,
+        };
+        Ok(Ran { as_of, result })
+    }
+}
