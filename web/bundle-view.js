@@ -1,12 +1,13 @@
 // A bundle, and its journey from saved to final.
 
-import { blockLink, make, number, pill, preciseClock } from './dom.js'
+import { blockLink, brief, make, number, pill, preciseClock } from './dom.js'
 import { call } from './rpc.js'
 
 const [UNKNOWN, PRUNED, PENDING, APPLIED, FAILED] = [0, 1, 100, 200, 400]
 const WAIT_ROUND_MS = 300
 /** The home in the id of a bundle that touches several ledgers. */
 const LINKED = 0xffff
+const NOBODY = `0x${'0'.repeat(40)}`
 const WAITING_FOR = {
   slot: 'for the next slot',
   votes: 'for its ledgers’ votes',
@@ -77,7 +78,8 @@ function landing(commit, headers, slotStartMs) {
   return [stage('Linked', `by ${commit.link.group}, in link ${number(commit.link.number)}`, { time }), ...seals, certified]
 }
 
-function step({ ledger, action, amount, asset, from }) {
-  const what = [action, amount && number(amount), asset].filter(Boolean).join(' ')
+function step({ ledger, action, amount, asset, from, to, data }) {
+  const details = data ? [to !== NOBODY && brief(to)] : [amount && number(amount), asset]
+  const what = [action, ...details].filter(Boolean).join(' ')
   return make('li', { title: `signed by ${from}` }, make('span', what), make('span.quiet', ledger))
 }

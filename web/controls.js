@@ -10,7 +10,8 @@ export async function startControls(model) {
   const ledgers = find('#controls select')
   ledgers.append(...model.ledgers.map(({ name }) => make('option', name)))
   for (const button of document.querySelectorAll('#controls button')) {
-    const { path } = button.dataset
+    const { path, ledger } = button.dataset
+    if (ledger && !model.ledgers.some(({ name }) => name === ledger)) button.remove()
     button.onclick = () =>
       press(button, `http://127.0.0.1:${controlsPort}/${path === 'freeze' ? `freeze/${ledgers.value}` : path}`)
   }

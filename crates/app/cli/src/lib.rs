@@ -55,7 +55,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a local network, buy a ticket across two ledgers, and then fail to buy another at no cost.
+    /// Start a local network, buy a ticket across two ledgers, and then fail to buy another at no cost. Then the same on EVM ledgers.
     Demo,
     /// Start a local network, or carry on with the last one, until Ctrl-C.
     Up(up::Arguments),

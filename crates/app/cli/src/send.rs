@@ -20,7 +20,12 @@ Example:
     'payments-0 transfer to=0x… amount=120' \\
     'ticketing-0 buy-ticket asset=cup-final amount=1 payment=1'
 
-The issuer says who may create events, items and programmes, and caps a ledger's state:
+On an EVM ledger, `transfer` moves its money, and `call` calls a contract with `amount` gwei:
+  superbuilder send --key alice.key \\
+    'payments-evm transfer to=0x… amount=120' \\
+    \"ticketing-evm call to=0x… payment=1 data=$(cast calldata 'buy(uint256)' 1)\"
+
+The issuer says who may create events, items, programmes and contracts, and caps a ledger's state:
   superbuilder send --key issuer.key 'ticketing-0 grant to=0x…'
   superbuilder send --key issuer.key 'ticketing-0 revoke to=0x…'
   superbuilder send --key issuer.key 'ticketing-0 set-cap amount=2147483648'
@@ -135,10 +140,14 @@ fn warn_of_repeating(name: &str, doubt: &str) -> ExitCode {
 
 async fn simulate(client: &Client, bundle: Bundle, format: Format) -> Result<ExitCode> {
     let simulation = client.call(api::Simulate { bundle }).await?;
-    let (text, code) = match &simulation.failure {
+    let (mut text, code) = match &simulation.failure {
         None => ("it would succeed".into(), ExitCode::SUCCESS),
         Some(failure) => (format!("it would fail: {}", failure_in_words(failure)), ExitCode::FAILURE),
     };
+    text.extend(simulation.revert_data.iter().map(|data| format!("\nrevert data: {data}")));
+    for (ledger, reasons) in &simulation.not_shared {
+        text += &format!("\nonly one such bundle can land on {ledger} in a slot: {}", reasons.join("; "));
+    }
     format.print(&simulation, text)?;
     Ok(code)
 }

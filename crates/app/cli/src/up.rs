@@ -1,5 +1,6 @@
 //! `superbuilder up`
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use sb_lab::local::{LocalNetwork, Shape, Site};
-use sb_protocol::{Genesis, Name, Network, ScarceEvent, Wallet, action::ANYONE};
+use sb_node::{EvmOpening, NetworkFile, deploy::EvmLedger};
+use sb_protocol::{Address, Genesis, Name, ScarceEvent, Step, Wallet, action::ANYONE};
 
 use crate::controls::Controls;
 use crate::output::{note, say};
@@ -17,6 +19,10 @@ use crate::stop::until_stopped;
 /// Where a local network is kept unless told otherwise.
 pub(crate) const DEFAULT_DIRECTORY: &str = ".superbuilder";
 pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(120);
+
+/// The EVM ledgers of a local network, unless it is told otherwise. One has an ERC-20, and the other ERC-721 tickets.
+pub(crate) const EVM_MONEY: Name = Name::new("payments-evm");
+pub(crate) const EVM_TICKETS: Name = Name::new("ticketing-evm");
 
 pub(crate) const USERS: u64 = 1000;
 pub(crate) const MERCHANTS: u64 = 10;
@@ -48,6 +54,9 @@ struct Shaping {
     /// How many ledgers of each kind a new network has [default: payments=4,marketplace=3,ticketing=3,loyalty=2]
     #[arg(long, value_name = "KIND=COUNT,...", value_delimiter = ',', value_parser = kind_and_count)]
     ledgers: Option<Vec<(Name, u16)>>,
+    /// Its EVM ledgers, each with the example contracts or from a genesis in geth's format [default, without --ledgers: payments-evm,ticketing-evm]
+    #[arg(long, value_name = "NAME[=FILE],...", value_delimiter = ',', value_parser = evm_ledger)]
+    evm: Option<Vec<EvmLedger>>,
     /// The replicas of each of its groups [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
     replicas: Option<u16>,
@@ -64,28 +73,33 @@ struct Shaping {
 
 impl Shaping {
     fn shape(self) -> Shape {
-        let usual = Shape::default();
+        let usual = usual_shape();
         Shape {
+            evm: self.evm.unwrap_or(if self.ledgers.is_none() { usual.evm } else { Vec::new() }),
             ledgers: self.ledgers.unwrap_or(usual.ledgers),
             replicas: self.replicas.unwrap_or(usual.replicas),
             builder_groups: self.builder_groups.unwrap_or(usual.builder_groups),
             gateways: self.gateways.unwrap_or(usual.gateways),
             slot_ms: self.slot_ms.unwrap_or(usual.slot_ms),
-            archives: Some(1),
             ..usual
         }
     }
 
-    /// An option that was given, and that `network` does not agree with.
-    fn contradicted_by(&self, network: &Network) -> Option<&'static str> {
+    /// An option that was given, and that the network of `file` does not agree with.
+    fn contradicted_by(&self, file: &NetworkFile) -> Option<&'static str> {
+        let network = &file.network;
         let has_ledgers = |wanted: &Vec<(Name, u16)>| {
-            let count = |kind| network.ledgers.iter().filter(|ledger| ledger.kind == kind).count();
-            wanted.iter().all(|&(kind, wanted)| count(kind) == usize::from(wanted))
-                && network.ledgers.iter().all(|ledger| wanted.iter().any(|&(kind, _)| kind == ledger.kind))
+            let evm = file.evm.keys().copied().map(EvmLedger::shop).collect();
+            let wanted = Shape { ledgers: wanted.clone(), evm, ..Shape::default() }.ledger_kinds();
+            let present = BTreeSet::from_iter(network.ledgers.iter().map(|it| (it.name, it.kind)));
+            wanted.is_ok_and(|wanted| BTreeSet::from_iter(wanted) == present)
         };
+        let has_evm =
+            |wanted: &EvmLedger| file.evm.get(&wanted.name).is_some_and(|it| it.comes_from(&wanted.opening));
         let is = |wanted: Option<u16>, count: usize| wanted.is_none_or(|wanted| usize::from(wanted) == count);
         let options = [
             ("--ledgers", self.ledgers.as_ref().is_none_or(has_ledgers)),
+            ("--evm", self.evm.iter().flatten().all(has_evm)),
             ("--replicas", is(self.replicas, network.builders[0].members.len())),
             ("--builder-groups", is(self.builder_groups, network.builders.len())),
             ("--gateways", is(self.gateways, network.gateways.len())),
@@ -93,6 +107,17 @@ impl Shaping {
         ];
         options.into_iter().find(|(_, agrees)| !agrees).map(|(option, _)| option)
     }
+}
+
+pub(crate) fn usual_shape() -> Shape {
+    Shape { evm: [EVM_MONEY, EVM_TICKETS].map(EvmLedger::shop).into(), archives: Some(1), ..Shape::default() }
+}
+
+fn evm_ledger(text: &str) -> Result<EvmLedger> {
+    Ok(match text.split_once('=') {
+        Some((name, path)) => EvmLedger { name: name.parse()?, opening: EvmOpening::File(path.into()) },
+        None => EvmLedger::shop(text.parse()?),
+    })
 }
 
 fn kind_and_count(text: &str) -> Result<(Name, u16)> {
@@ -112,7 +137,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         };
         let network = if site.holds_network() {
             let file = site.file()?;
-            if let Some(option) = shaping.contradicted_by(&file.network) {
+            if let Some(option) = shaping.contradicted_by(&file) {
                 bail!(
                     "{option} is not that of the network in {}: remove that to start afresh",
                     directory.display()
@@ -128,7 +153,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         } else {
             say!("Founding a network in {} ...", directory.display())?;
             let shape = shaping.shape();
-            LocalNetwork::create(site, &shape, &genesis(cup_final(5000)))?
+            LocalNetwork::create(site, &shape, &genesis(5000))?
         };
         network.ready(READY_PATIENCE).await?;
         network.protected(READY_PATIENCE).await?;
@@ -169,19 +194,31 @@ fn issuer() -> Wallet {
     Wallet::derive(0, "issuer", 0)
 }
 
-/// The one scarce event of a local network.
+/// The scarce event on a built-in ledger.
 pub(crate) fn cup_final(seats: u64) -> ScarceEvent {
     let (name, ledger) = (Name::new("cup-final"), Name::new("ticketing-0"));
     ScarceEvent { name, ledger, organizer: merchant(0).address(), seats, numbered: false, price: 120 }
 }
 
-pub(crate) fn genesis(event: ScarceEvent) -> Genesis {
+/// The scarce event on an EVM ledger.
+pub(crate) fn premiere(seats: u64) -> ScarceEvent {
+    ScarceEvent { name: Name::new("premiere"), ledger: EVM_TICKETS, ..cup_final(seats) }
+}
+
+/// Buys one ticket of `event` from its box office on an EVM ledger, for the payment in the bundle's first step.
+pub(crate) fn buy_token(ledger: Name, buyer: Address, event: Name) -> Step {
+    let box_office = sb_eth::from_eth(sb_contracts::box_office_address(event));
+    Step { payment: 1, ..Step::call(ledger, buyer, box_office, &sb_contracts::buy_data(0, 1)[..]) }
+}
+
+/// Each of the two scarce events has so many `seats`.
+pub(crate) fn genesis(seats: u64) -> Genesis {
     Genesis {
         issuer: issuer().address(),
         users: (0..USERS).map(|number| user(number).address()).collect(),
         merchants: (0..MERCHANTS).map(|number| merchant(number).address()).collect(),
         balance: BALANCE,
-        events: vec![event],
+        events: vec![cup_final(seats), premiere(seats)],
         creators: vec![ANYONE],
         ..Genesis::default()
     }
@@ -198,6 +235,7 @@ fn describe(local: &LocalNetwork) -> Result<()> {
     if network.ledger(ledger).is_some() {
         say!("  on sale   {name} on {ledger}, at {price} a seat, paid to {organizer}")?;
     }
+    describe_evm(local)?;
     say!(
         "\nThese keys began with {BALANCE} on each payments and loyalty ledger. They are public: test with them only.\n"
     )?;
@@ -205,6 +243,23 @@ fn describe(local: &LocalNetwork) -> Result<()> {
         say!("  address {}  key {}", wallet.address(), const_hex::encode_prefixed(wallet.secret()))?;
     }
     let issuer_key = const_hex::encode_prefixed(issuer().secret());
-    say!("\nAnyone may create events and items here. The issuer signs with {issuer_key}")?;
+    say!("\nAnyone may create events, items and contracts here. The issuer signs with {issuer_key}")?;
     say!("\nCtrl-C stops it.")
+}
+
+fn describe_evm(local: &LocalNetwork) -> Result<()> {
+    for (&ledger, genesis) in &local.file().evm {
+        say!("  eth_ API  {}/eth/{ledger}", local.gateway_urls()[0])?;
+        if genesis.shop_base_fee.is_none() {
+            say!("            only the accounts of its own genesis have funds or may deploy")?;
+        } else if sb_contracts::has_money(ledger) {
+            say!("            its money is the ERC-20 at {}", sb_contracts::MONEY)?;
+        } else if ledger == EVM_TICKETS {
+            let ScarceEvent { name, price, .. } = premiere(0);
+            let (tickets, box_office) =
+                (sb_contracts::tickets_address(name), sb_contracts::box_office_address(name));
+            say!("            {name} is the ERC-721 at {tickets}, sold at {price} by {box_office}")?;
+        }
+    }
+    Ok(())
 }

@@ -15,7 +15,7 @@ use tokio::{task::JoinHandle, time::sleep};
 
 use super::crowd::Crowd;
 use crate::output::note;
-use crate::up::cup_final;
+use crate::up::{cup_final, premiere};
 
 const EVERYDAY_FOR: Duration = Duration::from_secs(120);
 const EVERYDAY_PER_S: u32 = 500;
@@ -53,6 +53,7 @@ impl Actions {
     pub(super) async fn start(&self, path: &str) -> Result<Started> {
         match (path, path.strip_prefix("/freeze/")) {
             ("/buy-ticket", _) => self.buy_ticket().await,
+            ("/buy-token", _) => self.buy_token().await,
             ("/everyday", _) => self.everyday(path),
             ("/on-sale", _) => self.on_sale(path),
             ("/crash-builder", _) => self.crash_builder(path).await,
@@ -65,6 +66,13 @@ impl Actions {
         let event = cup_final(0);
         let id = self.crowd.client.send(self.crowd.purchase(&event)).await?;
         let message = format!("A user pays {} for a seat at {}", event.price, event.name);
+        Ok(Started { message, for_ms: 0, id: Some(id) })
+    }
+
+    async fn buy_token(&self) -> Result<Started> {
+        let event = premiere(0);
+        let id = self.crowd.client.send(self.crowd.token_purchase(&event)).await?;
+        let message = format!("A user pays {} for an ERC-721 ticket to {}", event.price, event.name);
         Ok(Started { message, for_ms: 0, id: Some(id) })
     }
 

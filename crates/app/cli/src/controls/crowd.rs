@@ -10,7 +10,7 @@ use sb_protocol::{
 };
 use tokio::{task::JoinSet, time::MissedTickBehavior};
 
-use crate::up::{MERCHANTS, USERS, merchant, user};
+use crate::up::{EVM_MONEY, MERCHANTS, USERS, buy_token, merchant, user};
 
 const LIFETIME_S: u32 = 60;
 const BATCHES_PER_S: u32 = 20;
@@ -62,6 +62,14 @@ impl Crowd {
         self.sign(wallet, vec![pay, Step::buy_ticket(event.ledger, *buyer, event.name, 1, 1)])
     }
 
+    /// The same for an `event` on an EVM ledger. The money is an ERC-20, if the network has the usual one.
+    pub(super) fn token_purchase(&self, event: &ScarceEvent) -> SignedBundle {
+        let (wallet, buyer) = self.any_user();
+        let money = self.network.ledger(EVM_MONEY).map_or_else(|| self.any_payments(), |it| it.name);
+        let pay = Step::transfer(money, *buyer, event.organizer, event.price);
+        self.sign(wallet, vec![pay, buy_token(event.ledger, *buyer, event.name)])
+    }
+
     /// Someone does something on any one ledger, and now and then pays for it on another.
     pub(super) fn errand(&self) -> SignedBundle {
         let (wallet, from) = self.any_user();
@@ -78,6 +86,9 @@ impl Crowd {
             (kind::TICKETING, true) => paid(one(action::BUY_TICKET, asset)),
             (kind::MARKETPLACE, true) => paid(Step { to, ..one(action::BUY_ITEM, asset) }),
             (kind::LOYALTY, true) => paid(Step::new(ledger.name, action::EARN, *from)),
+            (kind::EVM, _) if !sb_contracts::has_money(ledger.name) => {
+                paid(buy_token(ledger.name, *from, asset))
+            }
             (kind::TICKETING, false) => vec![Step { to, ..one(action::GIVE_TICKET, Genesis::SEASON_PASS) }],
             (kind::MARKETPLACE, false) => {
                 let (price, accepts) = (Genesis::MERCHANT_PRICE, vec![kind::PAYMENTS]);
