@@ -251,8 +251,8 @@ pub enum Response {
     Checked { base: Base, verdicts: Vec<PartVerdict> },
     /// To `Judge`, one for each id.
     Judged(Vec<PartVerdict>),
-    /// To `Query`: the engine's answer.
-    Queried(Bytes),
+    /// To `Query`: the engine's answer, and when it was asked.
+    Queried { as_of: AsOf, answer: Bytes },
 }
 
 /// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.

@@ -4,6 +4,7 @@ mod reads;
 mod sends;
 mod views;
 
+pub(crate) use reads::{answer_in, request};
 use sb_client::{
     ApiError,
     api::Reply,

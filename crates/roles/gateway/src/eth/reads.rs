@@ -118,7 +118,7 @@ impl Chain {
             Ok(Reply::Eth(result))
         };
         self.ask_patiently(request(&query), self.attempts(), |heard| match &heard {
-            Ok(Response::Queried(bytes)) if bytes.len() > SHORT_ANSWER_BYTES => {
+            Ok(Response::Queried { answer, .. }) if answer.len() > SHORT_ANSWER_BYTES => {
                 Ok(Plan::Compute(Box::new(|| conclude(heard))))
             }
             _ => Ok(Plan::Reply(conclude(heard)?.into())),
@@ -160,7 +160,7 @@ impl Chain {
     }
 }
 
-pub(super) fn request(query: &Query) -> Request {
+pub(crate) fn request(query: &Query) -> Request {
     // As `Request::read_cost` counts: a key in memory is 1, and a block 2,048.
     let cost = match query {
         Query::Block { .. } | Query::Logs(_) => 2_048,
@@ -173,9 +173,9 @@ pub(super) fn request(query: &Query) -> Request {
     Request::Query { question: wire::encode(query).into(), cost }
 }
 
-pub(super) fn answer_in(heard: Heard) -> Result<Answer, ApiError> {
-    let Response::Queried(bytes) = heard? else { return Err(MISFIT) };
-    wire::decode_within(&bytes, MAX_ANSWER_PIECES).or(Err(MISFIT))
+pub(crate) fn answer_in(heard: Heard) -> Result<Answer, ApiError> {
+    let Response::Queried { answer, .. } = heard? else { return Err(MISFIT) };
+    wire::decode_within(&answer, MAX_ANSWER_PIECES).or(Err(MISFIT))
 }
 
 pub(super) struct Returned {

@@ -6,18 +6,14 @@ use sb_client::{
 };
 use sb_eth::{Answer, Query, Simulation, Unanswerable, to_eth};
 use sb_group::{Request, Response};
-use sb_protocol::{AsOf, Bundle, MAX_AMOUNT, Name, wire};
+use sb_protocol::{AsOf, Bundle, MAX_AMOUNT, Name};
 
 use super::{MISFIT, Plan, reply};
-
-/// By [`Request::read_cost`]: one call of a token.
-const BALANCE_COST: u16 = 32;
-/// The same for each step that is simulated, which the ledger runs twice.
-const STEP_COST: u16 = 128;
+use crate::eth::{answer_in, request};
 
 pub(super) fn balance(call: &GetBalance) -> Plan {
     let (ledger, query) = (call.ledger, Query::MoneyBalance { account: to_eth(call.account) });
-    Plan::ask(ledger, request(&query, BALANCE_COST), move |heard| match decode(heard?)? {
+    Plan::ask(ledger, request(&query), move |heard| match decode(heard?)? {
         (as_of, Answer::Word(balance)) => {
             let value =
                 u64::try_from(balance).ok().filter(|&value| value <= MAX_AMOUNT).ok_or_else(|| {
@@ -34,9 +30,9 @@ pub(super) fn balance(call: &GetBalance) -> Plan {
     })
 }
 
-/// Asks `ledger` what would become of its part.
-pub(super) fn simulation_request(bundle: &Bundle, ledger: Name) -> Request {
-    request(&Query::Simulate { bundle: bundle.clone() }, STEP_COST * bundle.part(ledger).count() as u16)
+/// Asks a ledger what would become of its part.
+pub(super) fn simulation_request(bundle: &Bundle) -> Request {
+    request(&Query::Simulate { bundle: bundle.clone() })
 }
 
 /// The answer to that. A ledger is believed only about its own steps.
@@ -52,11 +48,7 @@ pub(super) fn simulation(
     is_own.then_some((as_of, simulation)).ok_or(MISFIT)
 }
 
-fn request(query: &Query, cost: u16) -> Request {
-    Request::Query { question: wire::encode(query).into(), cost }
-}
-
 fn decode(response: Response) -> Result<(AsOf, Answer), ApiError> {
-    let Response::Queried { as_of, answer } = response else { return Err(MISFIT) };
-    Ok((as_of, wire::decode(&answer).or(Err(MISFIT))?))
+    let Response::Queried { as_of, .. } = response else { return Err(MISFIT) };
+    Ok((as_of, answer_in(Ok(response))?))
 }

@@ -104,7 +104,7 @@ impl Part {
             Runner::Gateway { footprint, .. } => {
                 Request::Look { keys: footprint.keys().to_vec(), patient: true }
             }
-            Runner::Ledger => evm::simulation_request(bundle, self.ledger),
+            Runner::Ledger => evm::simulation_request(bundle),
         }
     }
 

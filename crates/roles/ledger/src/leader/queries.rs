@@ -94,9 +94,11 @@ impl Queries {
     fn ask(&mut self, cx: &mut Context, query: Query) {
         let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question);
         self.owed_us += work_us;
+        let as_of = cx.core().as_of();
+        let response = move |answer| Response::Queried { as_of, answer };
         match reply {
-            Reply::Now(answer) => cx.answer(query.call, Response::Queried(answer)),
-            Reply::FromDisk(read) => cx.answer_from_disk(query.call, || read().map(Response::Queried)),
+            Reply::Now(answer) => cx.answer(query.call, response(answer)),
+            Reply::FromDisk(read) => cx.answer_from_disk(query.call, move || read().map(response)),
             Reply::InDoubt => self.waiting.push((query, Trouble::InDoubt)),
             Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),
             Reply::Rejected => cx.answer(query.call, Response::Trouble(Trouble::Rejected)),
