@@ -417,7 +417,7 @@ impl Process for Gateway {
         self.give_up_overdue_calls(host);
         let (network, reading) = (&self.config.network, reading(host));
         self.teller.advance(host, network, network.groups(), reading);
-        let sequels_due_ms = if self.raw_sends.has_ended() { self.advanced_ms } else { u64::MAX };
+        let sequels_due_ms = if self.raw_sends.has_ended() { self.advanced_ms + 1 } else { u64::MAX };
         Ok(batch_due_ms.min(reads_due_ms).min(sequels_due_ms).min(self.caller.advance(host)))
     }
 }

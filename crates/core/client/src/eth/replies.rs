@@ -5,10 +5,6 @@ use alloy_rpc_types_eth::{Block, FeeHistory, Header, Log, Transaction, Transacti
 use sb_protocol::BundleId;
 use serde::{Deserialize, Serialize};
 
-/// A transaction in a block.
-pub type EthTransaction = InBundle<Transaction>;
-/// Its receipt.
-pub type EthReceipt = InBundle<TransactionReceipt>;
 /// A block.
 pub type EthBlock = Block<EthTransaction>;
 
@@ -30,18 +26,18 @@ pub enum EthReply {
     Header(Box<Header>),
     Block(Box<EthBlock>),
     Transaction(Box<EthTransaction>),
-    Receipt(Box<EthReceipt>),
-    Receipts(Vec<EthReceipt>),
+    Receipt(Box<TransactionReceipt>),
+    Receipts(Vec<TransactionReceipt>),
     Logs(Vec<Log>),
 }
 
-/// A transaction or a receipt, with two fields that Ethereum lacks and its tools ignore.
+/// A transaction in a block, with two fields that Ethereum lacks and its tools ignore.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub struct InBundle<T> {
+pub struct EthTransaction {
     /// Ethereum's fields.
     #[serde(flatten)]
-    pub stock: T,
+    pub stock: Transaction,
     /// The bundle that it is a step of.
     pub bundle_id: BundleId,
     /// Absent for a raw transaction.

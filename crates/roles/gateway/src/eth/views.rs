@@ -5,8 +5,8 @@
 use alloy_consensus::{Transaction as _, transaction::Recovered};
 use alloy_primitives::{B256, U64, U256};
 use alloy_rpc_types_eth::{BlockTransactions, FeeHistory, Header, Log, Transaction, TransactionReceipt};
-use sb_client::eth::{EthBlock, EthReceipt, EthReply, EthTransaction, InBundle, StepInfo};
-use sb_eth::{Block, BlockHead, BlockTime, Executed, Included, Located, LocatedLog, Transactions};
+use sb_client::eth::{EthBlock, EthReply, EthTransaction, StepInfo};
+use sb_eth::{Block, BlockHead, BlockTime, Included, Located, LocatedLog, Transactions};
 
 /// What a transaction shows of its block.
 #[derive(Clone, Copy)]
@@ -26,8 +26,8 @@ impl Place {
     }
 }
 
-pub(super) fn header(BlockHead { hash, header, size_bytes, .. }: BlockHead) -> Header {
-    Header { hash, inner: header, total_difficulty: None, size: Some(U256::from(size_bytes)) }
+pub(super) fn header(BlockHead { hash, header, .. }: BlockHead) -> Header {
+    Header { hash, inner: header, total_difficulty: None, size: None }
 }
 
 pub(super) fn block(Block { head, transactions }: Block) -> Option<EthReply> {
@@ -38,10 +38,9 @@ pub(super) fn block(Block { head, transactions }: Block) -> Option<EthReply> {
             BlockTransactions::Full(all.into_iter().map(|it| transaction(place, it)).collect::<Option<_>>()?)
         }
     };
+    let header = Header { size: Some(U256::from(head.size_bytes)), ..header(head) };
     let withdrawals = Some(Default::default());
-    Some(EthReply::Block(
-        EthBlock { header: header(head), uncles: Vec::new(), transactions, withdrawals }.into(),
-    ))
+    Some(EthReply::Block(EthBlock { header, uncles: Vec::new(), transactions, withdrawals }.into()))
 }
 
 pub(super) fn located_transaction(located: Located) -> Option<EthReply> {
@@ -88,10 +87,16 @@ fn transaction(place: Place, Included { executed, index, .. }: Included) -> Opti
         effective_gas_price: Some(envelope.effective_gas_price(place.base_fee)),
         inner: Recovered::new_unchecked(envelope, executed.from),
     };
-    Some(in_bundle(stock, executed))
+    let step = executed.step.map(|step| StepInfo {
+        number: U64::from(step.number),
+        block_number: U64::from(step.ran_with.number),
+        timestamp: U64::from(step.ran_with.timestamp),
+        payment: step.payment.map(|words| words.map(B256::from)),
+    });
+    Some(EthTransaction { stock, bundle_id: executed.bundle, step })
 }
 
-fn receipt(place: Place, included: Included) -> Option<EthReceipt> {
+fn receipt(place: Place, included: Included) -> Option<TransactionReceipt> {
     let (envelope, from) = (included.executed.envelope().ok()?, included.executed.from);
     let mut next_log_index = included.first_log_index;
     let locate = |inner| {
@@ -106,7 +111,7 @@ fn receipt(place: Place, included: Included) -> Option<EthReceipt> {
             log: inner,
         })
     };
-    let stock = TransactionReceipt {
+    Some(TransactionReceipt {
         inner: included.receipt().map_logs(locate),
         transaction_hash: included.hash,
         transaction_index: Some(included.index.into()),
@@ -119,8 +124,7 @@ fn receipt(place: Place, included: Included) -> Option<EthReceipt> {
         from,
         to: envelope.to(),
         contract_address: envelope.is_create().then(|| from.create(envelope.nonce())),
-    };
-    Some(in_bundle(stock, included.executed))
+    })
 }
 
 fn log(located: LocatedLog) -> Log {
@@ -134,14 +138,4 @@ fn log(located: LocatedLog) -> Log {
         log_index: Some(located.log_index.into()),
         removed: false,
     }
-}
-
-fn in_bundle<T>(stock: T, executed: Executed) -> InBundle<T> {
-    let step = executed.step.map(|step| StepInfo {
-        number: U64::from(step.number),
-        block_number: U64::from(step.ran_with.number),
-        timestamp: U64::from(step.ran_with.timestamp),
-        payment: step.payment.map(|words| words.map(B256::from)),
-    });
-    InBundle { stock, bundle_id: executed.bundle, step }
 }

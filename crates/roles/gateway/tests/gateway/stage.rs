@@ -244,10 +244,18 @@ impl Stage {
 
     /// A call that has waited `queued_ms` for the gateway's thread.
     pub(crate) fn queued_call<M: Method>(&mut self, queued_ms: u64, call: M) -> Ticket<M> {
+        Ticket(self.request(queued_ms, call.into()), M::output)
+    }
+
+    pub(crate) fn request(&mut self, queued_ms: u64, request: sb_client::api::Request) -> CallId {
         self.calls += 1;
-        self.gateway.queued_call(&mut self.world, (CallId(self.calls), queued_ms), self.origin, call.into());
+        self.gateway.queued_call(&mut self.world, (CallId(self.calls), queued_ms), self.origin, request);
         self.settle();
-        Ticket(CallId(self.calls), M::output)
+        CallId(self.calls)
+    }
+
+    pub(crate) fn reply(&mut self, call: CallId) -> Option<Result<Reply, ApiError>> {
+        self.answers.remove(&call)
     }
 
     pub(crate) fn hurry<M: Method>(&mut self, ticket: &Ticket<M>) {
@@ -265,7 +273,7 @@ impl Stage {
 
     /// The call's answer, if it has one yet.
     pub(crate) fn answer<M: Method>(&mut self, ticket: &Ticket<M>) -> Option<Result<M::Output, ApiError>> {
-        Some(self.answers.remove(&ticket.0)?.map(ticket.1))
+        Some(self.reply(ticket.0)?.map(ticket.1))
     }
 
     pub(crate) fn items(&mut self, ticket: &Ticket<SendBundles>) -> Vec<Result<BundleId, ApiError>> {

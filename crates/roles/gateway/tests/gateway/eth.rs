@@ -1,0 +1,213 @@
+//! Ethereum's methods, where the ledger's answers are late, lost or wrong. `e2e/eth.test.mjs` has the usual cases.
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_eips::eip2718::Encodable2718;
+use alloy_primitives::{Address, B256, Bytes, Signature, U256};
+use sb_client::{
+    ApiError,
+    api::Reply,
+    eth::{EthCall, EthError, EthMethod, EthReply, EthResult, SignedTransaction},
+};
+use sb_eth::{Answer, Outcome, Query, Unanswerable, chain_id, from_eth};
+use sb_gateway::CallId;
+use sb_group::{Request, Response, Trouble};
+use sb_protocol::{AsOf, Failure, Hash, Name, Reason, Refusal, Status, Wallet, action::kind, wire};
+
+use crate::stage::{APPLIED, Asked, MONEY, PENDING, Stage, id_of, network};
+
+const TARGET: Address = Address::repeat_byte(2);
+const NONCE: u64 = 5;
+
+fn sender() -> Wallet {
+    Wallet::derive(0, "sender", 0)
+}
+
+fn transaction() -> SignedTransaction {
+    let chain_id = chain_id(Name::new("test"), MONEY);
+    let fields = TxEip1559 { chain_id, nonce: NONCE, to: TARGET.into(), ..TxEip1559::default() };
+    let signature = Signature::from_raw(&sender().sign_digest(&Hash(fields.signature_hash().0)).0).unwrap();
+    SignedTransaction::new(TxEnvelope::from(fields.into_signed(signature)).encoded_2718()).unwrap()
+}
+
+fn its_hash() -> Result<EthResult, ApiError> {
+    Ok(Ok(EthReply::Word(transaction().decoded.hash)))
+}
+
+fn failed(reason: Reason, message: &str) -> Result<EthResult, ApiError> {
+    Ok(Err(EthError::Failed { reason, message: message.into() }))
+}
+
+fn said(answer: &Answer) -> Response {
+    Response::Queried { as_of: AsOf { height: 7, sealed: true }, answer: wire::encode(answer).into() }
+}
+
+/// One call to a gateway whose ledger `MONEY` is an EVM ledger.
+struct Scene {
+    stage: Stage,
+    call: CallId,
+}
+
+impl Scene {
+    fn new(method: EthMethod) -> Self {
+        let mut network = network(1);
+        network.ledgers[0].kind = kind::EVM;
+        let mut stage = Stage::of(network);
+        let call = stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }));
+        stage.pass_batch_gap();
+        Self { stage, call }
+    }
+
+    fn sending() -> (Self, Asked) {
+        let mut scene = Self::new(EthMethod::Send(transaction().into()));
+        let save = scene.stage.asked(MONEY);
+        (scene, save)
+    }
+
+    fn after_cut(method: EthMethod, status: Status) -> Self {
+        let mut scene = Self::new(method);
+        let save = scene.stage.asked(MONEY);
+        scene.stage.judge(&save, &Ok(PENDING));
+        scene.stage.pass(500);
+        assert_eq!(scene.answer(), None, "nothing is acknowledged before the cut");
+        scene.stage.notify(MONEY, vec![(id_of(&save.bundles()[0]), status)]);
+        scene
+    }
+
+    /// What a send comes to if its wrapper fails, and the ledger then gives these answers, or none.
+    fn of_failure(
+        reason: Reason,
+        has_landed: Option<bool>,
+        details: Option<&Answer>,
+    ) -> Result<EthResult, ApiError> {
+        let status = Status::Failed(Failure::at(1, MONEY, reason));
+        let mut scene = Self::after_cut(EthMethod::Send(transaction().into()), status);
+        scene.respond(|query| match query {
+            Query::HasLanded { .. } => has_landed.map(|it| said(&Answer::Landed(it))),
+            _ => details.map(said),
+        });
+        scene.stage.pass(2_100);
+        scene.answer().unwrap()
+    }
+
+    fn respond(&mut self, response: impl Fn(Query) -> Option<Response>) {
+        for asked in self.stage.all_asked(MONEY) {
+            let Request::Query { question, .. } = &asked.request else { panic!("{:?}", asked.request) };
+            if let Some(response) = response(wire::decode(question).unwrap()) {
+                self.stage.respond(&asked, response);
+            }
+        }
+    }
+
+    fn answer(&mut self) -> Option<Result<EthResult, ApiError>> {
+        self.stage.pass(1);
+        Some(self.stage.reply(self.call)?.map(|reply| match reply {
+            Reply::Eth(result) => result,
+            other => panic!("{other:?}"),
+        }))
+    }
+}
+
+#[test]
+fn a_send_is_answered_at_the_cut_and_costs_no_read() {
+    let mut scene = Scene::after_cut(EthMethod::Send(transaction().into()), APPLIED);
+    assert_eq!(scene.answer(), Some(its_hash()));
+    assert!(scene.stage.all_asked(MONEY).is_empty());
+}
+
+#[test]
+fn a_wrapper_passes_the_check_of_signatures_only_if_it_names_the_true_parties() {
+    let wrapper = Scene::sending().1.bundles()[0].clone();
+    let step = &wrapper.bundle.steps[0];
+    assert_eq!([step.from, step.to], [sender().address(), from_eth(TARGET)]);
+    assert!(wrapper.clone().check(&network(1)).is_ok());
+
+    let mut forgeries = [(); 5].map(|()| wrapper.clone());
+    forgeries[0].bundle.steps[0].from = step.to;
+    forgeries[1].bundle.steps[0].to = step.from;
+    forgeries[2].bundle.steps[0].data = [&step.data[..step.data.len() - 4], &[0; 4]].concat().into();
+    forgeries[3].bundle.steps[0].action = sb_protocol::action::CALL;
+    forgeries[4] = sender().sign(forgeries[2].bundle.clone());
+    for forgery in forgeries {
+        assert_eq!(forgery.check(&network(1)).err(), Some(Refusal::BadSignature));
+    }
+}
+
+#[test]
+fn a_transaction_that_has_landed_in_another_wrapper_gets_its_hash_whatever_became_of_this_one() {
+    for &reason in Reason::ALL {
+        assert_eq!(Scene::of_failure(reason, Some(true), None), its_hash(), "{reason:?}");
+    }
+}
+
+#[test]
+fn no_failure_is_told_unless_the_transaction_is_known_not_to_have_landed() {
+    for reason in [Reason::AlreadyExists, Reason::Expired, Reason::TooBusy, Reason::Held] {
+        assert_eq!(Scene::of_failure(reason, None, None), Err(ApiError::OutcomeUnknown), "{reason:?}");
+    }
+}
+
+#[test]
+fn a_failure_has_the_details_that_the_ledger_adds() {
+    let fail = |reason, details| Scene::of_failure(reason, Some(false), Some(&details));
+    let (data, next) = (Bytes::from([1, 2]), |nonce: u64| Answer::Word(U256::from(nonce)));
+    assert_eq!(
+        fail(Reason::Reverted, Answer::Ran(Outcome::Reverted(data.clone()))),
+        Ok(Err(EthError::Reverted(data)))
+    );
+    assert_eq!(
+        fail(Reason::AlreadyExists, next(6)),
+        failed(Reason::AlreadyExists, "nonce too low: next nonce 6, tx nonce 5")
+    );
+    assert_eq!(fail(Reason::Held, next(4)), failed(Reason::Held, "nonce too high: next nonce 4, tx nonce 5"));
+    assert!(
+        matches!(fail(Reason::Held, next(NONCE)), Ok(Err(it)) if it.to_string().contains("undecided bundle"))
+    );
+}
+
+#[test]
+fn a_revert_stands_though_a_second_run_succeeds_or_cannot_be_had() {
+    let success = Answer::Ran(Outcome::Returned { output: Bytes::new(), gas: 21_000 });
+    let bare = Ok(Err(EthError::Reverted(Bytes::new())));
+    assert_eq!(Scene::of_failure(Reason::Reverted, Some(false), Some(&success)), bare);
+    assert_eq!(Scene::of_failure(Reason::Reverted, None, None), bare);
+}
+
+#[test]
+fn a_send_whose_leader_dies_is_unknown_and_never_refused() {
+    let (mut saved, save) = Scene::sending();
+    saved.stage.judge(&save, &Ok(PENDING));
+    saved.stage.kill_leader(MONEY);
+    saved.stage.pass(8_000);
+    assert_eq!(saved.answer(), Some(Err(ApiError::OutcomeUnknown)));
+
+    let (mut unanswered, first) = Scene::sending();
+    unanswered.stage.elect(MONEY);
+    unanswered.stage.pass(1_000);
+    let second = unanswered.stage.asked(MONEY);
+    assert_eq!(second.bundles(), first.bundles());
+    unanswered.stage.judge(&second, &Err(Refusal::Overloaded { retry_after_ms: 1 }));
+    assert_eq!(unanswered.answer(), Some(Err(ApiError::OutcomeUnknown)));
+}
+
+#[test]
+fn a_send_that_wants_a_receipt_and_gets_none_still_says_that_it_has_landed() {
+    let mut scene = Scene::after_cut(EthMethod::SendForReceipt(transaction().into()), APPLIED);
+    scene.stage.pass(2_100);
+    assert_eq!(scene.answer(), Some(Ok(Err(EthError::NoReceiptYet(transaction().decoded.hash)))));
+}
+
+#[test]
+fn a_receipt_is_null_only_if_the_ledger_says_that_there_is_none() {
+    let cases = [
+        (said(&Answer::Unanswerable(Unanswerable::NotFound)), Ok(Ok(EthReply::Null))),
+        (Response::Trouble(Trouble::InDoubt), Err(ApiError::InDoubt)),
+        // Its block is yet to come.
+        (Response::Trouble(Trouble::NotFound), Err(ApiError::Unavailable)),
+        (said(&Answer::Landed(false)), Err(ApiError::Unavailable)),
+    ];
+    for (response, expected) in cases {
+        let mut scene = Scene::new(EthMethod::Receipt(B256::ZERO));
+        (0..10).for_each(|_| scene.respond(|_| Some(response.clone())));
+        assert_eq!(scene.answer(), Some(expected));
+    }
+}

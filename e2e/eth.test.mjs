@@ -1,0 +1,24 @@
+// Ethereum's JSON-RPC and its stock tools, against a running network.
+
+import assert from 'node:assert/strict'
+import { after, describe, test } from 'node:test'
+import { sendThroughFailover } from './eth/failover.mjs'
+import { foundry } from './eth/foundry.mjs'
+import { checker, network } from './eth/ledger.mjs'
+import { libraries } from './eth/libraries.mjs'
+import { methods } from './eth/methods.mjs'
+
+after(() => Promise.all([checker.stop(), network.stop()]))
+
+// Each has accounts of its own, and spends most of its time waiting for cuts.
+describe('an EVM ledger', { concurrency: true }, () => {
+  methods()
+  libraries()
+  foundry()
+})
+
+test('transactions that are sent again while the leader dies land once, and get no wrong answer', sendThroughFailover)
+
+test("every method has given a result, and every result fits Ethereum's schema", () => {
+  assert.deepEqual([checker.breaches, [...checker.unchecked]], [[], []])
+})
