@@ -1,0 +1,154 @@
+//! Fuel, fees, grants and the cap.
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, TxKind, U256};
+use revm::bytecode::opcode::*;
+use sb_eth::{STEP_GAS, Settings, from_eth};
+use sb_evm::{Fault, SLOT_BYTES, Verdict, Verdict::*, World};
+use sb_protocol::{
+    Name, Step,
+    action::{ANYONE, BECOME_ISSUER, GRANT, NAME_ISSUER, REVOKE, SET_CAP},
+};
+
+use crate::{
+    holding::{COUNTER, with_contract},
+    ledger::{CONTRACT, HERE, ISSUER, Ledger, fault},
+};
+
+const ENDLESS_LOOP: [u8; 3] = [JUMPDEST, PUSH0, JUMP];
+
+/// Calls the precompile at `address`, and does not mind if that fails.
+fn calling(address: u16) -> Vec<u8> {
+    let [high, low] = address.to_be_bytes();
+    vec![PUSH0, PUSH0, PUSH0, PUSH0, PUSH2, high, low, GAS, STATICCALL, POP]
+}
+
+fn by_issuer(action: Name, to: sb_protocol::Address) -> Step {
+    Step { to, ..Step::new(HERE, action, ISSUER) }
+}
+
+fn fee(gas: u64) -> U256 {
+    U256::from(gas) * U256::from(Settings::BASE_FEE)
+}
+
+#[test]
+fn endless_loops_use_up_only_the_shared_fuel() {
+    let mut ledger = with_contract(&ENDLESS_LOOP);
+    let steps: Vec<_> = (0..100).map(|_| ledger.poke(0, &[])).chain([ledger.pay(1, 5)]).collect();
+    let parts: Vec<_> = steps.iter().map(|step| ledger.part([step.clone()])).collect();
+    let singles: Vec<_> = steps.into_iter().map(|step| ledger.single([step])).collect();
+    for verdicts in [ledger.check(&parts), ledger.hold(&parts), ledger.land(&singles)] {
+        assert!(matches!(fault(&verdicts[0]), Fault::Halted(_)));
+        assert_eq!(verdicts[99..], [Busy, Yes]);
+    }
+}
+
+#[test]
+fn the_parts_of_a_block_share_one_budget_however_they_are_batched() {
+    // It counts down from 50,000.
+    let mut ledger =
+        with_contract(&[PUSH2, 0xc3, 0x50, JUMPDEST, PUSH1, 1, SWAP1, SUB, DUP1, PUSH1, 3, JUMPI]);
+    let parts: Vec<_> = (0..20).map(|_| ledger.part([ledger.poke(0, &[])])).collect();
+    let checked = ledger.check(&parts);
+    assert_eq!((&checked[0], &checked[19]), (&Yes, &Busy));
+    assert_eq!(parts.chunks(1).flat_map(|part| ledger.hold(part)).collect::<Vec<Verdict>>(), checked);
+    ledger.block.number += 1;
+    assert_eq!(ledger.hold(&parts[19..]), [Yes]);
+}
+
+#[test]
+fn precompiles_are_charged_or_refused_even_if_the_caller_does_not_mind() {
+    let mut ledger =
+        with_contract(&[calling(1), calling(2), calling(3), calling(4), calling(0x100)].concat());
+    assert_eq!(ledger.land_one(ledger.poke(0, &[])), Yes);
+    let mut ledger = with_contract(&calling(0x100).repeat(100));
+    assert_eq!(fault(&ledger.land_one(ledger.poke(0, &[]))), Fault::OutOfFuel);
+    for address in 5..=0x11 {
+        let mut ledger = with_contract(&calling(address.into()));
+        assert_eq!(
+            fault(&ledger.land_one(ledger.poke(0, &[]))),
+            Fault::UnsupportedPrecompile(Address::with_last_byte(address))
+        );
+    }
+}
+
+#[test]
+fn a_step_pays_for_its_gas_and_has_no_nonce_and_a_failure_is_free() {
+    let mut ledger = Ledger::small();
+    let before = ledger.account(0);
+    fault(&ledger.land_one(ledger.pay(0, 5000)));
+    assert_eq!(ledger.account(0), before);
+    let part = ledger.open(ledger.pay(0, 5));
+    assert_eq!(ledger.land_one(ledger.pay(0, 5)), Yes);
+    ledger.settle(&part, true);
+    let paid = fee(ledger.executed.iter().map(|it| it.gas_used).sum());
+    assert_eq!((ledger.account(0).balance, ledger.account(0).nonce), (before.balance - paid, 0));
+}
+
+#[test]
+fn a_part_holds_the_most_that_its_fee_can_be() {
+    let mut ledger = with_contract(&COUNTER);
+    ledger.world.set_slot(CONTRACT, U256::ZERO, U256::ONE);
+    let parts = [0, 0].map(|user| ledger.part([ledger.poke(user, &[])]));
+    // It uses about 26,000 gas now, and would use 43,000 if the counter were zero.
+    for (gas, verdicts) in [(STEP_GAS + 42_000, [Yes, Depends]), (STEP_GAS + 47_000, [Yes, Yes])] {
+        ledger.world.set_balance(ledger.user(0), fee(gas));
+        assert_eq!(ledger.check(&parts), verdicts);
+    }
+    ledger.world.set_balance(ledger.user(0), fee(STEP_GAS - 1));
+    assert_eq!(fault(&ledger.check(&parts)[0]), Fault::InsufficientFunds);
+}
+
+#[test]
+fn only_those_with_a_grant_deploy() {
+    let mut ledger = with_contract(&[PUSH0, PUSH0, PUSH0, CREATE]);
+    let deploy = |ledger: &mut Ledger, user| {
+        let fields =
+            TxEip1559 { to: TxKind::Create, nonce: ledger.account(user).nonce, ..Default::default() };
+        ledger.land(&[ledger.raw(user, fields)]).remove(0)
+    };
+    assert_eq!(deploy(&mut ledger, 0), Yes);
+    assert_eq!(fault(&deploy(&mut ledger, 1)), Fault::NoGrant);
+    assert_eq!(fault(&ledger.land_one(ledger.poke(1, &[]))), Fault::NoGrant);
+    assert_eq!(ledger.land_one(by_issuer(GRANT, from_eth(CONTRACT))), Yes);
+    assert_eq!(ledger.land_one(ledger.poke(1, &[])), Yes);
+    assert_eq!(ledger.land_one(by_issuer(REVOKE, ledger.users[0].address())), Yes);
+    assert_eq!(fault(&deploy(&mut ledger, 0)), Fault::NoGrant);
+    for (action, then) in [(GRANT, true), (REVOKE, false)] {
+        let part = ledger.open(by_issuer(action, ANYONE));
+        assert_eq!(deploy(&mut ledger, 2), Depends);
+        ledger.settle(&part, true);
+        assert_eq!(deploy(&mut ledger, 2) == Yes, then);
+    }
+}
+
+#[test]
+fn only_the_one_who_is_named_becomes_the_issuer() {
+    let mut ledger = Ledger::small();
+    let [heir, stranger] = [0, 1].map(|user| ledger.users[user].address());
+    let grant = |from| Step { from, ..by_issuer(GRANT, stranger) };
+    assert_eq!(ledger.land_one(by_issuer(NAME_ISSUER, heir)), Yes);
+    for step in [grant(heir), Step::new(HERE, BECOME_ISSUER, stranger)] {
+        assert_eq!(fault(&ledger.land_one(step)), Fault::NotIssuer);
+    }
+    assert_eq!(ledger.land_one(Step::new(HERE, BECOME_ISSUER, heir)), Yes);
+    for step in [grant(ISSUER), Step::new(HERE, BECOME_ISSUER, heir)] {
+        assert_eq!(fault(&ledger.land_one(step)), Fault::NotIssuer);
+    }
+    assert_eq!(ledger.land_one(grant(heir)), Yes);
+}
+
+#[test]
+fn at_the_cap_only_what_adds_a_slot_fails_and_open_parts_overshoot() {
+    let mut ledger = with_contract(&[NUMBER, CALLER, SSTORE]);
+    let set_cap = |amount| Step { amount, ..Step::new(HERE, SET_CAP, ISSUER) };
+    assert_eq!(ledger.land_one(set_cap(ledger.world.state_bytes() + 2 * SLOT_BYTES)), Yes);
+    let part = ledger.open(ledger.poke(3, &[]));
+    let verdicts = ledger.land(&[0, 1, 0].map(|user| ledger.single([ledger.poke(user, &[])])));
+    assert_eq!((&verdicts[0], fault(&verdicts[1]), &verdicts[2]), (&Yes, Fault::StateFull, &Yes));
+    assert_eq!(fault(&ledger.check(&[ledger.part([ledger.poke(2, &[])])])[0]), Fault::StateFull);
+    ledger.settle(&part, true);
+    assert_eq!(ledger.land_one(by_issuer(REVOKE, ledger.users[0].address())), Yes);
+    assert_eq!(ledger.land_one(set_cap(1 << 30)), Yes);
+    assert_eq!(ledger.land_one(ledger.poke(1, &[])), Yes);
+}

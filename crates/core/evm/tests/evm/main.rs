@@ -1,0 +1,8 @@
+//! The rules of `docs/evm-design.md`, each on a small case. `sb-evm-fuzz` tries the guards on random contracts.
+
+mod costs;
+mod holding;
+mod ledger;
+mod raw;
+mod reads;
+mod shop;

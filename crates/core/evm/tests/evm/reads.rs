@@ -1,0 +1,86 @@
+//! Calls, estimates and simulations.
+
+use alloy_primitives::U256;
+use alloy_sol_types::{SolCall, SolError};
+use sb_contracts::{MONEY, Money, Tickets};
+use sb_eth::{Call, Outcome, Simulation, to_eth};
+use sb_protocol::{CheckedBundle, Failure, Reason};
+
+use crate::{
+    holding::{COUNTER, with_contract},
+    ledger::{CONTRACT, HERE, Ledger, OPENING_MONEY, SELLER},
+};
+
+fn paying(ledger: &Ledger, user: usize, amount: u64) -> Call {
+    let input = Money::transferCall::new((to_eth(SELLER), U256::from(amount))).abi_encode().into();
+    Call { from: ledger.user(user), to: Some(MONEY), input, ..Call::default() }
+}
+
+fn estimate(ledger: &Ledger, call: &Call) -> Option<u64> {
+    let outcome = ledger.evm.estimate(&ledger.world, ledger.block, call).answer?;
+    let Outcome::Returned { gas, .. } = outcome else { panic!("{outcome:?}") };
+    Some(gas)
+}
+
+fn simulate(ledger: &Ledger, bundle: &CheckedBundle) -> Option<Simulation> {
+    ledger.evm.simulate(&ledger.world, ledger.block, &bundle.bundle).answer
+}
+
+#[test]
+fn a_call_is_in_doubt_only_if_an_open_part_could_change_its_answer() {
+    let mut ledger = Ledger::small();
+    let part = ledger.open(ledger.pay(0, 5));
+    assert_eq!([0, 1].map(|user| ledger.money(ledger.user(user))), [None, Some(OPENING_MONEY)]);
+    ledger.settle(&part, true);
+    assert_eq!(ledger.money(ledger.user(0)), Some(OPENING_MONEY - 5));
+}
+
+#[test]
+fn an_estimate_is_enough_and_nearly_the_least() {
+    let ledger = Ledger::small();
+    assert_eq!(
+        estimate(&ledger, &Call { from: ledger.user(0), to: Some(CONTRACT), ..Call::default() }),
+        Some(21_000)
+    );
+    let gas = estimate(&ledger, &paying(&ledger, 0, 5)).unwrap();
+    let with = |gas| {
+        ledger.evm.call(&ledger.world, ledger.block, &Call { gas: Some(gas), ..paying(&ledger, 0, 5) }).answer
+    };
+    assert!(matches!(with(gas), Some(Outcome::Returned { .. })));
+    assert!(matches!(with(gas * 97 / 100), Some(Outcome::Failed(_))));
+    let too_much = ledger.evm.estimate(&ledger.world, ledger.block, &paying(&ledger, 0, 5000));
+    assert!(matches!(too_much.answer, Some(Outcome::Reverted(data)) if !data.is_empty()));
+}
+
+#[test]
+fn a_payment_to_a_held_seller_has_an_estimate() {
+    let mut ledger = Ledger::small();
+    let alone = estimate(&ledger, &paying(&ledger, 1, 5)).unwrap();
+    ledger.open(ledger.pay(0, 600));
+    assert_eq!(estimate(&ledger, &paying(&ledger, 1, 5)), Some(alone + 20_000));
+    assert_eq!(estimate(&ledger, &paying(&ledger, 0, 600)), None);
+}
+
+#[test]
+fn a_simulation_gives_the_revert_data_once_the_failure_is_sure() {
+    let mut ledger = Ledger::new(2, 1);
+    let late = ledger.part([ledger.buy(1)]);
+    let part = ledger.open(ledger.buy(0));
+    assert_eq!(simulate(&ledger, &late), None);
+    ledger.settle(&part, true);
+    let simulation = simulate(&ledger, &late).unwrap();
+    assert_eq!(simulation.failure, Some(Failure::at(2, HERE, Reason::Reverted)));
+    assert_eq!(simulation.revert_data[..], Tickets::SoldOut::SELECTOR);
+}
+
+#[test]
+fn a_simulation_says_why_parts_would_not_share_a_slot() {
+    let ledger = with_contract(&COUNTER);
+    for step in [ledger.buy(0), ledger.pay(0, 5), ledger.poke(0, &[])] {
+        assert_eq!(simulate(&ledger, &ledger.part([step])), Some(Simulation::default()));
+    }
+    let why = format!(
+        "It needs slot 0x0 of {CONTRACT:#x} to itself, because the result of ADD depends on the exact value."
+    );
+    assert_eq!(simulate(&ledger, &ledger.part([ledger.poke(0, &[1])])).unwrap().not_shared, [why]);
+}
