@@ -50,6 +50,7 @@ pub fn write_genesis<W: Write>(genesis: &Genesis, ledger: Name, base_fee: u64, o
     let settings = Settings {
         base_fee,
         money: has_money(ledger).then_some(Money { token: MONEY, scale: U256::ONE }),
+        issuer: Some(to_eth(genesis.issuer)).filter(|issuer| !issuer.is_zero()),
         deployers: distinct(granted()).collect(),
         state_cap_bytes: genesis.state_cap_bytes,
         ..Settings::default()

@@ -4,6 +4,7 @@
 //! Ethereum transaction: a [`RawTransaction`] as it was signed, and any other as a [`StepCall`]. Its blocks list them
 //! as [`Included`]. A gateway sends a [`Query`], and gets an [`Answer`].
 
+pub mod authority;
 mod block;
 pub mod genesis;
 pub mod payments;

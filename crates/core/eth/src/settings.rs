@@ -1,7 +1,7 @@
 //! What a ledger's genesis fixes, beside its accounts.
 
 use alloy_primitives::{Address, Bytes, U256};
-use sb_protocol::{Genesis, Hasher, Name, action::ANYONE};
+use sb_protocol::{Genesis, Hasher, Name};
 use serde::{Deserialize, Serialize};
 
 /// The gas limit that every block shows. Fuel bounds a block, so this is never reached.
@@ -26,9 +26,11 @@ pub struct Settings {
     pub extra_data: Bytes,
     /// The token that a `transfer` step moves.
     pub money: Option<Money>,
-    /// Who has a grant to deploy contracts. It may hold [`ANYONE`].
+    /// Who may at first change grants and the cap, through the [`authority`](crate::authority).
+    pub issuer: Option<Address>,
+    /// Who has a grant to deploy contracts at first. It may hold [`sb_protocol::action::ANYONE`].
     pub deployers: Vec<Address>,
-    /// The cap on the state.
+    /// The cap on the state at first.
     pub state_cap_bytes: u64,
 }
 
@@ -49,6 +51,7 @@ impl Default for Settings {
             timestamp: 0,
             extra_data: Bytes::new(),
             money: None,
+            issuer: None,
             deployers: Vec::new(),
             state_cap_bytes: Genesis::STATE_CAP_BYTES,
         }
@@ -58,9 +61,4 @@ impl Default for Settings {
 impl Settings {
     /// The base fee of a genesis that names none: one gwei, as in geth.
     pub const BASE_FEE: u64 = 1_000_000_000;
-
-    /// Whether `account` may deploy contracts.
-    pub fn may_deploy(&self, account: Address) -> bool {
-        self.deployers.iter().any(|&it| it == account || it == crate::to_eth(ANYONE))
-    }
 }

@@ -9,7 +9,7 @@ use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, hex, keccak256};
 use sb_protocol::{BundleId, Step, action};
 
-use crate::{Settings, to_eth};
+use crate::{Settings, authority, to_eth};
 
 /// The gas of each `call` and `transfer`.
 pub const STEP_GAS: u64 = 2_000_000;
@@ -19,7 +19,7 @@ const WEI_PER_GWEI: u64 = 1_000_000_000;
 /// Of `transfer(address,uint256)`.
 const TRANSFER_SELECTOR: [u8; 4] = hex!("a9059cbb");
 
-/// The message that a `call` or `transfer` step sends.
+/// The message that a `call`, a `transfer` or one of the [issuer's steps](authority) sends.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct StepCall {
     /// The step's signer.
@@ -39,6 +39,9 @@ impl StepCall {
         if step.action == action::CALL {
             let input = step.data.to_bytes().into();
             return Some(Self { from, to, value: amount * U256::from(WEI_PER_GWEI), input });
+        }
+        if let Some(input) = authority::input_of(step) {
+            return Some(Self { from, to: authority::ADDRESS, value: U256::ZERO, input });
         }
         let money = settings.money.filter(|_| step.action == action::TRANSFER)?;
         let units = B256::from(amount * money.scale);

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Instant};
 
 use ledger::{CONTRACT, Ledger};
 use revm::bytecode::opcode::*;
-use sb_evm::{Decided, Single, Verdict};
+use sb_evm::{Decided, Verdict};
 use sb_protocol::{CheckedBundle, Step, wire};
 
 #[global_allocator]
@@ -80,7 +80,7 @@ fn shop() {
 }
 
 fn land(ledger: &mut Ledger, times: &mut Times, name: &str, singles: &[CheckedBundle]) {
-    let singles: Vec<_> = singles.iter().map(|bundle| Single { bundle, raw: None }).collect();
+    let singles = Vec::from_iter(singles);
     let landed = times.take(name, singles.len(), || ledger.evm.land(&ledger.world, ledger.block, &singles));
     all_succeed(&landed.verdicts);
     ledger.world.apply(&landed.changes);

@@ -18,7 +18,7 @@ mod machine;
 mod outcome;
 mod world;
 
-pub use evm::{Config, Decided, Evm, Held, Landed, Owed, Reading, Recovery, Settled, Single};
+pub use evm::{Config, Decided, Evm, Held, Landed, Owed, Reading, Settled};
 pub use guards::{
     claims::{Claim, Claims, Column, KeyOp},
     tracker::{Cause, Pin},

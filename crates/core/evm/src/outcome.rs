@@ -57,6 +57,8 @@ pub enum Fault {
     Invalid(String),
     #[error("the sender has no grant to deploy contracts")]
     NoGrant,
+    #[error("the sender is not the ledger's issuer")]
+    NotIssuer,
     #[error("the ledger's state is at its cap")]
     StateFull,
     #[error("the ledger's genesis names no token as money")]
@@ -77,6 +79,7 @@ impl Fault {
             Self::NonceTooLow { .. } => Reason::AlreadyExists,
             Self::NonceTooHigh { .. } | Self::Invalid(_) => Reason::RuleBroken,
             Self::NoGrant => Reason::NotAuthorised,
+            Self::NotIssuer => Reason::NotIssuer,
             Self::StateFull => Reason::StateFull,
             Self::NoMoney => Reason::NotFound,
         }

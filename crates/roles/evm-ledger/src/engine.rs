@@ -100,7 +100,7 @@ impl Engine for EvmEngine {
 
         // Those that fail take room too. Otherwise nothing would bound how many are run.
         let tried = singles.iter().take(block.max_landed);
-        let tried = Vec::from_iter(tried.map(|single| sb_evm::Single { bundle: single.bundle, raw: None }));
+        let tried = Vec::from_iter(tried.map(|single| single.bundle));
         let present = Present { state: &self.state, blocks: &self.blocks };
         let landed = self.evm.land(&present, self.blocks.tip().next, &tried);
         self.state.apply(store, landed.changes, Author::Singles);
@@ -214,7 +214,7 @@ impl Engine for EvmEngine {
             keys_stored: self.state.keys_stored(),
             keys_held: self.evm.keys_held(),
             bytes: self.present().state_bytes(),
-            cap_bytes: self.evm.config().settings.state_cap_bytes,
+            cap_bytes: self.evm.cap_bytes(&self.present()),
         }
     }
 

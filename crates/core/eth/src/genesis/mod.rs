@@ -3,7 +3,9 @@
 //! ```json
 //! {
 //!   "config": {
-//!     "superbuilder": { "money": "0x…", "moneyScale": "1", "deployers": ["0x…"], "stateCapBytes": 1073741824 }
+//!     "superbuilder": {
+//!       "money": "0x…", "moneyScale": "1", "issuer": "0x…", "deployers": ["0x…"], "stateCapBytes": 1073741824
+//!     }
 //!   },
 //!   "baseFeePerGas": "0x3b9aca00",
 //!   "alloc": { "0x…": { "balance": "0x0", "nonce": "0x1", "code": "0x…", "storage": { "0x…": "0x…" } } }
@@ -39,6 +41,12 @@ impl Account {
     pub fn predeploy() -> Self {
         let code = Bytes::from_static(crate::payments::CODE);
         Self { address: crate::payments::ADDRESS, balance: U256::ZERO, nonce: 1, code }
+    }
+
+    /// The account of the [`authority`](crate::authority), which a genesis has if it names an issuer.
+    pub fn authority() -> Self {
+        let code = Bytes::from_static(crate::authority::CODE);
+        Self { address: crate::authority::ADDRESS, balance: U256::ZERO, nonce: 1, code }
     }
 
     fn is_empty(&self) -> bool {

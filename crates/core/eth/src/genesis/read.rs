@@ -18,7 +18,7 @@ use super::{
     Account, Entry,
     values::{Addressed, Code, Quantity, Word},
 };
-use crate::{Money, Settings, payments};
+use crate::{Money, Settings, authority, payments};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// geth's fields that mean nothing here. Any other is taken for a slip of the pen.
@@ -54,13 +54,19 @@ fn read_from(source: Box<dyn Read + '_>, take: &mut dyn FnMut(Entry)) -> serde_j
         source.consume(BYTE_ORDER_MARK.len());
     }
     let mut json = serde_json::Deserializer::from_reader(source);
-    let mut state =
-        State { take, addresses: Default::default(), contracts: Default::default(), wei: U256::ZERO };
+    let mut state = State {
+        take,
+        addresses: Default::default(),
+        contracts: Default::default(),
+        wei: U256::ZERO,
+        authority_slots: Vec::new(),
+    };
     let settings = Object(Top(&mut state)).deserialize(&mut json)?;
     json.end()?;
     if !state.addresses.contains(&payments::ADDRESS) {
         (state.take)(Entry::Account(Account::predeploy()));
     }
+    state.add_authority(settings.issuer).map_err(serde_json::Error::custom)?;
     Ok(settings)
 }
 
@@ -70,6 +76,7 @@ struct State<'a> {
     contracts: AddressSet,
     /// The sum of the balances.
     wei: U256,
+    authority_slots: Vec<Entry>,
 }
 
 /// Reads the fields of one kind of JSON object.
@@ -131,6 +138,7 @@ struct Config {
 struct Ours {
     money: Option<Addressed>,
     money_scale: Option<Quantity<u128>>,
+    issuer: Option<Addressed>,
     #[serde(default)]
     deployers: Vec<Addressed>,
     state_cap_bytes: Option<Quantity<u64>>,
@@ -143,6 +151,7 @@ impl Ours {
             (None, Some(_)) => return Err("`moneyScale` needs `money`"),
             (token, scale) => token.map(|it| Money { token: it.0, scale: U256::from(scale.unwrap_or(1)) }),
         };
+        settings.issuer = self.issuer.map(|it| it.0).filter(|it| !it.is_zero());
         settings.deployers = self.deployers.into_iter().map(|it| it.0).collect();
         settings.state_cap_bytes = self.state_cap_bytes.map_or(settings.state_cap_bytes, |it| it.0);
         Ok(())
@@ -233,9 +242,30 @@ impl Fields for OneAccount<'_, '_> {
 }
 
 impl State<'_> {
+    /// A file need not list the authority. If it does, so that other tools find the same state, the two must agree.
+    fn add_authority(&mut self, issuer: Option<Address>) -> Result<(), String> {
+        let address = authority::ADDRESS;
+        let slot =
+            issuer.map(|it| Entry::Slot { address, key: authority::ISSUER, value: authority::word(it) });
+        if self.addresses.contains(&address) {
+            if slot.is_none_or(|slot| self.authority_slots != [slot]) {
+                return Err(format!(
+                    "{address} must have only the `issuer`, in slot 0: mend it, or leave it out of `alloc`"
+                ));
+            }
+        } else if let Some(slot) = slot {
+            (self.take)(slot);
+            (self.take)(Entry::Account(Account::authority()));
+        }
+        Ok(())
+    }
+
     fn add(&mut self, account: Account, has_slots: bool) -> Result<(), String> {
         let address = account.address;
-        if address == payments::ADDRESS && account.code[..] != *payments::CODE {
+        if [Account::predeploy(), Account::authority()]
+            .iter()
+            .any(|own| own.address == address && own.code != account.code)
+        {
             return Err(format!("{address} is kept for the ledger's own contract"));
         }
         // Nothing could ever read or clear them, and the account could cease to exist around them.
@@ -274,7 +304,9 @@ impl Fields for Storage<'_, '_> {
             let Word(value) = map.next_value()?;
             if !value.is_zero() {
                 has_slots = true;
-                (state.take)(Entry::Slot { address, key, value });
+                let slot = Entry::Slot { address, key, value };
+                state.authority_slots.extend((address == authority::ADDRESS).then(|| slot.clone()));
+                (state.take)(slot);
             }
         }
         Ok(has_slots)

@@ -6,7 +6,7 @@ use alloy_primitives::{B256, U256};
 use serde_json::json;
 
 use super::Account;
-use crate::{BLOCK_GAS_LIMIT, Settings};
+use crate::{BLOCK_GAS_LIMIT, Settings, authority};
 
 /// The forks that geth must be told of to run by the same rules.
 const FORKS: &[&str] = &[
@@ -31,10 +31,10 @@ const FORKS: &[&str] = &[
 pub struct Writer<W: Write>(BufWriter<W>);
 
 impl<W: Write> Writer<W> {
-    /// Writes the settings and the predeploy.
+    /// Writes the settings and the predeploys.
     pub fn new(out: W, settings: &Settings) -> io::Result<Self> {
         let mut out = BufWriter::with_capacity(1 << 16, out);
-        let Settings { base_fee, coinbase, timestamp, extra_data, money, deployers, state_cap_bytes } =
+        let Settings { base_fee, coinbase, timestamp, extra_data, money, issuer, deployers, state_cap_bytes } =
             settings;
         writeln!(out, "{{\n  \"config\": {{")?;
         FORKS.iter().try_for_each(|fork| writeln!(out, r#"    "{fork}": 0,"#))?;
@@ -42,6 +42,9 @@ impl<W: Write> Writer<W> {
         if let Some(money) = money {
             writeln!(out, r#"      "money": "{:#x}","#, money.token)?;
             writeln!(out, r#"      "moneyScale": "{}","#, money.scale)?;
+        }
+        if let Some(issuer) = issuer {
+            writeln!(out, r#"      "issuer": "{issuer:#x}","#)?;
         }
         writeln!(out, r#"      "deployers": {},"#, json!(deployers))?;
         writeln!(out, "      \"stateCapBytes\": {state_cap_bytes}\n    }}\n  }},")?;
@@ -53,6 +56,9 @@ impl<W: Write> Writer<W> {
         writeln!(out, "  \"difficulty\": \"0x0\",\n  \"alloc\": {{")?;
         let mut writer = Self(out);
         writer.write_account(&Account::predeploy(), [])?;
+        if let Some(issuer) = *issuer {
+            writer.account(&Account::authority(), [(authority::ISSUER, authority::word(issuer))])?;
+        }
         Ok(writer)
     }
 

@@ -21,6 +21,7 @@ fn what_is_written_is_read_back_by_us_and_by_alloy() {
         timestamp: 9,
         extra_data: bytes!("beef"),
         money: Some(Money { token: token.address, scale: U256::from(10u128.pow(30)) }),
+        issuer: None,
         deployers: vec![user.address],
         state_cap_bytes: 12_345,
     };
@@ -99,4 +100,17 @@ fn a_bad_genesis_is_refused_with_its_line_and_cause() {
         let error = read(&text).expect_err(&text);
         assert!(error.contains(cause) && error.contains("at line 3 "), "{text}: {error}");
     }
+}
+
+#[test]
+fn an_issuer_brings_the_authority_whether_or_not_the_file_lists_it() {
+    let [issuer, other] = [4, 5].map(Address::repeat_byte);
+    let settings = Settings { issuer: Some(issuer), ..Settings::default() };
+    let listed = String::from_utf8(Writer::new(Vec::new(), &settings).unwrap().finish().unwrap()).unwrap();
+    let (settings_read, entries) = read(listed.as_bytes()).unwrap();
+    assert_eq!((&settings_read, entries.last()), (&settings, Some(&Entry::Account(Account::authority()))));
+    let unlisted = format!(r#"{{"config": {{"superbuilder": {{"issuer": "{issuer}"}}}}, "alloc": {{}}}}"#);
+    assert_eq!(read(unlisted.as_bytes()), Ok((settings, entries)));
+    let at_odds = listed.replacen(&issuer.to_string(), &other.to_string(), 1);
+    assert!(read(at_odds.as_bytes()).unwrap_err().contains("must have only the `issuer`"));
 }

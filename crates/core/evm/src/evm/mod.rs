@@ -6,12 +6,13 @@ mod singles;
 
 use std::collections::BTreeMap;
 
+use alloy_primitives::Address;
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
-use sb_eth::{BlockTime, Settings};
+use sb_eth::{BlockTime, Settings, authority};
 use sb_protocol::{BundleId, Name, sabotage::Bug};
 use serde::{Deserialize, Serialize};
-pub use singles::{Landed, Recovery, Single};
+pub use singles::Landed;
 
 use crate::{
     Claims, Fault, Key, Verdict, World,
@@ -45,6 +46,8 @@ pub struct Held {
     pub shared_fuel: u64,
     /// What it needs of the state.
     pub claims: Claims,
+    /// The contracts that log when it runs. What they log may vary.
+    pub loggers: Vec<Address>,
 }
 
 /// The open parts of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
@@ -92,6 +95,17 @@ impl Evm {
     /// Whether an open part may change this word. If so, a read of it is in doubt.
     pub fn may_change(&self, key: Key) -> bool {
         self.holds.may_change(&key)
+    }
+
+    /// Whether an open part would log in one of these contracts. With none, in any.
+    pub fn may_log(&self, contracts: &[Address]) -> bool {
+        let mut loggers = self.open().flat_map(|held| &held.loggers);
+        loggers.any(|logger| contracts.is_empty() || contracts.contains(logger))
+    }
+
+    /// The cap on the state.
+    pub fn cap_bytes(&self, world: &dyn World) -> u64 {
+        authority::cap_bytes(&self.config.settings, |slot| world.slot(authority::ADDRESS, slot))
     }
 
     /// Whether all the open parts would be admitted again. That is always so, unless the guards have a flaw.

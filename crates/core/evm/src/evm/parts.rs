@@ -124,10 +124,8 @@ impl Evm {
             {
                 Ok((fit, claims)) => {
                     self.holds.hold(fit);
-                    self.open.insert(
-                        part.id,
-                        Held { id: part.id, block, shared_fuel: shared_before - budget.shared, claims },
-                    );
+                    let (shared_fuel, loggers) = (shared_before - budget.shared, machine.loggers());
+                    self.open.insert(part.id, Held { id: part.id, block, shared_fuel, claims, loggers });
                     verdicts.push(Verdict::Yes);
                 }
                 Err(verdict) => {

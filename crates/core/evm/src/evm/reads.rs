@@ -100,7 +100,7 @@ impl Evm {
         budget: &mut Budget,
     ) -> Result<Vec<Pin>, Verdict> {
         if bundle.only_ledger().is_some() {
-            let single = Transaction::of_single(bundle, None, &self.config).map_err(Verdict::No)?;
+            let single = Transaction::of_single(bundle, &self.config).map_err(Verdict::No)?;
             return admit(machine, &self.holds, &single, false, budget).map(|_| Vec::new());
         }
         let (part, holds) =

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::Address;
-use sb_eth::{BadTransaction, BlockTime, Executed, RawTransaction};
+use sb_eth::{BlockTime, Executed};
 use sb_protocol::{CheckedBundle, sabotage::Bug};
 
 use super::{Evm, fit, holds_of, verdict_on_stop};
@@ -17,18 +17,6 @@ use crate::{
         transaction::{Form, Transaction},
     },
 };
-
-/// What [`RawTransaction::decode`] makes of a raw step. It needs no state, so another thread can do it before the cut.
-pub type Recovery = Result<RawTransaction, BadTransaction>;
-
-/// A single that is due.
-#[derive(Debug, Clone, Copy)]
-pub struct Single<'a> {
-    /// Its body.
-    pub bundle: &'a CheckedBundle,
-    /// For a raw one, its transaction, if that has been decoded already.
-    pub raw: Option<&'a Recovery>,
-}
 
 /// What came of a cut.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,7 +44,7 @@ pub(super) struct Beside {
 
 impl Evm {
     /// Runs the singles of a cut in order, except that a raw one waits for its sender's earlier nonces.
-    pub fn land(&mut self, world: &dyn World, block: BlockTime, singles: &[Single]) -> Landed {
+    pub fn land(&mut self, world: &dyn World, block: BlockTime, singles: &[&CheckedBundle]) -> Landed {
         let mut machine = Machine::new(&self.config, world, block);
         let mut budget = Budget::new(SHARED_BY_SINGLES);
         let (mut verdicts, mut landed) =
@@ -66,8 +54,8 @@ impl Evm {
         // Singles that meet holds come in crowds, and a tracked run costs less than a plain one and a tracked one.
         let mut last_met_holds = false;
         while let Some(place) = line.pop() {
-            let Single { bundle, raw } = singles[place];
-            let transaction = match Transaction::of_single(&bundle.bundle, raw, &self.config) {
+            let bundle = singles[place];
+            let transaction = match Transaction::of_single(&bundle.bundle, &self.config) {
                 Ok(transaction) => transaction,
                 Err(rejection) => {
                     verdicts[place] = Verdict::No(rejection);

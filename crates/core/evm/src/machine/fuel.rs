@@ -24,6 +24,10 @@ pub(crate) const SHARED_BY_PARTS: u64 = 5 * MAX_PART_FUEL;
 pub(crate) const LOOKUP: u64 = 64;
 /// A short hash.
 pub(crate) const HASH: u64 = 48;
+/// Storing a word that has changed, and hashing it into the state root.
+pub(super) const WRITE: u64 = 200;
+/// A byte of a log is hashed, stored and served.
+const LOG_BYTE: u64 = 4;
 const FRAME: u64 = 128;
 const TRANSACTION: u64 = 200;
 /// No transaction has the gas for this much memory, so an opcode that asks for more halts before it does any work.
@@ -57,7 +61,7 @@ pub(super) fn of_opcode(code: u8, interpreter: &Interpreter) -> u64 {
     match code {
         op::EXP => 8 + 2 * operand(1).bit_len() as u64,
         op::KECCAK256 => HASH + bytes(1) / 3,
-        op::LOG0..=op::LOG4 => 64 + 32 * u64::from(code - op::LOG0) + bytes(1),
+        op::LOG0..=op::LOG4 => LOG_BYTE * (24 + 32 * u64::from(code - op::LOG0) + bytes(1)),
         op::MCOPY | op::CALLDATACOPY | op::CODECOPY | op::RETURNDATACOPY => 2 + of_memory(bytes(2) as usize),
         op::EXTCODECOPY => LOOKUP + of_memory(bytes(3) as usize),
         op::RETURN | op::REVERT => 2 + of_memory(bytes(1) as usize),

@@ -5,7 +5,7 @@ pub(crate) mod state;
 pub(crate) mod transaction;
 mod watch;
 
-use alloy_primitives::{B256, U256};
+use alloy_primitives::{Address, B256, U256};
 use fuel::Budget;
 use revm::{
     ExecuteEvm, InspectEvm, MainBuilder, MainContext, MainnetEvm,
@@ -115,6 +115,15 @@ impl<'w> Machine<'w> {
         self.evm.inspector.tracker.pins(claims)
     }
 
+    /// The contracts that have logged in the last run.
+    pub(crate) fn loggers(&self) -> Vec<Address> {
+        let mut loggers: Vec<_> =
+            self.results.iter().flat_map(ExecutionResult::logs).map(|log| log.address).collect();
+        loggers.sort_unstable();
+        loggers.dedup();
+        loggers
+    }
+
     /// Runs a part that was held. It keeps its path, so it needs no watching, and it may overshoot the cap.
     pub(crate) fn run_promised(&mut self, transaction: &Transaction) -> Result<(), Rejection> {
         self.run_messages(transaction, false)
@@ -140,12 +149,8 @@ impl<'w> Machine<'w> {
 
     fn run_watched(&mut self, transaction: &Transaction) -> Result<(), Rejection> {
         self.run_messages(transaction, true)?;
-        if transaction.role != Role::Read
-            && self.state().outgrows(self.evm.inspector.config.settings.state_cap_bytes)
-        {
-            return Err(transaction.rejection(Fault::StateFull));
-        }
-        Ok(())
+        let state = &mut self.evm.ctx.journaled_state.database;
+        self.evm.inspector.admit_writes(state).map_err(|fault| transaction.rejection(fault))
     }
 
     fn run_messages(&mut self, transaction: &Transaction, is_watched: bool) -> Result<(), Rejection> {
@@ -194,7 +199,7 @@ impl<'w> Machine<'w> {
         }
         let result = judge(message, result)?;
         if watch.is_tracking {
-            watch.tracker.end_step(&message.env, result.gas(), message.form == Form::Transfer);
+            watch.tracker.end_step(&message.env, result.gas(), message.form.must_return_true());
         }
         Ok(result)
     }
@@ -208,15 +213,12 @@ impl<'w> Machine<'w> {
         let (env, journal) = (&message.env, &mut self.evm.ctx.journaled_state);
         // A transaction that reverts would fail with less money too, so its sender's balance is not what it fails by.
         let needs_funds = match &result {
-            Ok(_) => {
-                matches!(message.form, Form::Raw | Form::Unsigned)
-                    && (env.gas_price > 0 || !env.value.is_zero())
-            }
+            Ok(_) => !message.form.is_step() && (env.gas_price > 0 || !env.value.is_zero()),
             Err(fault) => *fault == Fault::InsufficientFunds,
         };
         journal.database.reads.extend(needs_funds.then_some(Key::Balance(env.caller)));
         if result.is_ok() {
-            if matches!(message.form, Form::Call(_) | Form::Transfer) {
+            if message.form.is_step() {
                 journal.inner.state.get_mut(&env.caller).expect("revm has loaded the sender").info.nonce -= 1;
             }
             journal.database.absorb(&mut journal.inner.state);
@@ -267,14 +269,14 @@ fn judge(
     message: &Message,
     result: Result<ExecutionResult, EVMError<std::convert::Infallible>>,
 ) -> Result<ExecutionResult, Fault> {
-    match result? {
+    let result = result?;
+    let is_true =
+        result.is_success() && result.output().is_some_and(|it| it[..] == B256::with_last_byte(1)[..]);
+    match result {
+        _ if message.form == Form::Decree && !is_true => Err(Fault::NotIssuer),
         ExecutionResult::Revert { output, .. } => Err(Fault::Reverted(output)),
         ExecutionResult::Halt { reason, .. } => Err(Fault::Halted(reason.to_string())),
-        ExecutionResult::Success { output, .. }
-            if message.form == Form::Transfer && output.data()[..] != B256::with_last_byte(1)[..] =>
-        {
-            Err(Fault::TransferNotTrue)
-        }
+        _ if message.form == Form::Transfer && !is_true => Err(Fault::TransferNotTrue),
         success => Ok(success),
     }
 }

@@ -155,16 +155,25 @@ impl<'w> State<'w> {
             for (slot, value) in account.changed_storage_slots().filter(|_| !is_gone) {
                 let (opening, closing) = (value.original_value, value.present_value);
                 self.writes.0.push(Write { key: Key::Slot(address, *slot), opening, closing });
-                self.growth += growth(opening.is_zero(), closing.is_zero(), SLOT_BYTES);
+                // The issuer of a full ledger must be able to raise its cap.
+                if address != sb_eth::authority::ADDRESS {
+                    self.growth += growth(opening.is_zero(), closing.is_zero(), SLOT_BYTES);
+                }
             }
         }
         self.writes.merge();
     }
 
-    /// Whether this run grows the state to more than `cap_bytes`.
-    pub(crate) fn outgrows(&self, cap_bytes: u64) -> bool {
-        self.growth > 0
-            && self.world.state_bytes().saturating_add_signed(self.landed_growth + self.growth) > cap_bytes
+    /// A word after the finished steps of this run, whose outcome depends on it.
+    pub(crate) fn read(&mut self, key: Key) -> U256 {
+        self.reads.push(key);
+        self.writes.get(&key).unwrap_or_else(|| self.settled(&key))
+    }
+
+    /// The size of the state after this run, if the run grows it.
+    pub(crate) fn grown_bytes(&self) -> Option<u64> {
+        (self.growth > 0)
+            .then(|| self.world.state_bytes().saturating_add_signed(self.landed_growth + self.growth))
     }
 
     /// Lands this run, so that the later runs of this command see it.
@@ -218,9 +227,7 @@ impl Database for State<'_> {
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
-        let key = Key::Slot(address, slot);
-        self.reads.push(key);
-        Ok(self.writes.get(&key).unwrap_or_else(|| self.settled(&key)))
+        Ok(self.read(Key::Slot(address, slot)))
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {

@@ -1,13 +1,13 @@
 //! Turns the steps of a bundle, or a read, into what revm runs.
 
-use alloy_consensus::{Transaction as _, TxType, Typed2718};
-use alloy_primitives::TxKind;
+use alloy_consensus::{Transaction as _, TxEnvelope, TxType, Typed2718};
+use alloy_primitives::{Address, TxKind};
 use revm::context::TxEnv;
-use sb_eth::{Call, RawTransaction, STEP_GAS, StepCall};
+use sb_eth::{Call, RawTransaction, STEP_GAS, StepCall, to_eth};
 use sb_protocol::{Bundle, Payment, Step, action};
 
 use super::fuel::{FUEL_PER_WEIGHT, MAX_PART_FUEL, MAX_SINGLE_FUEL, Ration};
-use crate::{Config, Fault, Recovery, Rejection};
+use crate::{Config, Fault, Rejection};
 
 /// Why a transaction is being run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,8 +34,21 @@ pub(crate) struct Message {
 pub(crate) enum Form {
     Call(Option<Payment>),
     Transfer,
+    /// One of the issuer's steps.
+    Decree,
     Raw,
     Unsigned,
+}
+
+impl Form {
+    /// A bundle's id stops a step from landing twice, so it uses no nonce.
+    pub(super) fn is_step(self) -> bool {
+        !matches!(self, Self::Raw | Self::Unsigned)
+    }
+
+    pub(super) fn must_return_true(self) -> bool {
+        matches!(self, Self::Transfer | Self::Decree)
+    }
 }
 
 /// Messages that take effect together or not at all.
@@ -52,26 +65,14 @@ impl Transaction {
         Self::of_steps(bundle, Role::Part, config)
     }
 
-    /// A single. If it is raw, and its signer has not been recovered yet, that is done here.
-    pub(crate) fn of_single(
-        bundle: &Bundle,
-        recovery: Option<&Recovery>,
-        config: &Config,
-    ) -> Result<Self, Rejection> {
+    /// A single. A raw one's signature was checked against its `from` before it was saved.
+    pub(crate) fn of_single(bundle: &Bundle, config: &Config) -> Result<Self, Rejection> {
         let [step @ Step { action: action::RAW, .. }] = &bundle.steps[..] else {
             return Self::of_steps(bundle, Role::Single, config);
         };
-        let recovered;
-        let recovery = match recovery {
-            Some(recovery) => recovery,
-            None => {
-                recovered = RawTransaction::decode(&step.data, config.chain_id);
-                &recovered
-            }
-        };
-        let raw =
-            recovery.as_ref().map_err(|bad| Rejection { step: 1, fault: Fault::Invalid(bad.to_string()) })?;
-        let message = Message { step: 1, env: env_of_raw(raw), form: Form::Raw };
+        let envelope = RawTransaction::check_form(&step.data, config.chain_id)
+            .map_err(|bad| Rejection { step: 1, fault: Fault::Invalid(bad.to_string()) })?;
+        let message = Message { step: 1, env: env_of_raw(&envelope, to_eth(step.from)), form: Form::Raw };
         Ok(Self { role: Role::Single, messages: vec![message], weight: step.weight() as u64 })
     }
 
@@ -95,10 +96,10 @@ impl Transaction {
     fn of_steps(bundle: &Bundle, role: Role, config: &Config) -> Result<Self, Rejection> {
         let mut messages = Vec::with_capacity(bundle.part(config.ledger).count());
         for (number, step) in bundle.part(config.ledger) {
-            let form = if step.action == action::TRANSFER {
-                Form::Transfer
-            } else {
-                Form::Call(bundle.payment_of(step))
+            let form = match step.action {
+                action::CALL => Form::Call(bundle.payment_of(step)),
+                action::TRANSFER => Form::Transfer,
+                _ => Form::Decree,
             };
             let Some(call) = StepCall::of(step, &config.settings) else {
                 let unknown = || Fault::Invalid(format!("the action {} cannot run here", step.action));
@@ -137,10 +138,10 @@ fn env_of_step(call: StepCall, config: &Config) -> TxEnv {
     }
 }
 
-fn env_of_raw(RawTransaction { envelope, from, .. }: &RawTransaction) -> TxEnv {
+fn env_of_raw(envelope: &TxEnvelope, caller: Address) -> TxEnv {
     TxEnv {
         tx_type: envelope.ty(),
-        caller: *from,
+        caller,
         gas_limit: envelope.gas_limit(),
         gas_price: envelope.max_fee_per_gas(),
         gas_priority_fee: envelope.max_priority_fee_per_gas(),

@@ -10,6 +10,7 @@ use revm::{
     handler::FrameResult,
     interpreter::{CallInputs, CallOutcome, FrameInput, Interpreter, interpreter_types::Jumps},
 };
+use sb_eth::authority;
 
 use super::{
     Context,
@@ -73,9 +74,43 @@ impl<'w> Watch<'w> {
         }
     }
 
-    /// A factory that has a grant deploys for anyone.
-    fn may_deploy(&self, sender: Address, creator: Address) -> bool {
-        self.role == Role::Read || [sender, creator].into_iter().any(|it| self.config.settings.may_deploy(it))
+    /// Charges for what a run that has succeeded writes, and keeps that under the cap.
+    pub(super) fn admit_writes(&mut self, state: &mut State) -> Result<(), Fault> {
+        if self.role == Role::Read {
+            return Ok(());
+        }
+        if !self.tank.burn(fuel::WRITE * state.writes.iter().count() as u64) {
+            return Err(Fault::OutOfFuel);
+        }
+        let Some(bytes) = state.grown_bytes() else { return Ok(()) };
+        // An open part that lowers the cap may be overshot like the cap itself, so a run that fits claims nothing.
+        let mut cap_slot = None;
+        let slot = |slot| state.settled(cap_slot.insert(Key::Slot(authority::ADDRESS, slot)));
+        if bytes <= authority::cap_bytes(&self.config.settings, slot) {
+            return Ok(());
+        }
+        // An open part may raise the cap, or pay the account that this run adds.
+        let added = state
+            .writes
+            .iter()
+            .filter_map(|write| if let Key::Nonce(it) = write.key { Some(Key::Balance(it)) } else { None });
+        state.reads.extend(added.chain(cap_slot));
+        Err(Fault::StateFull)
+    }
+
+    /// Refuses a creation unless one of these accounts has a grant.
+    fn require_grant(&mut self, accounts: [Address; 2], state: &mut State) {
+        let settings = &self.config.settings;
+        let mut slot = |slot| {
+            let key = Key::Slot(authority::ADDRESS, slot);
+            if self.is_tracking {
+                self.tracker.pin_key(key, state);
+            }
+            state.read(key)
+        };
+        if !accounts.into_iter().any(|account| authority::may_deploy(account, settings, &mut slot)) {
+            self.refuse(Fault::NoGrant);
+        }
     }
 
     fn note_transfer(&mut self, context: &mut Context, call: &CallInputs, value: U256) {
@@ -124,8 +159,12 @@ impl<'w> Inspector<Context<'w>> for Watch<'w> {
                     )));
                 }
             }
-            FrameInput::Create(create) if !self.may_deploy(context.tx.caller, create.caller()) => {
-                self.refuse(Fault::NoGrant)
+            // A factory that has a grant deploys for anyone.
+            FrameInput::Create(create) if self.role != Role::Read => {
+                self.require_grant(
+                    [context.tx.caller, create.caller()],
+                    &mut context.journaled_state.database,
+                );
             }
             _ => {}
         }

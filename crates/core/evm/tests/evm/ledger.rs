@@ -8,7 +8,7 @@ use alloy_primitives::{Address, Signature, U256};
 use alloy_sol_types::SolCall;
 use sb_contracts::{MONEY, Money, box_office_address, buy_data, write_genesis};
 use sb_eth::{BlockTime, Call, Executed, Outcome, Settings, from_eth, genesis::Entry, to_eth};
-use sb_evm::{Account, Config, Decided, Evm, Fault, MemoryWorld, Single, Verdict, World};
+use sb_evm::{Account, Config, Decided, Evm, Fault, MemoryWorld, Verdict, World};
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Genesis, Hash, Name, Salt, ScarceEvent, Step, Wallet};
 
 pub(crate) const HERE: Name = Name::new("payments-1");
@@ -123,11 +123,15 @@ impl Ledger {
         let signature =
             Signature::from_raw_array(&self.users[user].sign_digest(&Hash(fields.signature_hash().0)).0)
                 .unwrap();
-        self.single([Step::raw(HERE, SELLER, TxEnvelope::from(fields.into_signed(signature)).encoded_2718())])
+        self.single([Step::raw(
+            HERE,
+            self.users[user].address(),
+            TxEnvelope::from(fields.into_signed(signature)).encoded_2718(),
+        )])
     }
 
     pub(crate) fn land(&mut self, singles: &[CheckedBundle]) -> Vec<Verdict> {
-        let singles: Vec<_> = singles.iter().map(|bundle| Single { bundle, raw: None }).collect();
+        let singles = Vec::from_iter(singles);
         let landed = self.evm.land(&self.world, self.block, &singles);
         self.world.apply(&landed.changes);
         self.executed.extend(landed.landed);

@@ -6,7 +6,7 @@ use sb_protocol::sabotage::Bug;
 
 use super::{
     Cause, LEAST_GAS, NEW_ACCOUNT_SLACK_GAS, Tracker,
-    words::{SourceId, Tag, Word},
+    words::{Tag, Word},
 };
 use crate::{Key, machine::state::State};
 
@@ -33,10 +33,9 @@ impl Tracker {
         }
     }
 
-    fn pin_key(&mut self, key: Key, state: &State) -> SourceId {
+    pub(crate) fn pin_key(&mut self, key: Key, state: &State) {
         let id = self.words.source(key, None, state);
         self.words.pin(Tag::Plus(id));
-        id
     }
 
     /// How much the fees of the steps so far may differ for `payer`.
