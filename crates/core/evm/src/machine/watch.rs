@@ -49,14 +49,17 @@ impl<'w> Watch<'w> {
     fn look_closer(&mut self, interpreter: &Interpreter, state: &mut State) -> u64 {
         let code = interpreter.bytecode.opcode();
         let own = || Key::Balance(interpreter.input.target_address);
-        let named = || Key::Balance(Address::from_word(interpreter.stack.peek(0).unwrap_or_default().into()));
+        let operand = |depth| interpreter.stack.peek(depth).unwrap_or_default();
+        let named = |depth| Key::Balance(Address::from_word(operand(depth).into()));
         match code {
             op::CREATE | op::CREATE2 | op::SELFDESTRUCT | op::BLOCKHASH if self.role == Role::Part => {
                 self.refuse(Fault::NotInPart { opcode: code });
             }
-            op::BALANCE | op::EXTCODEHASH => state.reads.push(named()),
+            op::BALANCE | op::EXTCODEHASH => state.reads.push(named(0)),
+            // Its gas depends on whether the payee is empty, and may run out before the callee's frame starts.
+            op::CALL if !operand(2).is_zero() => state.reads.push(named(1)),
             op::SELFBALANCE | op::CREATE | op::CREATE2 => state.reads.push(own()),
-            op::SELFDESTRUCT => state.reads.extend([own(), named()]),
+            op::SELFDESTRUCT => state.reads.extend([own(), named(0)]),
             _ => {}
         }
         fuel::of_opcode(code, interpreter)

@@ -73,6 +73,25 @@ fn an_account_stays_empty_while_an_open_part_has_found_it_so() {
 }
 
 #[test]
+fn a_payment_that_runs_out_of_gas_depends_on_its_payee_being_empty() {
+    let (payer, nobody) = (Address::with_last_byte(0xdd), Address::with_last_byte(0xee));
+    let calling_payer = [PUSH0, PUSH0, PUSH0, PUSH0, PUSH0, PUSH1, 0xdd, PUSH2, 0x75, 0x30, CALL];
+    let requiring =
+        |is_ok: u8| [&calling_payer[..], &[PUSH1, is_ok, EQ, PUSH1, 18, JUMPI, INVALID, JUMPDEST]].concat();
+    for is_ok in [0, 1] {
+        let mut ledger = with_contract(&requiring(is_ok));
+        ledger.world.set_code(payer, [PUSH0, PUSH0, PUSH0, PUSH0, PUSH1, 1, PUSH1, 0xee, PUSH0, CALL].into());
+        ledger.world.set_balance(payer, U256::ONE);
+        let mut steps =
+            [ledger.poke(0, &[]), Step { to: from_eth(nobody), amount: 1, ..ledger.poke(1, &[]) }];
+        steps.rotate_left(is_ok.into());
+        let [first, second] = steps;
+        ledger.open(first);
+        assert_eq!(ledger.land_one(second), Depends);
+    }
+}
+
+#[test]
 fn a_part_keeps_the_block_that_it_was_held_with() {
     let mut ledger = with_contract(&[NUMBER, TIMESTAMP, SSTORE]);
     let (held_with, part) = (ledger.block, ledger.open(ledger.poke(0, &[])));

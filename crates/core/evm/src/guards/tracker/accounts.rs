@@ -85,7 +85,6 @@ impl Tracker {
     /// Keeps the outcome of a call that carries `value`.
     pub(crate) fn transfer(&mut self, payer: Purse, payee: Purse, value: U256, state: &State) {
         self.slack_gas += NEW_ACCOUNT_SLACK_GAS;
-        self.payees.push(payee.owner);
         self.words.cause = Cause::LittleMoney;
         let (payer, payee) = (self.balance(payer, state), self.balance(payee, state));
         if payer.value < value {

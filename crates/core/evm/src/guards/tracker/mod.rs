@@ -83,7 +83,7 @@ pub(crate) struct Tracker {
     /// How much more gas this step could have used so far.
     slack_gas: u64,
     fee_doubts: Vec<FeeDoubt>,
-    /// Who has been sent a value.
+    /// Whom a contract has tried to send a value.
     payees: Vec<Address>,
     /// Why the run must be exactly the same when it is settled, if so.
     pins_all: Option<Cause>,

@@ -61,8 +61,8 @@ impl Operands<'_> {
         Span::new(self.value(0), U256::from(length))
     }
 
-    fn address(&self) -> Address {
-        Address::from_word(self.value(0).into())
+    fn address(&self, depth: usize) -> Address {
+        Address::from_word(self.value(depth).into())
     }
 }
 
@@ -188,15 +188,17 @@ impl Tracker {
         let here = interpreter.input.target_address;
         match interpreter.bytecode.opcode() {
             op::BALANCE if !Bug::EvmBalanceIsPlain.is_planted() => {
-                self.pin_balance(operands.address(), state)
+                self.pin_balance(operands.address(0), state)
             }
             op::SELFBALANCE if !Bug::EvmBalanceIsPlain.is_planted() => self.pin_balance(here, state),
-            op::EXTCODESIZE | op::EXTCODECOPY => self.pin_code(operands.address(), state),
-            op::EXTCODEHASH => self.pin_emptiness(operands.address(), state),
+            op::EXTCODESIZE | op::EXTCODECOPY => self.pin_code(operands.address(0), state),
+            op::EXTCODEHASH => self.pin_emptiness(operands.address(0), state),
+            // The callee's frame never starts if the gas runs out because the payee is empty.
+            op::CALL if !operands.value(2).is_zero() => self.payees.push(operands.address(1)),
             op::CREATE | op::CREATE2 => self.pin_balance(here, state),
             op::SELFDESTRUCT => {
                 self.pin_balance(here, state);
-                self.pin_emptiness(operands.address(), state);
+                self.pin_emptiness(operands.address(0), state);
             }
             op::GAS => {
                 // A call passes on all that it may, however much more it is offered.
