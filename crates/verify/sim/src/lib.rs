@@ -8,6 +8,7 @@
 //! | `plan` | draws the network's shape, timings and policies, the traffic, and which faults are on |
 //! | `world` | delivers messages, runs jobs and wakes processes, one millisecond at a time |
 //! | `clients` | send, cancel, wait and read through the gateways' API, and keep the record |
+//! | `evm` | in some seeds, ledgers that run a shop in Solidity |
 //! | `faults` | crashes, power loss, pauses, long stalls, cuts, bad links, bad disks, clock jumps, vetoes and lying archives |
 //! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
 //! | `liar` | has one ledger, builder group or gateway alter, withhold, replay and invent messages |
@@ -34,6 +35,7 @@ mod clients;
 mod clock_errors;
 mod dice;
 mod disaster;
+mod evm;
 mod faults;
 mod given_up;
 mod liar;
@@ -56,6 +58,7 @@ use std::{
 
 pub use auditor::Auditor;
 pub use disaster::Ending;
+pub use evm::RawCall;
 pub use faults::FaultKind;
 pub use liar::{LiarRole, Lie};
 pub use operator::Change;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, num::NonZero, sync::Arc};
 
 use clap::ValueEnum;
+use sb_eth::Settings;
 use sb_execution::size::{COUNTER_BYTES, cell_bytes};
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
@@ -10,7 +11,7 @@ use sb_protocol::{
     NodeId, ScarceEvent, Wallet,
     action::{
         ANYONE,
-        kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+        kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
     wire,
 };
@@ -93,6 +94,9 @@ pub struct Focus {
     /// does, unless its faults are chosen. No seed with a liar does.
     #[arg(long)]
     pub disaster: bool,
+    /// Give every seed EVM ledgers, or none. Otherwise one seed in four has some, unless its faults or changes are chosen.
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub evm: Option<bool>,
 }
 
 /// One seed's run, in outline.
@@ -102,6 +106,8 @@ pub(crate) struct Plan {
     pub(crate) network: Arc<Network>,
     pub(crate) archives: ArchiveSets,
     pub(crate) genesis: Arc<Genesis>,
+    /// Of its EVM ledgers.
+    pub(crate) base_fee: u64,
     /// The keys of the issuer, the users and the merchants, in that order.
     pub(crate) wallets: Vec<Wallet>,
     /// Of the ledgers that do not take everything as it comes.
@@ -175,6 +181,7 @@ impl Plan {
             archive_faults_percent: 0,
             network: Arc::new(network),
             genesis: Arc::new(genesis),
+            base_fee: Settings::BASE_FEE,
             wallets,
             has_tiny_files: dice.percent(85),
             min_close_ms: 0,
@@ -202,6 +209,7 @@ impl Plan {
         .with_episode(focus)
         .with_later_changes(focus)
         .with_close(focus)
+        .with_evm(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -212,6 +220,7 @@ impl Plan {
             archive_faults_percent: 0,
             network: Arc::new(network),
             genesis: Arc::new(genesis),
+            base_fee: Settings::BASE_FEE,
             wallets: Vec::new(),
             policies: BTreeMap::new(),
             has_tiny_files: false,
@@ -309,6 +318,23 @@ impl Plan {
         Self { min_close_ms: self.network.slot_ms * percent / 100, ..self }
     }
 
+    /// So have the EVM ledgers. They take the places of payments and ticketing ledgers, under the same names.
+    fn with_evm(self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "evm");
+        let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && focus.changes.is_none();
+        if !focus.evm.unwrap_or(dice.percent(25) && is_free) {
+            return self;
+        }
+        let mut network = Network::clone(&self.network);
+        let surely = dice.pick(&[PAYMENTS, TICKETING].map(|kind| ledger_name(kind, 0)));
+        for ledger in network.ledgers.iter_mut().filter(|it| [PAYMENTS, TICKETING].contains(&it.kind)) {
+            if ledger.name == surely || dice.percent(50) {
+                ledger.kind = EVM;
+            }
+        }
+        Self { network: Arc::new(network), base_fee: dice.pick(&[0, Settings::BASE_FEE]), ..self }
+    }
+
     fn narrowed(mut self, focus: &Focus) -> Self {
         let Focus { faults, changes, delay_ms, .. } = focus.clone();
         if let Some(delay_ms) = delay_ms {
@@ -326,6 +352,11 @@ impl Plan {
             )
         };
         self.faults.is_empty() && self.episode.is_none() && !self.changes.iter().any(loses_machines)
+    }
+
+    /// The EVM ledgers that the network is founded with.
+    pub(crate) fn evm_ledgers(&self) -> Vec<Name> {
+        self.network.ledgers.iter().filter(|it| it.kind == EVM).map(|it| it.name).collect()
     }
 
     /// Whether only some may create things.
@@ -367,6 +398,9 @@ impl fmt::Display for Plan {
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
         for ArchiveSet { name, members, groups } in &self.archives.0 {
             write!(f, "{name} x{} for {groups:?}; ", members.len())?;
+        }
+        if !self.evm_ledgers().is_empty() {
+            write!(f, "EVM on {:?}, base fee {}; ", self.evm_ledgers(), self.base_fee)?;
         }
         let openness = if self.is_closed() { "closed" } else { "open" };
         write!(f, "{openness}, state cap {} bytes; ", self.genesis.state_cap_bytes)?;

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, env, net::Ipv4Addr, sync::Arc};
 
 use sb_client::{
     ApiError,
-    api::{self, Method, Reply},
+    api::{self, Method, Reply, Request},
+    eth::{EthCall, EthMethod, EthResult},
 };
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, GatewayStatus, Origin, Output};
@@ -515,9 +516,13 @@ impl Story {
 impl Story {
     /// Makes a call, whose answer [`Story::answer`] waits for.
     pub fn begin(&mut self, gateway: u16, call: impl Method) -> CallId {
+        self.begin_request(gateway, call.into())
+    }
+
+    fn begin_request(&mut self, gateway: u16, request: Request) -> CallId {
         self.counter += 1;
         let origin = Origin::new(self.counter, Ipv4Addr::LOCALHOST.into());
-        self.world.call(gateway, CallId(self.counter), origin, call.into());
+        self.world.call(gateway, CallId(self.counter), origin, request);
         CallId(self.counter)
     }
 
@@ -536,6 +541,26 @@ impl Story {
     pub fn ask<M: Method>(&mut self, gateway: u16, call: M) -> Result<M::Output, ApiError> {
         let call = self.begin(gateway, call);
         self.answer::<M>(call)
+    }
+
+    /// Calls one of Ethereum's methods on `ledger` through gateway 0. [`Story::eth_answer`] waits for the answer.
+    pub fn begin_eth(&mut self, ledger: Name, method: EthMethod) -> CallId {
+        self.begin_request(0, Request::Eth(EthCall { ledger, method }))
+    }
+
+    /// Waits for the answer to such a call.
+    pub fn eth_answer(&mut self, call: CallId) -> Result<EthResult, ApiError> {
+        self.wait_for("an answer", |story| story.answers.contains_key(&call));
+        self.answers.remove(&call).expect("it was waited for").map(|reply| match reply {
+            Reply::Eth(result) => result,
+            other => panic!("{other:?} answers one of Ethereum's methods"),
+        })
+    }
+
+    /// Makes such a call, and waits for its answer.
+    pub fn ask_eth(&mut self, ledger: Name, method: EthMethod) -> Result<EthResult, ApiError> {
+        let call = self.begin_eth(ledger, method);
+        self.eth_answer(call)
     }
 
     /// A new bundle, which expires `lifetime_s` from the true time.

@@ -43,17 +43,13 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
-            lacking(
-                Reason::ALL,
-                &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy, Reason::Reverted],
-                &tally.failures,
-            ),
+            lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),
             lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]
         .concat()
     });
-    assert_eq!(tally.actions.len(), 22, "every action lands: {:?}", tally.actions);
+    assert_eq!(tally.actions.len(), 24, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
 
@@ -78,7 +74,7 @@ fn the_seeds_that_ever_failed_pass() {
     for fault_kinds in FaultKind::CutLeader as usize..FaultKind::value_variants().len() {
         pass(seeds.iter().copied(), &Focus { fault_kinds: Some(fault_kinds), ..Focus::default() });
     }
-    pass(seeds.into_iter(), &Focus::default());
+    pass(seeds.into_iter(), &focus_of([]));
 }
 
 #[test]
@@ -90,10 +86,11 @@ fn the_seeds_that_ever_failed_with_options_pass() {
     });
 }
 
-/// What these options of `superbuilder sim` ask for.
+/// What these options of `superbuilder sim` ask for. A seed that was found without EVM ledgers gets none.
 fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);
-    Focus::from_arg_matches(&matches).expect("they have been parsed")
+    let focus = Focus::from_arg_matches(&matches).expect("they have been parsed");
+    Focus { evm: focus.evm.or(Some(false)), ..focus }
 }
 
 #[test]

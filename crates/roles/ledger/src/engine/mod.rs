@@ -16,8 +16,6 @@
 pub(crate) mod built_in;
 mod workers;
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_group::Change;
@@ -44,10 +42,6 @@ pub trait EngineKind: Send + Sync {
 /// Runs one ledger's transactions. It is replicated: each answer and each write to the store must follow from the calls
 /// so far, and must be the same after a restore from a checkpoint, which may come between any two commands.
 pub trait Engine: Send {
-    /// Says that this single was saved, so that [`Workers`] can prepare it for its cut. It is only a hint: the single may
-    /// be cancelled or expire, and one that was restored from a checkpoint comes to its cut without this call.
-    fn expect_single(&mut self, _single: &Arc<CheckedBundle>) {}
-
     /// Begins a block with these singles, and says what became of each. Once `max_landed` have landed, the rest wait.
     /// Every held part is sealed, and a single lands only if it succeeds whichever way those go.
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing>;

@@ -244,7 +244,6 @@ impl RoleState for LedgerState {
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
         let (since_ms, deadline) = (change.time_ms, change.deadline(&bundle.id));
-        self.engine.expect_single(&bundle);
         self.head.singles.insert(bundle.id, Waiting { bundle, since_ms, deadline });
     }
 

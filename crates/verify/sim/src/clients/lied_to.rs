@@ -72,6 +72,7 @@ fn was_lying(world: &World, group: Name, since_ms: u64) -> bool {
 
 fn ledger_asked(request: &Request) -> Option<Name> {
     Some(match request {
+        Request::Eth(it) => it.ledger,
         Request::GetPart(it) => it.ledger,
         Request::GetHead(it) => it.ledger,
         Request::GetHeader(it) => it.ledger,

@@ -7,6 +7,7 @@ use sb_client::{
         Cancel, GetBalance, GetBlock, GetEvent, GetHead, GetHeader, GetItems, GetListing, GetPart,
         GetReceipt, GetSeatOwner, GetStatus, GetStatuses, GetTickets, Reading, Reply, Request,
     },
+    eth::{EthCall, EthMethod},
 };
 use sb_protocol::{AsOf, BundleId, Name, Status, Step, action::kind};
 
@@ -27,7 +28,7 @@ impl Clients {
         let step = self.dice.pick(&self.transactions[&id].signed.bundle.steps);
         let request = match self.dice.below(10) {
             0..=1 => GetStatus { id }.into(),
-            2..=3 => GetPart { ledger: step.ledger, id }.into(),
+            2..=3 => self.part_read(world, step.ledger, id),
             4 => GetHead { ledger: step.ledger }.into(),
             5 => GetReceipt { id }.into(),
             _ => self.question_about(world, &step),
@@ -39,8 +40,11 @@ impl Clients {
     pub(super) fn look_for_halves(&mut self, world: &World, id: BundleId) {
         let steps = self.transactions[&id].signed.bundle.steps.clone();
         for step in self.dice.some_of(steps, if id.single_on().is_some() { 5 } else { 25 }) {
-            let part = GetPart { ledger: step.ledger, id }.into();
-            let request = if self.dice.percent(50) { part } else { self.question_about(world, &step) };
+            let request = if self.dice.percent(50) {
+                self.part_read(world, step.ledger, id)
+            } else {
+                self.question_about(world, &step)
+            };
             self.ask(world, request);
         }
     }
@@ -59,6 +63,11 @@ impl Clients {
 
     fn ask(&mut self, world: &World, request: Request) {
         self.put_off(world.now_ms, Errand::Read(request.into()));
+    }
+
+    /// A read of whether `ledger` has its part of the bundle `id`.
+    fn part_read(&mut self, world: &World, ledger: Name, id: BundleId) -> Request {
+        self.transaction_read(world, ledger, id).unwrap_or_else(|| GetPart { ledger, id }.into())
     }
 
     /// A read of something that `step` would change.
@@ -107,6 +116,9 @@ impl Clients {
                 if proven != Ok(id) {
                     world.breach(Check::Receipts, format!("the receipt of {id} proves {proven:?}"));
                 }
+            }
+            (&Request::Eth(EthCall { ledger, method: EthMethod::Transaction(hash) }), Reply::Eth(reply)) => {
+                reply.into_iter().for_each(|reply| self.read_transaction(world, call, ledger, hash, reply));
             }
             (request, reply) => {
                 let (ledger, as_of, fact) = fact_in(request, reply);

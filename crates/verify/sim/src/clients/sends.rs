@@ -280,6 +280,10 @@ impl Clients {
             self.transaction(id).outcome = Some(status);
             self.transaction(id).answered_ms.get_or_insert(world.now_ms);
             self.look_for_halves(world, id);
+            let bundle = &self.transactions[&id].signed.bundle;
+            if bundle.raw_transaction().is_some() && matches!(status, Status::Applied { .. }) {
+                self.workload.raw_has_landed(&bundle.steps[0]);
+            }
         } else if matches!(status, Status::Failed(failure) if failure.reason == Reason::Lost) {
             self.transaction(id).outcome = Some(status);
         }

@@ -38,7 +38,7 @@ pub enum Lie {
     Meddle,
     /// Another group's bundle is said to be saved here, and then to be applied.
     ClaimSuccess,
-    /// A read shows wrong balances and records, such as a price of zero.
+    /// A read shows wrong balances and records, such as a price of zero. Or a check gives any verdicts.
     FalsifyState,
     /// A vote is sound and well signed, and is not what the block holds.
     VoteAtRandom,

@@ -6,11 +6,11 @@ use sb_execution::{
     View,
     kinds::{Event, Programme, Terms},
 };
-use sb_group::{Message, Request, Response};
+use sb_group::{Message, PartVerdict, Request, Response};
 use sb_host::Bytes;
 use sb_protocol::{
-    Base, BundleId, Certificate, Decision, Hash, LinkAt, Name, Network, NodeId, Share, Status, Veto, Vote,
-    root, wire,
+    Base, BundleId, Certificate, Decision, Hash, LinkAt, Name, Network, NodeId, Reason, Share, Status, Veto,
+    Vote, root, wire,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -215,6 +215,7 @@ pub(super) fn stall(message: &mut Message) {
     let Message::Call { request, .. } = message else { return };
     if let Request::Pass { slot }
     | Request::Read { slot, .. }
+    | Request::Check { slot, .. }
     | Request::Offer { base: Base { slot, .. }, .. } = **request
     {
         *request = Arc::new(Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX });
@@ -226,7 +227,7 @@ pub(super) fn stall(message: &mut Message) {
 pub(super) fn never_end(message: &mut Message, dice: &mut Dice) {
     match message {
         Message::Call { request, .. } => match Arc::make_mut(request) {
-            Request::Read { close_ms, .. } => *close_ms = u64::MAX,
+            Request::Read { close_ms, .. } | Request::Check { close_ms, .. } => *close_ms = u64::MAX,
             Request::Offer { last, .. } => *last = false,
             _ => {}
         },
@@ -242,6 +243,12 @@ pub(super) fn never_end(message: &mut Message, dice: &mut Dice) {
 /// Alters every counter and record that a read shows. In a message a record is mere bytes, whose price
 /// would seldom be hit.
 pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) {
+    if let Message::Answer {
+        response: Response::Checked { verdicts, .. } | Response::Judged(verdicts), ..
+    } = message
+    {
+        return falsify_verdicts(verdicts, &mut Dice::new(habit, "verdicts"));
+    }
     let Message::Answer { response: Response::Base { views, .. } | Response::Seen { views, .. }, .. } =
         message
     else {
@@ -270,6 +277,16 @@ pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) 
                 cell.value = value.unwrap_or(cell.value.clone());
             }
         }
+    }
+}
+
+/// Gives any verdict on each part, which may blame any step for any reason.
+fn falsify_verdicts(verdicts: &mut [PartVerdict], dice: &mut Dice) {
+    use PartVerdict::{Busy, Depends, No, Untried, Yes};
+    for verdict in verdicts {
+        let (step, reason) = (dice.below(5) as u8, dice.pick(Reason::ALL));
+        *verdict =
+            dice.pick(&[Yes, No { step, reason }, No { step, reason }, Depends { step }, Busy, Untried]);
     }
 }
 

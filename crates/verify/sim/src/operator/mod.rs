@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sb_protocol::{
     Name, NodeId,
-    action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    action::kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     sabotage::Bug,
 };
 use sb_replica::Operation;
@@ -371,8 +371,11 @@ impl Operator {
 
     fn add_ledger(&mut self, world: &mut World) {
         let kind = self.dice.pick(&[PAYMENTS, TICKETING, MARKETPLACE, LOYALTY]);
-        let number = world.network.ledgers.iter().filter(|ledger| ledger.kind == kind).count();
-        let ledger = ledger_info(kind, number, FOUNDERS.into());
+        let number = world.network.ledgers.iter().filter(|ledger| ledger.name.is_in_family(kind)).count();
+        let mut ledger = ledger_info(kind, number, FOUNDERS.into());
+        if [PAYMENTS, TICKETING].contains(&kind) && !world.plan.evm_ledgers().is_empty() {
+            ledger.kind = EVM;
+        }
         world.revise(|network| network.ledgers.push(ledger.clone()));
         world.ledgers_added_ms.insert(ledger.name, u64::MAX);
         world.members(ledger.name).into_iter().for_each(|id| world.add_node(id, true));

@@ -9,10 +9,13 @@ use sb_gateway::{Gateway, GatewayConfig};
 use sb_group::{Configuration, RoleState, SealCheck, ServerStatus};
 use sb_host::{Fatal, Host, MemoryDisk, Process};
 use sb_ledger::{Ledger, LedgerConfig};
-use sb_protocol::{Network, NodeId, wire};
+use sb_protocol::{Network, NodeId, action::kind, wire};
 use sb_replica::{Operation, OperationError, ReplicaConfig};
 
-use crate::plan::{Plan, group_key};
+use crate::{
+    evm,
+    plan::{Plan, group_key},
+};
 
 pub(crate) enum Role {
     Ledger(Box<Ledger>),
@@ -53,7 +56,9 @@ impl Role {
         }
         let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());
         let genesis = Box::new(move || Ok((*genesis).clone()));
-        let config = LedgerConfig { replica, file, seal_check, key, rulebook, engine: None, policy, genesis };
+        let is_evm = file.network.ledger(id.group).is_some_and(|ledger| ledger.kind == kind::EVM);
+        let engine = is_evm.then(|| evm::engine(plan, id.group));
+        let config = LedgerConfig { replica, file, seal_check, key, rulebook, engine, policy, genesis };
         Ok(Self::Ledger(sb_ledger::start(config, disk, host)?.into()))
     }
 

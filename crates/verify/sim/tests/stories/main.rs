@@ -9,6 +9,7 @@ mod clock_steps;
 mod clocks;
 mod damaged_history;
 mod empty_builder;
+mod evm;
 mod failover;
 mod false_commits;
 mod forked_ledger;

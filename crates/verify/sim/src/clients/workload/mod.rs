@@ -1,10 +1,13 @@
 //! What clients send: every action, among so few accounts, seats and items that they contend.
 
+mod shop;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_audit::Flaw;
 use sb_protocol::{
-    Address, Bundle, Genesis, LedgerInfo, MAX_AMOUNT, Name, Network, Salt, SignedBundle, Step, Wallet,
+    Address, Bundle, Genesis, LedgerInfo, MAX_AMOUNT, Name, Network, Salt, ScarceEvent, SignedBundle, Step,
+    Wallet,
     action::{self, kind},
     eip712,
 };
@@ -28,12 +31,20 @@ pub(super) struct Ware {
     pub(super) seats: u64,
 }
 
+impl Ware {
+    fn of_event(event: &ScarceEvent) -> Self {
+        let seats = if event.numbered { event.seats } else { 0 };
+        Self { asset: event.name, seller: event.organizer, price: event.price, seats }
+    }
+}
+
 pub(super) struct Workload {
     plan: Arc<Plan>,
     /// Of the plan's wallets.
     addresses: Vec<Address>,
     /// How many spare grants it has moved on each ledger.
     grants_moved: BTreeMap<Name, u64>,
+    nonces: shop::Nonces,
     pub(super) dice: Dice,
 }
 
@@ -41,7 +52,8 @@ impl Workload {
     pub(super) fn new(plan: Arc<Plan>, purpose: &str) -> Self {
         let Genesis { issuer, users, merchants, .. } = &*plan.genesis;
         let addresses = [&[*issuer], &users[..], merchants].concat();
-        Self { addresses, grants_moved: BTreeMap::new(), dice: Dice::new(plan.seed, purpose), plan }
+        let (grants_moved, nonces) = Default::default();
+        Self { addresses, grants_moved, nonces, dice: Dice::new(plan.seed, purpose), plan }
     }
 
     pub(super) fn wallet(&self, address: Address) -> &Wallet {
@@ -52,6 +64,11 @@ impl Workload {
     pub(super) fn next(&mut self, network: &Network, wall_ms: u64) -> (SignedBundle, Option<Flaw>) {
         let mut steps = Vec::new();
         let only = self.dice.percent(self.plan.singles_percent).then(|| self.dice.pick(&network.ledgers));
+        if let Some(ledger) = only.as_ref().filter(|it| it.kind == kind::EVM && self.dice.percent(50)) {
+            let (step, lifetime_s) = (self.raw(network, ledger.name, wall_ms), self.lifetime_s(network));
+            let bundle = self.bundle(network, vec![step], wall_ms / 1000 + lifetime_s);
+            return (SignedBundle::new(bundle, Default::default()), None);
+        }
         let mut actor = self.user();
         let is_trader =
             only.is_none() && self.plan.traders_percent > 0 && self.dice.percent(self.plan.traders_percent);
@@ -73,7 +90,7 @@ impl Workload {
                 actor = self.user();
             }
         }
-        let lifetime_s = self.dice.within(1..=u64::from(network.max_lifetime_s) - 1);
+        let lifetime_s = self.lifetime_s(network);
         let mut bundle = self.bundle(network, steps, wall_ms / 1000 + lifetime_s);
         let flaw = self.dice.percent(4).then(|| self.spoil(&mut bundle)).flatten();
         let mut signed = self.sign(bundle);
@@ -117,6 +134,8 @@ impl Workload {
             let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
             let grant = |action, to| Step { to, ..Step::new(ledger.name, action, issuer) };
             match ledger.kind {
+                // Some ether for a merchant, who has an account already.
+                kind::EVM => steps.push(Step { to: self.plan.genesis.merchants[0], ..step(action::CALL) }),
                 // Moving a grant from one spare account to another needs no room.
                 _ if self.plan.has_small_cap() => {
                     let moved = self.grants_moved.entry(ledger.name).or_default();
@@ -144,6 +163,10 @@ impl Workload {
         self.sign(bundle)
     }
 
+    fn lifetime_s(&mut self, network: &Network) -> u64 {
+        self.dice.within(1..=u64::from(network.max_lifetime_s) - 1)
+    }
+
     fn bundle(&mut self, network: &Network, steps: Vec<Step>, expiry_s: u64) -> Bundle {
         let salt = Salt(self.dice.roll().to_be_bytes());
         Bundle { network: network.name, steps, expires_at: expiry_s as u32, salt }
@@ -160,12 +183,16 @@ impl Workload {
             self.dice.pick(&[Flaw::BadSignature, Flaw::Expired, Flaw::Malformed, Flaw::Unpaid, Flaw::Unpaid]);
         match flaw {
             Flaw::Expired => bundle.expires_at -= 100,
-            Flaw::Malformed if bundle.steps[0].action == action::SET_LIMIT => bundle.steps[0].price = 1,
+            Flaw::Malformed if [action::SET_LIMIT, action::CALL].contains(&bundle.steps[0].action) => {
+                bundle.steps[0].price = 1
+            }
             Flaw::Malformed => bundle.steps[0].amount = u64::from(bundle.steps[0].amount == 0),
             Flaw::Unpaid => {
                 let purchase = bundle.steps.iter().find(|step| step.payment != 0)?.clone();
+                // A call may well name no payment.
+                let none = if purchase.action == action::CALL { purchase.payment } else { 0 };
                 bundle.steps.push(Step {
-                    payment: self.dice.pick(&[0, purchase.payment, purchase.payment]),
+                    payment: self.dice.pick(&[none, purchase.payment, purchase.payment]),
                     ..purchase
                 });
             }
@@ -238,6 +265,7 @@ impl Workload {
         let amount = self.dice.within(1..=Genesis::OPENING_STOCK * 2 / 3);
         let step = |action, asset| Step { asset, amount, ..Step::new(ledger.name, action, from) };
         steps.push(match ledger.kind {
+            kind::EVM if !sb_contracts::has_money(ledger.name) => self.act_in_shop(ledger.name, from),
             kind::TICKETING => Step { to, ..step(action::GIVE_TICKET, Genesis::SEASON_PASS) },
             kind::MARKETPLACE if ahead == 1 => step(action::DELIST, Genesis::COLLECTIBLE),
             kind::MARKETPLACE => {
@@ -249,6 +277,9 @@ impl Workload {
 
     /// Adds a step that needs no payment.
     fn act_alone(&mut self, ledger: &LedgerInfo, actor: Address, steps: &mut Vec<Step>) {
+        if ledger.kind == kind::EVM {
+            return steps.push(self.act_in_shop(ledger.name, actor));
+        }
         let ware @ Ware { asset, seller, price, seats } = self.ware(ledger.kind);
         let (to, amount) = (self.user(), self.dice.within(1..=3));
         let step = |action, from| Step { asset, amount, ..Step::new(ledger.name, action, from) };
@@ -290,17 +321,22 @@ impl Workload {
 
     /// Adds a payment, and on `ledger` what it pays for.
     fn trade(&mut self, network: &Network, ledger: &LedgerInfo, buyer: Address, steps: &mut Vec<Step>) {
-        let ware @ Ware { asset, seller, price, .. } = self.ware(ledger.kind);
+        let has_box_office = ledger.kind == kind::EVM && ledger.name.is_in_family(kind::TICKETING);
+        let ware @ Ware { asset, seller, price, .. } =
+            if has_box_office { self.event(ledger.name) } else { self.ware(ledger.kind) };
         let amount = self.dice.pick(&[1, 1, 2, 3]);
-        let is_money =
-            |it: &&LedgerInfo| it.kind == kind::PAYMENTS || (it.kind == kind::LOYALTY && amount == 3);
+        let is_money = |it: &&LedgerInfo| {
+            it.name.is_in_family(kind::PAYMENTS) || (it.kind == kind::LOYALTY && amount == 3)
+        };
         let money = self.dice.pick(&network.ledgers.iter().filter(is_money).collect::<Vec<_>>()).name;
         let payee = if self.dice.percent(3) { self.user() } else { seller };
         steps.push(Step::transfer(money, buyer, payee, price * amount + u64::from(self.dice.percent(3))));
         let payment = steps.len() as u8;
         let step = |action| Step { payment, ..Step::new(ledger.name, action, buyer) };
+        let ticket = |seat| Step { asset, amount, seat, ..step(action::BUY_TICKET) };
         steps.push(match ledger.kind {
-            kind::TICKETING => Step { asset, amount, seat: self.seat(ware), ..step(action::BUY_TICKET) },
+            kind::EVM if has_box_office => shop::at_box_office(ticket(self.seat(ware))),
+            kind::TICKETING => ticket(self.seat(ware)),
             kind::MARKETPLACE => Step { asset, amount, to: seller, ..step(action::BUY_ITEM) },
             kind::LOYALTY => step(action::EARN),
             _ => Step::transfer(ledger.name, self.user(), buyer, self.sum()),
@@ -313,11 +349,7 @@ impl Workload {
         let (merchant, number) = (self.dice.below(2) as usize, self.dice.below(CREATABLE));
         let (seller, is_ticketing) = (genesis.users[number as usize], kind == kind::TICKETING);
         match self.dice.below(10) {
-            0..=3 if is_ticketing => {
-                let event = self.dice.pick(&genesis.events);
-                let seats = if event.numbered { event.seats } else { 0 };
-                Ware { asset: event.name, seller: event.organizer, price: event.price, seats }
-            }
+            0..=3 if is_ticketing => Ware::of_event(&self.dice.pick(&genesis.events)),
             0..=4 => {
                 let (asset, seller) = (Genesis::merchant_asset(merchant), genesis.merchants[merchant]);
                 Ware { asset, seller, price: Genesis::MERCHANT_PRICE, seats: 0 }
@@ -376,7 +408,8 @@ mod tests {
     #[test]
     fn every_timed_part_changes_the_state_and_needs_no_room_under_a_small_cap() {
         let (rulebook, mut settings) = (Rulebook::standard(), std::collections::BTreeSet::new());
-        for plan in (0..30).map(|seed| Arc::new(Plan::draw(seed, &Focus::default()))) {
+        let focus = Focus { evm: Some(false), ..Focus::default() };
+        for plan in (0..30).map(|seed| Arc::new(Plan::draw(seed, &focus))) {
             settings.insert((plan.has_small_cap(), plan.is_closed()));
             let (network, mut workload) = (&plan.network, Workload::new(plan.clone(), "probes"));
             for ledger in network.ledgers.chunks(1) {

@@ -1,0 +1,73 @@
+//! What a simulated EVM ledger starts from, and what its clients sign.
+
+use std::io::Cursor;
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_eips::eip2718::Encodable2718;
+use alloy_primitives::{Signature, hex};
+use sb_eth::{Settings, chain_id, from_eth, to_eth};
+use sb_evm_ledger::Setup;
+use sb_ledger::engine::{EngineKind, Workers};
+use sb_protocol::{Address, Hash, Name, Step, Wallet};
+
+use crate::Plan;
+
+/// Enough for any call of the shop, and little enough for an endless loop to end soon.
+const RAW_GAS: u64 = 300_000;
+
+/// The engine of `ledger`, which opens with the shop of `sb-contracts`.
+pub(crate) fn engine(plan: &Plan, ledger: Name) -> Box<dyn EngineKind> {
+    let base_fee = plan.base_fee;
+    sb_evm_ledger::kind(Setup {
+        network: plan.network.name,
+        slot_ms: plan.network.slot_ms,
+        genesis: Box::new(move |genesis| {
+            Ok(Box::new(Cursor::new(sb_contracts::write_genesis(genesis, ledger, base_fee, Vec::new())?)))
+        }),
+        workers: Workers::default(),
+    })
+}
+
+/// A transaction for a stock wallet to sign.
+#[derive(Debug, Clone)]
+pub struct RawCall {
+    /// Its sender's nonce.
+    pub nonce: u64,
+    /// `None` deploys.
+    pub to: Option<Address>,
+    /// Its data.
+    pub input: Vec<u8>,
+}
+
+impl RawCall {
+    /// Deploys the *nuisance*, as its sender's first transaction. Called with no data, that contract loops for ever.
+    /// With any, it replaces a slot by its hash, so no two such parts can be open at once.
+    pub fn deploying_nuisance() -> Self {
+        let input = hex!("6f" "5b36155f57" "5f545f5260205f205f5500" "5f5260106010f3").into();
+        Self { nonce: 0, to: None, input }
+    }
+
+    /// Where that puts the nuisance.
+    pub fn nuisance_of(deployer: Address) -> Address {
+        from_eth(to_eth(deployer).create(0))
+    }
+
+    /// The `raw` step by which `wallet` sends it to `ledger` of this `network`.
+    pub fn sign(self, wallet: &Wallet, network: Name, ledger: Name) -> Step {
+        let fields = TxEip1559 {
+            chain_id: chain_id(network, ledger),
+            nonce: self.nonce,
+            gas_limit: RAW_GAS,
+            max_fee_per_gas: Settings::BASE_FEE.into(),
+            to: self.to.map(to_eth).into(),
+            input: self.input.into(),
+            ..TxEip1559::default()
+        };
+        let signature = Signature::from_raw_array(&wallet.sign_digest(&Hash(fields.signature_hash().0)).0);
+        let envelope = TxEnvelope::from(fields.into_signed(signature.expect("a wallet made it")));
+        Step {
+            to: self.to.unwrap_or_default(),
+            ..Step::raw(ledger, wallet.address(), envelope.encoded_2718())
+        }
+    }
+}

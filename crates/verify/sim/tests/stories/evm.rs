@@ -1,0 +1,338 @@
+//! Checkouts on EVM ledgers, which answer a builder with verdicts.
+
+use std::{
+    cell::{Cell, OnceCell},
+    collections::BTreeMap,
+    ops::Range,
+    rc::Rc,
+};
+
+use alloy_primitives::U256;
+use alloy_sol_types::SolCall;
+use sb_client::{
+    ApiError,
+    eth::{EthError, EthMethod, EthReply, SignedTransaction},
+};
+use sb_contracts::{MONEY, Money, Tickets, box_office_address, buy_data, tickets_address};
+use sb_eth::{At, Call, from_eth, to_eth};
+use sb_group::{Message, PartVerdict, Request, Response};
+use sb_host::Point;
+use sb_ledger::StandardPolicy;
+use sb_protocol::{
+    Address, BundleId, Genesis, Name, Network, ScarceEvent, SignedBundle, Status, Step, action::kind::EVM,
+};
+use sb_sim::{RawCall, Story};
+
+use crate::{
+    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS,
+    messages::{is_offer, is_read, is_vote, request},
+};
+
+const PRICE: u64 = 10;
+/// Each user's, on each ledger with money.
+const BALANCE: u64 = 100;
+const CLOSE_MS: u64 = 400;
+
+/// Tickets and cash are on EVM ledgers, and fees on a built-in one.
+fn network() -> Network {
+    let mut network = Story::network(&THREE_LEDGERS);
+    network.ledgers.iter_mut().filter(|it| it.name != FEES).for_each(|it| it.kind = EVM);
+    network
+}
+
+fn genesis(users: u64, seats: u64) -> Genesis {
+    let gig =
+        ScarceEvent { name: GIG, ledger: TICKETS, organizer: SHOP, seats, numbered: false, price: PRICE };
+    Genesis { events: vec![gig], ..Story::genesis(users, BALANCE) }
+}
+
+fn address(user: u64) -> Address {
+    Story::user(user).address()
+}
+
+/// The user pays for one seat on the ledger `money`.
+fn checkout(story: &mut Story, user: u64, money: Name) -> SignedBundle {
+    let seat = Step::call(TICKETS, address(user), from_eth(box_office_address(GIG)), buy_data(0, 1));
+    let steps = vec![Step::transfer(money, address(user), SHOP, PRICE), Step { payment: 1, ..seat }];
+    story.sign(&Story::user(user), 300, steps)
+}
+
+fn send_checkouts(story: &mut Story, users: Range<u64>, money: Name) -> Vec<BundleId> {
+    let bundles = Vec::from_iter(users.map(|user| checkout(story, user, money)));
+    let ids = story.send_all(&bundles);
+    assert_eq!(ids.len(), bundles.len());
+    ids
+}
+
+fn raw(user: u64, ledger: Name, call: RawCall) -> EthMethod {
+    let step = call.sign(&Story::user(user), network().name, ledger);
+    EthMethod::Send(SignedTransaction::new(step.data).unwrap().into())
+}
+
+fn deploy_nuisance(story: &mut Story, ledger: Name) -> Address {
+    story.ask_eth(ledger, raw(0, ledger, RawCall::deploying_nuisance())).unwrap().unwrap();
+    RawCall::nuisance_of(address(0))
+}
+
+fn read(to: Address, input: Vec<u8>) -> EthMethod {
+    let call = Call { to: Some(to_eth(to)), input: input.into(), ..Call::default() };
+    EthMethod::Call { call: call.into(), at: At::Latest }
+}
+
+fn sold(story: &mut Story) -> Result<u64, ApiError> {
+    match story.ask_eth(TICKETS, read(from_eth(tickets_address(GIG)), Tickets::soldCall.abi_encode()))? {
+        Ok(EthReply::Data(word)) => Ok(U256::from_be_slice(&word).to()),
+        other => panic!("{other:?} answers a call"),
+    }
+}
+
+#[test]
+fn a_sale_sells_each_seat_once_and_none_unpaid_though_every_ledger_vetoes_a_tenth() {
+    for (builders, close_ms) in [(1, 0), (1, CLOSE_MS), (3, 0), (3, CLOSE_MS)] {
+        let builders = (0..builders).map(|number| Story::builder(number, 0)).collect();
+        let mut story =
+            Story::start_with_close(0, Network { builders, ..network() }, genesis(800, 700), close_ms);
+        for id in [CASH, FEES, TICKETS].map(|ledger| story.members(ledger)).concat() {
+            story.change_policy(id, StandardPolicy { not_now_percent: 10, ..StandardPolicy::default() });
+        }
+        let (mut ids, began_ms) = (Vec::new(), story.now_ms());
+        for wave in 0..16 {
+            story.wait_for("the next wave", |story| story.now_ms() >= began_ms + 100 * wave);
+            ids.extend(send_checkouts(
+                &mut story,
+                50 * wave..50 * (wave + 1),
+                [CASH, FEES][wave as usize % 2],
+            ));
+        }
+        story.wait_until_slot_age(900);
+        let in_two_links = story.tally(&ids[..500])["applied"];
+        assert!(
+            in_two_links > 370,
+            "a void part costs the others nothing, yet only {in_two_links} have landed"
+        );
+        story.wait_ms(8000);
+        assert_eq!(story.tally(&ids), [("applied", 700), ("reverted", 100)].into());
+        let paid = [CASH, FEES].map(|money| story.balance(money, SHOP).unwrap());
+        assert_eq!((sold(&mut story), paid[0] + paid[1]), (Ok(700), 700 * PRICE));
+    }
+}
+
+#[test]
+fn the_losers_of_the_last_seats_hear_in_the_same_slot_as_the_winners() {
+    for close_ms in [0, CLOSE_MS] {
+        let mut story = Story::start_with_close(0, network(), genesis(300, 100), close_ms);
+        story.wait_past_close(200);
+        let ids = send_checkouts(&mut story, 0..300, CASH);
+        story.wait_until_slot_age(0);
+        story.wait_past_close(150);
+        assert_eq!(story.tally(&ids), [("applied", 100), ("reverted", 200)].into());
+    }
+}
+
+#[test]
+fn transfers_to_the_hot_seller_land_within_two_seconds_while_the_builder_is_down_for_a_minute_with_a_link_open()
+ {
+    let mut story = Story::start(0, network(), genesis(200, 1000));
+    story.lose(|_, _, _, message| is_vote(message));
+    story.wait_past_close(500);
+    let ids = send_checkouts(&mut story, 0..200, CASH);
+    story.wait_for("both votes", |story| story.times_reached(Point::AfterVote) == 2);
+    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    story.heal();
+
+    let (until_ms, mut paid) = (story.now_ms() + 60_000, 0);
+    while story.now_ms() < until_ms {
+        // The sender's own balance is held too, for its checkout.
+        let input = Money::transferCall { to: to_eth(SHOP), value: U256::ONE }.abi_encode();
+        let (sent_ms, transfer) = (story.now_ms(), RawCall { nonce: 0, to: Some(from_eth(MONEY)), input });
+        let call = story.begin_eth(CASH, raw(paid, CASH, transfer));
+        let restarted = (paid % 10 == 5).then(|| story.leader(CASH));
+        restarted.into_iter().for_each(|id| story.kill(id));
+        assert!(matches!(story.eth_answer(call), Ok(Ok(EthReply::Word(_)))));
+        assert!(story.now_ms() - sent_ms < 2000);
+        restarted.into_iter().for_each(|id| story.boot(id));
+        paid += 1;
+        story.wait_ms(paid * 137 % 1000);
+    }
+    assert_eq!(
+        (story.balance(CASH, SHOP), sold(&mut story)),
+        (Err(ApiError::InDoubt), Err(ApiError::InDoubt))
+    );
+
+    story.members(BUILDER).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(4000);
+    assert_eq!(story.tally(&ids), [("applied", 200)].into());
+    assert_eq!((story.balance(CASH, SHOP), sold(&mut story)), (Ok(200 * PRICE + paid), Ok(200)));
+}
+
+#[test]
+fn a_flood_of_endless_loops_and_failing_parts_gets_clear_errors_and_costs_no_checkout_its_slot() {
+    let mut story = Story::start_with_close(0, network(), genesis(100, 1000), CLOSE_MS);
+    let (nuisance, flooder) = (deploy_nuisance(&mut story, TICKETS), Story::user(99));
+    let endless = Step::call(TICKETS, flooder.address(), nuisance, Vec::new());
+    let unpaid = Step::call(TICKETS, flooder.address(), from_eth(box_office_address(GIG)), buy_data(0, 1));
+    let fee = Step::transfer(FEES, flooder.address(), SHOP, 1);
+    for slot in 0..3 {
+        story.wait_past_close(300);
+        let kinds =
+            [vec![endless.clone()], vec![fee.clone(), endless.clone()], vec![fee.clone(), unpaid.clone()]];
+        let flood =
+            Vec::from_iter(kinds.iter().cycle().take(600).map(|it| story.sign(&flooder, 60, it.clone())));
+        let flood = story.send_all(&flood);
+        let checkouts = send_checkouts(&mut story, 30 * slot..30 * (slot + 1), CASH);
+        story.wait_until_slot_age(0);
+        story.wait_past_close(150);
+        assert_eq!(story.tally(&checkouts), [("applied", 30)].into());
+        story.wait_until_slot_age(100);
+        let failures = story.tally(&flood);
+        assert_eq!(failures["reverted"] + failures["too_busy"], 600, "{failures:?}");
+    }
+    assert_eq!(story.balance(FEES, flooder.address()), Ok(BALANCE));
+}
+
+#[test]
+fn a_bundle_that_depended_on_doomed_ones_is_asked_about_again_and_lands_in_the_same_slot() {
+    let mut story = Story::start_with_close(0, network(), genesis(5, 5), CLOSE_MS);
+    let gift = story.sign(&Story::user(4), 60, vec![Step::transfer(FEES, address(4), SHOP, BALANCE)]);
+    story.send(&gift).unwrap();
+    story.wait_past_close(200);
+    let doomed = Vec::from_iter((0..5).flat_map(|_| send_checkouts(&mut story, 4..5, FEES)));
+    let sound = send_checkouts(&mut story, 0..4, CASH);
+    story.wait_until_slot_age(0);
+    story.wait_past_close(150);
+    assert_eq!(story.tally(&doomed), [("insufficient_funds", 5)].into());
+    assert_eq!(story.tally(&sound), [("applied", 4)].into());
+}
+
+#[test]
+fn bundles_that_another_ledger_keeps_out_do_not_stand_in_the_way_for_ever() {
+    let mut story = Story::start(0, network(), genesis(4, 1));
+    story.lose(|_, _, to, message| to.group == FEES && is_read(message));
+    let stuck = send_checkouts(&mut story, 0..2, FEES);
+    let sound = send_checkouts(&mut story, 2..3, CASH);
+    story.wait_ms(4000);
+    assert_eq!(story.tally(&sound), [("applied", 1)].into());
+    story.wait_ms(1000);
+    assert_eq!(story.tally(&stuck), [("reverted", 2)].into());
+}
+
+#[test]
+fn no_batch_waits_for_a_slow_check_whose_bundles_still_land_in_that_slot() {
+    const CHECK_MS: u64 = 160;
+    let mut network = Story::network(&THREE_LEDGERS);
+    network.ledgers[2].kind = EVM;
+    let mut story = Story::start_with_close(0, network, genesis(3, 5), CLOSE_MS);
+    story.wait_past_close(200);
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, address(2), SHOP, 1));
+    let bundles = [checkout(&mut story, 1, FEES), story.sign(&Story::user(2), 60, steps.into())];
+    let (ids, offered_ms) = (story.send_all(&bundles), Rc::new(Cell::new(u64::MAX)));
+    let first_offer_ms = offered_ms.clone();
+    story.lose(move |now_ms, _, _, message| {
+        if is_offer(message) {
+            first_offer_ms.set(first_offer_ms.get().min(now_ms));
+        }
+        false
+    });
+    let slow = story.leader(TICKETS);
+    story.wait_until_slot_age(1);
+    story.pause(slow, CHECK_MS);
+    assert!(offered_ms.get() < story.now_ms());
+    story.wait_past_close(150);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+}
+
+#[test]
+fn a_checkout_is_chained_on_a_built_in_ledger_after_a_bundle_that_waits_for_a_slow_check() {
+    for pause_ms in [0, 160] {
+        let mut story = Story::start_with_close(0, network(), genesis(8, 100), CLOSE_MS);
+        story.wait_past_close(200);
+        // Each user passes on all that they have and all that they have got, and buys a seat.
+        let mut ids = Vec::new();
+        for user in 0..7 {
+            let mut steps = checkout(&mut story, user, CASH).bundle.steps;
+            steps.push(Step::transfer(FEES, address(user), address(user + 1), (user + 1) * BALANCE));
+            let bundle = story.sign(&Story::user(user), 60, steps);
+            ids.push(story.send(&bundle).unwrap());
+        }
+        let slow = story.leader(TICKETS);
+        story.wait_until_slot_age(1);
+        story.pause(slow, pause_ms);
+        story.wait_past_close(150);
+        assert_eq!(story.tally(&ids), [("applied", 7)].into());
+        assert_eq!(story.balance(FEES, address(7)), Ok(8 * BALANCE));
+    }
+}
+
+#[test]
+fn a_bundle_that_came_after_the_cut_waits_for_the_saved_single_that_pays_for_it() {
+    let mut story = Story::start_with_close(0, network(), genesis(3, 5), CLOSE_MS);
+    story.wait_until_slot_age(50);
+    let gift = story.sign(&Story::user(1), 60, vec![Step::transfer(CASH, address(1), address(2), BALANCE)]);
+    let steps =
+        vec![Step::transfer(CASH, address(2), SHOP, 2 * BALANCE), Step::transfer(FEES, address(2), SHOP, 1)];
+    let bundle = story.sign(&Story::user(2), 60, steps);
+    story.send(&gift).unwrap();
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(1600);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+}
+
+#[test]
+fn a_backlog_that_is_too_large_for_one_check_lands_in_order() {
+    let mut story = Story::start(0, Network { slot_ms: 200, ..network() }, genesis(1200, 1000));
+    story.lose(|_, _, _, message| matches!(request(message), Some(Request::Check { .. })));
+    let ids =
+        Vec::from_iter((0..6).flat_map(|it| send_checkouts(&mut story, 200 * it..200 * (it + 1), CASH)));
+    let first_tried = Rc::new(OnceCell::new());
+    let tried = first_tried.clone();
+    story.lose(move |_, _, _, message| {
+        if let Some(Message::Answer { response: Response::Checked { verdicts, .. }, .. }) = message {
+            tried.get_or_init(|| verdicts.iter().filter(|&&it| it != PartVerdict::Untried).count());
+        }
+        false
+    });
+    story.wait_ms(2000);
+    assert_eq!(first_tried.get(), Some(&375), "a check gets 30 ms of such a slot, at first for 80 µs a part");
+    assert_eq!(story.tally(&ids[..1000]), [("applied", 1000)].into());
+    assert_eq!(story.tally(&ids[1000..]), [("reverted", 200)].into());
+}
+
+#[test]
+fn singles_beyond_what_the_engine_can_run_in_a_cut_are_refused_before_they_are_saved() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    // Such a one weighs 101, so those like it have room for a 101st of the bound: 4 of 32,000, and 32 of a built-in ledger's.
+    let heavy = vec![Step::call(CASH, address(1), SHOP, vec![0; 100 * 256])];
+    let singles = Vec::from_iter((0..30).map(|_| story.sign(&Story::user(1), 60, heavy.clone())));
+    story.wait_until_slot_age(300);
+    let saved = story.send_all(&singles);
+    story.wait_until_slot_age(100);
+    assert_eq!(story.tally(&saved), [("applied", 4)].into());
+}
+
+#[test]
+fn a_flood_of_endless_reads_gets_a_quarter_of_the_leaders_time_and_holds_up_no_look_up() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    let nuisance = deploy_nuisance(&mut story, CASH);
+    let calls = Vec::from_iter((0..100).map(|_| story.begin_eth(CASH, read(nuisance, Vec::new()))));
+    let began_ms = story.now_ms();
+    story.wait_ms(100);
+    let nonce = story.ask_eth(CASH, EthMethod::Nonce { account: to_eth(address(0)), at: At::Latest });
+    assert_eq!(nonce, Ok(Ok(EthReply::Quantity(U256::ONE))));
+    assert!(story.now_ms() - began_ms < 120);
+
+    let mut answers = BTreeMap::<_, u64>::new();
+    for call in calls {
+        let has_run = match story.eth_answer(call) {
+            Ok(Err(EthError::Halted(words))) if words.contains("fuel") => true,
+            Err(ApiError::Unavailable) => false,
+            other => panic!("{other:?} answers an endless read"),
+        };
+        *answers.entry(has_run).or_default() += 1;
+    }
+    // Each counts for over 10 ms.
+    assert!(
+        answers[&true] <= 2 + (story.now_ms() - began_ms) / 40,
+        "{answers:?} in {} ms",
+        story.now_ms() - began_ms
+    );
+}
