@@ -13,12 +13,18 @@ struct Singles {
     count: usize,
     /// An ordinary single has one step. To fill a block with those takes more signatures than a leader checks.
     load: Load<1>,
+    /// The same, where that step ordinarily has some data.
+    load_with_data: Load<2>,
 }
 
 impl Singles {
     fn waiting(cx: &Context) -> Self {
         let weights = cx.core().live_single_weights(cx.start_ms(cx.slot()));
-        Self { count: weights.clone().count(), load: weights.collect() }
+        Self {
+            count: weights.clone().count(),
+            load: weights.clone().collect(),
+            load_with_data: weights.collect(),
+        }
     }
 }
 
@@ -26,7 +32,11 @@ impl Add for Singles {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { count: self.count + other.count, load: self.load + other.load }
+        Self {
+            count: self.count + other.count,
+            load: self.load + other.load,
+            load_with_data: self.load_with_data + other.load_with_data,
+        }
     }
 }
 
@@ -41,17 +51,25 @@ pub(super) struct Admission {
     gathered: Singles,
     /// Of those taken in since the last cut, which the chain may not know yet.
     ids: HashSet<BundleId>,
+    /// Whether the ledger's steps ordinarily have data.
+    expects_data: bool,
 }
 
 impl Admission {
     pub(super) fn new(cx: &Context) -> Self {
-        Self { logged: Singles::waiting(cx), ..Self::default() }
+        let expects_data = cx.settings.rulebook.gives_verdicts(cx.network, cx.group);
+        Self { logged: Singles::waiting(cx), expects_data, ..Self::default() }
     }
 
     pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
-        let Singles { count, load } = self.logged + self.behind_cut + self.gathered;
+        let Singles { count, load, load_with_data } = self.logged + self.behind_cut + self.gathered;
+        let (weight, bound) = (single.weight(), cx.core().max_own_weight());
         count < cx.settings.policy.block_size().singles as usize
-            && load.has_room(single.weight(), cx.core().max_own_weight())
+            && if self.expects_data {
+                load_with_data.has_room(weight, bound)
+            } else {
+                load.has_room(weight, bound)
+            }
     }
 
     pub(super) fn has(&self, id: &BundleId) -> bool {
@@ -62,6 +80,7 @@ impl Admission {
         self.ids.insert(single.id);
         self.gathered.count += 1;
         self.gathered.load.insert(single.weight());
+        self.gathered.load_with_data.insert(single.weight());
     }
 
     pub(super) fn flush(&mut self, is_cutting: bool) {

@@ -14,8 +14,8 @@ use crate::engine::Engine;
 /// The shares of a slot that one call may take, and all calls together.
 const CALL_PERCENT: u64 = 15;
 const SLOT_PERCENT: u64 = 50;
-/// What a unit of weight is taken to cost until that has been measured: about as much as minting a token.
-const FIRST_US_PER_WEIGHT: u64 = 80;
+/// What a unit of weight is taken to cost until that has been measured. A call that mints a token weighs 2.
+const FIRST_US_PER_WEIGHT: u64 = 40;
 /// A call is given at least this weight, and a lighter one says too little of the pace.
 const MIN_WEIGHT: usize = 256;
 

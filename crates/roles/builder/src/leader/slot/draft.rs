@@ -25,8 +25,8 @@ use crate::leader::{
 const MAX_AGE_MS: u64 = 4000;
 /// The most weight that is drafted of the bundles that are stuck on one ledger. They take other ledgers' room too.
 const MAX_STUCK_WEIGHT: usize = 8192;
-/// A ledger that gives verdicts takes about so many times as long over a part as one that shows values.
-const CHECK_FACTOR: usize = 16;
+/// A ledger that gives verdicts takes about so many times as long over a unit of weight as one that shows values.
+const CHECK_FACTOR: usize = 10;
 
 /// One ledger's side of a draft.
 pub(crate) struct Lane {
