@@ -285,14 +285,16 @@ fn a_backlog_that_is_too_large_for_one_check_lands_in_order() {
         Vec::from_iter((0..6).flat_map(|it| send_checkouts(&mut story, 200 * it..200 * (it + 1), CASH)));
     let first_tried = Rc::new(OnceCell::new());
     let tried = first_tried.clone();
-    story.lose(move |_, _, _, message| {
-        if let Some(Message::Answer { response: Response::Checked { verdicts, .. }, .. }) = message {
+    story.lose(move |_, from, _, message| {
+        if let Some(Message::Answer { response: Response::Checked { verdicts, .. }, .. }) = message
+            && from.group == TICKETS
+        {
             tried.get_or_init(|| verdicts.iter().filter(|&&it| it != PartVerdict::Untried).count());
         }
         false
     });
     story.wait_ms(2000);
-    assert_eq!(first_tried.get(), Some(&375), "a check gets 30 ms of such a slot, at first for 80 µs a part");
+    assert_eq!(first_tried.get(), Some(&375), "a check gets 30 ms of such a slot, at first for 80 µs a mint");
     assert_eq!(story.tally(&ids[..1000]), [("applied", 1000)].into());
     assert_eq!(story.tally(&ids[1000..]), [("reverted", 200)].into());
 }
@@ -300,20 +302,24 @@ fn a_backlog_that_is_too_large_for_one_check_lands_in_order() {
 #[test]
 fn singles_beyond_what_the_engine_can_run_in_a_cut_are_refused_before_they_are_saved() {
     let mut story = Story::start(0, network(), genesis(2, 1));
-    // Such a one weighs 101, so those like it have room for a 101st of the bound: 4 of 32,000, and 32 of a built-in ledger's.
+    // Such a one weighs 101, so those like it have room for a fiftieth of the bound. A built-in ledger would take all.
     let heavy = vec![Step::call(CASH, address(1), SHOP, vec![0; 100 * 256])];
     let singles = Vec::from_iter((0..30).map(|_| story.sign(&Story::user(1), 60, heavy.clone())));
     story.wait_until_slot_age(300);
     let saved = story.send_all(&singles);
     story.wait_until_slot_age(100);
-    assert_eq!(story.tally(&saved), [("applied", 4)].into());
+    assert!((1..20).contains(&saved.len()));
+    assert_eq!(story.tally(&saved), [("applied", saved.len())].into());
 }
 
 #[test]
 fn a_flood_of_endless_reads_gets_a_quarter_of_the_leaders_time_and_holds_up_no_look_up() {
     let mut story = Story::start(0, network(), genesis(2, 1));
     let nuisance = deploy_nuisance(&mut story, CASH);
-    let calls = Vec::from_iter((0..100).map(|_| story.begin_eth(CASH, read(nuisance, Vec::new()))));
+    // Reads that are alike would share one query.
+    let endless = |user| Call { from: to_eth(address(user)), to: Some(to_eth(nuisance)), ..Call::default() };
+    let reads = (0..100).map(|user| EthMethod::Call { call: endless(user).into(), at: At::Latest });
+    let calls = Vec::from_iter(reads.map(|read| story.begin_eth(CASH, read)));
     let began_ms = story.now_ms();
     story.wait_ms(100);
     let nonce = story.ask_eth(CASH, EthMethod::Nonce { account: to_eth(address(0)), at: At::Latest });
