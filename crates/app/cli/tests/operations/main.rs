@@ -6,6 +6,7 @@ mod archives;
 mod backups;
 mod changes;
 mod drivers;
+mod evm;
 mod fleet;
 mod forks;
 mod health;

@@ -16,7 +16,7 @@ use std::time::SystemTime;
 use crate::fleet::Fleet;
 
 /// Every machine that is left dies, and the operator's folders are lost.
-async fn lose_everything(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
+pub(crate) async fn lose_everything(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
     for host in hosts {
         fleet.destroy(host).await;
     }
@@ -24,7 +24,7 @@ async fn lose_everything(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>)
 }
 
 /// Restores from `source` and starts the three hosts. Returns the time of the cut that the command has stated.
-async fn restore_and_start(fleet: &mut Fleet, source: &str) -> SystemTime {
+pub(crate) async fn restore_and_start(fleet: &mut Fleet, source: &str) -> SystemTime {
     let said = fleet.run(&format!("restore {source} --out restored --accept-data-loss")).await.unwrap();
     start_restored(fleet).await;
     cut_in(&said)
@@ -59,6 +59,6 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 #[track_caller]
-fn assert_refused(outcome: Result<String, String>, words: &str) {
+pub(crate) fn assert_refused(outcome: Result<String, String>, words: &str) {
     assert!(outcome.as_ref().is_err_and(|said| said.contains(words)), "expected `{words}`: {outcome:?}");
 }
