@@ -10,7 +10,7 @@ import { setTimeout as sleep } from 'node:timers/promises'
 import { fileURLToPath } from 'node:url'
 
 export const ROOT = fileURLToPath(new URL('..', import.meta.url))
-const BINARY = process.env.SUPERBUILDER ?? resolve(ROOT, process.env.CARGO_TARGET_DIR ?? 'target', 'debug/superbuilder')
+export const BINARY = process.env.SUPERBUILDER ?? resolve(ROOT, process.env.CARGO_TARGET_DIR ?? 'target', 'debug/superbuilder')
 const SMALL = ['--ledgers', 'payments=2,ticketing=1', '--gateways', '2']
 /** Only a hang takes this long. No test asserts on speed. */
 export const PATIENCE_MS = 60_000
