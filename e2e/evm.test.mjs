@@ -10,7 +10,7 @@ import { promisify } from 'node:util'
 import { signTypedData } from '@metamask/eth-sig-util'
 import { Code, Status, connect, typedDataOf } from '@superbuilder/sdk'
 import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, parseEther, slice, toHex } from 'viem'
-import { createPublicClient, http } from 'viem'
+import { createPublicClient, getContractAddress, http } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { openPage, startBrowser } from './browser.mjs'
 import { BINARY, PATIENCE_MS, ROOT, replicasOf, startNetwork, until } from './network.mjs'
@@ -114,8 +114,9 @@ test('a simulation says why a contract would sell only one in a slot', async () 
   const [ledger, creation] = ['payments-evm', '0x695f546002026001015f555f52600a6016f3']
   const chainId = await patiently(() => ethereum(ledger).getChainId())
   const deployment = await alice.signTransaction({ chainId, data: creation, gas: 100_000n, maxFeePerGas: 10n ** 9n })
-  const send = () => ethereum(ledger).request({ method: 'eth_sendRawTransactionSync', params: [deployment] })
-  const { contractAddress: to } = await patiently(send)
+  const wrapped = client.build([{ ledger, action: 'raw', from: alice.address, data: deployment }])
+  assert.equal((await client.sendAndWait(await client.sign(wrapped))).status, Status.applied)
+  const to = getContractAddress({ from: alice.address, nonce: 0n })
 
   const { failure, notShared } = await client.simulate(client.build([{ ledger, action: 'call', from: bob.address, to }]))
   assert.equal(failure, null)

@@ -87,8 +87,9 @@ function home({ network }: NetworkInfo, { steps }: Bundle): number {
   return place
 }
 
-/** Who must sign, in the order of the signatures. */
+/** Who must sign, in the order of the signatures. An Ethereum transaction in a `raw` step has its own. */
 export function signersOf({ steps }: Bundle): Address[] {
+  if (steps.some(({ action, data = '0x' }) => action === 'raw' && data !== '0x')) return []
   return [...new Set(steps.map((step) => step.from.toLowerCase() as Address))]
 }
 

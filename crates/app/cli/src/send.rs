@@ -169,6 +169,9 @@ fn parse_step(text: &str, from: Address) -> Result<Step> {
 }
 
 fn sign(bundle: Bundle, wallets: &[Wallet]) -> Result<SignedBundle> {
+    if bundle.raw_transaction().is_some() {
+        return Ok(SignedBundle::new(bundle, Default::default()));
+    }
     let digest = eip712::bundle_digest(&bundle);
     let signature = |signer| {
         let wallet = wallets.iter().find(|wallet| wallet.address() == signer);

@@ -249,7 +249,8 @@ fn describe(local: &LocalNetwork) -> Result<()> {
 
 fn describe_evm(local: &LocalNetwork) -> Result<()> {
     for (&ledger, genesis) in &local.file().evm {
-        say!("  eth_ API  {}/eth/{ledger}", local.gateway_urls()[0])?;
+        let chain_id = sb_eth::chain_id(local.network().name, ledger);
+        say!("  eth_ API  {}/eth/{ledger} (chain id {chain_id})", local.gateway_urls()[0])?;
         if genesis.shop_base_fee.is_none() {
             say!("            only the accounts of its own genesis have funds or may deploy")?;
         } else if sb_contracts::has_money(ledger) {

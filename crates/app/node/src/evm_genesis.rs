@@ -70,7 +70,17 @@ impl EvmGenesis {
     /// Checks all of the file at `source`, and keeps a copy of it in the operator's `folder`.
     pub(crate) fn import(source: &Path, ledger: Name, folder: &Path) -> Result<Self, SetupError> {
         let mut reader = Hashing::new(File::open(source).in_file(source)?, None);
-        sb_eth::genesis::read(&mut reader, drop).in_file(source)?;
+        let settings = sb_eth::genesis::read(&mut reader, drop).in_file(source)?;
+        if settings.issuer.is_none() {
+            tracing::warn!(
+                "{ledger} has no `config.superbuilder.issuer`: nobody can ever grant or raise its cap"
+            );
+        }
+        if settings.base_fee == 0 {
+            tracing::warn!(
+                "{ledger} has a `baseFeePerGas` of 0: any stranger can fill its state up to the cap"
+            );
+        }
         let imported = Self { hash: reader.hasher.finish(), shop_base_fee: None };
         imported.copy_file(source, &imported.path(ledger, folder)).map(|()| imported)
     }

@@ -7,6 +7,7 @@
 //!   authority.pem                   authority.pem
 //!   authority.key                   genesis.bin
 //!   identity.pem                    founded
+//!   evm/LEDGER.HASH.json            evm/LEDGER.HASH.json
 //!   groups/payments-0.key           nodes/payments-0.2/
 //!                                     node.toml  identity.pem  group.key  node.log  data/
 //! ```
@@ -129,7 +130,7 @@ impl OperatorFolder {
         files::remove(&self.group_key_file(group))
     }
 
-    /// Gives `host` the config, certificate and group key of the node `id` of `file`.
+    /// Gives `host` the config, certificate, group key and any EVM genesis of the node `id` of `file`.
     pub fn provision(
         &self,
         host: &HostFolder,
@@ -149,6 +150,9 @@ impl OperatorFolder {
                 &folder.join(GROUP_KEY),
                 &files::read_secret(&self.group_key_file(id.group))?,
             )?;
+        }
+        if let Some(genesis) = file.evm.get(&id.group) {
+            genesis.hand_on(id.group, &self.path, &host.path)?;
         }
         let shared = Path::new("../..");
         let mut config = NodeConfig {

@@ -125,9 +125,6 @@ impl Deployment {
             }
         }
         for id in nodes {
-            if let Some(genesis) = self.file.evm.get(&id.group) {
-                genesis.hand_on(id.group, self.operator.path(), folder.path())?;
-            }
             self.operator.provision(folder, &self.file, id, |config| {
                 config.listen = settings.listen(host);
                 config.vector_signatures = settings.vector_signatures;
