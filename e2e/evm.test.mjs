@@ -8,7 +8,7 @@ import { delimiter, dirname, join } from 'node:path'
 import { after, test } from 'node:test'
 import { promisify } from 'node:util'
 import { signTypedData } from '@metamask/eth-sig-util'
-import { Code, Status, connect, typedDataOf } from '@superbuilder/sdk'
+import { Status, connect, typedDataOf } from '@superbuilder/sdk'
 import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, parseEther, slice, toHex } from 'viem'
 import { createPublicClient, getContractAddress, http } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
@@ -138,7 +138,7 @@ test('reads by key, data on another kind of ledger, and data that is not bytes a
     await assert.rejects(client.call(method, { ledger, ...params }), /eth_call at \/eth\/ticketing-evm/)
   }
   const step = { ledger: 'payments-0', action: 'transfer', from: account, to: organizer, amount: 1, data }
-  await assert.rejects(client.send(await client.sign(client.build([step]), bob)), { code: Code.invalidStep })
+  await assert.rejects(client.send(await client.sign(client.build([step]), bob)), /only a step on an EVM ledger/)
   assert.throws(() => client.build([{ ...step, data: '0x123' }]), /two hexadecimal digits/)
 })
 
