@@ -2,7 +2,7 @@
 
 use std::{io, num::NonZero, ops::Range, thread};
 
-use sb_protocol::{BundleId, Name, Network};
+use sb_protocol::{BundleId, Name, Network, action::kind};
 
 use crate::{
     Call, Chains, Record, Setting, Verdict,
@@ -62,7 +62,8 @@ pub fn check(
     let watches = index::build(&audit)?;
     let traces = replay::all(&audit, chains, &watches)?;
     let progress = progress::of_ledgers(&audit, &watches, &traces)?;
-    Judge { audit: &audit, traces: &traces, progress: &progress, crowds: Crowds::of(&audit)? }.judge_all()?;
+    let crowds = Crowds::of(&audit)?;
+    Judge { audit: &audit, watches: &watches, traces: &traces, progress: &progress, crowds }.judge_all()?;
     Ok(audit.findings.verdict())
 }
 
@@ -82,6 +83,10 @@ impl Audit<'_> {
 
     pub(crate) fn is_taken_back(&self, call: &Call) -> bool {
         self.setting.allowances.takes_back(self.network, call)
+    }
+
+    pub(crate) fn is_evm(&self, ledger: Name) -> bool {
+        self.network.ledger(ledger).is_some_and(|ledger| ledger.kind == kind::EVM)
     }
 
     pub(crate) fn has_lying_home(&self, id: &BundleId) -> bool {

@@ -8,6 +8,7 @@
 //! | `losses` | sets aside the answers that a recovery or a restore may have taken back |
 //! | `index` | sums the record up for each transaction, and notes the keys that were read or blamed |
 //! | `replay` | checks each chain's seals, and runs its transactions on the small `model` of the rules |
+//! | `evm` | for an EVM ledger, ties the chain to its `eth_` blocks, and runs those on stock revm |
 //! | `progress` | works out, from all that anyone saw, by when each ledger had reached each point |
 //! | `judge` | holds each call, each outcome and each chain's pace and time against all that |
 //!
@@ -19,6 +20,7 @@
 
 mod chains;
 mod check;
+mod evm;
 mod files;
 mod findings;
 mod index;
@@ -32,10 +34,10 @@ mod replay;
 mod setting;
 mod verdict;
 
-pub use chains::{Blocks, Chains, SavedChains};
+pub use chains::{Blocks, BothChains, Chains, EthBlocks, SavedChains};
 pub use check::{Options, check};
 pub use losses::LedgerRecovery;
-pub use record::{Answer, Call, Fact, Flaw, Record, Seen, Sent, Sighting};
+pub use record::{Answer, Call, EthRead, EthSeen, Fact, Flaw, RawAnswer, Record, Seen, Sent, Sighting};
 pub use setting::{Allowances, Setting, WrongTime};
 pub use verdict::{EventFigures, LedgerFigures, Promise, Verdict, Violation};
 

@@ -47,7 +47,7 @@ impl LedgerRecovery {
 
     fn takes_back(&self, network: &Network, seen: &Seen) -> bool {
         match seen {
-            Seen::State(ledger, ..) => *ledger == self.ledger,
+            Seen::State(ledger, ..) | Seen::Eth(ledger, _) => *ledger == self.ledger,
             Seen::Block(sighting) => sighting.ledger == self.ledger,
             Seen::Status(_, Status::Failed(failure)) if failure.reason == Reason::Lost => false,
             // A listed single stays saved, and so must still get an outcome.
@@ -68,7 +68,7 @@ fn overlaps(call: &Call, period: &Range<u64>) -> bool {
 
 /// What says that something has not happened stays true when less has happened.
 fn rests_on_a_log(seen: &Seen) -> bool {
-    matches!(seen, Seen::State(..) | Seen::Block(_)) || shown_as_saved(seen).is_some()
+    matches!(seen, Seen::State(..) | Seen::Block(_) | Seen::Eth(..)) || shown_as_saved(seen).is_some()
 }
 
 /// The transaction that this shows to be saved.

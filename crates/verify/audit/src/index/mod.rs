@@ -8,8 +8,9 @@ use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Status, act
 pub(crate) use transactions::{Index, NEVER, Transaction, fingerprint};
 
 use crate::{
-    Answer, Call, Flaw, Map, Promise, Seen, Sent,
+    Answer, Call, EthSeen, Fact, Flaw, Map, Promise, RawAnswer, Seen, Sent,
     check::Audit,
+    evm,
     files::damaged,
     losses,
     model::{self, Key, Use},
@@ -31,6 +32,8 @@ pub(crate) struct Watch {
     pub(crate) whole_blocks_ms: Map<u64, u64>,
     /// What reads and sightings show of the ledger's progress.
     pub(crate) progress: Progress,
+    /// Empty unless it is an EVM ledger.
+    pub(crate) evm: evm::Watch,
 }
 
 /// Fills the audit's index, and says what to watch on each ledger.
@@ -111,6 +114,11 @@ impl Indexer<'_> {
     fn note_call(&self, call: &Call) -> io::Result<()> {
         let (index, time_ms) = (&self.audit.index, call.answered_ms);
         match &call.seen {
+            Seen::Eth(ledger, seen) => {
+                let mut watch = lock(self.watch(*ledger)?);
+                watch.holds |= matches!(seen, EthSeen::Send { answer: RawAnswer::Failed(Reason::Held), .. });
+                watch.evm.note(call, seen, self.audit.is_taken_back(call));
+            }
             seen if self.audit.is_taken_back(call) => {
                 if let Some(id) = losses::shown_as_saved(seen) {
                     index.with(id, |known| {
@@ -137,6 +145,9 @@ impl Indexer<'_> {
                 let mut watch = lock(self.watch(*ledger)?);
                 watch.progress.note(*as_of, time_ms);
                 watch.keys.entry(fact.entry().0).or_default().note(*as_of, time_ms);
+                if let (true, &Fact::Balance { account, amount }) = (self.audit.is_evm(*ledger), fact) {
+                    watch.evm.note_balance(call, *as_of, account, amount);
+                }
             }
             Seen::Block(sighting) => {
                 let mut watch = lock(self.watch(sighting.ledger)?);

@@ -31,6 +31,8 @@ pub(crate) struct Transaction {
     pub(crate) is_invalid: bool,
     /// Something flawed was sent under its id, so that a refusal may have been meant for that.
     pub(crate) is_refusable: bool,
+    /// A gateway made it, around a raw transaction that was sent.
+    pub(crate) is_wrapper: bool,
     pub(crate) was_refused: bool,
     /// Some attempt was not refused.
     pub(crate) may_be_saved: bool,
@@ -77,6 +79,7 @@ impl Default for Transaction {
             flaw: None,
             is_invalid: false,
             is_refusable: false,
+            is_wrapper: false,
             was_refused: false,
             may_be_saved: false,
             was_pruned: false,

@@ -29,6 +29,7 @@ impl Judge<'_> {
             }
             Seen::State(ledger, as_of, fact) => self.read(call, *ledger, *as_of, fact),
             Seen::Block(sighting) => self.sighting(call, sighting),
+            Seen::Eth(ledger, seen) => self.eth_call(call, *ledger, seen),
         }
         Ok(())
     }
@@ -66,7 +67,7 @@ impl Judge<'_> {
             Refusal::InvalidStep { .. } => {
                 let ledgers = audit.record.sent.get(body)?.signed.bundle.ledgers();
                 let mut known_rules = ledgers.iter().filter_map(|&name| audit.network.ledger(name));
-                known_rules.any(|ledger| !crate::model::is_built_in(ledger.kind))
+                known_rules.any(|ledger| !crate::model::has_known_form(ledger.kind))
             }
             _ => false,
         };

@@ -8,7 +8,7 @@ use std::{io, ops::RangeInclusive};
 
 use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason};
 
-use super::Judge;
+use super::{Judge, evm::Blame};
 use crate::{
     Promise,
     findings::Gap,
@@ -31,6 +31,8 @@ pub(super) struct Window {
 impl Judge<'_> {
     pub(super) fn failure(&self, id: BundleId, known: &Transaction, failure: Failure) -> io::Result<()> {
         let (audit, allowances) = (self.audit, &self.audit.setting.allowances);
+        let place = failure.ledger.and_then(|ledger| self.place(ledger)).or(id.single_on());
+        let trace = place.and_then(|place| self.traces.get(place));
         let is_true = match (failure.reason, known.body) {
             _ if self.is_liars_word(known, failure)? => return Ok(()),
             (Reason::Expired, _) => Some(self.had_expired(id, known)),
@@ -43,6 +45,14 @@ impl Judge<'_> {
             }
             // Its admission is reported, and the model runs only what is well formed.
             _ if known.is_invalid => return Ok(()),
+            (_, Some(body)) if trace.is_some_and(|trace| audit.is_evm(trace.ledger)) => {
+                let (bundle, during_ms) =
+                    (&audit.record.sent.get(body)?.signed.bundle, known.sent_ms..=known.outcome_ms);
+                place.zip(trace.and_then(|trace| trace.evm.as_ref())).map(|(place, chain)| {
+                    (failure.reason != Reason::Held || self.may_fail_as_held(known, bundle))
+                        && self.is_true_on_evm(chain, &Blame { place, bundle, failure, during_ms })
+                })
+            }
             (Reason::TooBusy, _) if id.single_on().is_none() => Some(false),
             (Reason::Held | Reason::TooBusy, Some(body)) => {
                 self.was_held(known, &audit.record.sent.get(body)?.signed.bundle, failure)
@@ -60,9 +70,8 @@ impl Judge<'_> {
                 self.broken(Promise::HonestFailure, id, detail);
             }
             None => {
-                let place = failure.ledger.and_then(|ledger| self.place(ledger)).or(id.single_on());
                 audit.findings.skipped(
-                    place.and_then(|place| self.traces.get(place)).map_or(Gap::Unknown, Trace::gap),
+                    trace.map_or(Gap::Unknown, Trace::gap),
                     "failures that depend on transactions or states that are not known",
                 );
             }

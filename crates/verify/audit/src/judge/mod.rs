@@ -2,6 +2,7 @@
 
 mod calls;
 mod crowds;
+mod evm;
 mod failures;
 mod holds;
 mod outcomes;
@@ -16,6 +17,7 @@ use sb_protocol::{AsOf, BundleId, Name};
 use crate::{
     Promise,
     check::Audit,
+    index::Watch,
     model::{Key, Value},
     progress::Progress,
     replay::{Mark, Trace},
@@ -30,6 +32,7 @@ const SPARE_BLOCKS: u64 = 3;
 /// Each list has an entry for each ledger, in the network's order.
 pub(crate) struct Judge<'a> {
     pub(crate) audit: &'a Audit<'a>,
+    pub(crate) watches: &'a [Watch],
     pub(crate) traces: &'a [Trace],
     pub(crate) progress: &'a [Progress],
     pub(crate) crowds: Crowds,
@@ -44,7 +47,10 @@ impl Judge<'_> {
                 as u64)
         })?;
         self.audit.findings.update(|verdict| verdict.transactions = counts.iter().sum());
-        for (trace, progress) in self.traces.iter().zip(self.progress) {
+        for ((trace, progress), watch) in self.traces.iter().zip(self.progress).zip(self.watches) {
+            if let Some(chain) = &trace.evm {
+                watch.evm.judge_reads(self.audit, trace.ledger, chain, progress);
+            }
             self.pace(trace, progress);
             self.steps_back(trace, progress);
             self.dates(trace, progress);

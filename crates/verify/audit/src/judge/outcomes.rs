@@ -27,7 +27,7 @@ impl Judge<'_> {
         let has_landed = !known.landed_on.is_empty();
         let behind_ms = self.audit.behind_ms(&id, known.sent_ms, known.saved_ms);
         let (promise, fault) = if known.body.is_none() {
-            if self.audit.setting.allowances.other_clients {
+            if known.is_wrapper || self.audit.setting.allowances.other_clients {
                 return;
             }
             (Promise::Validity, "nobody sent it")

@@ -21,6 +21,10 @@ impl Judge<'_> {
         if let Some(seen) = seen.filter(|&seen| seen > as_of && seen.height > 0) {
             wrong(format_args!("{seen:?} had been seen before"));
         }
+        if trace.evm.is_some() && matches!(fact, Fact::Balance { .. }) {
+            // It is judged with the ledger's other calls to contracts.
+            return;
+        }
         let Some(position) = trace.position(as_of).filter(|_| trace.is_replayed) else {
             return self
                 .audit

@@ -3,10 +3,11 @@
 use sb_protocol::{
     Address, Bundle, Name, Network, Step,
     action::{
-        BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT,
-        DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS, NAME_ISSUER, OPEN_SALE,
-        REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT, SET_PRICE, TRANSFER,
-        kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+        BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CALL, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
+        CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
+        NAME_ISSUER, OPEN_SALE, RAW, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT, SET_PRICE,
+        TRANSFER,
+        kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
 };
 
@@ -18,11 +19,17 @@ const SEAT: u8 = 4;
 const PAYMENT: u8 = 8;
 const PRICE: u8 = 16;
 const ACCEPTS: u8 = 32;
+const DATA: u8 = 64;
 const TERMS: u8 = PRICE | ACCEPTS;
 
 /// Whether the model knows the rules of this kind of ledger.
 pub(crate) fn is_built_in(kind: Name) -> bool {
     [PAYMENTS, LOYALTY, TICKETING, MARKETPLACE].contains(&kind)
+}
+
+/// Whether it is known which steps this kind of ledger takes.
+pub(crate) fn has_known_form(kind: Name) -> bool {
+    kind == EVM || is_built_in(kind)
 }
 
 /// The promise that would be broken if `bundle` were taken, and why. Signatures are not looked at.
@@ -35,7 +42,9 @@ pub(crate) fn defect(bundle: &Bundle, network: &Network) -> Option<(Promise, &'s
         return Some((Promise::Validity, "is malformed"));
     }
     let breaks_rules = |step: &Step| {
-        network.ledger(step.ledger).is_some_and(|ledger| is_built_in(ledger.kind) && !fits(step, ledger.kind))
+        network
+            .ledger(step.ledger)
+            .is_some_and(|ledger| has_known_form(ledger.kind) && !fits(step, ledger.kind))
     };
     bundle
         .steps
@@ -52,7 +61,9 @@ fn uses_a_payment_twice(bundle: &Bundle) -> bool {
 
 fn fits(step: &Step, kind: Name) -> bool {
     let fields = match (kind, step.action) {
-        (PAYMENTS | LOYALTY, TRANSFER | ISSUE) => TO,
+        (EVM, CALL) if step.payment != 0 => TO | DATA | PAYMENT,
+        (EVM, CALL | RAW) => TO | DATA,
+        (PAYMENTS | LOYALTY, TRANSFER | ISSUE) | (EVM, TRANSFER) => TO,
         (PAYMENTS | LOYALTY, RUN_PROGRAMME) => TERMS,
         (PAYMENTS | LOYALTY, EARN) => PAYMENT,
         (TICKETING, CREATE_EVENT | CREATE_NUMBERED_EVENT) | (MARKETPLACE, LIST) => ASSET | TERMS,
@@ -68,16 +79,17 @@ fn fits(step: &Step, kind: Name) -> bool {
     };
     let uses = |field: u8| fields & field != 0;
     (uses(TO) || step.to == Address::default())
+        && (uses(DATA) || step.data.is_empty())
         && (uses(ASSET) || step.asset.is_empty())
         && (step.seat == 0 || uses(SEAT) && step.amount <= MAX_ADJACENT_SEATS)
         && uses(PAYMENT) == (step.payment != 0)
         && uses(PRICE) == (step.price != 0)
         && uses(ACCEPTS) != step.accepts.is_empty()
         && match step.action {
-            GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE => {
+            GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE | RAW => {
                 step.amount == 0
             }
-            EARN | SET_LIMIT => true,
+            EARN | SET_LIMIT | CALL => true,
             _ => step.amount != 0,
         }
 }

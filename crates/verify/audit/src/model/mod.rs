@@ -9,7 +9,7 @@ mod size;
 
 use std::sync::Arc;
 
-pub(crate) use form::{defect, is_built_in};
+pub(crate) use form::{defect, has_known_form, is_built_in};
 pub(crate) use opening::Opening;
 pub(crate) use rules::{Run, Use, keys, manages_a_sale, sets};
 use sb_protocol::{Address, Name};

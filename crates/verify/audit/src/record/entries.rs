@@ -1,7 +1,8 @@
 //! What a client writes down. All times are on the clients' clock, in milliseconds since 1970.
 
+use alloy_primitives::{B256, Bytes};
 use sb_protocol::{
-    Address, AsOf, Block, Bundle, BundleId, Hash, Name, Network, PartStatus, Refusal, SignedBundle,
+    Address, AsOf, Block, Bundle, BundleId, Hash, Name, Network, PartStatus, Reason, Refusal, SignedBundle,
     SignedHeader, Status, eip712, root,
 };
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,46 @@ pub enum Seen {
     Cancellation(BundleId),
     /// A sealed block, or its header.
     Block(Sighting),
+    /// A call to the named ledger through Ethereum's JSON-RPC.
+    Eth(Name, EthSeen),
+}
+
+/// What a call through Ethereum's JSON-RPC showed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum EthSeen {
+    /// An attempt to send a `transaction` that `from` has signed, and its `answer`. It needs no [`Sent`].
+    Send { from: Address, transaction: Bytes, answer: RawAnswer },
+    /// The hash of the `block` that the receipt of the transaction with this `hash` names, if there was a receipt.
+    Receipt { hash: B256, block: Option<B256> },
+    /// An `eth_call` that succeeded.
+    Call(Box<EthRead>),
+}
+
+/// An `eth_call` with no sender, and its result.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EthRead {
+    /// The contract.
+    pub to: alloy_primitives::Address,
+    /// The call's data.
+    pub input: Bytes,
+    /// Whether it was made at `finalized`, and not at `latest`.
+    pub is_finalized: bool,
+    /// What it returned.
+    pub output: Bytes,
+}
+
+/// The answer to `eth_sendRawTransaction`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RawAnswer {
+    /// Its hash.
+    Landed,
+    /// It failed at a cut.
+    Failed(Reason),
+    /// It was not saved by this call.
+    Refused,
+    /// No answer came, or the answer was that the outcome is unknown.
+    Unknown,
 }
 
 /// The answer to an attempt to send.

@@ -5,7 +5,7 @@ mod log;
 
 use std::{io, path::Path};
 
-pub use entries::{Answer, Call, Fact, Flaw, Seen, Sent, Sighting};
+pub use entries::{Answer, Call, EthRead, EthSeen, Fact, Flaw, RawAnswer, Seen, Sent, Sighting};
 pub(crate) use log::{Location, Log};
 use sb_protocol::BundleId;
 

@@ -6,6 +6,7 @@ mod trace;
 
 use std::io;
 
+use alloy_primitives::keccak256;
 use sales::Sales;
 use sb_protocol::{
     AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason, SealedLink,
@@ -15,6 +16,7 @@ pub(crate) use trace::{Claim, Mark, OtherFate, Trace};
 use crate::{
     Chains, Map, Promise, Sighting,
     check::Audit,
+    evm,
     findings::Gap,
     index::{NEVER, Watch, fingerprint},
     model::{self, Key, Run, Value},
@@ -25,8 +27,19 @@ use crate::{
 pub(crate) fn all(audit: &Audit, chains: &dyn Chains, watches: &[Watch]) -> io::Result<Vec<Trace>> {
     let replayed = parallel::run(audit.options.threads, watches.len(), |place| {
         let mut replay = Replay::new(audit, place, &watches[place]);
-        for block in chains.blocks(replay.ledger.name)? {
-            replay.block(&block?)?;
+        let (name, mut evm) = (replay.ledger.name, None);
+        if audit.is_evm(name) {
+            evm = evm::Replay::start(audit, name, &watches[place], chains.eth_blocks(name)?)?;
+        }
+        for block in chains.blocks(name)? {
+            let block = block?;
+            replay.block(&block)?;
+            evm = evm.filter(|_| !replay.trace.is_pruned());
+            evm.iter_mut().try_for_each(|evm| evm.block(&block))?;
+        }
+        if let Some((chain, mints)) = evm.map(evm::Replay::finish).transpose()? {
+            replay.trace.evm = Some(chain);
+            mints.iter().for_each(|mint| replay.sales.count_mint(mint));
         }
         Ok(replay.finish())
     })?;
@@ -149,7 +162,13 @@ impl<'a> Replay<'a> {
         let (audit, name) = (self.audit, self.ledger.name);
         let landing = (self.place, self.trace.blocks.len() as u32);
         let fingerprint = fingerprint(&part.bundle, &part.signatures);
+        let raw =
+            part.bundle.raw_transaction().and_then(|raw| self.watch.evm.transactions.get(&keccak256(raw)));
+        let raw = raw.filter(|raw| raw.from == Some(part.bundle.steps[0].from));
         let (is_as_sent, sent_ms) = audit.index.with(part.id, |known| {
+            if let Some(raw) = raw.filter(|_| known.body.is_none()) {
+                (known.is_wrapper, known.sent_ms) = (true, raw.sent_ms);
+            }
             let first = (known.slot, known.at);
             if known.block_on(self.place.into()).is_some() {
                 let detail = format_args!("it is in the chain of {name} again, in slot {slot}");
@@ -168,7 +187,8 @@ impl<'a> Replay<'a> {
                 known.landed_on.push(landing);
             }
             known.seen_landed_ms = known.seen_landed_ms.min(seen_ms);
-            (known.body.is_some() && !known.is_invalid && known.fingerprint == fingerprint, known.sent_ms)
+            let is_recorded = known.body.is_some() && !known.is_invalid && known.fingerprint == fingerprint;
+            (is_recorded || known.is_wrapper, known.sent_ms)
         });
         if sent_ms > self.last_sent_ms() {
             self.trace.arrivals.push((self.position, sent_ms));
@@ -319,9 +339,9 @@ impl<'a> Replay<'a> {
                 findings.broken(Promise::Conservation, None, detail);
             }
         }
-        if !model::is_built_in(self.ledger.kind) {
+        if !model::has_known_form(self.ledger.kind) {
             findings.skipped(Gap::Unknown, format_args!("the replay of {name}: its rules are not built in"));
-        } else if !self.trace.is_replayed {
+        } else if self.trace.is_pruned() || !(self.trace.is_replayed || self.audit.is_evm(name)) {
             findings.skipped(self.trace.gap(), format_args!("the replay of {name}: blocks are missing"));
         }
         let figures = self.trace.figures(self.audit.options.window_ms.as_ref());

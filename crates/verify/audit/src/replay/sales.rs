@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use alloy_sol_types::SolInterface;
+use sb_contracts::{BoxOffice::BoxOfficeCalls, box_office_address};
 use sb_protocol::{
-    Bundle, CheckedBundle, Name,
-    action::{BUY_TICKET, REFUND_TICKET, SET_PRICE},
+    Bundle, BundleId, CheckedBundle, Name, ScarceEvent, Step,
+    action::{BUY_TICKET, CALL, REFUND_TICKET, SET_PRICE},
 };
 
-use crate::{EventFigures, Promise, check::Audit, model::Opening};
+use crate::{EventFigures, Promise, check::Audit, evm::Mint};
 
 #[derive(Default)]
 pub(super) struct Sales {
     all: Counts,
     /// Those of the bundles in which no liar takes part.
     honest: Counts,
+    /// The others, on an EVM ledger.
+    with_liar: BTreeSet<BundleId>,
     /// The events that were repriced or refunded. The replay checks each of their sales, but the totals say nothing.
     changed: BTreeSet<Name>,
 }
@@ -27,30 +31,53 @@ impl Sales {
             part.bundle.part(ledger).filter(|(_, it)| [SET_PRICE, REFUND_TICKET].contains(&it.action));
         self.changed.extend(changes.map(|(_, step)| step.asset));
         let touches = |liar| part.bundle.part(liar).next().is_some();
-        self.all.count(&part.bundle, ledger, succeeded, &audit.opening);
+        self.all.count(&part.bundle, ledger, succeeded, audit);
         if !audit.has_lying_home(&part.id) && !audit.options.liar.is_some_and(touches) {
-            self.honest.count(&part.bundle, ledger, succeeded, &audit.opening);
+            self.honest.count(&part.bundle, ledger, succeeded, audit);
+        } else if audit.is_evm(ledger) {
+            self.with_liar.insert(part.id);
         }
+    }
+
+    /// On an EVM ledger a seat counts as sold when a log shows its token.
+    pub(super) fn count_mint(&mut self, &Mint { event, bundle }: &Mint) {
+        self.all.0.entry(event).or_default().sold += 1;
+        self.honest.0.entry(event).or_default().sold += u64::from(!self.with_liar.contains(&bundle));
     }
 }
 
 impl Counts {
     /// Counts the part of `bundle` on `ledger`. A payment that fails on replay pays for nothing.
-    fn count(&mut self, bundle: &Bundle, ledger: Name, succeeded: bool, opening: &Opening) {
-        for step in bundle.steps.iter().filter(|step| step.action == BUY_TICKET) {
-            let Some(event) = opening.scarce_event(step.ledger, step.asset) else { continue };
+    fn count(&mut self, bundle: &Bundle, ledger: Name, succeeded: bool, audit: &Audit) {
+        for step in &bundle.steps {
+            let Some((event, seats)) = purchase(step, audit) else { continue };
             let figures = self.0.entry(event.name).or_default();
-            if step.ledger == ledger {
-                figures.sold = figures.sold.saturating_add(step.amount);
+            if step.ledger == ledger && step.action == BUY_TICKET {
+                figures.sold = figures.sold.saturating_add(seats);
             }
             let pays = bundle.payment_of(step).is_some_and(|payment| {
                 (payment.ledger, payment.payee) == (ledger, event.organizer)
-                    && event.price.checked_mul(step.amount) == Some(payment.amount)
+                    && event.price.checked_mul(seats) == Some(payment.amount)
             });
             if pays && succeeded {
-                figures.paid = figures.paid.saturating_add(step.amount);
+                figures.paid = figures.paid.saturating_add(seats);
             }
         }
+    }
+}
+
+/// The scarce event of which `step` buys seats, and how many.
+fn purchase<'a>(step: &Step, audit: &Audit<'a>) -> Option<(&'a ScarceEvent, u64)> {
+    if step.action == BUY_TICKET {
+        return Some((audit.opening.scarce_event(step.ledger, step.asset)?, step.amount));
+    }
+    let mut events =
+        audit.setting.genesis.events.iter().filter(|it| step.action == CALL && it.ledger == step.ledger);
+    let event = events.find(|event| box_office_address(event.name) == sb_eth::to_eth(step.to))?;
+    match BoxOfficeCalls::abi_decode(&step.data).ok()? {
+        BoxOfficeCalls::buy(call) => Some((event, call.count.saturating_to())),
+        BoxOfficeCalls::buySeats(call) => Some((event, call.count.saturating_to())),
+        _ => None,
     }
 }
 

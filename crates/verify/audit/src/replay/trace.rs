@@ -7,7 +7,7 @@ use std::ops::Range;
 use sb_protocol::{AsOf, Hash, Name};
 
 use crate::{
-    LedgerFigures, Map,
+    LedgerFigures, Map, evm,
     findings::Gap,
     index::Transaction,
     model::{Key, Value},
@@ -67,8 +67,10 @@ pub(crate) struct Trace {
     pub(crate) blocks: Vec<Mark>,
     /// The numbers of each builder group's first and last links in those.
     pub(crate) links: Map<Name, (u64, u64)>,
-    /// Whether it is whole, and its rules are known, so that there are states to speak of.
+    /// Whether it is whole, and the model knows its rules, so that there are states to speak of.
     pub(crate) is_replayed: bool,
+    /// The states of an EVM ledger, if it was replayed. The fields about keys are then empty.
+    pub(crate) evm: Option<evm::Chain>,
     /// Each watched key's values, with the positions from which they hold.
     pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
     /// For each watched key, the claims of sealed parts on it, each with its place in `blocks`.

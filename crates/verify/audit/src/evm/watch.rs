@@ -1,0 +1,61 @@
+//! What the record says of one EVM ledger.
+
+use alloy_primitives::{B256, U256, keccak256};
+use alloy_sol_types::SolCall;
+use sb_contracts::{MONEY, Money};
+use sb_eth::to_eth;
+use sb_protocol::{Address, AsOf};
+
+use super::Read;
+use crate::{Call, EthSeen, Map, RawAnswer, index::NEVER};
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    pub(crate) transactions: Map<B256, Known>,
+    pub(super) reads: Vec<Read>,
+}
+
+/// What is known of the transaction with some hash. Each time is the earliest of its kind.
+pub(crate) struct Known {
+    /// Its sender, if it was sent raw.
+    pub(crate) from: Option<Address>,
+    pub(crate) sent_ms: u64,
+    pub(crate) seen_landed_ms: u64,
+    /// Some attempt to send it was neither refused nor said to have failed.
+    pub(crate) may_land: bool,
+}
+
+impl Watch {
+    /// An answer that `is_taken_back` need not be borne out by the chains.
+    pub(crate) fn note(&mut self, call: &Call, seen: &EthSeen, is_taken_back: bool) {
+        let (hash, has_landed) = match seen {
+            EthSeen::Send { from, transaction, answer } => {
+                let hash = keccak256(transaction);
+                let known = self.known(hash);
+                (known.from, known.sent_ms) = (Some(*from), known.sent_ms.min(call.asked_ms));
+                known.may_land |= is_taken_back || matches!(answer, RawAnswer::Landed | RawAnswer::Unknown);
+                (hash, *answer == RawAnswer::Landed)
+            }
+            EthSeen::Receipt { hash, block } => (*hash, block.is_some()),
+            EthSeen::Call(_) if is_taken_back => return,
+            EthSeen::Call(read) => return self.reads.push(Read::of(call, (**read).clone(), 0)),
+        };
+        let known = self.known(hash);
+        if has_landed && !is_taken_back {
+            known.seen_landed_ms = known.seen_landed_ms.min(call.answered_ms);
+        }
+    }
+
+    /// `sb_getBalance` is a call to the money.
+    pub(crate) fn note_balance(&mut self, call: &Call, as_of: AsOf, account: Address, amount: u64) {
+        let input = Money::balanceOfCall { account: to_eth(account) }.abi_encode().into();
+        let output = B256::from(U256::from(amount)).into();
+        let read = crate::EthRead { to: MONEY, input, is_finalized: false, output };
+        self.reads.push(Read::of(call, read, as_of.height));
+    }
+
+    fn known(&mut self, hash: B256) -> &mut Known {
+        let unknown = Known { from: None, sent_ms: NEVER, seen_landed_ms: NEVER, may_land: false };
+        self.transactions.entry(hash).or_insert(unknown)
+    }
+}

@@ -1,0 +1,162 @@
+//! Whether an EVM ledger's answers through `eth_` were true, and its reasons for failures.
+
+use std::ops::RangeInclusive;
+
+use alloy_primitives::{B256, keccak256};
+use sb_eth::{authority, to_eth};
+use sb_protocol::{Bundle, Failure, Name, Reason, Step, action};
+
+use super::Judge;
+use crate::{
+    Call, EthSeen, Promise, RawAnswer,
+    evm::{Chain, End, Machine, Message},
+};
+
+/// A step that takes more gas than this, beside that for its data, may have run out of fuel.
+const HEAVY_GAS: u64 = 200_000;
+const MOST_GAS_PER_BYTE: u64 = 40;
+
+/// A failure that is put down to an EVM ledger.
+pub(super) struct Blame<'a> {
+    pub(super) place: usize,
+    pub(super) bundle: &'a Bundle,
+    pub(super) failure: Failure,
+    /// From the sending until the outcome was known.
+    pub(super) during_ms: RangeInclusive<u64>,
+}
+
+impl Judge<'_> {
+    pub(super) fn eth_call(&self, call: &Call, ledger: Name, seen: &EthSeen) {
+        let place = self.place(ledger).expect("the index has seen this call");
+        let Some(chain) = &self.traces[place].evm else {
+            return self
+                .audit
+                .findings
+                .skipped(self.traces[place].gap(), "calls to a chain that was not replayed");
+        };
+        match *seen {
+            EthSeen::Send { from, ref transaction, answer } => {
+                let hash = keccak256(transaction);
+                let may_land = self.watches[place].evm.transactions[&hash].may_land;
+                let wrong = |promise, why| {
+                    self.wrong(promise, None, call, format_args!("said {answer:?} of {hash}, {why}"));
+                };
+                match (answer, chain.places.contains_key(&hash)) {
+                    (RawAnswer::Landed, false) => wrong(Promise::Saved, "which is in no block"),
+                    (_, true) if !may_land => wrong(Promise::HonestFailure, "which is in a block"),
+                    (RawAnswer::Failed(_), true) if self.was_seen_landed(call, place, &hash) => {
+                        wrong(Promise::ForwardOnly, "after it was seen to have landed");
+                    }
+                    (RawAnswer::Failed(reason), _) => {
+                        let (network, steps) =
+                            (self.audit.network.name, vec![Step::raw(ledger, from, &transaction[..])]);
+                        let bundle = &Bundle { network, steps, expires_at: 0, salt: Default::default() };
+                        let (failure, during_ms) =
+                            (Failure::at(1, ledger, reason), call.asked_ms..=call.answered_ms);
+                        if !self.is_true_on_evm(chain, &Blame { place, bundle, failure, during_ms }) {
+                            wrong(Promise::HonestFailure, "which was never true");
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            EthSeen::Receipt { hash, block } => self.receipt(call, place, chain, &hash, block),
+            // All of a ledger's are judged together.
+            EthSeen::Call(_) => {}
+        }
+    }
+
+    fn receipt(&self, call: &Call, place: usize, chain: &Chain, hash: &B256, block: Option<B256>) {
+        let at = chain.places.get(hash);
+        let id = at.map(|&at| chain.transactions[at].bundle);
+        if block.is_some() && block != at.map(|&at| chain.block_after(at as u64).hash) {
+            let said = format_args!("gave a receipt for {hash} from a block that lacks it");
+            self.wrong(Promise::Saved, id, call, said);
+        }
+        if block.is_none() && self.was_seen_landed(call, place, hash) {
+            let said = format_args!("had no receipt for {hash}, after it was seen to have landed");
+            self.wrong(Promise::NeverHalf, id, call, said);
+        }
+    }
+
+    /// Whether anyone knew before `call` that the transaction had landed, or any part of its bundle.
+    fn was_seen_landed(&self, call: &Call, place: usize, hash: &B256) -> bool {
+        let landed =
+            self.traces[place].evm.as_ref().and_then(|it| Some(it.transactions[*it.places.get(hash)?]));
+        landed.filter(|it| !self.audit.has_lying_home(&it.bundle)).is_some_and(|it| {
+            let seen_ms = self.audit.index.with(it.bundle, |known| known.seen_landed_ms);
+            seen_ms < self.audit.surely_before(call.asked_ms)
+        })
+    }
+
+    /// Whether the reason was true of some state between the sending and the outcome.
+    pub(super) fn is_true_on_evm(&self, chain: &Chain, blame: &Blame) -> bool {
+        let trace = &self.traces[blame.place];
+        let seen =
+            self.progress[blame.place].reached_before(self.audit.surely_before(*blame.during_ms.start()));
+        let height = seen.map_or(0, |seen| seen.height);
+        let window = chain.window(height, self.audit.surely_after(*blame.during_ms.end()));
+        match blame.failure.reason {
+            // The fuel that others burnt in vain leaves no trace in a chain.
+            Reason::TooBusy => true,
+            Reason::Held => {
+                let last_height = chain.block_after(*window.end()).time.number;
+                let open = trace.blocks.iter().filter(|block| {
+                    block.height <= last_height && block.may_be_open_after(height.saturating_sub(1))
+                });
+                let open = Vec::from_iter(open.filter_map(|block| chain.holds.get(&block.height)));
+                self.audit.setting.allowances.other_clients
+                    || chain.at_some_point(&window, |machine| {
+                        let stop = first_failure(machine, chain, trace.ledger, blame);
+                        stop.is_some_and(|stop| stop.reason == Reason::Held)
+                            || open.iter().any(|it| it.meets(machine) || it.changes_authority())
+                    })
+            }
+            _ => chain.at_some_point(&window, |machine| fails_as_blamed(machine, chain, trace.ledger, blame)),
+        }
+    }
+}
+
+fn fails_as_blamed(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &Blame) -> bool {
+    let Blame { bundle, failure, .. } = *blame;
+    let Some((_, step)) = bundle.part(ledger).find(|&(number, _)| failure.step == Some(number)) else {
+        return false;
+    };
+    let stop = first_failure(machine, chain, ledger, blame);
+    let is_reached = stop.is_none_or(|stop| stop.step >= failure.step);
+    let is_issuers = ![action::CALL, action::TRANSFER, action::RAW].contains(&step.action);
+    match failure.reason {
+        _ if stop == Some(failure) => true,
+        Reason::NotIssuer => is_issuers && stop == Some(Failure { reason: Reason::Reverted, ..failure }),
+        Reason::Reverted => {
+            let liberties = machine.liberties();
+            is_reached
+                && (liberties.used_what_is_left_out || liberties.deployed && bundle.only_ledger().is_none())
+        }
+        Reason::NotAuthorised => {
+            let deploys =
+                machine.liberties().deployed || step.action == action::RAW && step.to == Default::default();
+            let slot = |slot| machine.opening_slot(authority::ADDRESS, slot);
+            is_reached && deploys && !authority::may_deploy(to_eth(step.from), &chain.rules.settings, slot)
+        }
+        Reason::StateFull => stop.is_none() && machine.has_added(),
+        _ => false,
+    }
+}
+
+/// Runs the blamed part until a step fails.
+fn first_failure(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &Blame) -> Option<Failure> {
+    blame.bundle.part(ledger).find_map(|(number, step)| {
+        let end = Message::of_step(blame.bundle, step, &chain.rules).map(|mut message| {
+            if blame.failure == Failure::at(number, ledger, Reason::Reverted) {
+                let heavy_gas = HEAVY_GAS + MOST_GAS_PER_BYTE * message.env.data.len() as u64;
+                message.env.gas_limit = message.env.gas_limit.min(heavy_gas);
+            }
+            machine.send(message)
+        });
+        match end {
+            Ok(End::Succeeded { .. }) => None,
+            Ok(End::Failed(reason)) | Err(reason) => Some(Failure::at(number, ledger, reason)),
+        }
+    })
+}
