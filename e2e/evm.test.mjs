@@ -118,8 +118,9 @@ test('a simulation says why a contract would sell only one in a slot', async () 
   assert.equal((await client.sendAndWait(await client.sign(wrapped))).status, Status.applied)
   const to = getContractAddress({ from: alice.address, nonce: 0n })
 
-  const { failure, notShared } = await client.simulate(client.build([{ ledger, action: 'call', from: bob.address, to }]))
-  assert.equal(failure, null)
+  const steps = [...checkout().steps, { ledger, action: 'call', from: bob.address, to }]
+  const { failure, notShared } = await client.simulate(client.build(steps))
+  assert.deepEqual([failure, Object.keys(notShared)], [null, [ledger]])
   assert.match(notShared[ledger].join(), new RegExp(to, 'i'))
 })
 
