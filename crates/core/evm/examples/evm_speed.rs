@@ -7,11 +7,18 @@
 #[expect(dead_code, reason = "the tests use the rest")]
 mod ledger;
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{collections::BTreeMap, convert::Infallible, time::Instant};
 
+use alloy_primitives::{Address, B256, U256};
 use ledger::{CONTRACT, Ledger};
-use revm::bytecode::opcode::*;
-use sb_evm::{Decided, Verdict};
+use revm::{
+    Database, ExecuteEvm, MainBuilder, MainContext,
+    bytecode::{Bytecode, opcode::*},
+    context::TxEnv,
+    state::AccountInfo,
+};
+use sb_eth::{StepCall, payments};
+use sb_evm::{Account, Decided, MAX_WEIGHT_PER_BLOCK, MemoryWorld, Verdict, World};
 use sb_protocol::{CheckedBundle, Step, wire};
 
 #[global_allocator]
@@ -57,6 +64,12 @@ fn shop() {
         for kind in ["transfer", "mint"] {
             let step = |user| -> Step { if kind == "mint" { ledger.buy(user) } else { ledger.pay(user, 1) } };
             let parts: Vec<_> = users.by_ref().take(PARTS).map(|user| ledger.part([step(user)])).collect();
+            run_on_stock_revm(
+                &ledger,
+                &mut times,
+                kind,
+                &Vec::from_iter(users.by_ref().take(PARTS).map(|user| ledger.part([step(user)]))),
+            );
             let (Ledger { evm, world, block, .. }, line) = (&mut ledger, Vec::from_iter(&parts));
             all_succeed(&times.take(&format!("{kind}: check"), PARTS, || evm.check(world, *block, &line)));
             all_succeed(&times.take(&format!("{kind}: hold"), PARTS, || evm.hold(world, *block, &line)));
@@ -76,7 +89,14 @@ fn shop() {
         each.sort_by(f64::total_cmp);
         println!("{name:36} {:6.1} {:6.1} {:6.1}", each[0], each[ROUNDS / 2], each[ROUNDS - 1]);
     }
-    println!("bytes stored for a held part: {stored_bytes:?}");
+    for (kind, step) in [("transfer", ledger.pay(0, 1)), ("mint", ledger.buy(0))] {
+        let work_us = ledger.evm.simulate(&ledger.world, ledger.block, &ledger.part([step]).bundle).work_us;
+        println!(
+            "a {kind}: about {} fuel in a tracked run, and {} bytes while it is held",
+            work_us * 1000 / sb_evm::NS_PER_FUEL / 2,
+            stored_bytes[kind]
+        );
+    }
 }
 
 fn land(ledger: &mut Ledger, times: &mut Times, name: &str, singles: &[CheckedBundle]) {
@@ -84,6 +104,67 @@ fn land(ledger: &mut Ledger, times: &mut Times, name: &str, singles: &[CheckedBu
     let landed = times.take(name, singles.len(), || ledger.evm.land(&ledger.world, ledger.block, &singles));
     all_succeed(&landed.verdicts);
     ledger.world.apply(&landed.changes);
+}
+
+/// The floor: revm alone, with no fuel, on the same state, which it only reads.
+fn run_on_stock_revm(ledger: &Ledger, times: &mut Times, kind: &str, parts: &[CheckedBundle]) {
+    let mut evm = revm::Context::mainnet().with_db(Stock(&ledger.world)).build_mainnet();
+    let prepare = |CheckedBundle { bundle, .. }: &CheckedBundle| {
+        let call = StepCall::of(&bundle.steps[1], &ledger.evm.config().settings).unwrap();
+        let words = bundle.payment_of(&bundle.steps[1]).map(|it| payments::transient_words(call.to, &it));
+        (
+            TxEnv {
+                caller: call.from,
+                kind: call.to.into(),
+                data: call.input,
+                gas_price: 1,
+                ..TxEnv::default()
+            },
+            words,
+        )
+    };
+    let prepared = Vec::from_iter(parts.iter().map(prepare));
+    times.take(&format!("{kind}: stock revm"), parts.len(), || {
+        for (transaction, words) in prepared {
+            for (slot, word) in words.into_iter().flatten().enumerate() {
+                evm.ctx.journaled_state.inner.transient_storage.insert_value(
+                    payments::ADDRESS,
+                    U256::from(slot),
+                    word,
+                );
+            }
+            assert!(evm.transact(transaction).unwrap().result.is_success());
+        }
+    });
+}
+
+struct Stock<'a>(&'a MemoryWorld);
+
+impl Database for Stock<'_> {
+    type Error = Infallible;
+
+    fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
+        let info = |Account { nonce, balance, code_hash }| AccountInfo {
+            nonce,
+            balance,
+            code_hash,
+            code: None,
+            account_id: None,
+        };
+        Ok(self.0.account(address).map(info))
+    }
+
+    fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
+        Ok(self.0.code(hash).into())
+    }
+
+    fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
+        Ok(self.0.slot(address, slot))
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
+        Ok(self.0.block_hash(number))
+    }
 }
 
 fn all_succeed(verdicts: &[Verdict]) {
@@ -126,7 +207,7 @@ const SIGNATURES: [u8; 192] = alloy_primitives::hex!(
 );
 
 fn loops() {
-    println!("{:36} {:>6} {:>6}", "ns for each fuel that is charged", "single", "part");
+    println!("{:36} {:>6} {:>6} a full cut, ms", "ns for each fuel that is charged", "single", "part");
     for (name, body) in LOOPS {
         let mut ledger = Ledger::small();
         let start = [CALLDATASIZE, PUSH0, PUSH0, CALLDATACOPY, PUSH0, SLOAD, JUMPDEST];
@@ -140,6 +221,10 @@ fn loops() {
             };
             (0..5).map(once).fold(f64::MAX, f64::min)
         });
-        println!("{name:36} {single:6.1} {part:6.1}");
+        let flood =
+            Vec::from_iter((0..MAX_WEIGHT_PER_BLOCK / step()[0].weight()).map(|_| ledger.single(step())));
+        let start = Instant::now();
+        ledger.land(&flood);
+        println!("{name:36} {single:6.1} {part:6.1} {:14}", start.elapsed().as_millis());
     }
 }

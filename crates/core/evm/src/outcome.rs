@@ -18,7 +18,7 @@ pub enum Verdict {
     No(Rejection),
     /// It touches what an open part holds. Or it is raw, and an earlier nonce of its sender has not landed.
     Depends,
-    /// It needs more than its own fuel, and too little is left of what is shared.
+    /// It needs more than its own fuel, and too little is left of what is shared. Or the open parts claim too much.
     Busy,
 }
 

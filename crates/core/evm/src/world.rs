@@ -90,6 +90,12 @@ impl Code {
     }
 }
 
+impl From<Code> for Bytecode {
+    fn from(code: Code) -> Self {
+        code.0
+    }
+}
+
 /// One word of the state: the unit that a part claims.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key {

@@ -20,6 +20,14 @@ use crate::{
 
 /// How much one call of [`Evm::hold`] may spend on rows that turn out not to be free.
 const FUEL_FOR_ROWS_IN_VAIN: u64 = SHARED_BY_PARTS;
+/// The most words that all open parts may claim between them. It bounds their memory. A box office's mint claims about ten.
+const MAX_CLAIMS: usize = 1 << 20;
+
+/// What is left for more parts.
+struct Room {
+    budget: Budget,
+    claims: usize,
+}
 
 /// A held part that has been decided.
 #[derive(Debug, Clone, Copy)]
@@ -77,16 +85,16 @@ impl Trial {
 impl Evm {
     /// Tries `parts` in line, and holds nothing. Any subset of the *yeses* can then be held, in any order.
     pub fn check(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
-        let (mut machine, mut budget) =
-            (Machine::new(&self.config, world, block), self.budget_for_parts(block));
+        let (mut machine, mut room) = (Machine::new(&self.config, world, block), self.room_in(block));
         let mut trials: Vec<_> =
-            parts.iter().map(|part| Some(self.try_part(&mut machine, part, &mut budget))).collect();
+            parts.iter().map(|part| Some(self.try_part(&mut machine, part, &mut room))).collect();
         let claims: Vec<_> = trials.iter().flatten().map(Trial::claims).collect();
         let (mut line, mut verdicts) = (Holds::default(), vec![Verdict::Yes; parts.len()]);
         for place in order::of_check(&claims, block.number) {
             let holds = Layers(&[&line, &self.holds]);
             let tried = trials[place].take().expect("each place comes once").into_claims(holds);
-            match tried.and_then(|(claims, ration)| fit(holds, &claims, machine.state(), ration, &mut budget))
+            match tried
+                .and_then(|(claims, ration)| fit(holds, &claims, machine.state(), ration, &mut room.budget))
             {
                 Ok(fit) => line.hold(fit),
                 Err(verdict) => verdicts[place] = verdict,
@@ -97,12 +105,12 @@ impl Evm {
 
     /// Tries each of `parts` alone beside the open ones, and holds nothing.
     pub fn judge(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
-        let (mut machine, mut budget) =
-            (Machine::new(&self.config, world, block), Budget::new(SHARED_BY_PARTS));
+        let mut machine = Machine::new(&self.config, world, block);
+        let mut room = Room { budget: Budget::new(SHARED_BY_PARTS), claims: usize::MAX };
         let holds = Layers(&[&self.holds]);
         let mut try_alone = |part: &CheckedBundle| {
-            let (claims, ration) = self.try_part(&mut machine, part, &mut budget).into_claims(holds)?;
-            fit(holds, &claims, machine.state(), ration, &mut budget)
+            let (claims, ration) = self.try_part(&mut machine, part, &mut room).into_claims(holds)?;
+            fit(holds, &claims, machine.state(), ration, &mut room.budget)
         };
         parts.iter().map(|part| try_alone(part).err().unwrap_or(Verdict::Yes)).collect()
     }
@@ -110,21 +118,20 @@ impl Evm {
     /// Holds, in order, each of `parts` that succeeds whichever way the open ones go. [`Evm::held`] then has the
     /// promise for each *yes*.
     pub fn hold(&mut self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
-        let (mut machine, mut budget) =
-            (Machine::new(&self.config, world, block), self.budget_for_parts(block));
+        let (mut machine, mut room) = (Machine::new(&self.config, world, block), self.room_in(block));
         // Who pays for a row depends on the order, which need not be that of the check. So here the rows that are
         // reserved cost nothing. Their number has a bound of its own.
         let mut fuel_in_vain = 0;
         let mut verdicts = Vec::with_capacity(parts.len());
         for part in parts {
-            let (holds, shared_before) = (Layers(&[&self.holds]), budget.shared);
+            let (holds, shared_before) = (Layers(&[&self.holds]), room.budget.shared);
             let mut tank = Tank::new(if fuel_in_vain < FUEL_FOR_ROWS_IN_VAIN { u64::MAX } else { 0 });
-            let tried = self.try_part(&mut machine, part, &mut budget).into_claims(holds);
+            let tried = self.try_part(&mut machine, part, &mut room).into_claims(holds);
             match tried.and_then(|(claims, _)| Ok((holds.fit(&claims, machine.state(), &mut tank)?, claims)))
             {
                 Ok((fit, claims)) => {
                     self.holds.hold(fit);
-                    let (shared_fuel, loggers) = (shared_before - budget.shared, machine.loggers());
+                    let (shared_fuel, loggers) = (shared_before - room.budget.shared, machine.loggers());
                     self.open.insert(part.id, Held { id: part.id, block, shared_fuel, claims, loggers });
                     verdicts.push(Verdict::Yes);
                 }
@@ -183,21 +190,31 @@ impl Evm {
         settled
     }
 
-    /// What is left of the fuel that the parts of `block` share. It follows from the claims, so a restart keeps it.
-    fn budget_for_parts(&self, block: BlockTime) -> Budget {
+    /// The room for more parts in `block`. It follows from the open parts, so a restart keeps it.
+    fn room_in(&self, block: BlockTime) -> Room {
         let taken =
             self.open().filter(|held| held.block.number == block.number).map(|held| held.shared_fuel).sum();
-        Budget::new(SHARED_BY_PARTS.saturating_sub(taken))
+        let claimed = self.open().map(|held| held.claims.words.len()).sum();
+        Room {
+            budget: Budget::new(SHARED_BY_PARTS.saturating_sub(taken)),
+            claims: MAX_CLAIMS.saturating_sub(claimed),
+        }
     }
 
-    fn try_part(&self, machine: &mut Machine, part: &CheckedBundle, budget: &mut Budget) -> Trial {
+    fn try_part(&self, machine: &mut Machine, part: &CheckedBundle, room: &mut Room) -> Trial {
         if self.open.contains_key(&part.id) {
             return Trial::IsOpenAlready;
         }
         match Transaction::of_part(&part.bundle, &self.config) {
             Err(rejection) => Trial::Stopped { stop: Stop::Failed(rejection), reads: Vec::new() },
-            Ok(part) => match machine.track(&part, budget) {
-                Ok(claims) => Trial::Succeeded { claims, ration: part.ration(1) },
+            Ok(part) => match machine.track(&part, &mut room.budget) {
+                Ok(claims) if claims.words.len() > room.claims => {
+                    Trial::Stopped { stop: Stop::OutOfFuel, reads: Vec::new() }
+                }
+                Ok(claims) => {
+                    room.claims -= claims.words.len();
+                    Trial::Succeeded { claims, ration: part.ration(1) }
+                }
                 Err(stop) => Trial::Stopped { stop, reads: machine.state().reads.clone() },
             },
         }

@@ -6,10 +6,11 @@ use revm::{bytecode::opcode as op, interpreter::Interpreter};
 
 /// About the most that one fuel takes, in nanoseconds.
 pub const NS_PER_FUEL: u64 = 11;
-/// What each run of a transaction gets for each unit of its weight, whatever the others need.
-pub const FUEL_PER_WEIGHT: u64 = 5_000;
-/// The most weight that one cut, one check or one block's parts should have.
-pub const MAX_WEIGHT_PER_BLOCK: usize = 32_000;
+/// What each run of a transaction gets for each unit of its weight, whatever the others need. A token's transfer
+/// needs about 2,200. A box office's mint needs about 5,000, and weighs 2.
+pub const FUEL_PER_WEIGHT: u64 = 4_000;
+/// The most weight that one cut, one check or one block's parts should have: 24,000 raw transfers.
+pub const MAX_WEIGHT_PER_BLOCK: usize = 48_000;
 /// A single or a read that needs more than this fails.
 pub const MAX_SINGLE_FUEL: u64 = 2_000_000;
 /// A part that needs more than this fails.
@@ -18,7 +19,7 @@ pub const MAX_PART_FUEL: u64 = 1_000_000;
 /// What the singles of one cut share, beyond what each gets. It is enough for all the runs of the largest.
 pub(crate) const SHARED_BY_SINGLES: u64 = 6 * MAX_SINGLE_FUEL;
 /// The same for the parts of one block.
-pub(crate) const SHARED_BY_PARTS: u64 = 5 * MAX_PART_FUEL;
+pub(crate) const SHARED_BY_PARTS: u64 = 12 * MAX_PART_FUEL;
 
 /// Finding a word of the state.
 pub(crate) const LOOKUP: u64 = 64;

@@ -1,18 +1,21 @@
 //! Runs transactions on stock revm. It knows nothing of holds.
 
 pub(crate) mod fuel;
+mod handler;
 pub(crate) mod state;
 pub(crate) mod transaction;
 mod watch;
 
 use alloy_primitives::{Address, B256, U256};
 use fuel::Budget;
+use handler::WatchedHandler;
 use revm::{
-    ExecuteEvm, InspectEvm, MainBuilder, MainContext, MainnetEvm,
+    ExecuteEvm, MainBuilder, MainContext, MainnetEvm,
     context::{
         BlockEnv, CfgEnv, TxEnv,
         result::{EVMError, ExecutionResult},
     },
+    inspector::InspectorHandler,
     primitives::hardfork::SpecId,
 };
 use sb_eth::{BLOCK_GAS_LIMIT, BlockTime, Executed, StepCall, StepContext, payments};
@@ -29,6 +32,7 @@ const FORK: SpecId = SpecId::OSAKA;
 const TRACKED_RATE: u64 = 2;
 
 type Context<'w> = revm::Context<BlockEnv, TxEnv, CfgEnv, State<'w>>;
+type Revm<'w> = MainnetEvm<Context<'w>, Watch<'w>>;
 
 /// Why a run did not succeed.
 #[derive(Debug)]
@@ -41,7 +45,7 @@ pub(crate) enum Stop {
 
 /// revm with its state, for one command. It cannot be kept longer, since it is not `Send`.
 pub(crate) struct Machine<'w> {
-    evm: MainnetEvm<Context<'w>, Watch<'w>>,
+    evm: Revm<'w>,
     /// One for each message of the last run that succeeded.
     pub(crate) results: Vec<ExecutionResult>,
 }
@@ -192,7 +196,8 @@ impl<'w> Machine<'w> {
         if watch.is_tracking {
             watch.tracker.begin_step(&message.env, &self.evm.ctx.journaled_state.database);
         }
-        let result = self.evm.inspect_one_tx(message.env.clone());
+        self.evm.ctx.tx = message.env.clone();
+        let result = WatchedHandler::default().inspect_run(&mut self.evm);
         let watch = &mut self.evm.inspector;
         if let Some(fault) = watch.refusal.take().or(watch.tank.has_run_out().then_some(Fault::OutOfFuel)) {
             return Err(fault);

@@ -44,6 +44,23 @@ impl<'w> Watch<'w> {
         self.tank.close();
     }
 
+    /// Pays for the opcode that is about to run, and says whether it may.
+    #[inline(always)]
+    pub(super) fn admit_opcode<const IS_TRACKING: bool>(
+        &mut self,
+        interpreter: &Interpreter,
+        state: &mut State,
+    ) -> bool {
+        let mut fuel = u64::from(fuel::FIXED[usize::from(interpreter.bytecode.opcode())]);
+        if fuel == 0 {
+            fuel = self.look_closer(interpreter, state);
+        }
+        if IS_TRACKING {
+            fuel += self.tracker.step(interpreter, state);
+        }
+        self.tank.burn(fuel)
+    }
+
     /// Notes the balances that an opcode reads, and returns its fuel.
     #[inline(never)]
     fn look_closer(&mut self, interpreter: &Interpreter, state: &mut State) -> u64 {
@@ -129,21 +146,6 @@ impl<'w> Watch<'w> {
 }
 
 impl<'w> Inspector<Context<'w>> for Watch<'w> {
-    #[inline(always)]
-    fn step(&mut self, interpreter: &mut Interpreter, context: &mut Context<'w>) {
-        let state = &mut context.journaled_state.database;
-        let mut fuel = u64::from(fuel::FIXED[usize::from(interpreter.bytecode.opcode())]);
-        if fuel == 0 {
-            fuel = self.look_closer(interpreter, state);
-        }
-        if self.is_tracking {
-            fuel += self.tracker.step(interpreter, state);
-        }
-        if !self.tank.burn(fuel) {
-            interpreter.halt_oog();
-        }
-    }
-
     fn frame_start(&mut self, context: &mut Context<'w>, input: &mut FrameInput) -> Option<FrameResult> {
         if self.is_tracking {
             self.tracker.enter(input, &context.journaled_state.database);

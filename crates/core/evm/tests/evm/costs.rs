@@ -48,12 +48,21 @@ fn the_parts_of_a_block_share_one_budget_however_they_are_batched() {
     // It counts down from 50,000.
     let mut ledger =
         with_contract(&[PUSH2, 0xc3, 0x50, JUMPDEST, PUSH1, 1, SWAP1, SUB, DUP1, PUSH1, 3, JUMPI]);
-    let parts: Vec<_> = (0..20).map(|_| ledger.part([ledger.poke(0, &[])])).collect();
+    let parts: Vec<_> = (0..30).map(|_| ledger.part([ledger.poke(0, &[])])).collect();
     let checked = ledger.check(&parts);
-    assert_eq!((&checked[0], &checked[19]), (&Yes, &Busy));
+    assert_eq!((&checked[0], &checked[29]), (&Yes, &Busy));
     assert_eq!(parts.chunks(1).flat_map(|part| ledger.hold(part)).collect::<Vec<Verdict>>(), checked);
     ledger.block.number += 1;
-    assert_eq!(ledger.hold(&parts[19..]), [Yes]);
+    assert_eq!(ledger.hold(&parts[29..]), [Yes]);
+}
+
+#[test]
+fn the_open_parts_claim_only_so_much_and_singles_still_land() {
+    let mut ledger = with_contract(&(0..50).flat_map(|slot| [PUSH1, slot, SLOAD]).collect::<Vec<_>>());
+    let parts: Vec<_> = (0..21_000).map(|_| ledger.part([ledger.poke(0, &[])])).collect();
+    assert_eq!(ledger.hold(&parts).last(), Some(&Busy));
+    assert_eq!(ledger.evm.open().len(), (1 << 20) / 51);
+    assert_eq!(ledger.land_one(ledger.pay(0, 5)), Yes);
 }
 
 #[test]

@@ -31,6 +31,7 @@ fn a_call_is_in_doubt_only_if_an_open_part_could_change_its_answer() {
     let mut ledger = Ledger::small();
     let part = ledger.open(ledger.pay(0, 5));
     assert_eq!([0, 1].map(|user| ledger.money(ledger.user(user))), [None, Some(OPENING_MONEY)]);
+    assert_eq!([&[][..], &[MONEY], &[CONTRACT]].map(|it| ledger.evm.may_log(it)), [true, true, false]);
     ledger.settle(&part, true);
     assert_eq!(ledger.money(ledger.user(0)), Some(OPENING_MONEY - 5));
 }

@@ -68,7 +68,7 @@ impl Operands<'_> {
 
 impl Tracker {
     /// Follows the opcode that is about to run, and returns the fuel for that.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn step(&mut self, interpreter: &Interpreter, state: &State) -> u64 {
         let (code, height) = (interpreter.bytecode.opcode(), interpreter.stack.len());
         // With too few operands the frame halts.
