@@ -7,6 +7,7 @@ import { Status, connect, typedDataOf } from '@superbuilder/sdk'
 import { ethers } from 'ethers'
 import * as viem from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
+import { until } from '../network.mjs'
 import { BASE_FEE, LEDGER, MONEY, URL, abiOf, call, checker, network } from './ledger.mjs'
 import { deployMoney, freshClient, freshKey, stranger } from './ledger.mjs'
 
@@ -70,6 +71,19 @@ export function libraries() {
       assert.rejects(wallet.sendTransaction({ to, nonce: 0 }), { code: 'NONCE_EXPIRED' }),
       assert.rejects(wallet.sendTransaction({ to, value: 10n ** 19n, gasLimit: 21_000 }), { code: 'INSUFFICIENT_FUNDS' }),
     ])
+  })
+
+  test('viem and ethers watch for events, though a gateway keeps no filters', async (t) => {
+    const [client, seenBy] = [freshClient(), new Set()]
+    const token = await deployMoney(client)
+    const provider = new ethers.JsonRpcProvider(URL, undefined, { pollingInterval: 250 })
+    const contract = await new ethers.Contract(token.address, token.abi, provider).on('Transfer', () => seenBy.add('ethers'))
+    t.after(() => contract.removeAllListeners())
+    t.after(client.watchContractEvent({ ...token, eventName: 'Transfer', onLogs: () => seenBy.add('viem') }))
+    await until('both have seen one', async () => {
+      await client.writeContract({ ...token, functionName: 'mint', args: [stranger(), 1n] })
+      return seenBy.size === 2
+    })
   })
 
   test("MetaMask's code signs a checkout, and viem finds its parts on both ledgers", async () => {

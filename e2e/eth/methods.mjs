@@ -105,6 +105,16 @@ export function methods() {
     await fails(at('/eth/elsewhere'), -32602, /knows no ledger/)
   })
 
+  test('what a contract returns or logs may be far longer than usual', async () => {
+    const length = 300_000
+    // PUSH3 length, PUSH0, and then REVERT or LOG0.
+    const [revert, log] = ['fd', 'a0'].map((opcode) => `0x62${toHex(length, { size: 3 }).slice(2)}5f${opcode}`)
+    const zeros = toHex(new Uint8Array(length))
+    assert.ok((await attempt('eth_call', { data: revert })).error.data === zeros)
+    const hash = await call('eth_sendRawTransaction', await sign(freshAccount(), { to: undefined, data: log, gas: 3_000_000n }))
+    assert.ok((await call('eth_getTransactionReceipt', hash)).logs[0].data === zeros)
+  })
+
   test('HTTP/2 reaches the same ledger', async (t) => {
     const session = connect(network.gateways[0])
     t.after(() => session.close())

@@ -116,6 +116,9 @@ impl Gateway {
             Some(Response::Trouble(Trouble::InDoubt)) => Err(ApiError::InDoubt),
             Some(Response::Trouble(Trouble::NotFound)) => Err(ApiError::NotFound),
             Some(Response::Trouble(Trouble::Pruned)) => Err(ApiError::Pruned),
+            Some(Response::Trouble(Trouble::TooLong)) => {
+                Err(ApiError::OverLimit("the answer is too long".into()))
+            }
             Some(Response::Trouble(Trouble::Rejected)) => {
                 Err(ApiError::InvalidRequest(format!("{group} rejected the request")))
             }

@@ -9,14 +9,14 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use jsonrpsee::types::error::reject_too_big_batch_response;
 use sb_client::{
     ApiError,
-    api::{self, MAX_REQUEST_BYTES, Reply, Request},
-    eth::{self, EthError},
+    api::{self, MAX_REQUEST_BYTES, Request},
 };
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     bridge::Arrival,
+    eth_calls,
     faults::Cause,
     json_rpc::{self, Action, Answer, Entry, Json, Parsed, Parser, json},
     overload::memory::LEAST_CALL_BYTES,
@@ -110,13 +110,9 @@ async fn run(
     let answer: Answer = match entry.action {
         Ok(Action::Call(request)) => {
             let patience = if entry.id.is_some() { Patience::Clients } else { Patience::None };
-            let is_eth = matches!(*request, Request::Eth(_));
-            call(client, request, arrival, patience).await.map_err(|error| match error {
-                CallError::Api(error) if is_eth => eth::error_object(error),
-                CallError::Api(error) => error.into(),
-                CallError::Eth(error) => error.into(),
-            })
+            call(client, request, arrival, patience).await.map_err(Into::into)
         }
+        Ok(Action::Eth(call)) => Box::pin(eth_calls::carry_out(client, call, arrival)).await,
         Ok(Action::Discover) => {
             client.session.until_flowing().await;
             client.check_room_for(&DISCOVERY).map(|()| DISCOVERY.clone()).map_err(Into::into)
@@ -135,33 +131,17 @@ async fn run(
     entry.id.map(|id| json_rpc::response(&id, answer))
 }
 
-/// Why a call has no result.
-enum CallError {
-    Api(ApiError),
-    Eth(EthError),
-}
-
-impl From<ApiError> for CallError {
-    fn from(error: ApiError) -> Self {
-        Self::Api(error)
-    }
-}
-
-fn result_in(reply: Reply) -> Result<Reply, CallError> {
-    if let Reply::Eth(Err(error)) = reply { Err(CallError::Eth(error)) } else { Ok(reply) }
-}
-
 async fn call(
     client: &Client,
     request: Box<Request>,
     arrival: Arrival,
     patience: Patience,
-) -> Result<Json, CallError> {
+) -> Result<Json, ApiError> {
     if let Some(group) = request.long_read_of() {
-        return Box::pin(client.read_long(group, false, request, arrival, result_in)).await;
+        return Box::pin(client.read_long(group, false, request, arrival, Ok)).await;
     }
     let changes_something = request.is_write();
-    let result = json(&result_in(client.call(request, arrival, patience).await?)?);
+    let result = json(&client.call(request, arrival, patience).await?);
     // An error in place of a write's answer would say that it had done nothing.
     if !changes_something {
         client.check_room_for(&result)?;

@@ -45,6 +45,7 @@ pub(super) struct Entry {
 /// What a call asks for.
 pub(super) enum Action {
     Call(Box<Request>),
+    Eth(Box<EthCall>),
     Discover,
     Subscribe(Subscribe),
     Unsubscribe(Unsubscribe),
@@ -148,9 +149,7 @@ impl Action {
                 Self::Subscribe(Subscribe::Eth { ledger, wanted: EthSubscription::parse(params)? })
             }
             "eth_unsubscribe" => Self::Unsubscribe(Unsubscribe::eth(EthSubscription::number_in(params))),
-            _ => {
-                Self::Call(Request::Eth(EthCall { ledger, method: EthMethod::parse(method, params)? }).into())
-            }
+            _ => Self::Eth(EthCall { ledger, method: EthMethod::parse(method, params)? }.into()),
         })
     }
 }

@@ -16,6 +16,7 @@ mod calls;
 mod certificate;
 mod chains;
 mod config;
+mod eth_calls;
 mod eth_subscriptions;
 mod faults;
 mod http;

@@ -14,6 +14,9 @@ use sb_eth::{At, Call, Detail, LogFilter};
 use sb_protocol::{Data, Name};
 use serde::{Serialize, Serializer};
 
+/// Wallets ask for the fees of fewer blocks than this.
+const SHORT_HISTORY_BLOCKS: u64 = 32;
+
 /// A call to one EVM ledger.
 #[derive(Debug, Clone)]
 pub struct EthCall {
@@ -47,23 +50,52 @@ pub enum EthMethod {
     BlockNumber,
     GasPrice,
     MaxPriorityFee,
-    FeeHistory { count: u64, newest: At, percentiles: usize },
-    Balance { account: Address, at: At },
-    Nonce { account: Address, at: At },
-    Code { account: Address, at: At },
-    Storage { account: Address, slot: U256, at: At },
-    Call { call: Box<Call>, at: At },
+    FeeHistory {
+        count: u64,
+        newest: At,
+        percentiles: usize,
+    },
+    Balance {
+        account: Address,
+        at: At,
+    },
+    Nonce {
+        account: Address,
+        at: At,
+    },
+    Code {
+        account: Address,
+        at: At,
+    },
+    Storage {
+        account: Address,
+        slot: U256,
+        at: At,
+    },
+    Call {
+        call: Box<Call>,
+        at: At,
+    },
     EstimateGas(Box<Call>),
     Send(Box<SignedTransaction>),
     SendForReceipt(Box<SignedTransaction>),
-    Block { at: At, detail: Detail },
+    Block {
+        at: At,
+        detail: Detail,
+    },
     Header(At),
     TransactionCount(At),
     BlockReceipts(At),
     Transaction(B256),
-    TransactionAt { at: At, index: u32 },
+    TransactionAt {
+        at: At,
+        index: u32,
+    },
     Receipt(B256),
     Logs(Box<LogFilter>),
+    /// Any other read, with room for an answer of any length. Without this, one whose answer is unusually long
+    /// fails as [over a limit](crate::ApiError::OverLimit).
+    AtLength(Box<Self>),
 }
 
 impl EthMethod {
@@ -74,7 +106,8 @@ impl EthMethod {
 
     /// Whether its result can be far longer than any request.
     pub fn is_long_read(&self) -> bool {
-        matches!(self, Self::Block { .. } | Self::BlockReceipts(_) | Self::Logs(_))
+        matches!(self, Self::Block { .. } | Self::BlockReceipts(_) | Self::Logs(_) | Self::AtLength(_))
+            || matches!(self, Self::FeeHistory { count, .. } if *count > SHORT_HISTORY_BLOCKS)
     }
 }
 

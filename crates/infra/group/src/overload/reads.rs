@@ -19,6 +19,19 @@ impl Request {
     /// The cost of a [`Request::Query`] that runs no contract and makes no search. Such a one waits for no other.
     pub const LOOK_UP_COST: u16 = 16;
 
+    /// The cost of a read whose answer may have any length, such as a block.
+    pub const LONG_READ_COST: u16 = 2048;
+
+    /// The longest answer that a query of this `cost` gets. A contract decides how much it returns or logs, so without
+    /// this a window of cheap queries could bring gigabytes.
+    pub fn answer_bytes_for(cost: u16) -> usize {
+        if cost >= Self::LONG_READ_COST {
+            usize::MAX
+        } else {
+            usize::from(cost.max(Self::LOOK_UP_COST)) << 10
+        }
+    }
+
     /// Roughly what answering it costs at `time_ms`, where looking up one key in memory costs 1.
     pub fn read_cost(&self, time_ms: u64) -> usize {
         CALL_COST
@@ -33,7 +46,9 @@ impl Request {
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::CommitProof(_) => 512,
-                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } => 2048,
+                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } => {
+                    Self::LONG_READ_COST.into()
+                }
                 _ => 0,
             }
     }

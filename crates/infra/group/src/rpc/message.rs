@@ -334,6 +334,8 @@ pub enum Trouble {
     Unavailable,
     /// This caller may not ask that of this group, or the request is forged or too large.
     Rejected,
+    /// The answer to a query is [longer](Request::answer_bytes_for) than its cost allows.
+    TooLong,
 }
 
 /// What a cancellation came to.

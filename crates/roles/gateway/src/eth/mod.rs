@@ -26,6 +26,8 @@ struct Chain {
     ledger: Name,
     id: u64,
     slot_ms: u64,
+    /// Whether its queries are to have room for an answer of any length.
+    is_read_at_length: bool,
 }
 
 impl Chain {
@@ -33,7 +35,12 @@ impl Chain {
         if known_ledger(network, ledger)?.kind != kind::EVM {
             return Err(ApiError::InvalidRequest(format!("{ledger} is not an EVM ledger")));
         }
-        Ok(Self { ledger, id: sb_eth::chain_id(network.name, ledger), slot_ms: network.slot_ms })
+        Ok(Self {
+            ledger,
+            id: sb_eth::chain_id(network.name, ledger),
+            slot_ms: network.slot_ms,
+            is_read_at_length: false,
+        })
     }
 }
 

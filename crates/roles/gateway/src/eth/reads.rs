@@ -89,6 +89,7 @@ pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
         EthMethod::Logs(filter) => {
             chain.read(Query::Logs(*filter), show!(Answer::Logs(logs) => Ok(views::logs(logs))))
         }
+        EthMethod::AtLength(read) => plan(Chain { is_read_at_length: true, ..chain }, *read),
         EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),
     }
 }
@@ -117,7 +118,8 @@ impl Chain {
             };
             Ok(Reply::Eth(result))
         };
-        self.ask_patiently(request(&query), self.attempts(), |heard| match &heard {
+        let cost = if self.is_read_at_length { Request::LONG_READ_COST } else { cost_of(&query) };
+        self.ask_patiently(request_at(cost, &query), self.attempts(), |heard| match &heard {
             Ok(Response::Queried { answer, .. }) if answer.len() > SHORT_ANSWER_BYTES => {
                 Ok(Plan::Compute(Box::new(|| conclude(heard))))
             }
@@ -161,16 +163,23 @@ impl Chain {
 }
 
 pub(crate) fn request(query: &Query) -> Request {
-    // As `Request::read_cost` counts: a key in memory is 1, and a block 2,048.
-    let cost = match query {
-        Query::Block { .. } | Query::Logs(_) => 2_048,
+    request_at(cost_of(query), query)
+}
+
+fn request_at(cost: u16, query: &Query) -> Request {
+    Request::Query { question: wire::encode(query).into(), cost }
+}
+
+/// As [`Request::read_cost`] counts, where a key in memory is 1.
+fn cost_of(query: &Query) -> u16 {
+    match query {
+        Query::Block { .. } | Query::Logs(_) => Request::LONG_READ_COST,
         Query::Estimate { .. } | Query::Simulate { .. } => 512,
         Query::Call { .. } | Query::MoneyBalance { .. } => 128,
-        Query::Transaction { .. } | Query::TransactionAt { .. } => 64,
-        &Query::BlockHeads { count, .. } => 16 + count.min(MAX_HEADS) as u16,
-        _ => 16,
-    };
-    Request::Query { question: wire::encode(query).into(), cost }
+        Query::Transaction { .. } | Query::TransactionAt { .. } | Query::Code { .. } => 64,
+        &Query::BlockHeads { count, .. } => Request::LOOK_UP_COST + count.min(MAX_HEADS) as u16,
+        _ => Request::LOOK_UP_COST,
+    }
 }
 
 pub(crate) fn answer_in(heard: Heard) -> Result<Answer, ApiError> {

@@ -95,7 +95,11 @@ impl Queries {
         let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question);
         self.owed_us += work_us;
         let as_of = cx.core().as_of();
-        let response = move |answer| Response::Queried { as_of, answer };
+        let most_bytes = Request::answer_bytes_for(query.cost);
+        let response = move |answer: Bytes| match answer.len() <= most_bytes {
+            true => Response::Queried { as_of, answer },
+            false => Response::Trouble(Trouble::TooLong),
+        };
         match reply {
             Reply::Now(answer) => cx.answer(query.call, response(answer)),
             Reply::FromDisk(read) => cx.answer_from_disk(query.call, move || read().map(response)),
