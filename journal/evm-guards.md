@@ -17,7 +17,7 @@ From a model of 500 bundles a slot on one counter, made before the code: the med
 | 1% touch a ledger that misses votes | never | never | 1, 2 | 1, 2 |
 | two counters, whose ledgers veto 1% | never | never | never | 1, 2 |
 
-Only the last never makes one bundle depend on another, so it was built: [the rules](../docs/evm-design.md). Its price is a tracker of about 1,000 lines
+Only the last never makes one bundle depend on another, so it was built: [the rules](../docs/evm-design.md). Its price is a tracker of about 1,300 lines
 in which any flaw is half a bundle. So it pins what it does not understand, and has 29 planted bugs (`Bug::IN_EVM_GUARDS`) for its fuzzer to find.
 
 ## What changed from the prototype
@@ -38,6 +38,9 @@ claims, so neither batches nor a restart renew it.
 **A flaw that an independent check found.** The payee of a call with a value was noted when its frame began. But the 25,000 gas for an empty payee is charged before
 that, and if it ran out there was no frame. A part that needed such an inner call to fail was held, a single paid the account, and the part reverted. 57 of 20,000
 random histories failed on that code. The principle: note what an opcode depends on at the opcode, never at its effect.
+
+**A second, which a shortcut caused.** After one single has met a hold, the next is tracked at once, to save its plain run. But tracking burns fuel too, so a long
+single could fail for good because of the one before it. A guess that is made for speed must never decide a failure.
 
 ## Speed
 
