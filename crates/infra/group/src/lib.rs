@@ -91,3 +91,6 @@ pub use witness::{Acquaintance, LatestMarks, Marks, Witness, WitnessMessage};
 
 /// The target under which leaders log each bundle's steps, at the level `debug`.
 pub const BUNDLE_LOG: &str = "bundle";
+
+/// The target of the lines that say when each slot came to each step, and what its link held. `bench/slots.py` reads them.
+pub const SLOT_LOG: &str = "slots";

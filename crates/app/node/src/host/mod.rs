@@ -18,6 +18,7 @@ use lanes::Lanes;
 pub(crate) use lanes::engine_workers;
 pub use read_only::ReadOnlyDisk;
 use rustix::time::{ClockId, clock_gettime};
+use sb_group::SLOT_LOG;
 use sb_host::{Bytes, Channel, Done, Host, Job, Lane, Point};
 use sb_protocol::{NodeId, SignatureCode};
 
@@ -25,6 +26,9 @@ use crate::NodeConfig;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::transport::{Envelope, Transport};
+
+/// Shorter times are only counted. Most fsyncs are, and a node makes hundreds in a second.
+const LEAST_LOGGED_MS: u64 = 10;
 
 pub(crate) struct RealHost {
     pub(crate) transport: Transport,
@@ -125,6 +129,9 @@ impl Host for RealHost {
 
     fn observe(&mut self, measure: &'static str, value: u64) {
         self.metrics.observe(measure, value);
+        if value >= LEAST_LOGGED_MS && measure.ends_with("_ms") {
+            tracing::debug!(target: SLOT_LOG, "{measure}={value}");
+        }
     }
 
     fn signature_code(&self) -> SignatureCode {

@@ -422,6 +422,14 @@ impl Slot {
         let Growing { origin, simulation, asked, .. } = growing;
         self.end_checks(world, origin);
         self.held.replace(&simulation.blocked(&origin.draft));
+        tracing::debug!(
+            target: sb_group::SLOT_LOG,
+            weight = origin.draft.weight,
+            limit = self.size.per_slot(),
+            pending = world.cx.core().weight(),
+            passed_over = origin.draft.passed_over,
+            unready = simulation.unready(),
+        );
         for lane in origin.draft.lanes.iter().filter(|it| !it.is_used && asked.remove(&it.copy.ledger)) {
             let ledger = lane.copy.ledger;
             self.pass(world, ledger);

@@ -137,6 +137,11 @@ impl Simulation {
         self.round.is_bulk
     }
 
+    /// How many bundles were not staged, or not read, in time for the last round.
+    pub(crate) fn unready(&self) -> usize {
+        self.unready.len()
+    }
+
     /// Whether all of the draft has been in a round.
     pub(crate) fn has_tried_all(&self, draft: &Draft) -> bool {
         self.tried == draft.bundles.len()
