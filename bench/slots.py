@@ -7,6 +7,7 @@ The columns are the second of the run, and then:
   w lim pen po               thousands of weight at the close: in the link, its limit, pending, passed over for a ledger
   un                         hundreds of bundles that were not staged in time for the close
   bt lt fs                   the longest turn of a builder's thread and of a ledger's, and the longest fsync, in ms
+  MB st                      what the machine wrote to its disks, and the tenths of a core that its host took from it
 """
 
 import argparse
@@ -15,6 +16,8 @@ import os
 import re
 import subprocess
 import tempfile
+import threading
+import time
 from collections import defaultdict
 from datetime import datetime
 from pathlib import Path
@@ -56,6 +59,19 @@ def read_slots(folder: Path) -> dict[int, Slot]:
     return slots
 
 
+def watch_machine(seconds: dict[int, list[int]]) -> None:
+    """Notes the last two columns, by the second since 1970."""
+
+    def totals() -> list[int]:
+        written_kb = int(Path("/proc/vmstat").read_text().split("pgpgout")[1].split()[0])
+        return [written_kb // 1000, int(Path("/proc/stat").read_text().split()[8]) // 10]
+
+    while True:
+        before, now = totals(), time.time()
+        time.sleep(1 - now % 1)
+        seconds[int(now)] = [total - earlier for total, earlier in zip(totals(), before, strict=True)]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", help="its name")
@@ -63,6 +79,8 @@ def main() -> None:
     parser.add_argument("--warmup", type=int, default=5, metavar="SECONDS", help="default: %(default)s")
     parser.add_argument("--worst", type=int, metavar="COUNT", help="print only so many, in which bundles waited longest")
     options, for_run = parser.parse_known_args()
+    machine: dict[int, list[int]] = {}
+    threading.Thread(target=watch_machine, args=[machine], daemon=True).start()
     with tempfile.TemporaryDirectory() as scratch:
         kept, report_file = Path(scratch) / "kept", Path(scratch) / "report.json"
         flags = [f"--keep={kept}", f"--report={report_file}", f"--set=warmup_s={options.warmup}", *for_run]
@@ -74,10 +92,11 @@ def main() -> None:
     # The first bundles of the warm-up are linked in its second slot.
     start = min(second for second, slot in slots.items() if slot.get(("builder", "weight"))) - 1 + options.warmup
     waits = {second["at_s"]: second["bundles_p99_ms"] or 0 for second in report["timeline"]}
-    print("s p99", *COLUMNS)
+    print("s p99", *COLUMNS, "MB st")
     for at in sorted(sorted(waits, key=lambda at: -max(waits[at], waits.get(at - 1, 0)))[: options.worst]):
         slot = slots[start + at]
-        print(at, round(waits[at] - 1000), *(slot[role, name] // unit if (role, name) in slot else "-" for role, name, unit in COLUMNS.values()))
+        figures = (slot[role, name] // unit if (role, name) in slot else "-" for role, name, unit in COLUMNS.values())
+        print(at, round(waits[at] - 1000), *figures, *machine.get(start + at, []))
     print(line(report, with_steps=False))
 
 
