@@ -10,7 +10,7 @@ use sb_host::Lane;
 use sb_replica::{Accepted, Checkpoint, Download, RangeHashes};
 use sb_store::{FrameRange, StoreError, fetch};
 
-use super::{Fetch, Fetcher, Purpose, Step, TIMEOUT_MS, Target};
+use super::{Fetch, Fetcher, Pace, Purpose, Step, TIMEOUT_MS, Target};
 use crate::{
     context::Context,
     disk::{CheckpointFile, StoreDisk, Stored},
@@ -66,7 +66,16 @@ impl Group {
             self.fetcher.target.as_mut().expect("a download has a target");
         let (group, store, now_ms, sources) = (context.group, *store, context.now_ms, [fetch.source]);
         head.ask(now_ms, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
-        download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        let is_routine = matches!(fetch.purpose, Purpose::Next) && is_intact;
+        let is_ahead = self.fetcher.installed_at_ms.filter(|_| is_routine).is_some_and(|last_ms| {
+            let bytes = download.bytes_left();
+            fetch.pace.get_or_insert(Pace::new(now_ms, bytes, now_ms - last_ms)).is_ahead(now_ms, bytes)
+        });
+        if is_ahead {
+            fetch.until_ms = now_ms + context.patience_ms(TIMEOUT_MS);
+        } else {
+            download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        }
         if let Some(arrived) = download.take_arrived(group) {
             self.fetcher.is_writing = true;
             let (live, manifests) = (checkpoint.manifest.live_state(), [checkpoint.manifest.clone()]);

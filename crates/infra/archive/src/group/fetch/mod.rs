@@ -3,6 +3,7 @@
 //! This file gets an offer, and ties it to a log that the group has signed. `install` gets the rest.
 
 mod install;
+mod pace;
 
 use std::task::{Poll, ready};
 
@@ -13,6 +14,7 @@ use sb_replica::{
 };
 use sb_store::{FrameRange, Manifest};
 
+use self::pace::Pace;
 use super::{Group, Ticket};
 use crate::{context::Context, disk::CheckpointFile, message::Exchange};
 
@@ -60,6 +62,7 @@ struct Fetch {
     fence: u64,
     step: Step,
     until_ms: u64,
+    pace: Option<Pace>,
 }
 
 #[derive(Clone, Copy)]
@@ -135,8 +138,14 @@ impl Group {
 
     fn begin_fetch(&mut self, context: &mut Context, source: NodeId, purpose: Purpose) {
         let until_ms = context.now_ms + context.patience_ms(OFFER_TIMEOUT_MS << self.fetcher.failures.min(2));
-        self.fetcher.fetch =
-            Some(Box::new(Fetch { source, purpose, fence: self.fence, step: Step::Asking, until_ms }));
+        self.fetcher.fetch = Some(Box::new(Fetch {
+            source,
+            purpose,
+            fence: self.fence,
+            step: Step::Asking,
+            until_ms,
+            pace: None,
+        }));
         self.fetcher.has_installed = false;
         context.send(source, Exchange::Transfer(Transfer::WantManifest));
     }
