@@ -26,6 +26,9 @@ pub type Done = Box<dyn Any + Send>;
 /// Work too slow for a process's own thread.
 pub type Job = Box<dyn FnOnce() -> Done + Send>;
 
+/// Makes the bytes of a message.
+pub type Encode = Box<dyn FnOnce() -> Bytes + Send>;
+
 /// Where a [`Job`] runs. Lanes do not wait for each other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
@@ -63,6 +66,11 @@ pub trait Host {
 
     /// Sends a message, which may be lost, delayed, repeated or overtaken, but never altered.
     fn send(&mut self, to: NodeId, channel: Channel, message: Bytes);
+
+    /// The same, for a message that the host may `encode` on another thread.
+    fn encode_and_send(&mut self, to: NodeId, channel: Channel, encode: Encode) {
+        self.send(to, channel, encode());
+    }
 
     /// Runs `job` elsewhere, and later passes its result to [`Process::complete`].
     fn spawn(&mut self, lane: Lane, job: Job);

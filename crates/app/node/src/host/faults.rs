@@ -41,6 +41,12 @@ impl Faults {
         !self.switches.cut_from.contains(peer)
     }
 
+    /// Whether messages to `peer` are left alone.
+    pub(super) fn spare(&self, peer: NodeId) -> bool {
+        let Switches { cut_to, loss_percent, .. } = &self.switches;
+        !cut_to.contains(peer) && *loss_percent == 0.0 && self.switches.delay_to_ms(peer) == 0
+    }
+
     pub(super) fn send(&mut self, envelope: Envelope, transport: &mut Transport) {
         let Switches { cut_to, loss_percent, .. } = &self.switches;
         if cut_to.contains(envelope.peer) || rand::random::<f64>() * 100.0 < *loss_percent {

@@ -34,7 +34,9 @@ impl Lanes {
         }
     }
 
-    pub(super) fn spawn(&mut self, lane: Lane, job: Job) {
+    /// As [`Pool::spawn`].
+    #[must_use]
+    pub(super) fn spawn(&mut self, lane: Lane, job: Job) -> Option<thread::Thread> {
         match lane {
             Lane::Log => self.log.spawn(job),
             Lane::Store => self.store.spawn(job),
@@ -49,10 +51,11 @@ impl Lanes {
 pub(crate) fn engine_workers() -> Workers {
     let pool = Pool::new("engine", compute_threads(), Priority::Normal, None);
     Workers::new(move |work| {
-        pool.spawn(Box::new(|| {
+        let idle = pool.spawn(Box::new(|| {
             work();
             Box::new(())
         }));
+        idle.iter().for_each(thread::Thread::unpark);
     })
 }
 

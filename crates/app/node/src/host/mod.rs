@@ -19,7 +19,7 @@ pub(crate) use lanes::engine_workers;
 pub use read_only::ReadOnlyDisk;
 use rustix::time::{ClockId, clock_gettime};
 use sb_group::SLOT_LOG;
-use sb_host::{Bytes, Channel, Done, Host, Job, Lane, Point};
+use sb_host::{Bytes, Channel, Done, Encode, Host, Job, Lane, Point};
 use sb_protocol::{NodeId, SignatureCode};
 
 use crate::NodeConfig;
@@ -118,8 +118,18 @@ impl Host for RealHost {
         }
     }
 
+    fn encode_and_send(&mut self, to: NodeId, channel: Channel, encode: Encode) {
+        if self.faults.as_ref().is_none_or(|faults| faults.spare(to)) {
+            self.transport.encode_and_send(to, channel, encode);
+        } else {
+            self.send(to, channel, encode());
+        }
+    }
+
     fn spawn(&mut self, lane: Lane, job: Job) {
-        self.lanes.spawn(lane, job);
+        if let Some(idle) = self.lanes.spawn(lane, job) {
+            self.transport.delegate(move || idle.unpark());
+        }
     }
 
     fn reach(&mut self, point: Point) {

@@ -54,13 +54,13 @@ impl Pool {
         Arc::new(Self { name, max_threads, priority, done: done.cloned(), state: Mutex::default() })
     }
 
-    pub(super) fn spawn(self: &Arc<Self>, job: Job) {
+    /// Returns the idle thread that is to run it, if there is one. The caller must unpark that.
+    #[must_use]
+    pub(super) fn spawn(self: &Arc<Self>, job: Job) -> Option<Thread> {
         let mut state = self.state();
         state.jobs.push_back(job);
-        if let Some(thread) = state.idle.pop() {
-            drop(state);
-            thread.unpark();
-        } else if state.threads < self.max_threads {
+        let idle = state.idle.pop();
+        if idle.is_none() && state.threads < self.max_threads {
             state.threads += 1;
             drop(state);
             let pool = self.clone();
@@ -69,6 +69,7 @@ impl Pool {
                 .spawn(move || pool.work())
                 .expect("a thread can be started");
         }
+        idle
     }
 
     fn work(&self) {

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{Genesis, Name};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -13,6 +14,7 @@ use super::inbound::Frames;
 use super::*;
 use crate::deploy::Shape;
 use crate::listener::bind;
+use crate::tls::is_refusal;
 use crate::{Endpoint, HostFolder, OperatorFolder};
 
 /// Only so that a broken transport fails the test rather than hanging it.
@@ -114,8 +116,13 @@ fn assert_refused(sender: &mut Transport, receiver: &mut Transport, envelope: En
 
 #[test]
 fn messages_of_every_size_arrive_whole_and_in_order() {
+    [false, true].into_iter().for_each(send_messages_of_every_size);
+}
+
+fn send_messages_of_every_size(by_deputy: bool) {
     let bench = Bench::new();
     let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
+    (sender.strain, sender.sending.is_on_duty) = (None, by_deputy);
     let mut random = StdRng::seed_from_u64(1);
     let lengths = [0, 1, 16_380, 16_384, 0, READ_BUFFER_BYTES, 3 << 20, 7, MAX_MESSAGE_BYTES, 0];
     let messages = lengths.map(|length| {

@@ -441,7 +441,7 @@ impl<T> Caller<T> {
         group.attempts.insert(serial, (id.number, host.uptime_ms()));
         let leader = group.leader.as_ref().expect("a known leader");
         let (mark, shown) = (self.mark, group.shown.clone());
-        leader.route.send(host, &Message::Call { serial, request: call.request.clone(), mark, shown });
+        leader.route.hand_over(host, Message::Call { serial, request: call.request.clone(), mark, shown });
     }
 
     fn overdue_ms(&self) -> u64 {

@@ -148,7 +148,7 @@ impl Responder {
         if let Some(Open { notices, .. }) = self.close(call) {
             let mut stamp = self.stamp(call.from, index);
             stamp.notices = notices.unwrap_or(stamp.notices);
-            self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
+            self.routes[&call.from].hand_over(host, Message::Answer { serial: call.serial, stamp, response });
         }
     }
 
@@ -189,7 +189,7 @@ impl Responder {
                 Held::Notice(outcomes) => {
                     *self.notices.entry(caller).or_default() += 1;
                     let stamp = self.stamp(caller, index);
-                    self.routes[&caller].send(host, &Message::Notice { stamp, outcomes });
+                    self.routes[&caller].hand_over(host, Message::Notice { stamp, outcomes });
                 }
             }
         }

@@ -5,7 +5,7 @@
 //! of its own. The pong comes back the same way, and the caller keeps to that way until a shorter one
 //! answers. Relays remember nothing: each message carries its route.
 
-use sb_host::Host;
+use sb_host::{Channel, Host};
 use sb_protocol::{Name, Network, NodeId, wire};
 use smallvec::SmallVec;
 
@@ -52,6 +52,14 @@ impl Route {
         let ahead = others.iter().copied().chain([self.peer]).collect();
         Message::Relayed { behind: Vec::new(), ahead, message: wire::encode(message).into() }
             .send(host, first);
+    }
+
+    /// The same for a `message` that may be long, and so is left to the host to encode.
+    pub(crate) fn hand_over(&self, host: &mut dyn Host, message: Message) {
+        if !self.relays.is_empty() {
+            return self.send(host, &message);
+        }
+        host.encode_and_send(self.peer, Channel::Service, Box::new(move || wire::encode(&message).into()));
     }
 
     /// Takes a `message` that a node of `group` has had `from` another. If it ends here, returns it
