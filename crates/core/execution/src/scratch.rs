@@ -25,6 +25,7 @@ pub struct PartKeys {
 #[derive(Debug, Default)]
 pub struct Footprint {
     keys: Vec<Key>,
+    /// Empty while the keys are few. Each failing part is run again on a footprint of its own.
     place_of: HashMap<Key, u32>,
     /// Each step's keys in turn, as places in `keys`.
     places: Vec<u32>,
@@ -38,14 +39,33 @@ impl Footprint {
         let first = self.step_ends.len() as u32;
         for (_, step) in bundle.part(ledger) {
             for key in rules.keys(step, bundle.payment_of(step)) {
-                self.places.push(*self.place_of.entry(key).or_insert_with(|| {
-                    self.keys.push(key);
-                    self.keys.len() as u32 - 1
-                }));
+                let place = self.insert(key);
+                self.places.push(place);
             }
             self.step_ends.push(self.places.len() as u32);
         }
         PartKeys { steps: (first, self.step_ends.len() as u32) }
+    }
+
+    /// Returns the place of `key`, which is added unless it is there.
+    fn insert(&mut self, key: Key) -> u32 {
+        let end = self.keys.len() as u32;
+        if self.place_of.is_empty() && self.keys.len() >= FEW_KEYS {
+            self.place_of.extend(self.keys.iter().copied().zip(0..));
+        }
+        let place = match self.place_of.is_empty() {
+            true => self.find(&key).unwrap_or(end),
+            false => *self.place_of.entry(key).or_insert(end),
+        };
+        self.keys.extend((place == end).then_some(key));
+        place
+    }
+
+    fn find(&self, key: &Key) -> Option<u32> {
+        match self.place_of.is_empty() {
+            true => self.keys.iter().position(|own| own == key).map(|place| place as u32),
+            false => self.place_of.get(key).copied(),
+        }
     }
 
     /// Whether any part was added. A part need not have keys.
@@ -83,8 +103,8 @@ impl Footprint {
     fn place(&self, part: PartKeys, key: &Key) -> usize {
         let mut first = self.places(part.steps).iter().take(FEW_KEYS);
         let place =
-            first.find(|&&place| self.keys[place as usize] == *key).or_else(|| self.place_of.get(key));
-        *place.expect("a part touches only the keys that it declared") as usize
+            first.find(|&&place| self.keys[place as usize] == *key).copied().or_else(|| self.find(key));
+        place.expect("a part touches only the keys that it declared") as usize
     }
 }
 

@@ -18,6 +18,8 @@ impl CheckedBundle {
             it.bundle.steps.len() ^ it.weight() ^ usize::from(it.id.0[0] ^ signature)
         });
         black_box(heads.fold(0, |sum, head| sum ^ head));
+        let ledgers = bundles.clone().flat_map(Self::ledgers);
+        black_box(ledgers.fold(false, |sum, ledger| sum ^ ledger.is_empty()));
         let steps = bundles.flat_map(|it| &it.bundle.steps).map(|step| {
             let names = [step.ledger.is_empty(), step.asset.is_empty(), step.accepts.is_empty()];
             usize::from(step.from.0[0] ^ step.payment) ^ names.into_iter().map(usize::from).sum::<usize>()

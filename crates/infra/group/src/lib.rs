@@ -78,6 +78,7 @@ pub use rpc::{
     message::{CancelOutcome, Message, NoStatus, OpenLinks, PartVerdict, Request, Response, Stamp, Trouble},
     responder::Call,
     route::Route,
+    shipped::Shipped,
 };
 pub use sb_protocol::Pulse;
 pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig};

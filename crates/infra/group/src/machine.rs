@@ -167,10 +167,10 @@ impl<'a> Change<'a> {
         }
     }
 
-    /// Tells a pending bundle's final status, which a later command will [store](Self::finish).
+    /// Tells pending bundles' final `status`, which a later command will [store](Self::finish).
     /// Until then [`RoleState::told`] must give it.
-    pub fn tell(&mut self, id: BundleId, status: Status) {
-        self.told.push((id, status));
+    pub fn tell(&mut self, ids: impl Iterator<Item = BundleId>, status: Status) {
+        self.told.extend(ids.map(|id| (id, status)));
     }
 
     /// Counts the retention of the final status of `id` from now, since it could not be told before.

@@ -176,7 +176,7 @@ fn the_parts_that_one_group_leaves_open_are_bounded() {
         let open = link.iter().filter(|it| net.chain(CASH).is_open(&it.id));
         open_weight += open.map(|it| it.bundle.weight()).sum::<usize>();
         let forget = link.iter().map(|it| it.id).collect();
-        net.send(BUILDER, CASH, Request::Stage { bundles: Vec::new(), forget });
+        net.send(BUILDER, CASH, Request::Stage { bundles: Vec::new().into(), forget });
     }
     assert!(
         open_weight <= 4 * Request::MAX_LINK_WEIGHT,

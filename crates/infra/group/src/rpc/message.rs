@@ -138,7 +138,7 @@ pub enum Request {
 
     /// Builder to a ledger: check and keep these `bundles`, which will be offered by id, and `forget`
     /// those that have failed.
-    Stage { bundles: Vec<SignedBundle>, forget: Vec<BundleId> },
+    Stage { bundles: crate::Shipped, forget: Vec<BundleId> },
     /// Builder to a ledger, once for each batch: these `keys` at the base of `slot`, under the holds made since.
     /// The group's last batch will begin `close_ms` into the slot. The ledger waits for it, within its own bound.
     Read { slot: u64, keys: Vec<Key>, close_ms: u64 },

@@ -7,3 +7,4 @@ pub(crate) mod early_calls;
 pub(crate) mod message;
 pub(crate) mod responder;
 pub(crate) mod route;
+pub(crate) mod shipped;

@@ -126,6 +126,10 @@ impl Leader for BuilderLeader {
         self.slot.until_due_ms(cx)
     }
 
+    fn hushed_until_ms(&self) -> u64 {
+        self.slot.hushed_until_ms
+    }
+
     fn has_gathered(&self) -> bool {
         false
     }

@@ -10,10 +10,11 @@
 mod lanes;
 mod screening;
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, hint::black_box, mem, sync::Arc};
 
-use hashbrown::{HashMap, HashSet, hash_map::Entry};
-use sb_group::{Admitted, Holding, Request, Response, RoleState, leaves_enough};
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet, hash_map::Entry};
+use indexmap::IndexMap;
+use sb_group::{Admitted, Holding, Request, Response, RoleState, Shipped, leaves_enough};
 use sb_protocol::{BundleId, CheckedBundle, Load, Name, Network, Reason, Status};
 use smallvec::SmallVec;
 
@@ -44,7 +45,8 @@ const STAGING_MS: u64 = 60;
 
 /// One pending bundle. Bit `n` of a mask stands for `ledgers[n]`.
 struct Tracked {
-    ledgers: SmallVec<[Name; 2]>,
+    /// As places in [`Staging::outboxes`].
+    ledgers: SmallVec<[u16; 8]>,
     weight: u16,
     on_the_way: u16,
     staged: u16,
@@ -89,7 +91,7 @@ struct Outbox {
 #[derive(Default)]
 pub(crate) struct Staging {
     tracked: HashMap<BundleId, Tracked>,
-    outboxes: BTreeMap<Name, Outbox>,
+    outboxes: IndexMap<Name, Outbox, DefaultHashBuilder>,
     /// The bundles to run on each ledger that is up, because another of theirs is down and has a large backlog.
     to_screen: BTreeMap<Name, Vec<BundleId>>,
     /// The weight of the pending bundles that were excused from that.
@@ -102,6 +104,15 @@ pub(crate) struct Staging {
 }
 
 impl Staging {
+    /// Makes the next questions about these bundles quicker, as [`CheckedBundle::warm`] does.
+    pub(crate) fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+        black_box(ids.filter_map(|id| self.tracked.get(id)).fold(0, |sum, it| sum ^ it.staged));
+    }
+
+    fn place_of(&self, ledger: Name) -> usize {
+        self.outboxes.get_index_of(&ledger).expect("a bundle for it has been tracked")
+    }
+
     pub(crate) fn is_staged(&self, id: &BundleId, now_ms: u64) -> bool {
         self.tracked.get(id).is_some_and(|it| {
             it.staged.count_ones() as usize == it.ledgers.len() && now_ms < it.renew_at_ms + TRUST_BEYOND_MS
@@ -115,8 +126,8 @@ impl Staging {
             return false;
         };
         let mut lacking = it.ledgers.iter().enumerate().filter(|(bit, _)| it.staged & (1 << bit) == 0);
-        lacking.any(|(_, ledger)| {
-            self.outboxes[ledger].up_since_ms.is_some_and(|up_ms| now_ms > up_ms + slot_ms)
+        lacking.any(|(_, &place)| {
+            self.outboxes[usize::from(place)].up_since_ms.is_some_and(|up_ms| now_ms > up_ms + slot_ms)
         })
     }
 
@@ -177,16 +188,20 @@ impl Staging {
         way: Way,
         sender: Option<Holding>,
     ) {
-        let ledgers = SmallVec::from_slice(bundle.ledgers());
+        let mut ledgers = SmallVec::new();
         let (weight, mut is_stranded, mut is_screened) = (bundle.weight(), false, false);
-        for &ledger in &ledgers {
-            let outbox = self.outboxes.entry(ledger).or_default();
+        for &ledger in bundle.ledgers() {
+            let entry = self.outboxes.entry(ledger);
+            ledgers.push(entry.index() as u16);
+            let outbox = entry.or_default();
             outbox.backlog.insert(weight);
             is_stranded |= outbox.up_since_ms.is_none();
             is_screened |= outbox.is_screened();
         }
-        for ledger in
-            ledgers.iter().filter(|ledger| is_screened && self.outboxes[*ledger].up_since_ms.is_some())
+        for ledger in bundle
+            .ledgers()
+            .iter()
+            .filter(|ledger| is_screened && self.outboxes[*ledger].up_since_ms.is_some())
         {
             self.to_screen.entry(*ledger).or_default().push(bundle.id);
         }
@@ -227,8 +242,8 @@ impl Staging {
         }
         let spared = if matches!(way, Way::Retry) { tracked.staged } else { 0 };
         let skipped = tracked.on_the_way | spared;
-        for (bit, ledger) in tracked.ledgers.iter().enumerate().filter(|(bit, _)| skipped & (1 << bit) == 0) {
-            let outbox = self.outboxes.get_mut(ledger).expect("a tracked bundle is counted");
+        for (bit, &place) in tracked.ledgers.iter().enumerate().filter(|(bit, _)| skipped & (1 << bit) == 0) {
+            let outbox = &mut self.outboxes[usize::from(place)];
             match way {
                 Way::Send | Way::Retry => tracked.queue(outbox, bundle.clone(), now_ms),
                 Way::AskFirst => outbox.to_recall.push(bundle.clone()),
@@ -264,15 +279,12 @@ impl Staging {
     /// Asks `ledger` whether it has a bundle that it has put off. It says that it has staged one before its archives
     /// have that, so a recovery may have lost it. A vote does wait for them, so it is enough to ask once.
     pub(crate) fn put_off(&mut self, ledger: Name, bundle: &Arc<CheckedBundle>) {
+        let Some((place, _, outbox)) = self.outboxes.get_full_mut(&ledger) else { return };
         if let Some(tracked) =
-            self.tracked.get_mut(&bundle.id).filter(|it| it.recalled & it.bit_of(ledger) == 0)
+            self.tracked.get_mut(&bundle.id).filter(|it| it.recalled & it.bit_of(place) == 0)
         {
-            tracked.recalled |= tracked.bit_of(ledger);
-            self.outboxes
-                .get_mut(&ledger)
-                .expect("a tracked bundle is counted")
-                .to_recall
-                .push(bundle.clone());
+            tracked.recalled |= tracked.bit_of(place);
+            outbox.to_recall.push(bundle.clone());
         }
     }
 
@@ -294,9 +306,15 @@ impl Staging {
     }
 
     pub(crate) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
-        for &(id, status) in outcomes {
-            // A ledger drops by itself what has landed or expired.
-            self.untrack(id, matches!(status, Status::Failed(failure) if failure.reason != Reason::Expired));
+        for outcomes in outcomes.chunks(CheckedBundle::WARM_BATCH) {
+            self.warm(outcomes.iter().map(|(id, _)| id));
+            for &(id, status) in outcomes {
+                // A ledger drops by itself what has landed or expired.
+                self.untrack(
+                    id,
+                    matches!(status, Status::Failed(failure) if failure.reason != Reason::Expired),
+                );
+            }
         }
     }
 
@@ -305,8 +323,8 @@ impl Staging {
         let Tracked { ledgers, weight, is_excused, .. } = tracked.remove();
         self.excused -= if is_excused { weight.into() } else { 0 };
         let share = usize::from(weight).div_ceil(ledgers.len());
-        for ledger in ledgers {
-            let outbox = self.outboxes.get_mut(&ledger).expect("a tracked bundle is counted");
+        for place in ledgers {
+            let outbox = &mut self.outboxes[usize::from(place)];
             outbox.backlog.remove(weight.into());
             outbox.progress.finished += share;
             if tell_ledgers && outbox.up_since_ms.is_some() {
@@ -344,7 +362,7 @@ impl Staging {
                     break;
                 }
                 outbox.sent_ms = now_ms;
-                let bundles = bundles.iter().map(|bundle| bundle.to_signed()).collect();
+                let bundles = Shipped::of_checked(bundles);
                 ledgers.call(cx.host, ledger, Request::Stage { bundles, forget }, Asked::Stage(shipment));
             }
         }
@@ -352,13 +370,15 @@ impl Staging {
     }
 
     pub(crate) fn answered(&mut self, ledger: Name, shipment: &Shipment, response: Response, now_ms: u64) {
-        let outbox = self.outboxes.get_mut(&ledger).expect("it was sent to");
+        self.warm(shipment.ids.iter());
+        let place = self.place_of(ledger);
+        let outbox = &mut self.outboxes[place];
         outbox.lanes.answered(shipment, now_ms);
         let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
         for (index, id) in shipment.ids.iter().enumerate() {
             let is_kept = kept.get(index) == Some(&true);
             if let Some(tracked) = self.tracked.get_mut(id) {
-                tracked.arrived(ledger, is_kept);
+                tracked.arrived(place, is_kept);
             }
             if !is_kept {
                 outbox.progress.unstaged.insert(1);
@@ -374,11 +394,12 @@ impl Staging {
         bundles: Vec<Arc<CheckedBundle>>,
         response: Response,
     ) {
-        let outbox = self.outboxes.get_mut(&ledger).expect("it was asked");
+        let place = self.place_of(ledger);
+        let outbox = &mut self.outboxes[place];
         let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
         for (index, bundle) in bundles.into_iter().enumerate() {
             match self.tracked.get_mut(&bundle.id) {
-                Some(tracked) if kept.get(index) == Some(&true) => tracked.arrived(ledger, true),
+                Some(tracked) if kept.get(index) == Some(&true) => tracked.arrived(place, true),
                 Some(tracked) => tracked.queue(outbox, bundle, cx.host.uptime_ms()),
                 None => {}
             }
@@ -406,12 +427,12 @@ impl Tracked {
         outbox.lanes.push(if is_old { Lane::Backlog } else { self.lane }, self.old_from_ms, bundle);
     }
 
-    fn bit_of(&self, ledger: Name) -> u16 {
-        1 << self.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers")
+    fn bit_of(&self, place: usize) -> u16 {
+        1 << self.ledgers.iter().position(|&own| usize::from(own) == place).expect("one of its ledgers")
     }
 
-    fn arrived(&mut self, ledger: Name, is_kept: bool) {
-        let bit = self.bit_of(ledger);
+    fn arrived(&mut self, place: usize, is_kept: bool) {
+        let bit = self.bit_of(place);
         self.on_the_way &= !bit;
         if is_kept {
             self.staged |= bit;

@@ -31,7 +31,7 @@ impl BuilderState {
     ) -> BuilderEvent {
         let (network, are_several) = (change.network(), votes.len() > 1);
         self.decide(change, number, booking, |link| {
-            let mut fates = Vec::new();
+            let mut fates = Vec::with_capacity(link.size());
             for (ledger, vote) in votes {
                 let vote = vote.and_then(|it| link.check_vote(network, ledger, it.vote, it.covers));
                 fates.append(&mut link.record(ledger, vote));
@@ -60,15 +60,21 @@ impl BuilderState {
                 .for_each(|place| self.meet_fate(change, number, link.id(place), Fate::Committed));
         }
         let (mut any_missed, mut any_kept_turn) = (false, false);
-        let decided = decide(&mut link);
+        let mut decided = decide(&mut link);
+        if booking == Booking::Later {
+            // The ids in these places were compared as the batches came.
+            let told_from = unbooked.len();
+            unbooked.extend(decided.extract_if(.., |it| it.1 == Fate::Committed).map(|(place, _)| place));
+            change.compare(&&unbooked[told_from..]);
+            change.tell(
+                unbooked[told_from..].iter().map(|&place| link.id(place)),
+                Status::Applied { at: number },
+            );
+        }
         let fates: Vec<_> = decided.iter().map(|&(place, fate)| (link.id(place), fate)).collect();
         change.compare(&fates);
-        for (&(id, fate), (place, _)) in fates.iter().zip(decided) {
+        for &(id, fate) in &fates {
             match fate {
-                Fate::Committed if booking == Booking::Later => {
-                    unbooked.push(place);
-                    change.tell(id, Status::Applied { at: number });
-                }
                 Fate::Committed => self.meet_fate(change, number, id, fate),
                 _ => {
                     let turn = self.turn(&id);

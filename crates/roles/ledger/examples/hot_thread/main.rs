@@ -103,7 +103,7 @@ fn run_slot(node: &mut Node, traffic: &Traffic, link: &mut Link) {
         node.send(
             "save, stage, tidy",
             BUILDER,
-            Request::Stage { bundles: bundles.to_vec(), forget: Vec::new() },
+            Request::Stage { bundles: bundles.to_vec().into(), forget: Vec::new() },
         );
     }
 }

@@ -102,7 +102,7 @@ impl Leader for LedgerLeader {
 
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
-            Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
+            Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles.into_vec(), forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, keys, close_ms } => {

@@ -88,7 +88,10 @@ impl History {
         evidence: &[Shelved],
     ) {
         self.evidence.put(store, height, wire::encode(evidence).into());
-        self.linked.put(store, height, wire::encode(sections).into());
+        let parts: usize = sections.iter().map(|section| section.committed.len()).sum();
+        let mut record = Vec::with_capacity(2 * parts * USUAL_SINGLE_BYTES);
+        wire::encode_onto(&mut record, sections);
+        self.linked.put(store, height, record.into());
     }
 
     /// Drops the blocks below `height`.

@@ -21,7 +21,7 @@ fn singles_refused_beside(backlog: usize) -> usize {
             staging.push(net.send(
                 BUILDER,
                 CASH,
-                Request::Stage { bundles: batch.to_vec(), forget: Vec::new() },
+                Request::Stage { bundles: batch.to_vec().into(), forget: Vec::new() },
             ));
         }
         let wallet = Wallet::derive(0, "crowd", number);

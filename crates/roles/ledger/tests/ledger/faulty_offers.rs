@@ -56,7 +56,7 @@ fn a_forgery_with_its_victims_key_among_many_bundles_with_true_hints() {
     bundles[11].hints[0].0[0] ^= 1;
     for ledger in [CASH, TICKETS] {
         let answer =
-            net.ask(BUILDER, ledger, Request::Stage { bundles: bundles.clone(), forget: Vec::new() });
+            net.ask(BUILDER, ledger, Request::Stage { bundles: bundles.clone().into(), forget: Vec::new() });
         let expected: Vec<_> = (0..sales.len()).map(|at| at != 7 && at != 9).collect();
         assert!(matches!(&answer, Response::Staged(kept) if *kept == expected), "{answer:?}");
     }
@@ -181,13 +181,13 @@ fn a_bundle_of_another_group() {
     is_not_kept(&mut net, &theirs.to_signed());
 
     for ledger in [CASH, TICKETS] {
-        let stage = Request::Stage { bundles: vec![theirs.to_signed()], forget: Vec::new() };
+        let stage = Request::Stage { bundles: vec![theirs.to_signed()].into(), forget: Vec::new() };
         assert!(matches!(net.ask(RIVAL, ledger, stage), Response::Staged(kept) if kept == [true]));
     }
     gets_nothing(&mut net, theirs.id);
 
     // Nor can it make a ledger forget the other group's bundle.
-    net.ask(BUILDER, CASH, Request::Stage { bundles: Vec::new(), forget: vec![theirs.id] });
+    net.ask(BUILDER, CASH, Request::Stage { bundles: Vec::new().into(), forget: vec![theirs.id] });
     net.next_slot();
     let base = net.base(CASH);
     let response = net.ask(
@@ -324,7 +324,7 @@ fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     net.stage_everywhere(&sale);
     let (before, slot) = (net.picture(), net.next_slot());
     let requests = [
-        Request::Stage { bundles: vec![sale.to_signed()], forget: vec![sale.id] },
+        Request::Stage { bundles: vec![sale.to_signed()].into(), forget: vec![sale.id] },
         Request::Read { slot, keys: Vec::new(), close_ms: 0 },
         Request::Offer {
             number: 1,
@@ -352,7 +352,7 @@ fn one_groups_failing_parts_do_not_take_all_the_room_from_the_group_after_it() {
     let (sale, unfunded) =
         (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign_for(RIVAL.group, 20, &BOB, checkout(&BOB, 9)));
     net.stage_everywhere(&sale);
-    net.ask(RIVAL, CASH, Request::Stage { bundles: vec![unfunded.to_signed()], forget: Vec::new() });
+    net.ask(RIVAL, CASH, Request::Stage { bundles: vec![unfunded.to_signed()].into(), forget: Vec::new() });
     // The rival comes first in odd slots.
     while net.next_slot().is_multiple_of(2) {}
     let (base, parts) = (net.base(CASH), vec![unfunded.id; Request::MAX_LINK_WEIGHT / CHECKOUT_WEIGHT]);

@@ -76,7 +76,7 @@ pub(crate) fn signed(certificate: Certificate) -> Certificate {
 impl Net {
     /// Sends a bundle ahead, and says whether `ledger` kept it.
     pub(crate) fn stage(&mut self, ledger: Name, bundle: SignedBundle) -> bool {
-        match self.ask(BUILDER, ledger, Request::Stage { bundles: vec![bundle], forget: Vec::new() }) {
+        match self.ask(BUILDER, ledger, Request::Stage { bundles: vec![bundle].into(), forget: Vec::new() }) {
             Response::Staged(kept) => kept[0],
             other => panic!("{other:?}"),
         }

@@ -21,7 +21,10 @@ fn a_request_that_repeats_a_key_or_an_id_a_million_times_is_turned_down() {
         (gateway(), Request::Look { keys: keys(5_000), patient: true }),
         (BUILDER, Request::Look { keys: keys(1_000_000), patient: false }),
         (BUILDER, Request::Read { slot: net.slot() + 1, keys: keys(1_000_000), close_ms: 0 }),
-        (BUILDER, Request::Stage { bundles: Vec::new(), forget: vec![BundleId::default(); 1_000_000] }),
+        (
+            BUILDER,
+            Request::Stage { bundles: Vec::new().into(), forget: vec![BundleId::default(); 1_000_000] },
+        ),
     ];
     for (number, (from, request)) in requests.into_iter().enumerate() {
         assert!(is_turned_down(&mut net, from, request), "request {number}");
@@ -39,7 +42,11 @@ fn a_batch_of_few_but_heavy_bundles_is_turned_down() {
         gateway(),
         Request::Save { bundles: bundles.clone(), watch: false, within_ms: Vec::new(), senders: Vec::new() }
     ));
-    assert!(is_turned_down(&mut net, BUILDER, Request::Stage { bundles, forget: Vec::new() }));
+    assert!(is_turned_down(
+        &mut net,
+        BUILDER,
+        Request::Stage { bundles: bundles.into(), forget: Vec::new() }
+    ));
 }
 
 fn gifts_of_seats() -> Vec<Step> {

@@ -223,7 +223,7 @@ fn an_unsigned_epoch_in_any_call_leaves_no_link_open() {
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     story.wait_ms(1000);
     for request in [
-        Request::Stage { bundles: Vec::new(), forget: Vec::new() },
+        Request::Stage { bundles: Vec::new().into(), forget: Vec::new() },
         Request::Recall(vec![id]),
         Request::Pass { slot: 0 },
         Request::OpenLinks,

@@ -107,9 +107,15 @@ impl Draft {
         let start_s = cx.start_ms(cx.slot()).div_ceil(1000);
         let expiries_s = start_s..=cx.latest_expiry_s() + u64::from(Network::LONGEST_LIFETIME_S);
         let mut weight_seen = 0;
-        for (turn, bundle) in cx.core().free_from(self.next_turn) {
+        for (count, (turn, bundle)) in cx.core().free_from(self.next_turn).enumerate() {
             if weight_seen >= most {
                 return false;
+            }
+            if count % CheckedBundle::WARM_BATCH == 0 {
+                let next = cx.core().free_from(turn).take(CheckedBundle::WARM_BATCH).map(|(_, it)| &**it);
+                let next = Vec::from_iter(next);
+                CheckedBundle::warm(next.iter().copied());
+                staging.warm(next.iter().map(|it| &it.id));
             }
             let weight = bundle.weight();
             weight_seen += weight;

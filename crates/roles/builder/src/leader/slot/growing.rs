@@ -26,6 +26,9 @@ use crate::{
     leader::{Asked, Context, staging::Staging},
 };
 
+/// With a lighter link, too few bundles come after the close to be in its way.
+const MIN_HUSHED_WEIGHT: usize = 16_384;
+
 /// A slot whose link may take more batches.
 pub(super) struct Growing {
     schedule: Schedule,
@@ -138,6 +141,10 @@ struct Leave<'a, 'b> {
 }
 
 impl Permits for Leave<'_, '_> {
+    fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+        self.staging.warm(ids);
+    }
+
     fn may_link(&self, id: &BundleId) -> bool {
         !id.is_expired_at(self.start_ms) && self.staging.is_staged(id, self.now_ms)
     }
@@ -517,6 +524,9 @@ impl Slot {
 
         origin.idle_ms += idle_since_ms.take().map_or(0, |from_ms| now_ms - from_ms);
         origin.progress = Progress { closed_ms: since_ms, ..origin.progress };
+        if is_last && origin.draft.weight >= MIN_HUSHED_WEIGHT {
+            self.hushed_until_ms = now_ms + schedule.timing.booking_ms;
+        }
         // A batch that is not the last has longer: it holds up no notice.
         let left_ms = schedule.close_ms.map_or(0, |close_ms| close_ms.saturating_sub(since_ms));
         let until_ms = now_ms + (left_ms / 2).max(schedule.timing.batch_ms * 3 / 2);

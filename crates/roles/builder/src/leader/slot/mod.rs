@@ -99,6 +99,8 @@ pub(crate) struct Slot {
     /// How much weight the last whole draft left out because of one ledger. Each has its own bound.
     passed_over: usize,
     close: Close,
+    /// From a large link's close until it is told, new bundles are not saved or staged. They have a slot to spare.
+    pub(crate) hushed_until_ms: u64,
     check_order: CheckOrder,
     pub(crate) size: LinkSize,
     pub(crate) failures: Failures,
@@ -118,6 +120,7 @@ impl Slot {
             next: Draft::default(),
             passed_over: 0,
             close: Close::default(),
+            hushed_until_ms: 0,
             check_order: CheckOrder::default(),
             size: LinkSize::new(),
             failures: Failures::default(),
@@ -152,7 +155,8 @@ impl Slot {
 
     /// How long it is until the close of a link that takes more batches, or else until the next slot.
     pub(crate) fn until_due_ms(&self, cx: &Context) -> u64 {
-        self.growing().and_then(|it| it.until_close_ms(cx)).unwrap_or_else(|| cx.until_next_slot_ms())
+        let open = self.growing().filter(|_| self.hushed_until_ms == 0);
+        open.and_then(|it| it.until_close_ms(cx)).unwrap_or_else(|| cx.until_next_slot_ms())
     }
 
     /// Whether the open link's last certificates should come soon, so that no instalment is worth its cost.
@@ -198,6 +202,9 @@ impl Slot {
 
     /// Every transition goes through here.
     fn enter(&mut self, cx: &Context, phase: Phase) {
+        if matches!(phase, Phase::Idle) {
+            self.hushed_until_ms = 0;
+        }
         self.phase = phase;
         let open = cx.core().undecided();
         let own = match &self.phase {

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, mem};
 
 use sb_execution::{Chained, Effects, Verdict};
-use sb_protocol::{BundleId, Failure, Name, Reason, sabotage::Bug};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
 use smallvec::SmallVec;
 
 use super::{
@@ -30,6 +30,8 @@ const MIN_BATCH: usize = 6144;
 
 /// What the leader knows of bundles beyond their steps.
 pub(crate) trait Permits {
+    /// Makes the next questions about these bundles quicker.
+    fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>);
     /// If not, the bundle stays as it is until the next round.
     fn may_link(&self, id: &BundleId) -> bool;
     fn may_chain(&self, id: &BundleId) -> bool;
@@ -163,7 +165,13 @@ impl Simulation {
             *weight = weight.saturating_sub(order.drain(end..).map(|at| bundles[at].bundle.weight()).sum());
         }
         let (mut linked, mut effects) = (Linked::default(), Vec::new());
-        for &at in &order[mem::replace(done, end)..end] {
+        let order = &order[mem::replace(done, end)..end];
+        for (count, &at) in order.iter().enumerate() {
+            if count % CheckedBundle::WARM_BATCH == 0 {
+                let next = order[count..].iter().take(CheckedBundle::WARM_BATCH).map(|&at| &bundles[at]);
+                CheckedBundle::warm(next.clone().map(|it| &*it.bundle));
+                permits.warm(next.map(|it| &it.id));
+            }
             let drafted = &bundles[at];
             // In the bulk, one ledger's answer is enough to fail a bundle.
             let tried = if *is_bulk || drafted.is_known(lanes) {

@@ -171,7 +171,7 @@ impl Slot {
             return (Phase::Voting(voting), u64::MAX);
         }
         if voting.book_at_ms(world.cx).is_some_and(|at_ms| now_ms >= at_ms) {
-            voting.unbooked = None;
+            (voting.unbooked, self.hushed_until_ms) = (None, 0);
             world.cx.host.reach(Point::AfterTell);
             world.cx.propose(BuilderCommand::Book { number });
         }
