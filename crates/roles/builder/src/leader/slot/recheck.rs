@@ -23,6 +23,8 @@ pub(crate) enum Moment {
     /// At once, for those that came after the cut, and only if their seats are gone. For lack of anything else they wait
     /// for the next cut, since their senders may count on a single that it will run.
     Seats,
+    /// The same once the link is settled, for those that came after the cut and found the last seats held.
+    LastSeats,
 }
 
 /// Whether `failure` says that the seats which `bundle` wants are gone.
@@ -38,7 +40,11 @@ impl Moment {
         match verdict {
             // It had time for the part when it was first asked, and may have again.
             Verdict::No(Failure { reason: Reason::TooBusy, .. }) if self != Self::Now => None,
-            Verdict::No(failure) if self != Self::Seats || lacks_seats(bundle, &failure) => Some(failure),
+            Verdict::No(failure)
+                if !matches!(self, Self::Seats | Self::LastSeats) || lacks_seats(bundle, &failure) =>
+            {
+                Some(failure)
+            }
             Verdict::Depends(step) if self == Self::Open => Some(Failure::at(step, ledger, Reason::Held)),
             _ => None,
         }
@@ -69,7 +75,7 @@ impl Recheck {
     }
 
     pub(crate) fn request(&self) -> Request {
-        let patient = self.moment == Moment::Settled;
+        let patient = matches!(self.moment, Moment::Settled | Moment::LastSeats);
         if self.rules.gives_verdicts() {
             Request::Judge { ids: self.ids.clone(), patient }
         } else {

@@ -2,7 +2,7 @@
 
 use sb_group::Response;
 use sb_host::Point;
-use sb_protocol::{BundleId, Load, Name, Veto, sabotage::Bug};
+use sb_protocol::{BundleId, Load, Name, Veto, action, sabotage::Bug};
 
 use super::{
     Phase, Slot, Step, World,
@@ -252,9 +252,17 @@ impl Slot {
                 world.staging.put_off(ledger, bundle);
             }
         }
-        ids.retain(|id: &BundleId| cx.core().turn(id).is_some_and(|turn| turn < origin.first_late_turn));
+        let is_late =
+            |id: &mut BundleId| cx.core().turn(id).is_none_or(|turn| turn >= origin.first_late_turn);
+        let buys_seats = |id: &BundleId| {
+            cx.core()
+                .bundle(id)
+                .is_some_and(|it| it.bundle.part(ledger).any(|(_, it)| it.action == action::BUY_TICKET))
+        };
+        let late_buyers = ids.extract_if(.., is_late).filter(buys_seats).collect();
         self.fail_if_held(world, ledger, base);
         self.judge(world, ledger, ids, Moment::Settled);
+        self.judge(world, ledger, late_buyers, Moment::LastSeats);
     }
 
     /// An entry has decided or booked bundles of the open link. With `any_missed`, a ledger has missed some. With
