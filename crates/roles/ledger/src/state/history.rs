@@ -14,7 +14,7 @@ use sb_protocol::{
 use sb_store::{Found, RecordLog, RecordLogReader, Store, StoreError, StreamId};
 use serde::de::DeserializeOwned;
 
-use super::evidence::Shelved;
+use super::{evidence::Shelved, packed};
 
 /// Enough for a single of one step, so that an own section's record is seldom moved as it grows.
 const USUAL_SINGLE_BYTES: usize = 240;
@@ -80,18 +80,16 @@ impl History {
         self.headers.put(store, seal.header.height, wire::encode(seal).into());
     }
 
+    /// The `sections` are in a form that [`packed::unpack`] reads.
     pub(crate) fn put_linked(
         &mut self,
         store: &mut Store,
         height: u64,
-        sections: &[LinkedSection],
+        sections: Vec<u8>,
         evidence: &[Shelved],
     ) {
         self.evidence.put(store, height, wire::encode(evidence).into());
-        let parts: usize = sections.iter().map(|section| section.committed.len()).sum();
-        let mut record = Vec::with_capacity(2 * parts * USUAL_SINGLE_BYTES);
-        wire::encode_onto(&mut record, sections);
-        self.linked.put(store, height, record.into());
+        self.linked.put(store, height, sections.into());
     }
 
     /// Drops the blocks below `height`.
@@ -138,14 +136,14 @@ impl HistoryReader {
     pub(crate) fn block(&self, height: u64) -> Result<Bytes, Miss> {
         let seal = self.header(height)?;
         let own = record(&self.own, seal.header.height)?;
-        Ok([wire::encode(&seal).into(), own, self.linked(&seal)?].concat().into())
+        Ok([wire::encode(&seal).into(), own, wire::encode(&self.linked(&seal)?).into()].concat().into())
     }
 
-    fn linked(&self, seal: &SignedHeader) -> Result<Bytes, Miss> {
+    fn linked(&self, seal: &SignedHeader) -> Result<Vec<LinkedSection>, Miss> {
         if seal.header.links.is_empty() {
-            return Ok(wire::encode::<[LinkedSection]>(&[]).into());
+            return Ok(Vec::new());
         }
-        record(&self.linked, seal.header.height).map_err(|miss| match miss {
+        record(&self.linked, seal.header.height).map(|it| packed::unpack(&it)).map_err(|miss| match miss {
             Miss::Trouble(Trouble::NotFound) => Miss::Trouble(Trouble::InDoubt),
             miss => miss,
         })
@@ -197,7 +195,7 @@ impl HistoryReader {
             let own: Vec<Arc<CheckedBundle>> = decoded(&self.own, seal.header.height)?;
             vec![Section::new(ids_of(&own), own)]
         } else {
-            let linked: Vec<LinkedSection> = decode(&self.linked(seal)?);
+            let linked = self.linked(seal)?;
             linked.into_iter().map(|section| Section::new(section.accepted(), section.committed)).collect()
         };
         let bundles = sections.iter().flat_map(|section| &section.bundles);

@@ -7,6 +7,7 @@ mod history;
 mod hold;
 mod migrate;
 mod owed;
+mod packed;
 mod recent;
 mod seal;
 mod settle;

@@ -7,10 +7,10 @@
 
 use sb_group::{BUNDLE_LOG, Change};
 use sb_protocol::{
-    Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Name, Network, sabotage::Bug,
+    Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Name, Network, sabotage::Bug, wire,
 };
 
-use super::{Evidence, LedgerEvent, LedgerState, SealedPart, Section};
+use super::{Evidence, LedgerEvent, LedgerState, SealedPart, Section, packed};
 use crate::engine::Settling;
 
 /// A certificate names so many bundles in the node's log at most. The block has the rest.
@@ -139,7 +139,8 @@ impl LedgerState {
             let evidence: Vec<_> = sections.iter_mut().filter_map(Section::shelve_evidence).collect();
             let sections: Vec<_> = sections.drain(..).map(Section::into_linked).collect();
             self.head.unsettled.remove(&link.height);
-            self.history.put_linked(change.store, link.height, &sections, &evidence);
+            let record = if self.needs_upgrade() { wire::encode(&sections) } else { packed::pack(&sections) };
+            self.history.put_linked(change.store, link.height, record, &evidence);
         }
         self.recent.note_settled(link, settled);
         LedgerEvent::Settled { link, void: settled.void as usize, open: settled.open as usize }
