@@ -26,6 +26,9 @@ use sb_store::{Store, StoreConfig};
 
 use self::load::{LEDGER, Load, NETWORK};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|it| it.parse::<usize>().expect("a number"));
     let [accounts, transfers, blocks] =
