@@ -25,6 +25,19 @@ pub(crate) fn for_each<T: Send>(size: usize, items: &mut [T], work: impl Fn(&mut
     }
 }
 
+/// The same for a few items that are not in a list yet.
+pub(crate) fn for_each_of<T: Send>(
+    size: usize,
+    items: impl Iterator<Item = T>,
+    work: impl Fn(&mut T) + Sync,
+) {
+    if size < LEAST_SIZE {
+        items.for_each(|mut item| work(&mut item));
+    } else {
+        for_each(size, &mut Vec::from_iter(items), work);
+    }
+}
+
 /// What `work` makes of each item.
 pub(crate) fn map<T: Sync, R: Send>(size: usize, items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     if size < LEAST_SIZE {

@@ -103,7 +103,7 @@ impl EvmEngine {
             At::Finalized => self.heads().finalized < tip.last_with_parts,
             At::Number(_) | At::Hash(_) => return None,
         };
-        if is_behind || self.links.oldest_height().is_some() {
+        if is_behind || self.evm.may_log(&filter.addresses) || !self.links.owed().is_empty() {
             return Some(Reply::InDoubt);
         }
         let mut settled = tip.settled.iter().flat_map(|it| &it.steps).flat_map(|step| &step.logs);

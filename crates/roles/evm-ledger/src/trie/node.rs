@@ -3,7 +3,7 @@
 //! It takes changes in sorted batches, and hashes on its way back up, so each node is visited once for a block. A branch
 //! holds its children in one allocation, each with its hash. An extension is not a node: it follows from two depths.
 
-use std::mem;
+use std::{cell::RefCell, mem};
 
 use alloy_primitives::{B256, U256, keccak256};
 use alloy_rlp::{EMPTY_STRING_CODE, Header};
@@ -18,8 +18,15 @@ use crate::parallel;
 const LEAF_DEPTH: u8 = 64;
 /// No node hangs this deep.
 const NOT_HASHED: u8 = u8::MAX;
-/// A full branch is the longest node.
-const BUFFER_BYTES: usize = 3 + 16 * 33 + 1;
+
+/// Where a node is encoded. Allocating them anew for each took a sixth of a block's hashing.
+#[derive(Default)]
+struct Buffers {
+    node: Vec<u8>,
+    value: Vec<u8>,
+}
+
+thread_local!(static BUFFERS: RefCell<Buffers> = RefCell::default());
 
 /// What a trie holds.
 pub(super) trait Leaf: Default + Send {
@@ -86,29 +93,29 @@ impl<V> Node<V> {
         }
     }
 
-    /// What lies under each nibble at `depth`, which is no deeper than this node.
-    fn spread(self, depth: u8) -> [Self; 16] {
-        let mut places: [Self; 16] = Default::default();
-        let mut put = |child: Self| {
-            let place = nibble(&child.key, depth);
-            places[place] = child;
+    /// The children of a branch at `depth`, which is no deeper than this node. Each of the `wanted` nibbles, given as bits,
+    /// has one, if only an empty one.
+    fn into_children(self, depth: u8, wanted: u16) -> Vec<Self> {
+        let (mut children, own) = match self.kind {
+            Kind::Empty => (Vec::new(), None),
+            Kind::Branch { depth: own, children } if own == depth => (children.into_vec(), None),
+            _ => (Vec::new(), Some(self)),
         };
-        match self.kind {
-            Kind::Branch { depth: own, children } if own == depth => children.into_iter().for_each(put),
-            _ => put(self),
+        let missing = wanted & !nibbles_at(children.iter().chain(&own).map(|child| &child.key), depth);
+        if missing != 0 || own.is_some() {
+            children.reserve_exact(missing.count_ones() as usize + usize::from(own.is_some()));
+            let empty = |nibble: u8| Self::new(B256::repeat_byte(nibble * 0x11), Kind::Empty);
+            children.extend((0..16).filter(|nibble| missing >> nibble & 1 == 1).map(empty).chain(own));
+            children.sort_unstable_by_key(|child| nibble(&child.key, depth));
         }
-        places
+        children
     }
 
-    /// The reverse of [`Node::spread`].
-    fn gather(places: [Self; 16], depth: u8) -> Self {
-        let count = places.iter().filter(|child| !child.is_empty()).count();
-        let mut filled = places.into_iter().filter(|child| !child.is_empty());
-        if count < 2 {
-            return filled.next().unwrap_or_default();
+    fn from_children(mut children: Vec<Self>, depth: u8) -> Self {
+        children.retain(|child| !child.is_empty());
+        if children.len() < 2 {
+            return children.pop().unwrap_or_default();
         }
-        let mut children = Vec::with_capacity(count);
-        children.extend(filled);
         Self::new(children[0].key, Kind::Branch { depth, children: children.into() })
     }
 }
@@ -135,43 +142,41 @@ impl<V: Leaf> Node<V> {
             }
         }
         if self.hashed_below != below {
-            self.hash(below);
+            BUFFERS.with_borrow_mut(|buffers| self.hash(below, buffers));
         }
     }
 
     fn merge_at(&mut self, depth: u8, mut changes: &mut [Change<V>]) {
-        let (size, mut places) = (changes.len(), mem::take(self).spread(depth));
-        let mut place = 0;
-        let mut shares = places.each_mut().map(|child| {
+        let (size, wanted) = (changes.len(), nibbles_at(changes.iter().map(|change| &change.key), depth));
+        let mut children = mem::take(self).into_children(depth, wanted);
+        let shares = children.iter_mut().filter_map(|child| {
+            let place = nibble(&child.key, depth);
             let count = changes.partition_point(|change| nibble(&change.key, depth) == place);
-            place += 1;
-            (child, changes.split_off_mut(..count).expect("so many are left"))
+            let share = changes.split_off_mut(..count)?;
+            (count > 0 || child.hashed_below != depth + 1).then_some((child, share))
         });
-        parallel::for_each(size, &mut shares, |(child, changes)| child.merge(changes, depth + 1));
-        *self = Self::gather(places, depth);
+        parallel::for_each_of(size, shares, |(child, share)| child.merge(share, depth + 1));
+        *self = Self::from_children(children, depth);
     }
 
-    fn hash(&mut self, below: u8) {
-        if self.is_empty() {
-            return;
-        }
+    fn hash(&mut self, below: u8, Buffers { node: buffer, value: encoded }: &mut Buffers) {
         let path = |end: u8| Nibbles::unpack(self.key).slice(usize::from(below)..usize::from(end));
-        let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+        buffer.clear();
         let reference = match &self.kind {
-            Kind::Empty => unreachable!("it is not empty"),
+            Kind::Empty => return,
             Kind::Leaf(value) => {
-                let mut encoded = Vec::with_capacity(BUFFER_BYTES);
-                value.encode(&mut encoded);
-                LeafNodeRef::new(&path(LEAF_DEPTH), &encoded).rlp(&mut buffer)
+                encoded.clear();
+                value.encode(encoded);
+                LeafNodeRef::new(&path(LEAF_DEPTH), encoded).rlp(buffer)
             }
             Kind::Branch { depth, children } => {
-                encode_branch(children, *depth, &mut buffer);
-                let branch = RlpNode::from_rlp(&buffer);
+                encode_branch(children, *depth, buffer);
+                let branch = RlpNode::from_rlp(buffer);
                 buffer.clear();
                 if *depth == below {
                     branch
                 } else {
-                    ExtensionNodeRef::new(&path(*depth), &branch).rlp(&mut buffer)
+                    ExtensionNodeRef::new(&path(*depth), &branch).rlp(buffer)
                 }
             }
         };
@@ -197,6 +202,11 @@ fn encode_branch<V>(children: &[Node<V>], depth: u8, out: &mut Vec<u8>) {
 
 fn nibble(key: &B256, depth: u8) -> usize {
     usize::from(key[usize::from(depth / 2)] >> (4 - depth % 2 * 4) & 0xf)
+}
+
+/// A bit for each nibble that one of `keys` has at `depth`.
+fn nibbles_at<'a>(keys: impl Iterator<Item = &'a B256>, depth: u8) -> u16 {
+    keys.fold(0, |bits, key| bits | 1 << nibble(key, depth))
 }
 
 fn shared_nibbles(one: &B256, other: &B256) -> u8 {

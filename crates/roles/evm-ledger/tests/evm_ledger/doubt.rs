@@ -69,6 +69,7 @@ fn what_no_open_part_can_change_is_answered_at_once() {
     assert_eq!(ledger.money(1, At::Number(2)), Ok(OPENING_MONEY + 3));
     assert!(ledger.word(Query::Nonce { account: address(0), at: At::Latest }).unwrap().is_zero());
     assert_eq!(count_logs(&ledger, MONEY, At::Number(2)), Ok(1));
+    assert_eq!(count_logs(&ledger, tickets_address(GIG), At::Latest), Ok(0));
 }
 
 #[test]
