@@ -16,6 +16,9 @@ pub const MAX_LOG_BLOCKS: u64 = 10_000;
 /// The most logs that [`Query::Logs`] returns from more than one block.
 pub const MAX_LOGS: usize = 20_000;
 
+/// [`Query::HasLanded`] looks among so many of the newest transactions, since it is asked after each failure.
+pub const HAS_LANDED_DEPTH: u64 = 4_000_000;
+
 /// A point in the chain.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {
@@ -152,7 +155,7 @@ pub enum Answer {
 /// Why a query has no other answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Unanswerable {
-    /// There is no such block or transaction so far. A transaction is also not found once it has left the index.
+    /// There is no such block or transaction so far. Nor is a hash found, some time after its block was pruned.
     #[error("not found")]
     NotFound,
     /// The block is older than the history that is kept.

@@ -8,7 +8,7 @@
 //! | [`RecordLog`]: history, such as blocks | a sparse index | records by key |
 //! | [`IdIndex`]: what became of each id | ids that have not expired | their journal, and expired ids, sorted |
 //! | [`Series`]: four bytes for each number | nothing | the values, in order |
-//! | [`RecentIndex`]: a number for each of the newest hashes | all of it | its entries, in order |
+//! | [`HashIndex`]: a number for each hash | some of the newest | their journal, and pages of the others |
 //!
 //! # Streams
 //!
@@ -49,12 +49,12 @@ mod error;
 pub mod fetch;
 mod frame;
 mod gap;
+mod hash_index;
 mod hashes;
 mod id_index;
 mod laps;
 mod manifest;
 mod map;
-mod recent_index;
 mod record_log;
 mod run;
 mod series;
@@ -67,10 +67,10 @@ mod writer;
 pub use error::StoreError;
 pub use frame::{FrameRange, Layout};
 pub use gap::Gap;
+pub use hash_index::{HashIndex, HashSearch};
 pub use hashes::Verdict;
 pub use id_index::{Id, IdIndex, IdIndexReader, PackedStatus};
 pub use manifest::Manifest;
-pub use recent_index::RecentIndex;
 pub use record_log::{Found, RecordLog, RecordLogReader};
 pub use series::Series;
 pub use store::{Store, StoreConfig};

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) const ACCOUNTS: StreamId = StreamId(32);
 pub(crate) const SLOTS: StreamId = StreamId(33);
 pub(crate) const CODE: StreamId = StreamId(34);
-pub(crate) const TRANSACTION_HASHES: StreamId = StreamId(35);
-pub(crate) const BLOCK_HASHES: StreamId = StreamId(36);
-/// This and the next two. Stream 39 is the replica's own.
+/// Each of these uses up to four streams. Stream 39 is the replica's own.
 pub(crate) const BLOCKS: StreamId = StreamId(40);
+pub(crate) const TRANSACTION_HASHES: StreamId = StreamId(44);
+pub(crate) const BLOCK_HASHES: StreamId = StreamId(48);
 
 /// All that is replicated, and not in a stream.
 #[derive(Serialize, Deserialize)]

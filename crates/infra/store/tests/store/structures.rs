@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use sb_host::{Disk, MemoryDisk};
-use sb_store::{Found, Id, IdIndex, RecentIndex, RecordLog, Store, StoreConfig, StoreError, StreamId, Table};
+use sb_store::{Found, HashIndex, Id, IdIndex, RecordLog, Store, StoreConfig, StoreError, StreamId, Table};
 
 use crate::machine::{Random, id, key};
 use crate::replica::all_ranges;
@@ -255,28 +255,43 @@ fn an_id_that_expires_in_years_does_not_keep_the_journal_from_being_dropped() {
     assert!(bytes < shelf_bytes + journal_bytes, "{bytes} bytes");
 }
 
+fn hash(number: u64) -> [u8; 32] {
+    *blake3::hash(&number.to_be_bytes()).as_bytes()
+}
+
 #[test]
-fn a_recent_index_keeps_the_same_newest_hashes_whether_or_not_it_restarts() {
-    let hash = |number: u64| *blake3::hash(&number.to_be_bytes()).as_bytes();
+fn a_hash_index_finds_every_hash_whether_or_not_it_restarts() {
     let [(_, mut steady_store), (disk, mut store)] = [(); 2].map(|()| create(StoreConfig::TINY));
-    let mut steady = RecentIndex::open(&mut steady_store, STREAM, 80).unwrap();
-    let mut restarted = RecentIndex::open(&mut store, STREAM, 80).unwrap();
-    for newest in 0..400 {
+    let mut steady = HashIndex::open(&mut steady_store, STREAM).unwrap();
+    let mut restarted = HashIndex::open(&mut store, STREAM).unwrap();
+    for newest in 0..250 {
         steady.add(&mut steady_store, &hash(newest), newest);
         restarted.add(&mut store, &hash(newest), newest);
-        if newest % 7 == 0 {
-            reopen(&disk, &mut store);
-            restarted = RecentIndex::open(&mut store, STREAM, 80).unwrap();
-        }
+        reopen(&disk, &mut store);
+        restarted = HashIndex::open(&mut store, STREAM).unwrap();
         for number in 0..=newest {
-            let found = steady.get(&hash(number));
-            assert_eq!(found, restarted.get(&hash(number)));
-            match newest - number {
-                ..80 => assert_eq!(found, Some(number)),
-                80..90 => {}
-                _ => assert_eq!(found, None),
-            }
+            assert_eq!(steady.search(&steady_store, &hash(number)).finish().unwrap(), Some(number));
+            let search = restarted.search(&store, &hash(number));
+            assert_eq!(search.finish_among_newest(newest - number).unwrap(), Some(number));
         }
+        assert_eq!(restarted.search(&store, &hash(newest + 1)).finish().unwrap(), None);
     }
     assert_eq!(store.digest(), steady_store.digest());
+    assert_eq!(restarted.search(&store, &hash(0)).finish_among_newest(100).unwrap(), None);
+}
+
+#[test]
+fn a_hash_index_that_is_pruned_keeps_all_later_numbers_and_stops_growing() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    for first in (0..10_000u64).step_by(50) {
+        let mut index = HashIndex::open(&mut store, STREAM).unwrap();
+        (first..first + 50).for_each(|number| index.add(&mut store, &hash(number), number));
+        index.prune_below(&mut store, first.saturating_sub(100));
+        checkpoint(&mut store);
+        for number in first.saturating_sub(100)..first + 50 {
+            assert_eq!(index.search(&store, &hash(number)).finish().unwrap(), Some(number));
+        }
+        assert!(first < 200 || index.search(&store, &hash(0)).finish().unwrap().is_none());
+        assert!(disk_bytes(&disk) < 30_000);
+    }
 }

@@ -16,7 +16,7 @@ use alloy_primitives::B256;
 use sb_eth::{BlockTime, Executed, Settings};
 use sb_evm::Changes;
 use sb_ledger::engine::{Task, Workers};
-use sb_store::{RecentIndex, RecordLog, Store, StoreError};
+use sb_store::{HashIndex, HashSearch, RecordLog, Store, StoreError};
 
 use self::hashing::{blank_header, hash_block};
 pub(crate) use self::{
@@ -29,10 +29,6 @@ use crate::{
     trie::StateTrie,
 };
 
-/// So many of the newest transactions can be found by their hashes.
-const INDEXED_TRANSACTIONS: u64 = 4_000_000;
-/// The same for blocks.
-const INDEXED_BLOCKS: u64 = 1_000_000;
 /// `BLOCKHASH` reaches back 256 blocks, from as far back as the state can be read.
 const RECENT_BLOCKS: usize = 256 + undo::MAX_BLOCKS;
 
@@ -44,9 +40,9 @@ pub(crate) struct Blocks {
     workers: Workers,
     records: RecordLog,
     /// The place of each transaction before the latest block.
-    transactions: RecentIndex,
+    transactions: HashIndex,
     /// The number of each block before the latest.
-    numbers: RecentIndex,
+    numbers: HashIndex,
 }
 
 /// What a cut adds to the parts that were settled before it.
@@ -116,8 +112,8 @@ impl Blocks {
             trie: Arc::new(Mutex::new(trie)),
             workers,
             records: RecordLog::open(store, format::BLOCKS)?,
-            transactions: RecentIndex::open(store, format::TRANSACTION_HASHES, INDEXED_TRANSACTIONS)?,
-            numbers: RecentIndex::open(store, format::BLOCK_HASHES, INDEXED_BLOCKS)?,
+            transactions: HashIndex::open(store, format::TRANSACTION_HASHES)?,
+            numbers: HashIndex::open(store, format::BLOCK_HASHES)?,
         })
     }
 
@@ -134,6 +130,12 @@ impl Blocks {
     pub(crate) fn recent_hash(&self, number: u64) -> Option<B256> {
         let earlier = self.tip.before_latest(number).map(|block| block.hash);
         earlier.or_else(|| (number == self.tip.latest.number).then(|| self.latest.get().hash))
+    }
+
+    /// The reverse of [`Blocks::recent_hash`].
+    pub(crate) fn recent_number(&self, hash: B256) -> Option<u64> {
+        let latest = self.tip.latest.number;
+        (latest - self.tip.recent.len() as u64..=latest).find(|&it| self.recent_hash(it) == Some(hash))
     }
 
     /// Adds the steps of settled parts, which have these `hashes`, to the next block.
@@ -171,16 +173,18 @@ impl Blocks {
     pub(crate) fn prune_below(&mut self, store: &mut Store, block: u64) {
         self.tip.pruned_below = self.tip.pruned_below.max(block);
         self.records.prune_below(store, Place { block, index: 0 }.pack());
+        self.transactions.prune_below(store, Place { block, index: 0 }.pack());
+        self.numbers.prune_below(store, block);
     }
 
-    /// Where a transaction is, unless it is in the latest block.
-    pub(crate) fn indexed_transaction(&self, hash: &B256) -> Option<Place> {
-        self.transactions.get(hash).map(Place::unpack)
+    /// Begins to look for a transaction in the blocks before the latest.
+    pub(crate) fn search_transaction(&self, store: &Store, hash: &B256) -> HashSearch {
+        self.transactions.search(store, hash)
     }
 
-    /// The number of a block, unless it is the latest.
-    pub(crate) fn indexed_block(&self, hash: &B256) -> Option<u64> {
-        self.numbers.get(hash).or((*hash == self.tip.genesis.hash).then_some(0))
+    /// Begins to look for a block before the latest.
+    pub(crate) fn search_block(&self, store: &Store, hash: &B256) -> HashSearch {
+        self.numbers.search(store, hash)
     }
 
     fn store_latest(&mut self, store: &mut Store) -> B256 {

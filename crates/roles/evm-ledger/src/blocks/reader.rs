@@ -9,7 +9,7 @@ use sb_eth::{
 };
 use sb_ledger::engine::Task;
 use sb_protocol::wire;
-use sb_store::{Found, RecordLogReader, Store, StoreError};
+use sb_store::{Found, HashSearch, RecordLogReader, Store, StoreError};
 
 use super::{
     Blocks, Place,
@@ -30,6 +30,12 @@ pub(crate) enum Miss {
 impl From<Unanswerable> for Miss {
     fn from(why: Unanswerable) -> Self {
         Self::Unanswerable(why)
+    }
+}
+
+impl From<StoreError> for Miss {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
     }
 }
 
@@ -57,9 +63,22 @@ impl Blocks {
 }
 
 impl BlockReader {
-    /// The number of the latest block, if it has this hash.
-    pub(crate) fn latest_with(&self, hash: B256) -> Result<u64, Unanswerable> {
-        (self.latest.get().hash == hash).then_some(self.latest_number).ok_or(Unanswerable::NotFound)
+    /// The number of the block with this `hash`, for which the index has begun a `search`.
+    pub(crate) fn find_block(&self, hash: B256, search: HashSearch) -> Result<u64, Miss> {
+        let earlier = search.finish()?.or((hash == self.genesis.hash).then_some(0));
+        let number = earlier.or_else(|| (hash == self.latest.get().hash).then_some(self.latest_number));
+        Ok(number.ok_or(Unanswerable::NotFound)?)
+    }
+
+    /// The same for a transaction.
+    pub(crate) fn find_transaction(&self, hash: B256, search: HashSearch) -> Result<Located, Miss> {
+        let place = match self.find_in_latest(&hash) {
+            Some(place) => place,
+            None => Place::unpack(search.finish()?.ok_or(Unanswerable::NotFound)?),
+        };
+        // The index has only a short form of each hash.
+        let found = Some(self.transaction(place)?).filter(|it| it.included.hash == hash);
+        Ok(found.ok_or(Unanswerable::NotFound)?)
     }
 
     /// Where a transaction is, if it is in the latest block.
@@ -157,7 +176,7 @@ impl BlockReader {
         match place.block {
             0 => in_memory(&self.genesis),
             block if block == self.latest_number => in_memory(self.latest.get()),
-            _ => match self.records.get(place.pack()).map_err(Miss::Store)? {
+            _ => match self.records.get(place.pack())? {
                 Found::Present(record) => Ok(record),
                 Found::Pruned => Err(Unanswerable::Pruned { oldest: self.oldest }.into()),
                 Found::Absent => Err(MALFORMED),

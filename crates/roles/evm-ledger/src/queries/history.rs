@@ -1,10 +1,10 @@
 //! Reads of blocks, transactions and logs. The node's thread decides only whether one must wait.
 
 use alloy_primitives::B256;
-use sb_eth::{Answer, At, Detail, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
+use sb_eth::{Answer, At, Detail, HAS_LANDED_DEPTH, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
 use sb_ledger::engine::Reply;
 use sb_protocol::{sabotage::Bug, wire};
-use sb_store::Store;
+use sb_store::{HashSearch, Store};
 
 use super::now;
 use crate::{
@@ -12,37 +12,36 @@ use crate::{
     engine::EvmEngine,
 };
 
-/// A block, as far as the node's thread can tell without waiting for the hash of the latest.
-#[derive(Clone, Copy)]
+/// A block, as far as the node's thread can tell at once.
 enum Named {
     Number(u64),
-    LatestIf(B256),
+    Hash(B256, HashSearch),
     Future,
 }
 
 impl Named {
-    fn number(self, blocks: &BlockReader) -> Result<u64, Unanswerable> {
+    fn number(self, blocks: &BlockReader) -> Result<u64, Miss> {
         match self {
             Self::Number(number) => Ok(number),
-            Self::LatestIf(hash) => blocks.latest_with(hash),
-            Self::Future => Err(Unanswerable::NotFound),
+            Self::Hash(hash, search) => blocks.find_block(hash, search),
+            Self::Future => Err(Unanswerable::NotFound.into()),
         }
     }
 }
 
 impl EvmEngine {
     pub(super) fn block(&self, store: &Store, at: At, detail: Detail) -> Reply {
-        let block = self.name(at);
+        let block = self.name(store, at);
         self.read(store, move |blocks| Ok(Answer::Block(blocks.block(block.number(blocks)?, detail)?.into())))
     }
 
     pub(super) fn block_heads(&self, store: &Store, newest: At, count: u64) -> Reply {
-        let (newest, count) = (self.name(newest), count.min(MAX_HEADS));
+        let (newest, count) = (self.name(store, newest), count.min(MAX_HEADS));
         self.read(store, move |blocks| Ok(Answer::BlockHeads(blocks.heads(newest.number(blocks)?, count)?)))
     }
 
     pub(super) fn transaction_at(&self, store: &Store, at: At, index: u32) -> Reply {
-        let block = self.name(at);
+        let block = self.name(store, at);
         self.read(store, move |blocks| {
             Ok(Answer::Transaction(blocks.transaction(Place { block: block.number(blocks)?, index })?.into()))
         })
@@ -55,12 +54,15 @@ impl EvmEngine {
         if self.blocks.tip().has_settled(&hash) {
             return Reply::NotYet;
         }
-        let indexed = self.blocks.indexed_transaction(&hash);
+        let search = self.blocks.search_transaction(store, &hash);
+        self.read(store, move |blocks| Ok(Answer::Transaction(blocks.find_transaction(hash, search)?.into())))
+    }
+
+    /// Refuses to read the state as of a block that is not recent, and says whether there is such a block.
+    pub(super) fn refuse_state(&self, store: &Store, at: At) -> Reply {
+        let (block, oldest) = (self.name(store, at), self.state.undo.oldest());
         self.read(store, move |blocks| {
-            let place = indexed.or_else(|| blocks.find_in_latest(&hash)).ok_or(Unanswerable::NotFound)?;
-            // The index has only a short form of each hash.
-            let found = Some(blocks.transaction(place)?).filter(|it| it.included.hash == hash);
-            Ok(Answer::Transaction(found.ok_or(Unanswerable::NotFound)?.into()))
+            block.number(blocks).and(Err(Unanswerable::StateTooOld { oldest }.into()))
         })
     }
 
@@ -68,21 +70,25 @@ impl EvmEngine {
         if self.links.is_in_doubt(&hash) {
             return Reply::InDoubt;
         }
-        if self.blocks.tip().has_settled(&hash) || self.blocks.indexed_transaction(&hash).is_some() {
+        if self.blocks.tip().has_settled(&hash) {
             return now(Answer::Landed(true));
         }
-        self.read(store, move |blocks| Ok(Answer::Landed(blocks.find_in_latest(&hash).is_some())))
+        let search = self.blocks.search_transaction(store, &hash);
+        self.read(store, move |blocks| {
+            let is_indexed = search.finish_among_newest(HAS_LANDED_DEPTH)?.is_some();
+            Ok(Answer::Landed(is_indexed || blocks.find_in_latest(&hash).is_some()))
+        })
     }
 
     pub(super) fn logs(&self, store: &Store, mut filter: LogFilter) -> Reply {
-        if matches!(self.name(filter.to), Named::Future) {
+        if matches!(filter.to, At::Number(number) if number > self.heads().latest) {
             filter.to = At::Latest;
         }
         if let Some(wait) = self.wait_for_logs(&filter) {
             return wait;
         }
-        let (first, last) = (self.name(filter.from), self.name(filter.to));
-        if matches!((first, filter.to), (Named::Future, At::Latest)) {
+        let (first, last) = (self.name(store, filter.from), self.name(store, filter.to));
+        if matches!((&first, filter.to), (Named::Future, At::Latest)) {
             return now(Answer::Logs(Vec::new()));
         }
         self.read(store, move |blocks| {
@@ -110,14 +116,14 @@ impl EvmEngine {
         settled.any(|log| filter.matches(log)).then_some(Reply::NotYet)
     }
 
-    fn name(&self, at: At) -> Named {
+    fn name(&self, store: &Store, at: At) -> Named {
         let heads = self.heads();
         match at {
             At::Latest => Named::Number(heads.latest),
             At::Finalized => Named::Number(heads.finalized),
             At::Number(number) if number <= heads.latest => Named::Number(number),
             At::Number(_) => Named::Future,
-            At::Hash(hash) => self.blocks.indexed_block(&hash).map_or(Named::LatestIf(hash), Named::Number),
+            At::Hash(hash) => Named::Hash(hash, self.blocks.search_block(store, &hash)),
         }
     }
 

@@ -30,12 +30,12 @@ impl EvmEngine {
                 })))
             }
             Query::Heads => now(Answer::Heads(self.heads())),
-            Query::Balance { account, at } => return self.word(Key::Balance(account), at),
-            Query::Nonce { account, at } => return self.word(Key::Nonce(account), at),
-            Query::Code { account, at } => return self.word(Key::Code(account), at),
-            Query::Storage { account, slot, at } => return self.word(Key::Slot(account, slot), at),
+            Query::Balance { account, at } => return self.word(store, Key::Balance(account), at),
+            Query::Nonce { account, at } => return self.word(store, Key::Nonce(account), at),
+            Query::Code { account, at } => return self.word(store, Key::Code(account), at),
+            Query::Storage { account, slot, at } => return self.word(store, Key::Slot(account, slot), at),
             Query::MoneyBalance { account } => return self.money_balance(account),
-            Query::Call { call, at } => return self.call(&call, at),
+            Query::Call { call, at } => return self.call(store, &call, at),
             Query::Estimate { call } => return self.estimate(&call),
             Query::Simulate { bundle } => return self.simulate(&bundle),
             Query::Block { at, detail } => self.block(store, at, detail),

@@ -5,6 +5,7 @@ use sb_eth::{Answer, At, BlockTime, Call, Outcome, Unanswerable};
 use sb_evm::{Evm, Key, Reading, World};
 use sb_ledger::engine::{Queried, Reply};
 use sb_protocol::Bundle;
+use sb_store::Store;
 
 use super::{now, refuse};
 use crate::{engine::EvmEngine, state::undo::Past};
@@ -22,8 +23,8 @@ struct Scene<'a> {
 }
 
 impl EvmEngine {
-    pub(super) fn word(&self, key: Key, at: At) -> Queried {
-        self.read_at(at, |Scene { evm, world, .. }| {
+    pub(super) fn word(&self, store: &Store, key: Key, at: At) -> Queried {
+        self.read_at(store, at, |Scene { evm, world, .. }| {
             let account = |address| world.account(address).unwrap_or_default();
             let answer = match key {
                 Key::Slot(address, slot) => Answer::Word(world.slot(address, slot)),
@@ -35,8 +36,10 @@ impl EvmEngine {
         })
     }
 
-    pub(super) fn call(&self, call: &Call, at: At) -> Queried {
-        self.read_at(at, |Scene { evm, world, block }| queried(evm.call(world, block, call), Answer::Ran))
+    pub(super) fn call(&self, store: &Store, call: &Call, at: At) -> Queried {
+        self.read_at(store, at, |Scene { evm, world, block }| {
+            queried(evm.call(world, block, call), Answer::Ran)
+        })
     }
 
     pub(super) fn money_balance(&self, account: Address) -> Queried {
@@ -61,7 +64,7 @@ impl EvmEngine {
         queried(self.evm.simulate(&self.present(), self.next_block(), bundle), Answer::Simulated)
     }
 
-    fn read_at(&self, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {
+    fn read_at(&self, store: &Store, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {
         let tip = self.blocks.tip();
         let number = match at {
             At::Latest => {
@@ -71,16 +74,13 @@ impl EvmEngine {
             }
             At::Finalized => return self.read_finalized(read),
             At::Number(number) => Some(number).filter(|&number| number <= tip.latest.number),
-            At::Hash(hash) => self
-                .blocks
-                .indexed_block(&hash)
-                .or_else(|| (self.blocks.latest().get().hash == hash).then_some(tip.latest.number)),
+            At::Hash(hash) => self.blocks.recent_number(hash),
         };
-        let too_old = Unanswerable::StateTooOld { oldest: self.state.undo.oldest() };
-        let past = number.ok_or(Unanswerable::NotFound).and_then(|it| self.past(it).ok_or(too_old));
-        match past {
-            Ok((past, block)) => self.read_past(Scene { evm: &self.evm_of_past, world: &past, block }, read),
-            Err(why) => Queried { reply: refuse(why), work_us: 0 },
+        match number.and_then(|number| self.past(number)) {
+            Some((past, block)) => {
+                self.read_past(Scene { evm: &self.evm_of_past, world: &past, block }, read)
+            }
+            None => Queried { reply: self.refuse_state(store, at), work_us: 0 },
         }
     }
 

@@ -28,7 +28,20 @@ fn busy_ledger() -> (Ledger, Vec<B256>) {
 
 #[test]
 fn a_block_lists_parts_as_they_were_settled_and_then_singles_under_stock_roots() {
-    let (mut ledger, expected) = busy_ledger();
+    let (ledger, expected) = busy_ledger();
+    check_block_2(ledger, &expected);
+}
+
+#[test]
+fn a_block_that_is_hashed_by_several_threads_has_stock_roots() {
+    let mut ledger = Ledger::found();
+    let singles = Vec::from_iter((0..700).map(|it| pay(it % 7, it % 5, 1)));
+    ledger.cut(&[]);
+    ledger.cut(&Vec::from_iter(&singles));
+    check_block_2(ledger, &Vec::from_iter(singles.iter().flat_map(hashes)));
+}
+
+fn check_block_2(mut ledger: Ledger, expected: &[B256]) {
     let from_memory = ledger.block(At::Latest).unwrap();
     ledger.cut(&[]);
     let (head, transactions) = ledger.block(At::Number(2)).unwrap();
