@@ -187,10 +187,14 @@ async fn the_data_of_an_earlier_network_of_the_same_name_is_refused() {
 async fn history_that_no_replica_has_any_more_is_not_called_well() {
     let mut fleet = Fleet::found(3).await;
     Load::start(fleet.client()).await.check().await;
-    let has_history = |number| fs::metadata(data(&fleet, number).join(HEADERS)).is_ok();
-    eventually("a checkpoint names the blocks", async || {
-        let mut replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
-        (replicas.all(|it| it.checkpoint_index > 1) && (0..3).all(has_history)).then_some(())
+    let replicas = async || {
+        let all = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
+        all.filter(|it| it.id.group == PAYMENTS)
+    };
+    // A group's first checkpoint has no blocks, and their file appears before the next one is complete.
+    let past_the_load = replicas().await.map(|it| it.applied_index).max().unwrap();
+    eventually("every checkpoint names the blocks", async || {
+        (replicas().await.filter(|it| it.checkpoint_index >= past_the_load).count() == 3).then_some(())
     })
     .await;
     stop(&mut fleet, 0..3).await;
