@@ -9,7 +9,7 @@ use sb_protocol::{NodeId, Status};
 
 use crate::fleet::Fleet;
 use crate::load::{Load, transaction};
-use crate::{BUILDER, PAYMENTS, eventually};
+use crate::{ARCHIVES, BUILDER, PAYMENTS, eventually};
 
 const STOPPED: &str = "is down: its group has stopped, because acknowledged data may be gone";
 /// The first file of a ledger's headers.
@@ -199,6 +199,16 @@ async fn history_that_no_replica_has_any_more_is_not_called_well() {
     .await;
     stop(&mut fleet, 0..3).await;
     (0..3).for_each(|number| fs::remove_file(data(&fleet, number).join(HEADERS)).unwrap());
+    // An archive that has fetched that checkpoint would mend the replicas.
+    for id in fleet.file().group(ARCHIVES) {
+        let data = fleet.path(&format!("machine-{}/nodes/{ARCHIVES}.{}/data", fleet.host_of(id), id.number));
+        for file in fs::read_dir(data).unwrap().map(Result::unwrap) {
+            let name = file.file_name().into_string().unwrap();
+            if name.starts_with(PAYMENTS.as_str()) && name.ends_with(HEADERS) {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+    }
     start(&mut fleet, 0..3);
     eventually("status says so of all three", async || {
         let said = fleet.run("status").await.err()?;
