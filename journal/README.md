@@ -214,6 +214,7 @@ Each is true of the code at the time that it was written.
 - [The vector code is opt-in](vector-code-opt-in.md)
 - [The way back from wrong clocks](way-back.md)
 - [Weight](weight.md)
+- [The fuzzer of EVM ledgers](evm-fuzzer.md)
 - [Bytes on disk](bytes-on-disk.md)
 - [Figures from before links grew by batches](figures-before-batches.md)
 - [What an organizer can do](the-shop.md)

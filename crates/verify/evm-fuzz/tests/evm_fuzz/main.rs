@@ -1,0 +1,7 @@
+//! An EVM ledger's guards, judged by stock revm.
+
+#[cfg(feature = "sabotage")]
+mod deliberate_bugs;
+mod seeds;
+mod sharing;
+mod stories;
