@@ -8,10 +8,10 @@ use sb_protocol::{CheckedBundle, sabotage::Bug};
 
 use super::{Evm, fit, holds_of, verdict_on_stop};
 use crate::{
-    Changes, Claims, Verdict, World,
+    Changes, Claims, Fault, Rejection, Verdict, World,
     guards::holds::{Fit, Holds, Layers},
     machine::{
-        Machine,
+        Machine, Stop,
         fuel::{Budget, SHARED_BY_SINGLES},
         state::State,
         transaction::{Form, Transaction},
@@ -104,9 +104,19 @@ pub(super) fn admit(
             return Ok(None);
         }
     }
-    let claims = machine
-        .track(single, budget)
-        .map_err(|stop| verdict_on_stop(stop, &machine.state().reads, layers))?;
+    let claims = match machine.track(single, budget) {
+        Ok(claims) => claims,
+        // Following a run takes fuel too. Only a plain run shows that a single needs more than it may ever have.
+        Err(Stop::Failed(Rejection { fault: Fault::OutOfFuel, .. })) if !is_likely_to_meet => {
+            return Err(Verdict::Depends);
+        }
+        Err(Stop::Failed(Rejection { fault: Fault::OutOfFuel, .. }) | Stop::OutOfFuel)
+            if is_likely_to_meet =>
+        {
+            return admit(machine, holds, single, false, budget);
+        }
+        Err(stop) => return Err(verdict_on_stop(stop, &machine.state().reads, layers)),
+    };
     if !meets(holds, machine.state()) {
         return Ok(None);
     }
