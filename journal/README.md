@@ -219,3 +219,4 @@ Each is true of the code at the time that it was written.
 - [Figures from before links grew by batches](figures-before-batches.md)
 - [What an organizer can do](the-shop.md)
 - [What the fixes cost in time](what-the-fixes-cost.md)
+- [EVM ledgers: a step's data, and the genesis](evm-steps-and-genesis.md)

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use sb_client::api;
 use sb_protocol::{Address, Name, action::kind};
 
@@ -30,6 +30,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let reading = match network.ledger(ledger).map(|ledger| ledger.kind) {
         Some(kind::TICKETING) => client.call(api::GetTickets { ledger, event: asset?, account }).await?,
         Some(kind::MARKETPLACE) => client.call(api::GetItems { ledger, item: asset?, account }).await?,
+        Some(kind::EVM) if asset.is_ok() => {
+            bail!("on {ledger}, read any token but the money with `cast call`")
+        }
         _ => client.call(api::GetBalance { ledger, account }).await?,
     };
     format.print(&reading, reading.value.to_string())?;

@@ -37,7 +37,7 @@ reasons! {
     Vetoed = "vetoed",
     /// One of its signers cancelled it.
     Cancelled = "cancelled",
-    /// The payer, or for `earn` the merchant, has too little money or too few points.
+    /// The payer, or for `earn` the merchant, has too little money or too few points. Or the signer has too little ether for gas.
     InsufficientFunds = "insufficient_funds",
     /// The event has too few seats left, or the seller has too few items listed.
     SoldOut = "sold_out",
@@ -47,7 +47,7 @@ reasons! {
     NoSuchSeat = "no_such_seat",
     /// There is no such event or programme.
     NotFound = "not_found",
-    /// An event or item of that name exists already.
+    /// An event or item of that name exists already, or an Ethereum transaction's nonce has been used.
     AlreadyExists = "already_exists",
     /// The signer, or the holder who is to be refunded, does not own the tickets or items that it would give up.
     NotOwned = "not_owned",
@@ -62,9 +62,9 @@ reasons! {
     MoneyNotAccepted = "money_not_accepted",
     /// A balance would pass 2^53 - 1.
     Overflow = "overflow",
-    /// A rule of a ledger's own kind said no.
+    /// A rule of a ledger's own kind said no, or an EVM ledger cannot run such a transaction or part.
     RuleBroken = "rule_broken",
-    /// The ledger's issuer has not granted the signer the right to create events, items and programmes.
+    /// The ledger's issuer has not granted the signer the right to create events, items, programmes and contracts.
     NotAuthorised = "not_authorised",
     /// The part would grow the ledger's state beyond its cap. The step named is the part's first.
     StateFull = "state_full",
@@ -72,7 +72,7 @@ reasons! {
     /// is lost. Only bundles from before the network had archives have this reason.
     Overridden = "overridden",
     /// A single might have needed what undecided bundles held, and its ledger had no time to find out within its 2 s.
-    /// Sign a new one.
+    /// Or an EVM ledger had no time to run its part. Sign a new one.
     TooBusy = "too_busy",
     /// A single was answered while its ledger could not reach its archives, and the ledger then lost its disks. It has
     /// no effect, whatever was said of it before. Sign a new one.
