@@ -19,7 +19,7 @@ const LEAF_DEPTH: u8 = 64;
 /// No node hangs this deep.
 const NOT_HASHED: u8 = u8::MAX;
 
-/// Where a node is encoded. Allocating them anew for each took a sixth of a block's hashing.
+/// Where a node is encoded. Allocating them anew for each took a quarter of a block's hashing.
 #[derive(Default)]
 struct Buffers {
     node: Vec<u8>,
