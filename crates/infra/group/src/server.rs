@@ -163,6 +163,11 @@ impl<L: Leader> Server<L> {
         self.replica.machine().map(|(machine, _)| &machine.core)
     }
 
+    /// Its store, once its state is loaded.
+    pub fn store(&self) -> Option<&sb_store::Store> {
+        self.replica.machine().map(|(_, store)| store)
+    }
+
     /// Whether this replica leads its group.
     pub fn is_leading(&self) -> bool {
         self.lead.is_some()

@@ -1,16 +1,19 @@
-//! What a simulated EVM ledger starts from, and what its clients sign.
+//! What a simulated EVM ledger starts from, the blocks that it makes, and what its clients sign.
 
-use std::io::Cursor;
+use std::{collections::BTreeMap, io::Cursor};
 
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Signature, hex};
-use sb_eth::{Settings, chain_id, from_eth, to_eth};
+use sb_eth::{Answer, At, Block, Detail, Query, Settings, Unanswerable, chain_id, from_eth, to_eth};
 use sb_evm_ledger::Setup;
-use sb_ledger::engine::{EngineKind, Workers};
-use sb_protocol::{Address, Hash, Name, Step, Wallet};
+use sb_ledger::engine::{EngineKind, Reply, Workers};
+use sb_protocol::{Address, Hash, Name, Step, Wallet, action::kind, wire};
 
-use crate::Plan;
+use crate::{
+    Plan,
+    world::{Role, World},
+};
 
 /// Enough for any call of the shop, and little enough for an endless loop to end soon.
 const RAW_GAS: u64 = 300_000;
@@ -26,6 +29,42 @@ pub(crate) fn engine(plan: &Plan, ledger: Name) -> Box<dyn EngineKind> {
         }),
         workers: Workers::default(),
     })
+}
+
+/// The `eth_` blocks of each EVM ledger, from block 0, for the check of the record.
+#[derive(Default)]
+pub(crate) struct EthChains(pub(crate) BTreeMap<Name, Vec<Block>>);
+
+impl EthChains {
+    /// Copies the new blocks of each ledger's leader, after dropping any that a recovery has taken back.
+    pub(crate) fn follow(&mut self, world: &World) {
+        for ledger in world.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
+            let Some(Role::Ledger(leader)) = world.leader(ledger.name).and_then(|id| world.node(id).role())
+            else {
+                continue;
+            };
+            let blocks = self.0.entry(ledger.name).or_default();
+            let is_taken_back = |last: &mut Block| match block_of(leader, last.head.header.number) {
+                Some(Answer::Block(block)) => block.head.hash != last.head.hash,
+                answer => answer == Some(Answer::Unanswerable(Unanswerable::NotFound)),
+            };
+            while blocks.pop_if(is_taken_back).is_some() {}
+            while let Some(Answer::Block(next)) = block_of(leader, blocks.len() as u64) {
+                blocks.push(*next);
+            }
+        }
+    }
+}
+
+/// `None` if the replica's disk is damaged.
+fn block_of(replica: &sb_ledger::Ledger, number: u64) -> Option<Answer> {
+    let question = wire::encode(&Query::Block { at: At::Number(number), detail: Detail::Full });
+    let answer = match replica.core()?.engine().query(replica.store()?, &question).reply {
+        Reply::Now(answer) => answer,
+        Reply::FromDisk(read) => read().ok()?,
+        Reply::InDoubt | Reply::NotYet | Reply::Rejected => panic!("a block is read by its number at once"),
+    };
+    Some(wire::decode(&answer).expect("an honest engine made it"))
 }
 
 /// A transaction for a stock wallet to sign.

@@ -322,7 +322,7 @@ impl Plan {
     fn with_evm(self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "evm");
         let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && focus.changes.is_none();
-        if !focus.evm.unwrap_or(dice.percent(0) && is_free) {
+        if !focus.evm.unwrap_or(dice.percent(25) && is_free) {
             return self;
         }
         let mut network = Network::clone(&self.network);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use sb_audit::{Allowances, Options, Setting};
+use sb_audit::{Allowances, BothChains, Options, Setting};
 use sb_ledger::BlockSize;
 use sb_protocol::{Block, BundleId, Failure, Header, LedgerInfo, Name, Reason, Status};
 
@@ -12,6 +12,7 @@ use crate::{
     certificates,
     clients::Clients,
     disaster::Disaster,
+    evm::EthChains,
     faults::{FaultKind, Faults},
     liar::Liar,
     monitor::{self, Monitor},
@@ -50,6 +51,7 @@ pub(crate) struct Run {
     monitor: Monitor,
     bundle_waits: BundleWaits,
     clocks: WrongClocks,
+    eth_chains: EthChains,
     /// What wallets with wrong clocks have sent, and how far ahead they were.
     by_wrong_clocks: Vec<(BundleId, i64)>,
 }
@@ -90,6 +92,7 @@ impl Run {
             monitor: Monitor::default(),
             bundle_waits: BundleWaits::default(),
             clocks: WrongClocks::default(),
+            eth_chains: EthChains::default(),
             by_wrong_clocks: Vec::new(),
             world: World::new(plan),
         }
@@ -124,6 +127,7 @@ impl Run {
             && world.now_ms.is_multiple_of(world.network.slot_ms)
         {
             clients.follow_chains(world);
+            self.eth_chains.follow(world);
         }
     }
 
@@ -286,10 +290,29 @@ impl Run {
         self.clients.chains.iter().map(|(&ledger, fetch)| (ledger, fetch.blocks.clone())).collect()
     }
 
+    /// The chains that have been fetched, and the `eth_` blocks up to a cut that comes after all those are settled.
+    fn both_chains(&mut self) -> BothChains {
+        let blocks = self.chains();
+        self.eth_chains.follow(&self.world);
+        let height = |run: &Self, ledger| {
+            Some(run.world.node(run.world.leader(ledger)?).role()?.status()?.pulse.height)
+        };
+        let tops = Vec::from_iter(
+            self.eth_chains.0.keys().map(|&ledger| (ledger, height(self, ledger).unwrap_or(0) + 2)),
+        );
+        self.wait(Self::tick, |run| {
+            let (ledger, _) = tops.iter().find(|&&(ledger, top)| height(run, ledger) < Some(top))?;
+            Some(format!("the next cut of {ledger}"))
+        });
+        self.eth_chains.follow(&self.world);
+        BothChains { blocks, eth: self.eth_chains.0.clone() }
+    }
+
     /// Lets the network come to rest, and checks all that the clients have seen since the run began.
     fn settle_and_check(&mut self) -> Vec<Breach> {
         self.recover();
         self.fetch_chains();
+        let chains = self.both_chains();
         let Self { world, clients, clocks, .. } = &*self;
         let plan = &world.plan;
         let allowances = Allowances {
@@ -310,7 +333,7 @@ impl Run {
         let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };
         let options = Options { threads: 1, window_ms: None, liar: plan.lying_group() };
         let verdict =
-            sb_audit::check(&setting, &clients.record, &self.chains(), &options).expect("all is in memory");
+            sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
         let broken = verdict.violations.into_iter().map(Breach::from);
         let mut breaches: Vec<_> = broken.chain(mem::take(&mut self.world.breaches)).collect();
         if breaches.is_empty() {

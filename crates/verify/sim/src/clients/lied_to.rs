@@ -1,7 +1,10 @@
 //! Which answers a liar has a say in. Those stay out of the record, and all others must be true.
 
 use sb_audit::{Answer, Seen};
-use sb_client::api::{Cancel, GetReceipt, Request};
+use sb_client::{
+    ApiError,
+    api::{Cancel, GetReceipt, Request},
+};
 use sb_protocol::{BundleId, Name, Network};
 
 use super::{Clients, Errand, OpenCall, RETRY_MS};
@@ -58,6 +61,8 @@ impl Clients {
             Errand::Read(request) => {
                 if let Request::Cancel(Cancel { cancellation }) = &**request {
                     self.note(world, call, Seen::Cancellation(cancellation.id));
+                } else if let Request::Eth(asked) = &**request {
+                    self.eth_answered(world, call, asked, Err(ApiError::OutcomeUnknown));
                 }
             }
             _ => {}

@@ -1,7 +1,7 @@
 //! Clients, which know the network through the gateways' API alone, and write down all that they see.
 
 mod chains;
-mod eth_reads;
+mod eth;
 mod excuses;
 mod lied_to;
 mod overload;
@@ -16,7 +16,6 @@ use std::{
     sync::Arc,
 };
 
-use alloy_primitives::B256;
 pub(crate) use chains::Fetch;
 use sb_audit::{Answer, Call, Record, Seen};
 use sb_client::{
@@ -85,8 +84,6 @@ pub(crate) struct Clients {
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
     /// The transactions whose outcomes are to come on a gateway's subscription, with when that was asked for.
     subscribed: BTreeMap<(u16, BundleId), u64>,
-    /// The bundles whose steps have been looked for as Ethereum transactions.
-    by_step_hash: BTreeMap<B256, BundleId>,
     ages: Ages,
     counter: u64,
     workload: Workload,
@@ -107,7 +104,6 @@ impl Clients {
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
             subscribed: BTreeMap::new(),
-            by_step_hash: BTreeMap::new(),
             ages: Ages::default(),
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),

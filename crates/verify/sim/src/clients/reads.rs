@@ -7,7 +7,6 @@ use sb_client::{
         Cancel, GetBalance, GetBlock, GetEvent, GetHead, GetHeader, GetItems, GetListing, GetPart,
         GetReceipt, GetSeatOwner, GetStatus, GetStatuses, GetTickets, Reading, Reply, Request,
     },
-    eth::{EthCall, EthMethod},
 };
 use sb_protocol::{AsOf, BundleId, Name, Status, Step, action::kind};
 
@@ -67,7 +66,11 @@ impl Clients {
 
     /// A read of whether `ledger` has its part of the bundle `id`.
     fn part_read(&mut self, world: &World, ledger: Name, id: BundleId) -> Request {
-        self.transaction_read(world, ledger, id).unwrap_or_else(|| GetPart { ledger, id }.into())
+        let is_by_receipt = is_evm(world, ledger) && self.dice.percent(60);
+        is_by_receipt
+            .then(|| self.receipt_read(world, ledger, id))
+            .flatten()
+            .unwrap_or_else(|| GetPart { ledger, id }.into())
     }
 
     /// A read of something that `step` would change.
@@ -81,6 +84,9 @@ impl Clients {
             (kind::TICKETING, false) => GetTickets { ledger, event: asset, account }.into(),
             (kind::MARKETPLACE, true) => GetListing { ledger, item: asset, seller: account }.into(),
             (kind::MARKETPLACE, false) => GetItems { ledger, item: asset, account }.into(),
+            (kind::EVM, is_call) if is_call || !sb_contracts::has_money(ledger) => {
+                self.holdings_read(world, step)
+            }
             _ => GetBalance { ledger, account }.into(),
         }
     }
@@ -94,6 +100,9 @@ impl Clients {
     ) {
         if let Request::Cancel(Cancel { cancellation }) = request {
             self.note(world, call, Seen::Cancellation(cancellation.id));
+        }
+        if let Request::Eth(asked) = request {
+            return self.eth_answered(world, call, asked, answer);
         }
         let Ok(reply) = answer else { return };
         match (request, reply) {
@@ -117,15 +126,16 @@ impl Clients {
                     world.breach(Check::Receipts, format!("the receipt of {id} proves {proven:?}"));
                 }
             }
-            (&Request::Eth(EthCall { ledger, method: EthMethod::Transaction(hash) }), Reply::Eth(reply)) => {
-                reply.into_iter().for_each(|reply| self.read_transaction(world, call, ledger, hash, reply));
-            }
             (request, reply) => {
                 let (ledger, as_of, fact) = fact_in(request, reply);
                 self.note(world, call, Seen::State(ledger, as_of, fact));
             }
         }
     }
+}
+
+fn is_evm(world: &World, ledger: Name) -> bool {
+    world.network.ledger(ledger).is_some_and(|it| it.kind == kind::EVM)
 }
 
 fn fact_in(request: &Request, reply: Reply) -> (Name, AsOf, Fact) {

@@ -43,11 +43,16 @@ impl Clients {
             return Vec::new();
         }
         let burst = if dice.percent(3) { 9 } else { 1 };
-        (0..burst).map(|_| self.send_one(world)).collect()
+        (0..burst).filter_map(|_| self.send_one(world)).collect()
     }
 
-    fn send_one(&mut self, world: &mut World) -> BundleId {
+    /// Returns its id, unless a gateway is to make that.
+    fn send_one(&mut self, world: &mut World) -> Option<BundleId> {
         let (signed, flaw) = self.workload.next(known_network(world), EPOCH_MS + world.now_ms);
+        if signed.bundle.raw_transaction().is_some() && self.dice.percent(50) {
+            self.send_as_wallet(world, &signed.bundle.steps[0]);
+            return None;
+        }
         let signer = self.dice.pick(&signed.bundle.signers());
         let id = self.send(world, signed, flaw);
         if self.dice.percent(12) {
@@ -59,7 +64,7 @@ impl Clients {
             let cancel_ms = world.now_ms + self.dice.within(0..=2 * world.network.slot_ms);
             self.put_off(cancel_ms, Errand::Read(Box::new(Cancel { cancellation }.into())));
         }
-        id
+        Some(id)
     }
 
     /// Sends a transaction from a wallet whose clock is so far ahead, and sends it again later.

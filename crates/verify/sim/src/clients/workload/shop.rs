@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use alloy_consensus::Transaction;
 use alloy_primitives::U256;
 use alloy_sol_types::SolCall;
 use sb_contracts::{MONEY, Money, Tickets, box_office_address, buy_data, events, has_money, tickets_address};
-use sb_eth::{from_eth, to_eth};
+use sb_eth::{RawTransaction, from_eth, to_eth};
 use sb_protocol::{Address, Name, Network, Step};
 
 use super::{Ware, Workload};
@@ -28,7 +29,9 @@ pub(super) type Nonces = BTreeMap<(Name, Address), Nonce>;
 impl Workload {
     /// Tells the wallet that its raw `step` has landed.
     pub(in crate::clients) fn raw_has_landed(&mut self, step: &Step) {
-        self.nonces.entry((step.ledger, step.from)).or_default().landed += 1;
+        let nonce = RawTransaction::decode_for_any_chain(&step.data).expect("it has landed").envelope.nonce();
+        let known = self.nonces.entry((step.ledger, step.from)).or_default();
+        known.landed = known.landed.max(nonce + 1);
     }
 
     /// A transaction of a stock wallet. Some leave a gap, or repeat a nonce, as an earlier one fails or lands late.
