@@ -171,7 +171,7 @@ impl<'w> Machine<'w> {
                 self.conclude(message, result).map_err(|fault| Rejection { step: message.step, fault })?;
             self.results.push(result);
         }
-        Ok(())
+        transaction.dead_end.clone().map_or(Ok(()), Err)
     }
 
     fn prepare(&mut self, Message { env, form, .. }: &Message) {

@@ -56,6 +56,8 @@ impl Form {
 pub(crate) struct Transaction {
     pub(crate) role: Role,
     pub(crate) messages: Vec<Message>,
+    /// The step after those, if it can never run. It is blamed only if none before it fails.
+    pub(super) dead_end: Option<Rejection>,
     weight: u64,
 }
 
@@ -73,7 +75,7 @@ impl Transaction {
         let envelope = RawTransaction::check_form(&step.data, config.chain_id)
             .map_err(|bad| Rejection { step: 1, fault: Fault::Invalid(bad.to_string()) })?;
         let message = Message { step: 1, env: env_of_raw(&envelope, to_eth(step.from)), form: Form::Raw };
-        Ok(Self { role: Role::Single, messages: vec![message], weight: step.weight() as u64 })
+        Ok(Self { role: Role::Single, messages: vec![message], dead_end: None, weight: step.weight() as u64 })
     }
 
     /// A message that nobody has signed.
@@ -90,10 +92,16 @@ impl Transaction {
             access_list: call.access_list.clone(),
             ..TxEnv::default()
         };
-        Self { role, messages: vec![Message { step: 1, env, form: Form::Unsigned }], weight: 1 }
+        Self {
+            role,
+            messages: vec![Message { step: 1, env, form: Form::Unsigned }],
+            dead_end: None,
+            weight: 1,
+        }
     }
 
     fn of_steps(bundle: &Bundle, role: Role, config: &Config) -> Result<Self, Rejection> {
+        let weight = bundle.weight_on(config.ledger) as u64;
         let mut messages = Vec::with_capacity(bundle.part(config.ledger).count());
         for (number, step) in bundle.part(config.ledger) {
             let form = match step.action {
@@ -103,14 +111,16 @@ impl Transaction {
             };
             let Some(call) = StepCall::of(step, &config.settings) else {
                 let unknown = || Fault::Invalid(format!("the action {} cannot run here", step.action));
-                return Err(Rejection {
-                    step: number,
-                    fault: if form == Form::Transfer { Fault::NoMoney } else { unknown() },
-                });
+                let fault = if form == Form::Transfer { Fault::NoMoney } else { unknown() };
+                let rejection = Rejection { step: number, fault };
+                if messages.is_empty() {
+                    return Err(rejection);
+                }
+                return Ok(Self { role, messages, dead_end: Some(rejection), weight });
             };
             messages.push(Message { step: number, env: env_of_step(call, config), form });
         }
-        Ok(Self { role, messages, weight: bundle.weight_on(config.ledger) as u64 })
+        Ok(Self { role, messages, dead_end: None, weight })
     }
 
     /// What one run of it may take, if each unit of fuel counts for `rate`.
