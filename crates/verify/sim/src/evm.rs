@@ -36,7 +36,7 @@ pub(crate) fn engine(plan: &Plan, ledger: Name) -> Box<dyn EngineKind> {
 pub(crate) struct EthChains(pub(crate) BTreeMap<Name, Vec<Block>>);
 
 impl EthChains {
-    /// Copies the new blocks of each ledger's leader, after dropping any that a recovery has taken back.
+    /// Copies each ledger's new blocks, after dropping any that a recovery has taken back.
     pub(crate) fn follow(&mut self, world: &World) {
         for ledger in world.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
             let Some(Role::Ledger(leader)) = world.leader(ledger.name).and_then(|id| world.node(id).role())
@@ -49,8 +49,14 @@ impl EthChains {
                 answer => answer == Some(Answer::Unanswerable(Unanswerable::NotFound)),
             };
             while blocks.pop_if(is_taken_back).is_some() {}
-            while let Some(Answer::Block(next)) = block_of(leader, blocks.len() as u64) {
-                blocks.push(*next);
+            // The leader's disk may be damaged for longer than the retention.
+            for id in world.members(ledger.name) {
+                while let Some(Role::Ledger(replica)) = world.node(id).role()
+                    && let Some(Answer::Block(next)) = block_of(replica, blocks.len() as u64)
+                    && blocks.last().is_none_or(|last| last.head.hash == next.head.header.parent_hash)
+                {
+                    blocks.push(*next);
+                }
             }
         }
     }

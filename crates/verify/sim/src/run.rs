@@ -292,7 +292,7 @@ impl Run {
 
     /// The chains that have been fetched, and the `eth_` blocks up to a cut that comes after all those are settled.
     fn both_chains(&mut self) -> BothChains {
-        let blocks = self.chains();
+        let mut blocks = self.chains();
         self.eth_chains.follow(&self.world);
         let height = |run: &Self, ledger| {
             Some(run.world.node(run.world.leader(ledger)?).role()?.status()?.pulse.height)
@@ -305,6 +305,14 @@ impl Run {
             Some(format!("the next cut of {ledger}"))
         });
         self.eth_chains.follow(&self.world);
+        for (ledger, eth) in &self.eth_chains.0 {
+            let sealed = blocks.get_mut(ledger).expect("it was fetched");
+            let is_behind = sealed.last().is_some_and(|last| last.seal.header.height >= eth.len() as u64);
+            if is_behind && self.world.network.retention_s.is_some() {
+                tracing::info!("eth_ block {} of {ledger} was pruned unseen", eth.len());
+                sealed.retain(|block| block.seal.header.height >= eth.len() as u64);
+            }
+        }
         BothChains { blocks, eth: self.eth_chains.0.clone() }
     }
 

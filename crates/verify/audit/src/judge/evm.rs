@@ -37,7 +37,12 @@ impl Judge<'_> {
         match *seen {
             EthSeen::Send { from, ref transaction, answer } => {
                 let hash = keccak256(transaction);
-                let may_land = self.watches[place].evm.transactions[&hash].may_land;
+                // A client may have wrapped it too. That single's outcome is judged as any other.
+                let is_wrapped = |&at: &usize| {
+                    self.audit.index.with(chain.transactions[at].bundle, |it| it.body.is_some())
+                };
+                let may_land = self.watches[place].evm.transactions[&hash].may_land
+                    || chain.places.get(&hash).is_some_and(is_wrapped);
                 let wrong = |promise, why| {
                     self.wrong(promise, None, call, format_args!("said {answer:?} of {hash}, {why}"));
                 };
@@ -47,6 +52,8 @@ impl Judge<'_> {
                     (RawAnswer::Failed(_), true) if self.was_seen_landed(call, place, &hash) => {
                         wrong(Promise::ForwardOnly, "after it was seen to have landed");
                     }
+                    // These are about the gateway's wrapper, which its client never sees.
+                    (RawAnswer::Failed(Reason::Expired | Reason::Lost), _) => {}
                     (RawAnswer::Failed(reason), _) => {
                         let (network, steps) =
                             (self.audit.network.name, vec![Step::raw(ledger, from, &transaction[..])]);
