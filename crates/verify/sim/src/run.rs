@@ -12,7 +12,6 @@ use crate::{
     certificates,
     clients::Clients,
     disaster::Disaster,
-    evm::EthChains,
     faults::{FaultKind, Faults},
     liar::Liar,
     monitor::{self, Monitor},
@@ -51,7 +50,6 @@ pub(crate) struct Run {
     monitor: Monitor,
     bundle_waits: BundleWaits,
     clocks: WrongClocks,
-    eth_chains: EthChains,
     /// What wallets with wrong clocks have sent, and how far ahead they were.
     by_wrong_clocks: Vec<(BundleId, i64)>,
 }
@@ -92,7 +90,6 @@ impl Run {
             monitor: Monitor::default(),
             bundle_waits: BundleWaits::default(),
             clocks: WrongClocks::default(),
-            eth_chains: EthChains::default(),
             by_wrong_clocks: Vec::new(),
             world: World::new(plan),
         }
@@ -127,7 +124,6 @@ impl Run {
             && world.now_ms.is_multiple_of(world.network.slot_ms)
         {
             clients.follow_chains(world);
-            self.eth_chains.follow(world);
         }
     }
 
@@ -292,28 +288,20 @@ impl Run {
 
     /// The chains that have been fetched, and the `eth_` blocks up to a cut that comes after all those are settled.
     fn both_chains(&mut self) -> BothChains {
-        let mut blocks = self.chains();
-        self.eth_chains.follow(&self.world);
+        let blocks = self.chains();
+        self.clients.eth_chains.follow(&self.world);
         let height = |run: &Self, ledger| {
             Some(run.world.node(run.world.leader(ledger)?).role()?.status()?.pulse.height)
         };
         let tops = Vec::from_iter(
-            self.eth_chains.0.keys().map(|&ledger| (ledger, height(self, ledger).unwrap_or(0) + 2)),
+            self.clients.eth_chains.0.keys().map(|&ledger| (ledger, height(self, ledger).unwrap_or(0) + 2)),
         );
         self.wait(Self::tick, |run| {
             let (ledger, _) = tops.iter().find(|&&(ledger, top)| height(run, ledger) < Some(top))?;
             Some(format!("the next cut of {ledger}"))
         });
-        self.eth_chains.follow(&self.world);
-        for (ledger, eth) in &self.eth_chains.0 {
-            let sealed = blocks.get_mut(ledger).expect("it was fetched");
-            let is_behind = sealed.last().is_some_and(|last| last.seal.header.height >= eth.len() as u64);
-            if is_behind && self.world.network.retention_s.is_some() {
-                tracing::info!("eth_ block {} of {ledger} was pruned unseen", eth.len());
-                sealed.retain(|block| block.seal.header.height >= eth.len() as u64);
-            }
-        }
-        BothChains { blocks, eth: self.eth_chains.0.clone() }
+        self.clients.eth_chains.follow(&self.world);
+        BothChains { blocks, eth: self.clients.eth_chains.0.clone() }
     }
 
     /// Lets the network come to rest, and checks all that the clients have seen since the run began.

@@ -34,6 +34,7 @@ use self::{
 use crate::{
     Plan,
     dice::Dice,
+    evm::EthChains,
     world::{EPOCH_MS, News, World},
 };
 
@@ -72,6 +73,7 @@ pub(crate) struct Clients {
     pub(crate) record: Record,
     pub(crate) transactions: BTreeMap<BundleId, Transaction>,
     pub(crate) chains: BTreeMap<Name, Fetch>,
+    pub(crate) eth_chains: EthChains,
     /// How often a transaction's status was *pruned*.
     pub(crate) pruned_statuses: u64,
     /// The probes whose waits are being timed.
@@ -97,6 +99,7 @@ impl Clients {
             record: Record::default(),
             transactions: BTreeMap::new(),
             chains: BTreeMap::new(),
+            eth_chains: EthChains::default(),
             pruned_statuses: 0,
             timed_probes: Vec::new(),
             false_oath: None,
@@ -115,6 +118,9 @@ impl Clients {
     /// Takes in what the gateways have said, and makes the calls that are due.
     pub(crate) fn tick(&mut self, world: &mut World) {
         self.rewind_chains(world);
+        if world.network.retention_s.is_some() && world.now_ms.is_multiple_of(world.network.slot_ms) {
+            self.eth_chains.follow(world);
+        }
         for (gateway, news) in std::mem::take(&mut world.news) {
             match news {
                 News::Output(Output::Answer(call, answer)) => {
