@@ -91,5 +91,7 @@ A committed part that fails counts as open until it lands, so `finalized` stands
 | 1 million | 222 MB | 4.2 to 5.2 s | 0.9 to 1.5 s | 0.7 GB; 1.0 GB after 300 blocks |
 | 5 million (one run) | 1.1 GB | 30 s | 5.3 s | 3.4 GB, with the benchmark's own list of accounts |
 
+On real processes of a development build, `up` answered 30 s after it was given five million accounts without storage. Each replica took 1.5 GB, and one whose disk was wiped caught up in 4 s.
+
 `alloy-genesis` would hold the whole file in maps, so the reader is our own, on `serde_json`'s stream. The trie takes more memory than the tables, so a replica needs about 2.7 times what the cap on the state counts.
 The undo keeps 64 blocks, but at most a million values: 20 blocks at this load. It is not in checkpoints, so a restart forgets it.
