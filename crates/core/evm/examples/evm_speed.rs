@@ -90,7 +90,8 @@ fn shop() {
         println!("{name:36} {:6.1} {:6.1} {:6.1}", each[0], each[ROUNDS / 2], each[ROUNDS - 1]);
     }
     for (kind, step) in [("transfer", ledger.pay(0, 1)), ("mint", ledger.buy(0))] {
-        let work_us = ledger.evm.simulate(&ledger.world, ledger.block, &ledger.part([step]).bundle).work_us;
+        let work_us =
+            ledger.evm.simulate(&ledger.world, ledger.block, &ledger.part([step]).bundle, u64::MAX).work_us;
         println!(
             "a {kind}: about {} fuel in a tracked run, and {} bytes while it is held",
             work_us * 1000 / sb_evm::NS_PER_FUEL / 2,
@@ -216,7 +217,7 @@ fn loops() {
         let [single, part] = [ledger.single(step()), ledger.part(step())].map(|it| {
             let once = |_| {
                 let start = Instant::now();
-                let work_us = ledger.evm.simulate(&ledger.world, ledger.block, &it.bundle).work_us;
+                let work_us = ledger.evm.simulate(&ledger.world, ledger.block, &it.bundle, u64::MAX).work_us;
                 start.elapsed().as_secs_f64() * 1e6 / work_us as f64 * sb_evm::NS_PER_FUEL as f64
             };
             (0..5).map(once).fold(f64::MAX, f64::min)

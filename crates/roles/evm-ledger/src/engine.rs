@@ -201,8 +201,8 @@ impl Engine for EvmEngine {
         self.for_builder(parts, self.evm.judge(&self.present(), self.next_block(), parts))
     }
 
-    fn query(&self, store: &Store, question: &[u8]) -> Queried {
-        self.answer(store, question)
+    fn query(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
+        self.answer(store, question, max_work_us)
     }
 
     fn max_weight(&self) -> usize {

@@ -65,10 +65,12 @@ impl EthChains {
 /// `None` if the replica's disk is damaged.
 fn block_of(replica: &sb_ledger::Ledger, number: u64) -> Option<Answer> {
     let question = wire::encode(&Query::Block { at: At::Number(number), detail: Detail::Full });
-    let answer = match replica.core()?.engine().query(replica.store()?, &question).reply {
+    let answer = match replica.core()?.engine().query(replica.store()?, &question, u64::MAX).reply {
         Reply::Now(answer) => answer,
         Reply::FromDisk(read) => read().ok()?,
-        Reply::InDoubt | Reply::NotYet | Reply::Rejected => panic!("a block is read by its number at once"),
+        Reply::InDoubt | Reply::NotYet | Reply::NeedsLonger | Reply::Rejected => {
+            panic!("a block is read by its number at once")
+        }
     };
     Some(wire::decode(&answer).expect("an honest engine made it"))
 }

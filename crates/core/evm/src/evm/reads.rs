@@ -13,7 +13,7 @@ use crate::{
         tracker::{LEAST_GAS, NEW_ACCOUNT_SLACK_GAS, STORE_SLACK_GAS},
     },
     machine::{
-        Machine,
+        Machine, TRACKED_RATE,
         fuel::{Budget, MAX_SINGLE_FUEL, NS_PER_FUEL, SHARED_BY_SINGLES},
         transaction::{Role, Transaction},
     },
@@ -29,14 +29,22 @@ const STIPEND_GAS: u64 = 2300;
 pub struct Reading<T> {
     /// `None` is *in doubt*: an open part could change the answer.
     pub answer: Option<T>,
+    /// Whether it has no answer only because it took all the time that it was given.
+    pub needs_longer: bool,
     /// About how long it took, by its fuel.
     pub work_us: u64,
 }
 
 impl Evm {
     /// What `call` returns.
-    pub fn call(&self, world: &dyn World, block: BlockTime, call: &Call) -> Reading<Outcome> {
-        self.read(world, block, |machine, budget| {
+    pub fn call(
+        &self,
+        world: &dyn World,
+        block: BlockTime,
+        call: &Call,
+        max_work_us: u64,
+    ) -> Reading<Outcome> {
+        self.read(world, block, max_work_us, |machine, budget| {
             let transaction = Transaction::of_call(call, most_gas(world, call), Role::Read, &self.config);
             match machine.run(&transaction, budget) {
                 Err(stop) => {
@@ -51,8 +59,14 @@ impl Evm {
     }
 
     /// A gas limit with which `call` would land as a single, whichever way the open parts go.
-    pub fn estimate(&self, world: &dyn World, block: BlockTime, call: &Call) -> Reading<Outcome> {
-        self.read(world, block, |machine, budget| {
+    pub fn estimate(
+        &self,
+        world: &dyn World,
+        block: BlockTime,
+        call: &Call,
+        max_work_us: u64,
+    ) -> Reading<Outcome> {
+        self.read(world, block, max_work_us, |machine, budget| {
             let most = most_gas(world, call);
             let mut transaction = Transaction::of_call(call, most, Role::Single, &self.config);
             if let Err(stop) = machine.run(&transaction, budget) {
@@ -77,18 +91,30 @@ impl Evm {
     }
 
     /// What would become of this ledger's steps of `bundle`, which nobody need have signed.
-    pub fn simulate(&self, world: &dyn World, block: BlockTime, bundle: &Bundle) -> Reading<Simulation> {
-        self.read(world, block, |machine, budget| match self.try_alone(machine, bundle, budget) {
-            Ok(pins) => Some(Simulation {
-                not_shared: pins.iter().map(Pin::to_string).collect(),
-                ..Simulation::default()
-            }),
-            Err(Verdict::No(rejection)) => Some(Simulation {
-                failure: Some(Failure::at(rejection.step, self.config.ledger, rejection.fault.reason())),
-                revert_data: if let Fault::Reverted(data) = rejection.fault { data } else { Bytes::new() },
-                ..Simulation::default()
-            }),
-            Err(_) => None,
+    pub fn simulate(
+        &self,
+        world: &dyn World,
+        block: BlockTime,
+        bundle: &Bundle,
+        max_work_us: u64,
+    ) -> Reading<Simulation> {
+        self.read(world, block, max_work_us, |machine, budget| {
+            match self.try_alone(machine, bundle, budget) {
+                Ok(pins) => Some(Simulation {
+                    not_shared: pins.iter().map(Pin::to_string).collect(),
+                    ..Simulation::default()
+                }),
+                Err(Verdict::No(rejection)) => Some(Simulation {
+                    failure: Some(Failure::at(rejection.step, self.config.ledger, rejection.fault.reason())),
+                    revert_data: if let Fault::Reverted(data) = rejection.fault {
+                        data
+                    } else {
+                        Bytes::new()
+                    },
+                    ..Simulation::default()
+                }),
+                Err(_) => None,
+            }
         })
     }
 
@@ -116,11 +142,18 @@ impl Evm {
         &self,
         world: &dyn World,
         block: BlockTime,
+        max_work_us: u64,
         work: impl FnOnce(&mut Machine, &mut Budget) -> Option<T>,
     ) -> Reading<T> {
-        let mut budget = Budget::new(SHARED_BY_SINGLES);
+        let fuel = (max_work_us.saturating_mul(1000) / NS_PER_FUEL).min(SHARED_BY_SINGLES);
+        let mut budget = Budget::new(fuel);
         let answer = work(&mut Machine::new(&self.config, world, block), &mut budget);
-        Reading { answer, work_us: budget.spent * NS_PER_FUEL / 1000 }
+        let needs_longer = fuel < SHARED_BY_SINGLES && budget.shared < TRACKED_RATE;
+        Reading {
+            answer: answer.filter(|_| !needs_longer),
+            needs_longer,
+            work_us: budget.spent * NS_PER_FUEL / 1000,
+        }
     }
 }
 

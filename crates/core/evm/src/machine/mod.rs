@@ -29,7 +29,7 @@ use crate::{Claims, Config, Fault, Key, Pin, Rejection, World};
 /// The rules of the EVM. Changing them changes how every log replays.
 const FORK: SpecId = SpecId::OSAKA;
 /// How many times as long as a plain run a tracked one takes.
-const TRACKED_RATE: u64 = 2;
+pub(crate) const TRACKED_RATE: u64 = 2;
 
 type Context<'w> = revm::Context<BlockEnv, TxEnv, CfgEnv, State<'w>>;
 type Revm<'w> = MainnetEvm<Context<'w>, Watch<'w>>;

@@ -170,7 +170,7 @@ impl Ledger {
     /// What a contract answers, unless that is in doubt.
     pub(crate) fn ask<C: SolCall>(&self, contract: Address, question: C) -> Option<C::Return> {
         let call = Call { to: Some(contract), input: question.abi_encode().into(), ..Call::default() };
-        match self.evm.call(&self.world, self.block, &call).answer? {
+        match self.evm.call(&self.world, self.block, &call, u64::MAX).answer? {
             Outcome::Returned { output, .. } => Some(C::abi_decode_returns(&output).unwrap()),
             other => panic!("{other:?}"),
         }

@@ -17,13 +17,13 @@ fn paying(ledger: &Ledger, user: usize, amount: u64) -> Call {
 }
 
 fn estimate(ledger: &Ledger, call: &Call) -> Option<u64> {
-    let outcome = ledger.evm.estimate(&ledger.world, ledger.block, call).answer?;
+    let outcome = ledger.evm.estimate(&ledger.world, ledger.block, call, u64::MAX).answer?;
     let Outcome::Returned { gas, .. } = outcome else { panic!("{outcome:?}") };
     Some(gas)
 }
 
 fn simulate(ledger: &Ledger, bundle: &CheckedBundle) -> Option<Simulation> {
-    ledger.evm.simulate(&ledger.world, ledger.block, &bundle.bundle).answer
+    ledger.evm.simulate(&ledger.world, ledger.block, &bundle.bundle, u64::MAX).answer
 }
 
 #[test]
@@ -45,11 +45,14 @@ fn an_estimate_is_enough_and_nearly_the_least() {
     );
     let gas = estimate(&ledger, &paying(&ledger, 0, 5)).unwrap();
     let with = |gas| {
-        ledger.evm.call(&ledger.world, ledger.block, &Call { gas: Some(gas), ..paying(&ledger, 0, 5) }).answer
+        ledger
+            .evm
+            .call(&ledger.world, ledger.block, &Call { gas: Some(gas), ..paying(&ledger, 0, 5) }, u64::MAX)
+            .answer
     };
     assert!(matches!(with(gas), Some(Outcome::Returned { .. })));
     assert!(matches!(with(gas * 97 / 100), Some(Outcome::Failed(_))));
-    let too_much = ledger.evm.estimate(&ledger.world, ledger.block, &paying(&ledger, 0, 5000));
+    let too_much = ledger.evm.estimate(&ledger.world, ledger.block, &paying(&ledger, 0, 5000), u64::MAX);
     assert!(matches!(too_much.answer, Some(Outcome::Reverted(data)) if !data.is_empty()));
 }
 
@@ -84,4 +87,19 @@ fn a_simulation_says_why_parts_would_not_share_a_slot() {
         "It needs slot 0x0 of {CONTRACT:#x} to itself, because the result of ADD depends on the exact value."
     );
     assert_eq!(simulate(&ledger, &ledger.part([ledger.poke(0, &[1])])).unwrap().not_shared, [why]);
+}
+
+#[test]
+fn a_read_with_too_little_time_gives_no_answer_rather_than_another() {
+    let ledger = Ledger::small();
+    // Counts down from 5,000.
+    let input = alloy_primitives::hex!("611388 5b 6001 90 03 80 6003 57").into();
+    let call = Call { from: ledger.user(0), input, ..Call::default() };
+    let estimate = |max_work_us| ledger.evm.estimate(&ledger.world, ledger.block, &call, max_work_us);
+    let whole = estimate(u64::MAX);
+    assert!(matches!(whole.answer, Some(Outcome::Returned { .. })), "{whole:?}");
+    assert!(estimate(0).needs_longer && !estimate(whole.work_us).needs_longer);
+    for reading in (0..whole.work_us).step_by(7).map(estimate) {
+        assert_eq!(reading.answer, whole.answer.clone().filter(|_| !reading.needs_longer));
+    }
 }

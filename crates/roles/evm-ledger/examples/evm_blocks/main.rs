@@ -102,7 +102,7 @@ fn read_blocks(engine: &dyn Engine, store: &Store) {
 }
 
 fn ask(engine: &dyn Engine, store: &Store, query: &Query) -> Answer {
-    let Reply::FromDisk(read) = engine.query(store, &wire::encode(query)).reply else {
+    let Reply::FromDisk(read) = engine.query(store, &wire::encode(query), u64::MAX).reply else {
         panic!("it reads a block")
     };
     let answer = wire::decode(&read().unwrap()).unwrap();

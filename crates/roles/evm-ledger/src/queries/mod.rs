@@ -17,7 +17,7 @@ use sb_store::Store;
 use crate::engine::EvmEngine;
 
 impl EvmEngine {
-    pub(crate) fn answer(&self, store: &Store, question: &[u8]) -> Queried {
+    pub(crate) fn answer(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
         let Ok(query) = wire::decode(question) else {
             return Queried { reply: refuse(Unanswerable::Malformed), work_us: 0 };
         };
@@ -34,10 +34,10 @@ impl EvmEngine {
             Query::Nonce { account, at } => return self.word(store, Key::Nonce(account), at),
             Query::Code { account, at } => return self.word(store, Key::Code(account), at),
             Query::Storage { account, slot, at } => return self.word(store, Key::Slot(account, slot), at),
-            Query::MoneyBalance { account } => return self.money_balance(account),
-            Query::Call { call, at } => return self.call(store, &call, at),
-            Query::Estimate { call } => return self.estimate(&call),
-            Query::Simulate { bundle } => return self.simulate(&bundle),
+            Query::MoneyBalance { account } => return self.money_balance(account, max_work_us),
+            Query::Call { call, at } => return self.call(store, &call, at, max_work_us),
+            Query::Estimate { call } => return self.estimate(&call, max_work_us),
+            Query::Simulate { bundle } => return self.simulate(&bundle, max_work_us),
             Query::Block { at, detail } => self.block(store, at, detail),
             Query::BlockHeads { newest, count } => self.block_heads(store, newest, count),
             Query::Transaction { hash } => self.transaction(store, hash),

@@ -36,32 +36,35 @@ impl EvmEngine {
         })
     }
 
-    pub(super) fn call(&self, store: &Store, call: &Call, at: At) -> Queried {
+    pub(super) fn call(&self, store: &Store, call: &Call, at: At, max_work_us: u64) -> Queried {
         self.read_at(store, at, |Scene { evm, world, block }| {
-            queried(evm.call(world, block, call), Answer::Ran)
+            queried(evm.call(world, block, call, max_work_us), Answer::Ran)
         })
     }
 
-    pub(super) fn money_balance(&self, account: Address) -> Queried {
+    pub(super) fn money_balance(&self, account: Address, max_work_us: u64) -> Queried {
         let Some(money) = self.evm.config().settings.money else {
             return Queried { reply: refuse(Unanswerable::NoMoney), work_us: 0 };
         };
         let input = [&BALANCE_OF, &account.into_word()[..]].concat().into();
         let call = Call { to: Some(money.token), input, ..Call::default() };
-        queried(self.evm.call(&self.present(), self.next_block(), &call), |outcome| match outcome {
-            Outcome::Returned { output, .. } if output.len() >= 32 => {
-                Answer::Word(U256::from_be_slice(&output[..32]) / money.scale)
-            }
-            _ => Answer::Unanswerable(Unanswerable::NoMoney),
-        })
+        queried(
+            self.evm.call(&self.present(), self.next_block(), &call, max_work_us),
+            |outcome| match outcome {
+                Outcome::Returned { output, .. } if output.len() >= 32 => {
+                    Answer::Word(U256::from_be_slice(&output[..32]) / money.scale)
+                }
+                _ => Answer::Unanswerable(Unanswerable::NoMoney),
+            },
+        )
     }
 
-    pub(super) fn estimate(&self, call: &Call) -> Queried {
-        queried(self.evm.estimate(&self.present(), self.next_block(), call), Answer::Ran)
+    pub(super) fn estimate(&self, call: &Call, max_work_us: u64) -> Queried {
+        queried(self.evm.estimate(&self.present(), self.next_block(), call, max_work_us), Answer::Ran)
     }
 
-    pub(super) fn simulate(&self, bundle: &Bundle) -> Queried {
-        queried(self.evm.simulate(&self.present(), self.next_block(), bundle), Answer::Simulated)
+    pub(super) fn simulate(&self, bundle: &Bundle, max_work_us: u64) -> Queried {
+        queried(self.evm.simulate(&self.present(), self.next_block(), bundle, max_work_us), Answer::Simulated)
     }
 
     fn read_at(&self, store: &Store, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {
@@ -107,5 +110,6 @@ impl EvmEngine {
 }
 
 fn queried<T>(reading: Reading<T>, answer: impl FnOnce(T) -> Answer) -> Queried {
-    Queried { reply: reading.answer.map(answer).map_or(Reply::InDoubt, now), work_us: reading.work_us }
+    let otherwise = if reading.needs_longer { Reply::NeedsLonger } else { Reply::InDoubt };
+    Queried { reply: reading.answer.map(answer).map_or(otherwise, now), work_us: reading.work_us }
 }

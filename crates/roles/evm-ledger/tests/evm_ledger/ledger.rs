@@ -53,11 +53,12 @@ impl Replica {
     }
 
     pub(crate) fn ask_bytes(&self, question: &[u8]) -> Result<Answer, No> {
-        let bytes = match self.engine.query(&self.store, question).reply {
+        let bytes = match self.engine.query(&self.store, question, u64::MAX).reply {
             Reply::Now(bytes) => bytes,
             Reply::FromDisk(read) => read().unwrap(),
             Reply::InDoubt => return Err(No::InDoubt),
             Reply::NotYet => return Err(No::NotYet),
+            Reply::NeedsLonger => panic!("it had no limit"),
             Reply::Rejected => panic!("it is an EVM ledger"),
         };
         match wire::decode(&bytes).unwrap() {

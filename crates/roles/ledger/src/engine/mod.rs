@@ -95,8 +95,8 @@ pub trait Engine: Send {
         vec![PartVerdict::Untried; parts.len()]
     }
 
-    /// Answers a gateway's question, which may be any bytes.
-    fn query(&self, _store: &Store, _question: &[u8]) -> Queried {
+    /// Answers a gateway's question, which may be any bytes. It gives up after about so much [work](Queried::work_us).
+    fn query(&self, _store: &Store, _question: &[u8], _max_work_us: u64) -> Queried {
         Queried { reply: Reply::Rejected, work_us: 0 }
     }
 
@@ -135,6 +135,8 @@ pub enum Reply {
     /// The answer comes with a later block. It is asked again after each cut, seal and settling, and in the end the
     /// caller hears [`Trouble::NotFound`](sb_group::Trouble::NotFound).
     NotYet,
+    /// It took all the time that it was given. It is asked again with no limit, behind the quick ones.
+    NeedsLonger,
     /// That is no question for this kind of ledger.
     Rejected,
 }

@@ -19,6 +19,10 @@ const BURST_US: u64 = 20_000;
 /// Look-ups do not queue, unless the budget is overdrawn by this much. Only a gateway that passes other questions off as
 /// look-ups can bring that about.
 const MAX_OVERDRAFT_US: u64 = 150_000;
+/// A query first gets this long, so that endless loops take little time from ordinary calls, whoever sends them.
+const FIRST_TRY_US: u64 = 150;
+/// What one that needs longer counts for in the queue. So a gateway's whole window of others goes before each.
+const SLOW_COST: usize = Request::READ_WINDOW;
 
 /// How often it looks for queries whose patience has ended.
 const SWEEP_MS: u64 = 25;
@@ -27,6 +31,8 @@ struct Query {
     call: Call,
     question: Bytes,
     cost: u16,
+    /// Whether its first try was too short.
+    is_slow: bool,
     /// The uptime at which its patience ends.
     until_ms: u64,
 }
@@ -48,7 +54,7 @@ impl Queries {
     pub(super) fn take(&mut self, cx: &mut Context, call: Call, question: Bytes, cost: u16) {
         let until_ms = cx.host.uptime_ms() + patience_ms(cx);
         self.due_ms.get_or_insert(until_ms);
-        self.start(cx, Query { call, question, cost, until_ms });
+        self.start(cx, Query { call, question, cost, is_slow: false, until_ms });
     }
 
     /// Asks again those that a cut, a seal or a certificate may have freed.
@@ -79,7 +85,9 @@ impl Queries {
 
     fn start(&mut self, cx: &mut Context, query: Query) {
         self.count_budget(cx);
-        if query.cost <= Request::LOOK_UP_COST && self.owed_us < MAX_OVERDRAFT_US {
+        if query.is_slow {
+            self.queued.push(query.call.from, u64::MAX, SLOW_COST, query);
+        } else if query.cost <= Request::LOOK_UP_COST && self.owed_us < MAX_OVERDRAFT_US {
             self.ask(cx, query);
         } else {
             self.queued.push(
@@ -92,7 +100,8 @@ impl Queries {
     }
 
     fn ask(&mut self, cx: &mut Context, query: Query) {
-        let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question);
+        let max_work_us = if query.is_slow { u64::MAX } else { FIRST_TRY_US };
+        let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question, max_work_us);
         self.owed_us += work_us;
         let as_of = cx.core().as_of();
         let most_bytes = Request::answer_bytes_for(query.cost);
@@ -105,6 +114,7 @@ impl Queries {
             Reply::FromDisk(read) => cx.answer_from_disk(query.call, move || read().map(response)),
             Reply::InDoubt => self.waiting.push((query, Trouble::InDoubt)),
             Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),
+            Reply::NeedsLonger => self.start(cx, Query { is_slow: true, ..query }),
             Reply::Rejected => cx.answer(query.call, Response::Trouble(Trouble::Rejected)),
         }
     }

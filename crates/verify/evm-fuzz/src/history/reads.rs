@@ -11,7 +11,7 @@ impl History {
     /// Makes an `eth_call`. Unless it is in doubt, its answer must be that of every fate.
     pub fn call(&mut self, call: &Call) -> Result<(), Breach> {
         let block = self.block;
-        let Some(answer) = self.command(|evm, world| evm.call(world, block, call).answer)? else {
+        let Some(answer) = self.command(|evm, world| evm.call(world, block, call, u64::MAX).answer)? else {
             return Breach::DependsOnNothing.unless(!self.open.is_empty());
         };
         self.tally.add("calls answered beside open parts", !self.open.is_empty());
@@ -33,7 +33,7 @@ impl History {
         let succeeds = |state: &crate::Stock, call: &Call| {
             state.clone().call(call, block).is_some_and(|it| it.is_success())
         };
-        match self.command(|evm, world| evm.estimate(world, block, call).answer)? {
+        match self.command(|evm, world| evm.estimate(world, block, call, u64::MAX).answer)? {
             None => Breach::DependsOnNothing.unless(!self.open.is_empty()),
             Some(Outcome::Returned { gas, .. }) => {
                 Breach::WrongRead.unless(succeeds(&self.settled, &Call { gas: Some(gas), ..call.clone() }))

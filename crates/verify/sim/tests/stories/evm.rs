@@ -342,3 +342,16 @@ fn a_flood_of_endless_reads_gets_a_quarter_of_the_leaders_time_and_holds_up_no_l
         story.now_ms() - began_ms
     );
 }
+
+#[test]
+fn an_ordinary_call_passes_the_endless_ones_that_came_before_it() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    let nuisance = deploy_nuisance(&mut story, TICKETS);
+    for user in 0..200 {
+        let call = Call { from: to_eth(address(user)), to: Some(to_eth(nuisance)), ..Call::default() };
+        story.begin_eth(TICKETS, EthMethod::Call { call: call.into(), at: At::Latest });
+    }
+    let began_ms = story.now_ms();
+    assert_eq!(sold(&mut story), Ok(0));
+    assert!(story.now_ms() - began_ms < 300, "{} ms", story.now_ms() - began_ms);
+}
