@@ -19,7 +19,8 @@ use sb_group::{Message, PartVerdict, Request, Response};
 use sb_host::Point;
 use sb_ledger::StandardPolicy;
 use sb_protocol::{
-    Address, BundleId, Genesis, Name, Network, ScarceEvent, SignedBundle, Status, Step, action::kind::EVM,
+    Address, BundleId, Genesis, Name, Network, NodeId, ScarceEvent, SignedBundle, Status, Step,
+    action::kind::EVM,
 };
 use sb_sim::{RawCall, Story};
 
@@ -214,6 +215,27 @@ fn bundles_that_another_ledger_keeps_out_do_not_stand_in_the_way_for_ever() {
     assert_eq!(story.tally(&sound), [("applied", 1)].into());
     story.wait_ms(1000);
     assert_eq!(story.tally(&stuck), [("reverted", 2)].into());
+}
+
+#[test]
+fn a_crowd_of_parts_that_wait_for_each_other_takes_no_checks_time_from_a_new_bundle() {
+    let mut story = Story::start(0, Network { slot_ms: 200, ..network() }, genesis(2, 5));
+    let nuisance = deploy_nuisance(&mut story, TICKETS);
+    let steps = vec![
+        Step::call(CASH, address(0), SHOP, Vec::new()),
+        Step::call(TICKETS, address(0), nuisance, vec![1]),
+    ];
+    let crowd = Vec::from_iter((0..1500).map(|_| story.sign(&Story::user(0), 60, steps.clone())));
+    let crowd = story.send_all(&crowd);
+    story.wait_ms(1500);
+    // Simulated checks take no time. A new leader has yet to learn that, and runs only 375 of these.
+    let leader = story.leader(TICKETS);
+    story.wait_for_step(Point::AfterSettle);
+    let ids = send_checkouts(&mut story, 1..2, FEES);
+    story.make_leader(NodeId { number: (leader.number + 1) % 3, ..leader });
+    story.wait_for_step(Point::AfterDecide);
+    assert_eq!(story.tally(&ids), [("applied", 1)].into());
+    assert!(story.tally(&crowd)["pending"] > 1400, "the story needs them to land one in a slot");
 }
 
 #[test]

@@ -455,11 +455,13 @@ impl Slot {
         {
             let (ledger, now_ms, mut left_over) = (lane.copy.ledger, cx.host.uptime_ms(), Load::default());
             self.check_order.note(&lane.copy.verdicts, origin.draft.next_turn());
-            for bundle in lane.copy.verdicts.untried(origin.first_late_turn) {
+            for (bundle, waits_anyway) in lane.copy.verdicts.untried(origin.first_late_turn) {
                 if staging.is_staged(&bundle.id, now_ms) {
                     // The ledger has had no time for it, or has lost it.
-                    left_over.insert(bundle.bundle.weight_on(ledger));
                     staging.put_off(ledger, bundle);
+                    if !waits_anyway {
+                        left_over.insert(bundle.bundle.weight_on(ledger));
+                    }
                 }
             }
             self.admission.left_over(ledger, left_over);

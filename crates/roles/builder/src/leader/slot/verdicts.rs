@@ -15,6 +15,8 @@ use crate::FailedPart;
 /// A question repeats so many of the parts that depended, and two more for each *yes* that has not been linked. The
 /// losers of a sale would only depend again.
 const MIN_ASKED_AGAIN: usize = 64;
+/// So many of those that were tried in vain in earlier slots keep their places, so that what they wait for goes to them.
+const KEEP_THEIR_PLACES: usize = 128;
 
 /// A ledger's `verdict` on its part of `bundle`, unless it has not tried that, or has said what is not its to say. It may
 /// blame only its own steps, and only for a step's reasons.
@@ -48,6 +50,9 @@ struct Entry {
     bundle: Arc<CheckedBundle>,
     /// The latest, and always one that is [`believed`] or untried.
     verdict: PartVerdict,
+    /// Whether it was tried in vain in an earlier slot, and whether the ledger has run it in this one.
+    has_waited: bool,
+    was_run: bool,
     is_linked: bool,
 }
 
@@ -78,6 +83,8 @@ impl Verdicts {
             turn,
             bundle: bundle.clone(),
             verdict: PartVerdict::Untried,
+            has_waited: false,
+            was_run: false,
             is_linked: false,
         });
         self.to_ask.insert(part);
@@ -102,8 +109,16 @@ impl Verdicts {
 
     /// The ids of the next question, in line.
     pub(crate) fn ask(&mut self, order: &CheckOrder) -> Vec<BundleId> {
-        (self.asked, self.asked_again) = (Vec::from_iter(mem::take(&mut self.to_ask)), 0);
-        self.asked.sort_by_cached_key(|&part| order.turn_of(&self.entries[part as usize]));
+        let placed = |part: u32| (order.place_of(&self.entries[part as usize]), part);
+        let mut line = Vec::from_iter(mem::take(&mut self.to_ask).into_iter().map(placed));
+        for (count, (place, part)) in line.iter_mut().filter(|(place, _)| place.tries > 0).enumerate() {
+            self.entries[*part as usize].has_waited = true;
+            if count < KEEP_THEIR_PLACES {
+                place.tries = 0;
+            }
+        }
+        line.sort_unstable();
+        (self.asked, self.asked_again) = (line.into_iter().map(|(_, part)| part).collect(), 0);
         self.asked.iter().map(|&part| self.entries[part as usize].bundle.id).collect()
     }
 
@@ -112,6 +127,12 @@ impl Verdicts {
         for (part, verdict) in iter::zip(mem::take(&mut self.asked), verdicts) {
             let entry = &mut self.entries[part as usize];
             match believed(verdict, &entry.bundle.bundle, self.ledger) {
+                // It goes on waiting, and takes neither the later checks' time nor the room of new bundles.
+                None if entry.has_waited && entry.verdict == PartVerdict::Untried => {
+                    let (step, _) = entry.bundle.bundle.part(self.ledger).next().expect("it has a part here");
+                    entry.verdict = PartVerdict::Depends { step };
+                    continue;
+                }
                 None => {
                     self.to_ask.insert(part);
                     continue;
@@ -122,7 +143,7 @@ impl Verdicts {
                     .push((entry.turn, FailedPart::by_verdict(entry.bundle.id, self.ledger, failure))),
                 Some(Verdict::Depends(_)) => {}
             }
-            entry.verdict = verdict;
+            (entry.verdict, entry.was_run) = (verdict, true);
         }
     }
 
@@ -150,52 +171,58 @@ impl Verdicts {
         self.entries[part as usize].is_linked = true;
     }
 
-    /// The bundles before this turn that the ledger has not tried.
-    pub(crate) fn untried(&self, before_turn: u64) -> impl Iterator<Item = &Arc<CheckedBundle>> {
+    /// The bundles before this turn that the ledger has not run, each with whether it waits for another anyway.
+    pub(crate) fn untried(&self, before_turn: u64) -> impl Iterator<Item = (&Arc<CheckedBundle>, bool)> {
         let early = self.entries.iter().take_while(move |it| it.turn < before_turn);
-        early.filter(|it| it.verdict == PartVerdict::Untried).map(|it| &it.bundle)
+        early.filter(|it| !it.was_run).map(|it| (&it.bundle, it.has_waited))
     }
 }
 
-/// The line in which ledgers are asked about bundles. It is the same on all, so that two rivals do not each win on one.
+/// The line in which ledgers are asked about bundles. All share it, so that two rivals do not each win on one. It is the
+/// builder's own line, but for two kinds of bundle that could otherwise hold up the others for as long as they live.
 ///
-/// A bundle that gets a *yes* stands in the way of those behind it, even if another ledger keeps it out of slot after
-/// slot. So one that has done that goes to the end of this line.
+/// One that gets a *yes* stands in the way of those behind it, even if another ledger keeps it out of slot after slot. So
+/// it goes to the end. And those that depend on each other may be more than a check has time for. So they come after those
+/// that have had fewer tries, except for the first few.
 #[derive(Default)]
 pub(crate) struct CheckOrder {
-    /// The turns that such bundles have in place of their own.
-    moved: HashMap<BundleId, CheckTurn>,
-    /// How often any have been moved.
+    places: HashMap<BundleId, Place>,
+    /// How often any have been moved to the end.
     moves: u64,
 }
 
-/// A place in that line: at this `turn` of the builder's own line, or so many `moves` behind it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct CheckTurn {
+/// Places are compared field by field.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// How often the bundle has been tried in vain.
+    tries: u32,
+    /// It is at this turn of the builder's own line, or so many `moves` behind it.
     turn: u64,
     moves: u64,
 }
 
 impl CheckOrder {
-    fn turn_of(&self, entry: &Entry) -> CheckTurn {
-        let own = CheckTurn { turn: entry.turn, moves: 0 };
-        self.moved.get(&entry.bundle.id).map_or(own, |&moved| moved.max(own))
+    fn place_of(&self, entry: &Entry) -> Place {
+        let place = self.places.get(&entry.bundle.id).copied().unwrap_or_default();
+        Place { turn: place.turn.max(entry.turn), ..place }
     }
 
     /// Learns from the `verdicts` of a slot that has had its last batch. All its bundles are before `next_turn`.
     pub(crate) fn note(&mut self, verdicts: &Verdicts, next_turn: u64) {
-        if verdicts.unused > 0
-            && verdicts.entries.iter().any(|it| matches!(it.verdict, PartVerdict::Depends { .. }))
-        {
-            self.moves += 1;
-            let unused = verdicts.entries.iter().filter(|it| it.verdict == PartVerdict::Yes && !it.is_linked);
-            self.moved.extend(
-                unused.map(|it| (it.bundle.id, CheckTurn { turn: next_turn - 1, moves: self.moves })),
-            );
+        if !verdicts.entries.iter().any(|it| matches!(it.verdict, PartVerdict::Depends { .. })) {
+            return;
+        }
+        self.moves += 1;
+        for entry in verdicts.entries.iter().filter(|it| it.was_run && !it.is_linked) {
+            let place = self.places.entry(entry.bundle.id).or_default();
+            place.tries += 1;
+            if entry.verdict == PartVerdict::Yes {
+                (place.turn, place.moves) = (next_turn - 1, self.moves);
+            }
         }
     }
 
     pub(crate) fn retain(&mut self, is_pending: impl Fn(&BundleId) -> bool) {
-        self.moved.retain(|id, _| is_pending(id));
+        self.places.retain(|id, _| is_pending(id));
     }
 }
