@@ -61,7 +61,15 @@ impl Clients {
         });
         let seen = match (&asked.method, answer) {
             (EthMethod::Send(sent), answer) => {
-                let (from, answer) = (from_eth(sent.decoded.from), raw_answer(answer));
+                self.wallet_sends.push((asked.ledger, world.now_ms));
+                let from = from_eth(sent.decoded.from);
+                let answer = match raw_answer(answer) {
+                    // The transaction that has used the nonce may be this one, in a block that is pruned.
+                    RawAnswer::Failed(Reason::AlreadyExists) if world.network.retention_s.is_some() => {
+                        RawAnswer::Unknown
+                    }
+                    answer => answer,
+                };
                 if answer == RawAnswer::Landed {
                     self.workload.raw_has_landed(&sent.decoded.step(asked.ledger, sent.bytes.clone()));
                 }

@@ -86,6 +86,8 @@ pub(crate) struct Clients {
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
     /// The transactions whose outcomes are to come on a gateway's subscription, with when that was asked for.
     subscribed: BTreeMap<(u16, BundleId), u64>,
+    /// The ledger of each `eth_sendRawTransaction` that has ended, and when it did.
+    wallet_sends: Vec<(Name, u64)>,
     ages: Ages,
     counter: u64,
     workload: Workload,
@@ -107,6 +109,7 @@ impl Clients {
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
             subscribed: BTreeMap::new(),
+            wallet_sends: Vec::new(),
             ages: Ages::default(),
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),

@@ -3,9 +3,10 @@
 //! The traffic is far too light for any limit but a policy's small block. After any other such refusal
 //! the client waits as it is told and sends again, with its clock running.
 
+use sb_client::api::Request;
 use sb_protocol::BundleId;
 
-use super::{Clients, OpenCall, Transaction};
+use super::{Clients, Errand, OpenCall, Transaction};
 use crate::world::World;
 
 impl Clients {
@@ -25,7 +26,14 @@ impl Clients {
             it.signed.bundle.only_ledger() == Some(ledger)
                 && (it.attempted_ms >= cut_ms || is_awaited || came_late())
         };
-        let singles = self.transactions.values().filter(wants_room).count();
+        // A gateway makes a single of each of these.
+        let is_wallet_send = |it: &&OpenCall| {
+            let Errand::Read(request) = &it.errand else { return false };
+            matches!(&**request, Request::Eth(call) if call.ledger == ledger && call.method.is_write())
+        };
+        let wrappers = self.open.values().filter(is_wallet_send).count()
+            + self.wallet_sends.iter().filter(|&&(to, ended_ms)| to == ledger && ended_ms >= cut_ms).count();
+        let singles = self.transactions.values().filter(wants_room).count() + wrappers;
         singles > world.plan.policy(ledger).block_size.singles as usize
     }
 }
