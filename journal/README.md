@@ -209,6 +209,7 @@ Each is true of the code at the time that it was written.
 - [The builder's slot: batches, a fixed close, and telling first](the-new-slot.md)
 - [The ledger's slot: batches that are held as they come](the-ledgers-slot.md)
 - [One trait between a ledger's chain and its execution](the-engine-seam.md)
+- [Linking bundles on a ledger's verdicts](verdicts.md)
 - [The slot under load: a collapse, and what replaced it](the-slot-under-load.md)
 - [Seven checks that excused too much](tighter-checks.md)
 - [The transport: epoll on the core thread](transport.md)

@@ -22,9 +22,6 @@ An engine that never answers `MayNotFit` is never asked. `retry_owed` and `Cut::
 
 The seam costs nothing that could be measured: 3.7 to 4.6 µs a single or part before it, and 3.4 to 4.9 after ([the same benchmark](the-hot-ledgers-thread.md)).
 
-## What is not built
+## What came later
 
-- **Verdicts in place of values.** A ledger still answers a builder's read with views of keys. A request to check or judge ids would have no user until a builder can link
-  without a copy of the keys, so it would be untested code on the wire. It needs one more method here, and a second kind of copy in the builder's `slot/copy.rs`.
-- **Choosing an engine by kind.** `sb_ledger::start` always takes `BuiltIn`.
-- **Reads that are not by key**, and a status for *too busy* on a part.
+[Verdicts in place of values](verdicts.md), queries, and an engine for each kind came with EVM ledgers. Until then they would have been untested code on the wire.
