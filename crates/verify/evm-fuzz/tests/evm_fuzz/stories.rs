@@ -16,6 +16,7 @@ use sb_protocol::Step;
 
 const HERE: Address = Address::repeat_byte(0xaa);
 const EMPTY: Address = Address::repeat_byte(0xee);
+const OPENING_GWEI: u64 = 10;
 
 /// A history on one contract, with no fees.
 struct Story(History);
@@ -25,7 +26,7 @@ impl Story {
         let mut opening = Stock::new(&Settings { base_fee: 0, ..Settings::default() });
         opening.set_code(HERE, contract(functions));
         for owner in [HERE, signer(0), signer(1)] {
-            opening.set(Key::Balance(owner), U256::from(10 * GWEI));
+            opening.set(Key::Balance(owner), U256::from(OPENING_GWEI * GWEI));
         }
         Self(History::new(opening, 1))
     }
@@ -74,6 +75,31 @@ fn running_out_of_gas_paying_an_account_that_a_part_may_fill_is_no_sure_failure(
     assert_eq!(story.hold(pay(EMPTY))?, Verdict::Yes);
     assert_eq!(story.hold(function(0))?, Verdict::Depends);
     assert_eq!(story.land(function(0))?, Verdict::Depends);
+    Ok(())
+}
+
+#[test]
+fn a_part_that_pays_an_account_has_the_gas_to_pay_it_empty_or_keeps_it_from_emptying() -> Result<(), Breach> {
+    let mut verdicts = Vec::new();
+    for gas in (30_000..42_000).step_by(500) {
+        let mut story =
+            Story::of([require(succeeds(1, gas)), require(op!(CALL, 0, signer(1), 1, 0, 0, 0, 0))]);
+        assert_eq!(story.hold(function(0))?, Verdict::Yes);
+        verdicts.push(story.land(Step { amount: OPENING_GWEI, ..pay(EMPTY) })?);
+    }
+    verdicts.dedup();
+    assert_eq!(verdicts, [Verdict::Depends, Verdict::Yes]);
+    Ok(())
+}
+
+#[test]
+fn a_word_in_memory_stops_moving_once_code_is_copied_over_it() -> Result<(), Breach> {
+    for copy in [op!(CODECOPY, 0, 1000, 32), op!(EXTCODECOPY, HERE, 0, 1000, 32)] {
+        let clear = join([op!(MSTORE, 0, op!(SLOAD, 0)), copy, op!(SSTORE, 0, op!(MLOAD, 0))]);
+        let mut story = Story::of([clear, add_to(0, 1)]);
+        assert_eq!(story.hold(function(0))?, Verdict::Yes);
+        assert_eq!(story.land(function(1))?, Verdict::Depends);
+    }
     Ok(())
 }
 

@@ -99,6 +99,6 @@ impl Writer<'_> {
     pub(super) fn comparison(&mut self, word: Code) -> Code {
         let mut operands = [word, if self.dice.one_in(3) { argument() } else { self.dice.below(9).into() }];
         operands.rotate_left(self.dice.pick(&[0, 1]));
-        apply(self.dice.pick(&[LT, LT, GT, GT, EQ, SUB]), operands)
+        apply(self.dice.pick(&[LT, LT, GT, GT, EQ, SUB, SLT, SGT]), operands)
     }
 }

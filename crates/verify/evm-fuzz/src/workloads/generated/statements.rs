@@ -50,6 +50,7 @@ pub(super) const THEMES: &[&[Statement]] = &[
     &[pay, call_with_little_gas, count, observe_balance, observe_code, create, read_gas, destroy],
     &[count, observe_balance, observe_balance, observe_block, pay, read_gas, test_field],
     &[count_by_one, count_with_little_gas, observe_own_balance, observe_own_balance, read_gas],
+    &[count, call, copy_input, copy_output],
     &[mint, fill_named_row],
     &[observe_code, create, pay],
     &[count, any_opcode, any_opcode, shuffle_stack, observe_memory],
@@ -107,7 +108,12 @@ fn count_around_revert(w: &mut Writer) -> Code {
 }
 
 fn test_word(w: &mut Writer) -> Code {
-    let word = if w.dice.one_in(4) { op!(SUB, w.dice.below(12), w.counter()) } else { w.word(2) };
+    let word = match w.dice.below(6) {
+        0 => op!(SUB, w.dice.below(12), w.counter()),
+        1 => op!(SUB, w.counter(), w.dice.below(5)),
+        2 => op!(ADD, op!(NOT, w.counter()), w.dice.below(12)),
+        _ => w.word(2),
+    };
     let condition = w.comparison(word);
     branch(w, condition)
 }
@@ -292,11 +298,14 @@ fn call_with(w: &mut Writer, gas: Code) -> Code {
 }
 
 fn copy_input(w: &mut Writer) -> Code {
-    op!(CALLDATACOPY, w.offset(), ARGUMENT_AT + w.dice.pick(&[0, 0, 1]), w.length())
+    join([
+        op!(CALLDATACOPY, w.offset(), ARGUMENT_AT + w.dice.pick(&[0, 0, 1]), w.length()),
+        observe_memory(w),
+    ])
 }
 
 fn copy_output(w: &mut Writer) -> Code {
-    op!(RETURNDATACOPY, w.offset(), 0, op!(RETURNDATASIZE))
+    join([call(w), op!(RETURNDATACOPY, 96, 0, op!(RETURNDATASIZE)), depend_on(w, op!(MLOAD, 96))])
 }
 
 pub(super) fn store_and_revert(w: &mut Writer) -> Code {
