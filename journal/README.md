@@ -159,6 +159,7 @@ Each is true of the code at the time that it was written.
 - [The edge: floods, and what one client may hold](edge.md)
 - [The 21 exceptions to the promises](exceptions.md)
 - [An EVM ledger's blocks: hashed beside the slot, and never denying a part](evm-blocks.md)
+- [Ethereum's JSON-RPC](evm-json-rpc.md)
 - [Holding a contract's part: claims, and running it again when it is settled](evm-guards.md)
 - [How fast a leader is replaced](failover.md)
 - [Fetching a large state and a long history](fetching.md)
