@@ -103,6 +103,16 @@ fn a_word_in_memory_stops_moving_once_code_is_copied_over_it() -> Result<(), Bre
     Ok(())
 }
 
+#[test]
+fn a_signed_comparison_keeps_a_word_from_changing_its_sign() -> Result<(), Breach> {
+    let largest = op!(SSTORE, 0, U256::MAX >> 1_u8);
+    let mut story = Story::of([largest, require(op!(SLT, 0, op!(SLOAD, 0))), add_to(0, 1)]);
+    assert_eq!(story.land(function(0))?, Verdict::Yes);
+    assert_eq!(story.hold(function(1))?, Verdict::Yes);
+    assert_eq!(story.land(function(2))?, Verdict::Depends);
+    Ok(())
+}
+
 /// Function 0 counts. Function 1 runs for so long that it has the fuel only if no tracker follows it. Function 5 does both.
 fn long_story() -> Story {
     let call_ten_times = |function| join(repeat_n(require(succeeds(function, u64::MAX)), 10));
