@@ -66,15 +66,18 @@ bug, after each change to the generator. Counts this small are noisy.
 
 A wrong guess was that slots nearer zero would be enough to bring out the flaws about gas. They were not.
 
-**Bugs that it was not tuned on.** The generator was tuned on the planted bugs, so they flatter it. To measure that, 24 other
-one-line flaws were put in the guards, such as an offset that may move, or `SLT` taken for `LT`. It caught 16 within 15,000
-histories. What became of the other eight:
+**Bugs that it was not tuned on.** The generator was tuned on the planted bugs, so they flatter it. To measure that, 23 other
+one-line flaws were put in the guards, such as an offset that may move. It caught 16 within 15,000
+histories. What became of the other seven:
 
 | missed flaw | now |
 | --- | --- |
 | `CALLDATACOPY` or `RETURNDATACOPY` drops tags; `NOT` keeps its sign | New statements catch each within 3,000 histories. |
-| `CODECOPY` leaves a stale tag; `SLT` as `LT`; no slack for a payee that may empty; no 2,300 in the margin | Still missed, within 15,000 histories or more. A story catches each. |
+| `CODECOPY` leaves a stale tag; no slack for a payee that may empty; no 2,300 in the margin | Still missed, within 15,000 histories or more. A story catches each. |
 | The most that a fee can be counts the refund. | Nothing catches it. It may be harmless: a store's slack of 20,000 seems to cover a lost refund too. |
+
+A 24th, `SLT` taken for `LT`, seemed to be missed too, but had been planted where it did nothing. Planted properly, it
+shows in 3 of 15,000 histories of the present generator, and in a story.
 
 The new statements redrew the seeds, and three of the first 16 then needed 19,000 to 79,000 histories. So the 3,000 that
 `scripts/test` runs are no proof. **After a change to the guards, run a million**, with the command in `docs/testing.md`.
