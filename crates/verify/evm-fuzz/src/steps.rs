@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope, TypedTransaction};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, Signature, U256, keccak256};
 use sb_eth::{from_eth, to_eth};
@@ -44,8 +44,12 @@ pub fn transfer(ledger: Name, from: Address, to: Address, amount: u64) -> Step {
 
 /// A `raw` step, signed by one of the [`SIGNERS`].
 pub fn raw(from: Address, fields: TxEip1559) -> Step {
+    raw_of_any_type(from, TxEip1559 { chain_id: CHAIN_ID, ..fields }.into())
+}
+
+/// The same for a transaction that names its chain itself.
+pub fn raw_of_any_type(from: Address, fields: TypedTransaction) -> Step {
     let wallet = WALLETS.iter().find(|wallet| wallet.address() == from_eth(from)).expect("it has a key");
-    let fields = TxEip1559 { chain_id: CHAIN_ID, ..fields };
     let signature = wallet.sign_digest(&Hash(fields.signature_hash().0));
     let signed = fields.into_signed(Signature::from_raw_array(&signature.0).expect("it was just made"));
     Step::raw(LEDGER, wallet.address(), TxEnvelope::from(signed).encoded_2718())

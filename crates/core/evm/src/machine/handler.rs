@@ -16,7 +16,7 @@ use revm::{
     },
 };
 
-use super::Revm;
+use super::{Revm, fuel};
 
 type Error = EVMError<Infallible>;
 
@@ -68,9 +68,12 @@ fn run_frame<const IS_TRACKING: bool>(evm: &mut Revm) -> Result<ItemOrResult<Fra
     if interpreter.bytecode.action().is_none() {
         interpreter.halt(end);
     }
+    // Not the size that revm keeps with the gas. That is what the frame has asked for, even if it could not pay.
+    let memory_bytes = interpreter.memory.len();
     let action = interpreter.take_next_action();
     let mut next = frame.process_next_action::<_, Error>(context, action)?;
     if let ItemOrResult::Result(result) = &mut next {
+        watch.tank.burn(fuel::of_memory(memory_bytes));
         watch.frame_end(context, &frame.input, result);
         frame.set_finished(true);
     }

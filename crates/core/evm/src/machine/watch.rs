@@ -178,7 +178,7 @@ impl<'w> Inspector<Context<'w>> for Watch<'w> {
 
     fn frame_end(&mut self, _: &mut Context<'w>, _: &FrameInput, result: &mut FrameResult) {
         let deployed = if let FrameResult::Create(created) = result { created.output().len() } else { 0 };
-        self.tank.burn(fuel::of_memory(32 * result.gas().memory().words_num) + deployed as u64);
+        self.tank.burn(deployed as u64);
         if self.is_tracking {
             self.tracker.leave(result);
         }

@@ -3,7 +3,7 @@
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, TxKind, U256};
 use revm::bytecode::opcode::*;
-use sb_eth::{STEP_GAS, Settings, from_eth};
+use sb_eth::{Call, Outcome, STEP_GAS, Settings, from_eth};
 use sb_evm::{Fault, SLOT_BYTES, Verdict, Verdict::*, World};
 use sb_protocol::{
     Name, Step,
@@ -160,4 +160,24 @@ fn at_the_cap_only_what_adds_a_slot_fails_and_open_parts_overshoot() {
     assert_eq!(ledger.land_one(by_issuer(REVOKE, ledger.users[0].address())), Yes);
     assert_eq!(ledger.land_one(set_cap(1 << 30)), Yes);
     assert_eq!(ledger.land_one(ledger.poke(1, &[])), Yes);
+}
+
+#[test]
+fn memory_that_a_frame_cannot_pay_for_takes_no_fuel() {
+    for offset in [u32::MAX.into(), u64::MAX] {
+        let mut ledger = with_contract(&[&[PUSH8], &offset.to_be_bytes()[..], &[MLOAD]].concat());
+        let step = ledger.poke(0, &[]);
+        for verdict in [ledger.hold(&[ledger.part([step.clone()])]).remove(0), ledger.land_one(step)] {
+            assert!(matches!(fault(&verdict), Fault::Halted(_)), "{verdict:?}");
+        }
+    }
+}
+
+/// Anyone may run any code in this way, with no grant.
+#[test]
+fn a_read_that_asks_for_all_memory_just_fails() {
+    let ledger = Ledger::small();
+    let call = Call { input: [&[PUSH8], &[0xff; 8][..], &[MLOAD]].concat().into(), ..Call::default() };
+    let answer = ledger.evm.call(&ledger.world, ledger.block, &call, u64::MAX).answer;
+    assert!(matches!(&answer, Some(Outcome::Failed(why)) if why.contains("out of gas")), "{answer:?}");
 }

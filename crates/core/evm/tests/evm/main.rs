@@ -1,5 +1,6 @@
 //! The rules of `docs/evm-design.md`, each on a small case. `sb-evm-fuzz` tries the guards on random contracts.
 
+mod bounds;
 mod costs;
 mod holding;
 mod ledger;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use alloy_consensus::Transaction;
 use sb_eth::to_eth;
 use sb_evm::Verdict;
 use sb_protocol::CheckedBundle;
@@ -40,7 +41,7 @@ impl History {
     /// Whether it is raw, and must wait for an earlier nonce of its sender.
     fn is_early(&self, single: &CheckedBundle) -> bool {
         let step = &single.bundle.steps[0];
-        raw_fields(step).is_some_and(|raw| raw.nonce > self.settled.nonce(to_eth(step.from)))
+        raw_fields(step).is_some_and(|raw| raw.nonce() > self.settled.nonce(to_eth(step.from)))
     }
 
     fn land(&mut self, single: &CheckedBundle) -> Result<Vec<Receipt>, Breach> {

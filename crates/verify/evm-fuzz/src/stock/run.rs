@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use alloy_consensus::{TxEip1559, TxEnvelope};
+use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::eip2718::Decodable2718;
 use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U256};
 use revm::{
@@ -118,15 +118,15 @@ impl Stock {
         };
         if let Some(raw) = raw_fields(step) {
             return TxEnv {
-                tx_type: 2,
-                gas_limit: raw.gas_limit,
-                gas_price: raw.max_fee_per_gas,
-                gas_priority_fee: Some(raw.max_priority_fee_per_gas),
-                kind: raw.to,
-                value: raw.value,
-                data: raw.input,
-                nonce: raw.nonce,
-                access_list: raw.access_list,
+                tx_type: raw.tx_type().into(),
+                gas_limit: raw.gas_limit(),
+                gas_price: raw.max_fee_per_gas(),
+                gas_priority_fee: raw.max_priority_fee_per_gas(),
+                kind: raw.kind(),
+                value: raw.value(),
+                data: raw.input().clone(),
+                nonce: raw.nonce(),
+                access_list: raw.access_list().cloned().unwrap_or_default(),
                 ..env
             };
         }
@@ -183,8 +183,8 @@ impl Stock {
     }
 }
 
-/// The transaction of a `raw` step. Histories have only those of EIP-1559.
-pub(crate) fn raw_fields(step: &Step) -> Option<TxEip1559> {
+/// The transaction of a `raw` step.
+pub(crate) fn raw_fields(step: &Step) -> Option<TxEnvelope> {
     let envelope = (step.action == action::RAW).then(|| TxEnvelope::decode_2718_exact(&step.data))?;
-    Some(envelope.expect("it was encoded here").as_eip1559()?.tx().clone())
+    Some(envelope.expect("it was encoded here"))
 }

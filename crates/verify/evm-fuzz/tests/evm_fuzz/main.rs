@@ -2,6 +2,7 @@
 
 #[cfg(feature = "sabotage")]
 mod deliberate_bugs;
+mod extremes;
 mod seeds;
 mod sharing;
 mod stories;

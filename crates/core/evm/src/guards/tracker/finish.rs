@@ -18,6 +18,8 @@ use crate::{
 
 /// The most numbers that one part may draw from a counter.
 const MAX_DRAW: u64 = 64;
+/// The most columns of all its counters. They are searched for each of its words, whenever the holds are made anew.
+const MAX_PART_COLUMNS: usize = 128;
 
 /// A source whose key was made from a counter.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,7 +111,8 @@ impl Tracker {
             let (opening, is_pinned) = (self.words[id].opening, self.words[id].pinned_by.is_some());
             let drawn = self.closing(id, state).saturating_sub(opening).saturating_to::<u64>();
             let is_counter = (1..=MAX_DRAW).contains(&drawn) && !is_pinned && !is_row[id as usize];
-            let Some(columns) = is_counter.then(|| self.cover(rows, drawn)).flatten() else {
+            let columns = is_counter.then(|| self.cover(rows, drawn)).flatten();
+            let Some(columns) = columns.filter(|more| all.len() + more.len() <= MAX_PART_COLUMNS) else {
                 self.words.pin(Tag::Plus(id));
                 continue;
             };

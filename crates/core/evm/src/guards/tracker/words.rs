@@ -14,6 +14,8 @@ use crate::{
 
 /// The most steps from a number to a slot.
 const MAX_KEY_OPS: usize = 8;
+/// The most keys that are followed in one run. Each may take 700 bytes, for next to no fuel.
+const MAX_RECIPES: usize = 1 << 12;
 
 /// A place in [`Words::sources`].
 pub(super) type SourceId = u32;
@@ -319,6 +321,9 @@ impl Words {
 
     /// The tag of `op(word)`.
     pub(super) fn derive(&mut self, word: Word, op: KeyOp) -> Tag {
+        if self.recipes.len() == MAX_RECIPES {
+            return self.pin(word.tag);
+        }
         let Some(mut recipe) = self.recipe(word).filter(|recipe| recipe.ops.len() < MAX_KEY_OPS) else {
             return self.pin(word.tag);
         };
