@@ -82,6 +82,9 @@ enum Change {
         /// For the kind evm, its opening state in geth's format. The default has an ERC-20 that the issuer may mint.
         #[arg(long, value_name = "FILE")]
         genesis: Option<PathBuf>,
+        /// For the kind payments or loyalty, its opening balances: CSV with rows of `account,balance`.
+        #[arg(long, value_name = "FILE", conflicts_with = "genesis")]
+        balances: Option<PathBuf>,
         #[command(flatten)]
         replicas: Replicas,
     },
@@ -218,12 +221,17 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             return deployment.add_host(Host { name, address, listen: None, site, runs });
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
-        Change::AddLedger { name, kind, genesis: Some(path), replicas } => {
+        Change::AddLedger { name, kind, genesis: Some(path), replicas, .. } => {
             ensure!(kind == kind::EVM, "--genesis is only for --kind evm");
             let ledger = EvmLedger { name, opening: EvmOpening::File(path) };
             deployment.add_evm_ledger(&ledger, replicas.count, &replicas.on)?
         }
-        Change::AddLedger { name, kind, genesis: None, replicas } => {
+        Change::AddLedger { name, kind, balances: Some(path), replicas, .. } => {
+            let added = deployment.add_funded_ledger(name, kind, &path, replicas.count, &replicas.on)?;
+            say!("{name} imports {}", deployment.file().balances[&name])?;
+            added
+        }
+        Change::AddLedger { name, kind, replicas, .. } => {
             deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
         }
         Change::WithdrawLedger { name } => deployment.withdraw(name, Role::Ledger).map(|()| Vec::new())?,

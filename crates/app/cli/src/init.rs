@@ -99,6 +99,9 @@ pub(crate) fn run(
     }
     say!("\nnetwork: {}", deployment.file().network.name)?;
     say!("gateways: {}", deployment.file().gateway_urls().join(" "))?;
+    for (ledger, balances) in &deployment.file().balances {
+        say!("{ledger} imports {balances}")?;
+    }
     for &ledger in deployment.file().evm.keys() {
         say!("chain id at /eth/{ledger}: {}", sb_eth::chain_id(deployment.file().network.name, ledger))?;
     }

@@ -1,13 +1,13 @@
 //! `superbuilder up`
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use sb_lab::local::{LocalNetwork, Shape, Site};
 use sb_node::{EvmOpening, NetworkFile, deploy::EvmLedger};
 use sb_protocol::{Address, Genesis, Name, ScarceEvent, Step, Wallet, action::ANYONE};
@@ -57,6 +57,9 @@ struct Shaping {
     /// Its EVM ledgers, each with the example contracts or from a genesis in geth's format [default, without --ledgers: payments-evm,ticketing-evm]
     #[arg(long, value_name = "NAME[=FILE],...", value_delimiter = ',', value_parser = evm_ledger)]
     evm: Option<Vec<EvmLedger>>,
+    /// The opening balances of a payments or loyalty ledger: CSV with rows of `account,balance`. May be repeated
+    #[arg(long, value_name = "LEDGER=FILE", value_parser = ledger_and_file)]
+    balances: Vec<(Name, PathBuf)>,
     /// The replicas of each of its groups [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
     replicas: Option<u16>,
@@ -72,9 +75,16 @@ struct Shaping {
 }
 
 impl Shaping {
-    fn shape(self) -> Shape {
-        let usual = usual_shape();
-        Shape {
+    fn shape(self) -> Result<Shape> {
+        let (usual, mut balances) = (usual_shape(), BTreeMap::new());
+        for (ledger, path) in self.balances {
+            ensure!(
+                balances.insert(ledger, path).is_none(),
+                "--balances names {ledger} twice: join the files"
+            );
+        }
+        Ok(Shape {
+            balances,
             evm: self.evm.unwrap_or(if self.ledgers.is_none() { usual.evm } else { Vec::new() }),
             ledgers: self.ledgers.unwrap_or(usual.ledgers),
             replicas: self.replicas.unwrap_or(usual.replicas),
@@ -82,7 +92,7 @@ impl Shaping {
             gateways: self.gateways.unwrap_or(usual.gateways),
             slot_ms: self.slot_ms.unwrap_or(usual.slot_ms),
             ..usual
-        }
+        })
     }
 
     /// An option that was given, and that the network of `file` does not agree with.
@@ -96,10 +106,13 @@ impl Shaping {
         };
         let has_evm =
             |wanted: &EvmLedger| file.evm.get(&wanted.name).is_some_and(|it| it.comes_from(&wanted.opening));
+        let has_balances =
+            |(ledger, path): &(Name, PathBuf)| file.balances.get(ledger).is_some_and(|it| it.come_from(path));
         let is = |wanted: Option<u16>, count: usize| wanted.is_none_or(|wanted| usize::from(wanted) == count);
         let options = [
             ("--ledgers", self.ledgers.as_ref().is_none_or(has_ledgers)),
             ("--evm", self.evm.iter().flatten().all(has_evm)),
+            ("--balances", self.balances.iter().all(has_balances)),
             ("--replicas", is(self.replicas, network.builders[0].members.len())),
             ("--builder-groups", is(self.builder_groups, network.builders.len())),
             ("--gateways", is(self.gateways, network.gateways.len())),
@@ -118,6 +131,11 @@ fn evm_ledger(text: &str) -> Result<EvmLedger> {
         Some((name, path)) => EvmLedger { name: name.parse()?, opening: EvmOpening::File(path.into()) },
         None => EvmLedger::shop(text.parse()?),
     })
+}
+
+fn ledger_and_file(text: &str) -> Result<(Name, PathBuf)> {
+    let (ledger, path) = text.split_once('=').context("expected LEDGER=FILE")?;
+    Ok((ledger.parse()?, path.into()))
 }
 
 fn kind_and_count(text: &str) -> Result<(Name, u16)> {
@@ -152,7 +170,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             reopen(site).await?
         } else {
             say!("Founding a network in {} ...", directory.display())?;
-            let shape = shaping.shape();
+            let shape = shaping.shape()?;
             LocalNetwork::create(site, &shape, &genesis(5000))?
         };
         network.ready(READY_PATIENCE).await?;
@@ -234,6 +252,9 @@ fn describe(local: &LocalNetwork) -> Result<()> {
     let ScarceEvent { name, ledger, organizer, price, .. } = cup_final(0);
     if network.ledger(ledger).is_some() {
         say!("  on sale   {name} on {ledger}, at {price} a seat, paid to {organizer}")?;
+    }
+    for (ledger, balances) in &local.file().balances {
+        say!("  imported  on {ledger}, {balances}")?;
     }
     describe_evm(local)?;
     say!(

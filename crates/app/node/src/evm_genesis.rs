@@ -1,19 +1,14 @@
-//! Where an EVM ledger's opening state comes from, and how every founder is held to the same one.
-//!
-//! A replica reads its genesis only if it can get no checkpoint, as when its ledger is founded.
+//! Where an EVM ledger's opening state comes from.
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use sb_eth::Settings;
-use sb_protocol::{Genesis, Hash, Hasher, Name};
+use sb_protocol::{Genesis, Hash, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, InFile, SetupError};
-
-/// The folder for these files, beside `genesis.bin`.
-const FOLDER: &str = "evm";
+use crate::files::{InFile, SetupError};
+use crate::opening_file::{Expected, Hashing, OpeningFile, has_hash};
 
 /// What an operator wants an EVM ledger to open with.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -69,7 +64,7 @@ pub struct EvmGenesis {
 impl EvmGenesis {
     /// Checks all of the file at `source`, and keeps a copy of it in the operator's `folder`.
     pub(crate) fn import(source: &Path, ledger: Name, folder: &Path) -> Result<Self, SetupError> {
-        let mut reader = Hashing::new(File::open(source).in_file(source)?, None);
+        let mut reader = Hashing::open(source, None)?;
         let settings = sb_eth::genesis::read(&mut reader, drop).in_file(source)?;
         if settings.issuer.is_none() {
             tracing::warn!(
@@ -81,58 +76,39 @@ impl EvmGenesis {
                 "{ledger} has a `baseFeePerGas` of 0: any stranger can fill its state up to the cap"
             );
         }
-        let imported = Self { hash: reader.hasher.finish(), shop_base_fee: None };
-        imported.copy_file(source, &imported.path(ledger, folder)).map(|()| imported)
+        let imported = Self { hash: reader.hash(), shop_base_fee: None };
+        imported.file(ledger).copy(source, folder).map(|()| imported)
     }
 
     /// That of an [`EvmOpening::Shop`].
     pub(crate) fn of_shop(genesis: &Genesis, ledger: Name, base_fee: u64) -> io::Result<Self> {
         let mut reader = Hashing::new(shop(genesis, ledger, base_fee)?, None);
         io::copy(&mut reader, &mut io::sink())?;
-        Ok(Self { hash: reader.hasher.finish(), shop_base_fee: Some(base_fee) })
+        Ok(Self { hash: reader.hash(), shop_base_fee: Some(base_fee) })
     }
 
     /// Whether this is what `opening` would give now. A shop's accounts are not looked at.
     pub fn comes_from(&self, opening: &EvmOpening) -> bool {
         match opening {
             EvmOpening::Shop { base_fee } => self.shop_base_fee == Some(*base_fee),
-            EvmOpening::File(path) => {
-                self.open_file(path).is_ok_and(|mut file| io::copy(&mut file, &mut io::sink()).is_ok())
-            }
+            EvmOpening::File(path) => has_hash(path, self.hash),
         }
     }
 
-    /// Where the operator's or a host's `folder` keeps the file. The name has part of the hash, since a ledger that was
-    /// withdrawn may leave its name to another.
-    pub(crate) fn path(&self, ledger: Name, folder: &Path) -> PathBuf {
-        folder.join(FOLDER).join(format!("{ledger}.{}.json", const_hex::encode(&self.hash.0[..4])))
-    }
-
-    /// Gives the folder `to` the file, if it lacks it and the folder `from` has it.
-    pub(crate) fn hand_on(&self, ledger: Name, from: &Path, to: &Path) -> Result<(), SetupError> {
-        let (source, copy) = (self.path(ledger, from), self.path(ledger, to));
-        if source.exists() && !copy.exists() { self.copy_file(&source, &copy) } else { Ok(()) }
+    pub(crate) fn file(&self, ledger: Name) -> OpeningFile {
+        OpeningFile { ledger, hash: self.hash, folder: "evm", extension: "json" }
     }
 
     /// Its bytes, for a founder on the host whose `folder` this is. Reading fails at their end if they have another hash.
     pub(crate) fn open(&self, genesis: &Genesis, ledger: Name, folder: &Path) -> io::Result<Box<dyn Read>> {
         let Some(base_fee) = self.shop_base_fee else {
-            return Ok(Box::new(self.open_file(&self.path(ledger, folder)).map_err(io::Error::other)?));
+            return Ok(Box::new(self.file(ledger).open(folder).map_err(io::Error::other)?));
         };
         let complaint = format!(
             "the network file has another genesis for {ledger}: found it with the release that added it"
         );
         let expected = Expected { hash: self.hash, complaint };
         Ok(Box::new(Hashing::new(shop(genesis, ledger, base_fee)?, Some(expected))))
-    }
-
-    fn open_file(&self, path: &Path) -> Result<Hashing<File>, SetupError> {
-        let complaint = format!("{} is not the genesis that the network file names", path.display());
-        Ok(Hashing::new(File::open(path).in_file(path)?, Some(Expected { hash: self.hash, complaint })))
-    }
-
-    fn copy_file(&self, source: &Path, copy: &Path) -> Result<(), SetupError> {
-        files::copy_public(copy, self.open_file(source)?)
     }
 }
 
@@ -142,34 +118,4 @@ fn shop(genesis: &Genesis, ledger: Name, base_fee: u64) -> io::Result<io::PipeRe
     // Writing fails only if the reader has given up.
     let write = move || drop(sb_contracts::write_genesis(&genesis, ledger, base_fee, writer));
     std::thread::Builder::new().name("genesis".into()).spawn(write).map(|_| reader)
-}
-
-/// Hashes what is read through it.
-struct Hashing<R> {
-    source: R,
-    hasher: Hasher,
-    expected: Option<Expected>,
-}
-
-struct Expected {
-    hash: Hash,
-    complaint: String,
-}
-
-impl<R> Hashing<R> {
-    fn new(source: R, expected: Option<Expected>) -> Self {
-        Self { source, hasher: Hasher::new("evm-genesis"), expected }
-    }
-}
-
-impl<R: Read> Read for Hashing<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.source.read(buffer)?;
-        self.hasher.bytes(&buffer[..count]);
-        let is_end = count == 0 && !buffer.is_empty();
-        match self.expected.as_ref().filter(|it| is_end && it.hash != self.hasher.finish()) {
-            Some(expected) => Err(io::Error::new(io::ErrorKind::InvalidData, expected.complaint.clone())),
-            None => Ok(count),
-        }
-    }
 }

@@ -27,6 +27,7 @@
 
 pub mod admin;
 mod archive;
+mod balances;
 mod child;
 mod config;
 mod core_thread;
@@ -42,6 +43,7 @@ mod metrics;
 mod monitor;
 mod network_file;
 mod node;
+mod opening_file;
 mod operator;
 mod policy;
 mod roles;
@@ -50,6 +52,7 @@ mod switches;
 mod tls;
 mod transport;
 
+pub use balances::Balances;
 pub use child::{NodeProcess, die_with};
 pub use config::{Listen, NodeConfig};
 pub use core_thread::{Hosted, Remote};

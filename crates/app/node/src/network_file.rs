@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::deploy::Role;
 use crate::files::{self, InFile, SetupError};
-use crate::{EvmGenesis, Identity};
+use crate::opening_file::OpeningFile;
+use crate::{Balances, EvmGenesis, Identity};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
 const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
@@ -45,6 +46,9 @@ pub struct NetworkFile {
     /// The genesis of each EVM ledger.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub evm: BTreeMap<Name, EvmGenesis>,
+    /// The opening balances of each ledger that has imported some.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub balances: BTreeMap<Name, Balances>,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -131,6 +135,7 @@ impl NetworkFile {
             announcement: None,
             archives: ArchiveSets::default(),
             evm: BTreeMap::new(),
+            balances: BTreeMap::new(),
             network,
             nodes: BTreeMap::new(),
         }
@@ -143,6 +148,12 @@ impl NetworkFile {
             return Err(SetupError::new(path, "this is not the `genesis` that the network file names"));
         }
         wire::decode(&bytes).in_file(path)
+    }
+
+    /// The file of its own that `ledger` opens with, if it may have one.
+    pub(crate) fn opening_file(&self, ledger: Name) -> Option<OpeningFile> {
+        let genesis = self.evm.get(&ledger).map(|it| it.file(ledger));
+        genesis.or(self.balances.get(&ledger).map(|it| it.file(ledger)))
     }
 
     /// Reads and checks the file.
@@ -338,6 +349,9 @@ impl NetworkFile {
         if !self.evm.is_empty() {
             meaning.extend(wire::encode(&("evm", &self.evm)));
         }
+        if !self.balances.is_empty() {
+            meaning.extend(wire::encode(&("balances", &self.balances)));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
@@ -471,6 +485,12 @@ impl NetworkFile {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if self.founded_ledgers().iter().any(|it| self.evm.get(&it.name) != next.evm.get(&it.name)) {
             Err("`evm`: a ledger's genesis never changes".into())
+        } else if self
+            .founded_ledgers()
+            .iter()
+            .any(|it| self.balances.get(&it.name) != next.balances.get(&it.name))
+        {
+            Err("`balances`: a ledger's opening balances never change".into())
         } else if next.confirmed_builders().len() < builders || !new.extends(old, 0, builders) {
             Err("`network.builders` only ever grows at its end".into())
         } else if let Some(group) = old.groups().find(|&group| self.moves_log_of(group, next)) {

@@ -130,7 +130,7 @@ impl OperatorFolder {
         files::remove(&self.group_key_file(group))
     }
 
-    /// Gives `host` the config, certificate, group key and any EVM genesis of the node `id` of `file`.
+    /// Gives `host` the config, certificate, group key and any opening file of the node `id` of `file`.
     pub fn provision(
         &self,
         host: &HostFolder,
@@ -151,8 +151,8 @@ impl OperatorFolder {
                 &files::read_secret(&self.group_key_file(id.group))?,
             )?;
         }
-        if let Some(genesis) = file.evm.get(&id.group) {
-            genesis.hand_on(id.group, &self.path, &host.path)?;
+        if let Some(opening) = file.opening_file(id.group) {
+            opening.hand_on(&self.path, &host.path)?;
         }
         let shared = Path::new("../..");
         let mut config = NodeConfig {

@@ -11,7 +11,7 @@ use sb_execution::Rulebook;
 use sb_group::{Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
 use sb_ledger::engine::EngineKind;
-use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
+use sb_ledger::{BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
 use sb_protocol::{GroupKey, PublicKey};
 use sb_replica::unfinished_work;
 
@@ -76,8 +76,8 @@ impl Node {
             file: self.configuration(),
             seal_check: self.file.seal_check_for(self.config.id.group),
             key: self.group_key(key)?,
+            engine: self.evm_engine(&genesis).or_else(|| self.funded_engine(&genesis, &rulebook)),
             rulebook,
-            engine: self.evm_engine(&genesis),
             policy: self
                 .policy
                 .make(&self.file.network)
@@ -97,6 +97,14 @@ impl Node {
             genesis: Box::new(move |genesis| own.open(genesis, ledger, &folder)),
             workers: engine_workers(),
         }))
+    }
+
+    /// The engine of a ledger that has imported balances, which are found there too.
+    fn funded_engine(&self, network_genesis: &Path, rulebook: &Rulebook) -> Option<Box<dyn EngineKind>> {
+        let (ledger, folder) = (self.config.id.group, network_genesis.with_file_name(""));
+        let balances = *self.file.balances.get(&ledger)?;
+        let counters = move || balances.counters(ledger, &folder).map_err(io::Error::other);
+        Some(BuiltIn::importing(rulebook.of(&self.file.network, ledger)?.clone(), Box::new(counters)))
     }
 
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {

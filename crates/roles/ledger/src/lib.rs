@@ -25,7 +25,7 @@ mod state;
 use std::{io, sync::Arc};
 
 use engine::EngineKind;
-pub use engine::built_in::BuiltIn;
+pub use engine::built_in::{BuiltIn, CounterSource};
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;
@@ -55,7 +55,7 @@ pub struct LedgerConfig {
     pub key: GroupKey,
     /// Must have the rules of this ledger's kind.
     pub rulebook: Rulebook,
-    /// What runs its steps, if its kind [gives verdicts](sb_execution::Rules::gives_verdicts). Otherwise the rules do.
+    /// What runs its steps. The default is [`BuiltIn`], unless its kind [gives verdicts](sb_execution::Rules::gives_verdicts).
     pub engine: Option<Box<dyn EngineKind>>,
     /// What it lets into its blocks while it leads.
     pub policy: Box<dyn Policy>,
@@ -69,7 +69,7 @@ pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> 
     let (ledger, network) = (replica.id.group, &file.network);
     let rules = rulebook.of(network, ledger).cloned();
     let rules = rules.ok_or_else(|| Fatal::Mismatch(format!("this program has no rules for {ledger}")))?;
-    if rules.gives_verdicts() != engine.is_some() {
+    if rules.gives_verdicts() && engine.is_none() {
         return Err(Fatal::Mismatch(format!("this program has no engine that fits the rules of {ledger}")));
     }
     let setup = LedgerSetup {

@@ -4,6 +4,7 @@
 
 mod archives;
 mod backups;
+mod balances;
 mod changes;
 mod drivers;
 mod evm;

@@ -1,9 +1,12 @@
 //! The changes that an operator can begin. Each needs [`Deployment::finish`] afterwards, for the nodes that it returns.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{LedgerInfo, Name, NodeId, PublicKey, action::kind};
 
 use super::{Deployment, EvmLedger, Host, Role, description};
+use crate::Balances;
 use crate::admin::NodeStatus;
 use crate::files::InFile;
 
@@ -165,6 +168,21 @@ impl Deployment {
         self.save_new_ledger(name).map(|()| added)
     }
 
+    /// Adds a ledger that opens with the balances in the CSV file at `path`, unless that is bad.
+    pub fn add_funded_ledger(
+        &mut self,
+        name: Name,
+        kind: Name,
+        path: &Path,
+        replicas: u16,
+        hosts: &[Name],
+    ) -> Result<Vec<NodeId>> {
+        let added = self.place_ledger(name, kind, replicas, hosts)?;
+        let ledger = self.file.network.ledgers.last().expect("it has just been added");
+        self.file.balances.insert(name, Balances::import(path, ledger, self.operator.path())?);
+        self.save_new_ledger(name).map(|()| added)
+    }
+
     /// Adds an EVM ledger, unless its genesis is bad.
     pub fn add_evm_ledger(
         &mut self,
@@ -247,6 +265,7 @@ impl Deployment {
         self.file.announcement.take_if(|_| role == Role::Builder);
         self.file.founding.remove(&name);
         self.file.evm.remove(&name);
+        self.file.balances.remove(&name);
         self.save_revision()
     }
 }

@@ -16,7 +16,7 @@ use crate::{EvmOpening, Listen, SetupError, files};
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Description {
-    /// Who may issue money and points on the ledgers, which start empty, grant, revoke and set the cap.
+    /// Who may issue money and points on the ledgers, grant, revoke and set the cap.
     pub issuer: Option<Address>,
     /// Who else may create events, items and programmes from the start.
     pub creators: Vec<Address>,
@@ -33,13 +33,16 @@ pub struct Description {
 }
 
 impl Description {
-    /// Reads the file. The path of a genesis counts from its folder.
+    /// Reads the file. The paths in it count from its folder.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
         let mut description: Self = files::read_toml(path)?;
         for ledger in &mut description.network.evm {
             if let EvmOpening::File(genesis) = &mut ledger.opening {
                 *genesis = path.with_file_name(&genesis);
             }
+        }
+        for balances in description.network.balances.values_mut() {
+            *balances = path.with_file_name(&balances);
         }
         Ok(description)
     }

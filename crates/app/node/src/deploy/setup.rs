@@ -81,10 +81,10 @@ impl Setup {
             wanted.push(host.network_file());
             wanted.extend(host.nodes().into_iter().flatten().map(|id| host.config_file(id)));
         }
-        // An EVM genesis may be very large, and only a ledger that is being added has no checkpoint in the archives.
+        // An opening file may be very large, and only a ledger that is being added has no checkpoint in the archives.
         let file = setup.file()?;
-        if let Some((&ledger, genesis)) = file.new_ledger().and_then(|name| file.evm.get_key_value(&name)) {
-            setup.add(genesis.path(ledger, Path::new(OPERATOR)), &genesis.path(ledger, path))?;
+        if let Some(opening) = file.new_ledger().and_then(|ledger| file.opening_file(ledger)) {
+            setup.add(opening.path(Path::new(OPERATOR)), &opening.path(path))?;
         }
         for file in wanted {
             setup.add(file.strip_prefix(directory)?.to_owned(), &file)?;

@@ -2,13 +2,14 @@
 
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use sb_protocol::action::kind;
 use sb_protocol::{ArchiveSet, ArchiveSets, BuilderInfo, Genesis, LedgerInfo, Name, Network};
 use serde::{Deserialize, Deserializer};
 
-use crate::{EvmGenesis, EvmOpening, NetworkFile, OperatorFolder};
+use crate::{Balances, EvmGenesis, EvmOpening, NetworkFile, OperatorFolder};
 
 /// The usual size of a set of archives, which outlasts the loss of one.
 pub(super) const FULL_SET: u16 = 3;
@@ -25,6 +26,8 @@ pub struct Shape {
     /// The ledgers that are EVM ones. A name that `ledgers` does not give is a further ledger.
     #[serde(deserialize_with = "evm_from_table")]
     pub evm: Vec<EvmLedger>,
+    /// For some payments or loyalty ledgers, a CSV file of opening balances.
+    pub balances: BTreeMap<Name, PathBuf>,
     /// The replicas of each ledger and builder group, numbered from 0.
     pub replicas: u16,
     /// Named `builder-0`, and so on.
@@ -91,6 +94,7 @@ impl Default for Shape {
                 (kind::LOYALTY, 2),
             ],
             evm: Vec::new(),
+            balances: BTreeMap::new(),
             replicas: 3,
             builder_groups: 1,
             gateways: 1,
@@ -114,6 +118,13 @@ impl Shape {
             let ledger =
                 self.evm.iter().find(|it| it.name == *name).cloned().unwrap_or(EvmLedger::shop(*name));
             file.evm.insert(*name, ledger.prepare(operator, || Ok(genesis))?);
+        }
+        for (&name, path) in &self.balances {
+            let ledger = file
+                .network
+                .ledger(name)
+                .with_context(|| format!("`balances`: there is no ledger {name}"))?;
+            file.balances.insert(name, Balances::import(path, ledger, operator.path())?);
         }
         Ok(file)
     }

@@ -6,10 +6,10 @@ mod hold;
 mod settle;
 mod values;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use sb_execution::{
-    Credits, Effects, Holds, Key, Keys, Loan, Rules, State, View,
+    Credits, Effects, Holds, Key, Keys, Loan, Opening, Rules, State, View,
     size::{Room, SizedState, cap_bytes},
 };
 use sb_group::Change;
@@ -25,13 +25,24 @@ use super::{
 /// Running a part mostly waits for memory, so the keys of this many are fetched together first.
 const WARM_BATCH: usize = CheckedBundle::WARM_BATCH;
 
+/// Gives counters for a ledger to open with. It is asked once, when the ledger is founded.
+pub type CounterSource = Box<dyn Fn() -> io::Result<BTreeMap<Key, u64>> + Send + Sync>;
+
 /// The kind of engine that runs these rules.
-pub struct BuiltIn(Arc<dyn Rules>);
+pub struct BuiltIn {
+    rules: Arc<dyn Rules>,
+    imported: CounterSource,
+}
 
 impl BuiltIn {
     /// The one for `rules`.
     pub fn kind(rules: Arc<dyn Rules>) -> Box<dyn EngineKind> {
-        Box::new(Self(rules))
+        Self::importing(rules, Box::new(|| Ok(BTreeMap::new())))
+    }
+
+    /// The same, but the `imported` counters open with these values, whatever the genesis says.
+    pub fn importing(rules: Arc<dyn Rules>, imported: CounterSource) -> Box<dyn EngineKind> {
+        Box::new(Self { rules, imported })
     }
 }
 
@@ -42,14 +53,18 @@ impl EngineKind for BuiltIn {
         store: &mut Store,
         genesis: &Genesis,
     ) -> Result<Box<dyn Engine>, StoreError> {
+        let imported = (self.imported)()?;
+        let Opening { counters, cells } = self.rules.opening(genesis, ledger);
+        let others = counters.filter(|(key, _)| !imported.contains_key(key));
+        let counters = Box::new(others.chain(imported.iter().map(|(&key, &value)| (key, value))));
         let mut values = Values::open(store)?;
-        values.load(store, self.0.opening(genesis, ledger));
-        Ok(Box::new(RulesEngine::new(ledger, self.0.clone(), values, Head::default())))
+        values.load(store, Opening { counters, cells });
+        Ok(Box::new(RulesEngine::new(ledger, self.rules.clone(), values, Head::default())))
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
         let head = wire::decode(head).expect("a checked head");
-        Ok(Box::new(RulesEngine::new(ledger, self.0.clone(), Values::open(store)?, head)))
+        Ok(Box::new(RulesEngine::new(ledger, self.rules.clone(), Values::open(store)?, head)))
     }
 }
 
