@@ -4,7 +4,9 @@ import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
+import { Forgery, verifyReceipt } from '@superbuilder/sdk/receipts'
 import { privateKeyToAccount } from 'viem/accounts'
+import { alterations } from './forgeries.mjs'
 
 const vectors = JSON.parse(readFileSync(new URL('../docs/vectors.json', import.meta.url)))
 const account = privateKeyToAccount(vectors.wallet.secret)
@@ -25,4 +27,46 @@ for (const name of ['single', 'bundle']) {
 test('a cancellation gets the published signature', async () => {
   const { id, signature } = vectors.cancellation.signed
   assert.equal(await signCancellation(vectors, id, account), signature)
+})
+
+test('the published receipt passes, but not once anything in it is changed', () => {
+  assert.equal(verifyReceipt(vectors, vectors.receipt), vectors.bundle.id)
+  const forgeries = [...alterations(vectors.receipt)]
+  assert.ok(forgeries.length > 70)
+  for (const forged of forgeries) assert.throws(() => verifyReceipt(vectors, forged), Forgery)
+})
+
+test('a receipt that is cut down, or that says more than is signed, does not pass', () => {
+  const edits = [
+    (it) => delete it.commit,
+    (it) => delete it.bundle,
+    (it) => it.parts.reverse(),
+    (it) => (it.bundle.steps[1].row = 'front'),
+    (it) => (it.bundle.steps[1].amount = '1'),
+    // The bytes that are hashed stay the same.
+    ({ parts: [{ block }] }) => {
+      const { settled, effects } = block.header
+      Object.assign(block.header, { settled: settled + effects.slice(2, 4), effects: `0x${effects.slice(4)}` })
+    },
+  ]
+  for (const edit of edits) {
+    const forged = structuredClone(vectors.receipt)
+    edit(forged)
+    assert.throws(() => verifyReceipt(vectors, forged), Forgery, String(edit))
+  }
+})
+
+test("only the bundle's own builder group can commit it", () => {
+  const [builder] = vectors.network.builders
+  const verdict = (builders) => {
+    try {
+      return verifyReceipt({ ...vectors, network: { ...vectors.network, builders } }, vectors.receipt)
+    } catch (error) {
+      return error.name
+    }
+  }
+  const other = { ...builder, name: 'builder-1' }
+  assert.deepEqual([verdict([builder, other]), verdict([other, builder])].sort(), [vectors.bundle.id, 'Forgery'])
+  const later = { ...other, fromExpiryS: vectors.receipt.bundle.expiresAt + 1 }
+  assert.deepEqual([verdict([builder, later]), verdict([later, builder])], [vectors.bundle.id, vectors.bundle.id])
 })

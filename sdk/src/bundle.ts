@@ -1,6 +1,6 @@
 // Building, naming and signing bundles. None of this needs a connection.
 
-import { concat, hashTypedData, isAddress, isAddressEqual, slice, toHex, zeroAddress } from 'viem'
+import { concat, hashTypedData, isAddress, isAddressEqual, recoverAddress, slice, toHex, zeroAddress } from 'viem'
 import type { Account, Address, Hex, LocalAccount, Transport, WalletClient, Chain } from 'viem'
 import type { Bundle, NetworkInfo, SignedBundle, Step, StepInput } from './types.js'
 
@@ -99,9 +99,26 @@ export async function signBundle(info: NetworkInfo, bundle: Bundle, signers: Sig
   for (const address of signersOf(bundle)) {
     const signer = signers.find((it) => isAddressEqual('account' in it ? it.account.address : it.address, address))
     if (!signer) throw new Error(`${address} must sign this bundle`)
-    signatures.push(await (signer as LocalAccount).signTypedData(typedDataOf(info, bundle)))
+    signatures.push(await signatureOf(info, bundle, signer))
   }
   return { bundle, signatures }
+}
+
+/** One party's signature. It covers every step, and is worth nothing without those of the other parties. */
+export function signatureOf(info: NetworkInfo, bundle: Bundle, signer: Signer): Promise<Hex> {
+  return (signer as LocalAccount).signTypedData(typedDataOf(info, bundle))
+}
+
+/** Puts together what the parties have signed apart, in any order. It throws unless each has signed this very bundle. */
+export async function withSignatures(info: NetworkInfo, bundle: Bundle, signatures: Hex[]): Promise<SignedBundle> {
+  const hash = hashTypedData(typedDataOf(info, bundle))
+  const signers = await Promise.all(signatures.map((signature) => recoverAddress({ hash, signature })))
+  const signatureBy = (address: Address) => {
+    const signature = signatures[signers.findIndex((signer) => isAddressEqual(signer, address))]
+    if (!signature) throw new Error(`${address} has not signed this bundle`)
+    return signature
+  }
+  return { bundle, signatures: signersOf(bundle).map(signatureBy) }
 }
 
 /** One of a bundle's signers' wish that it should not land. */

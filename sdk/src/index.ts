@@ -1,3 +1,4 @@
+export type * as Api from './api.js'
 export {
   type BuildOptions,
   type Signer,
@@ -5,10 +6,13 @@ export {
   bundleId,
   signBundle,
   signCancellation,
+  signatureOf,
   signersOf,
   typedDataOf,
+  withSignatures,
 } from './bundle.js'
 export { type Client, type ClientOptions, connect } from './client.js'
 export { ApiError, Code } from './errors.js'
 export { withHints } from './hints.js'
+export type { FollowOptions } from './subscriptions.js'
 export * from './types.js'

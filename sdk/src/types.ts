@@ -1,27 +1,11 @@
-// The API's JSON, as docs/api.md describes it. Amounts are below 2^53, so numbers hold them exactly.
+// The types of api.ts, narrowed where the SDK knows more than the schema says.
+// Amounts are below 2^53, so numbers hold them exactly.
 
 import type { Address, Hex, TypedDataDomain } from 'viem'
+import type * as Api from './api.js'
 
 /** One action on one ledger. A field that the action does not use is left at zero. */
-export type Step = {
-  ledger: string
-  action: string
-  /** Who acts, and must sign. */
-  from: Address
-  to: Address
-  /** The event or item. */
-  asset: string
-  amount: number
-  price: number
-  /** The first numbered seat, counting from 1. */
-  seat: number
-  /** The number, counting from 1, of the transfer in this bundle that pays for this step. */
-  payment: number
-  /** The money that a seller takes: ledgers, or families of them. */
-  accepts: string[]
-  /** On an EVM ledger, what the contract is called with. */
-  data?: Hex
-}
+export type Step = Required<Omit<Api.Step, 'data'>> & Pick<Api.Step, 'data'>
 
 /** A step without the fields that its action does not use. A number may be a bigint. */
 export type StepInput = Pick<Step, 'ledger' | 'action' | 'from'> & {
@@ -32,7 +16,7 @@ export type StepInput = Pick<Step, 'ledger' | 'action' | 'from'> & {
 export const ANYONE: Address = '0xffffffffffffffffffffffffffffffffffffffff'
 
 /** Steps that take effect together or not at all. */
-export type Bundle = { network: string; steps: Step[]; expiresAt: number; salt: Hex }
+export type Bundle = Omit<Api.Bundle, 'steps'> & { steps: Step[] }
 
 /** `hints` has one for each signature, if it is there: see `withHints`. */
 export type SignedBundle = { bundle: Bundle; signatures: Hex[]; hints?: Hex[] }
@@ -44,7 +28,10 @@ export type SignedBundle = { bundle: Bundle; signatures: Hex[]; hints?: Hex[] }
 export const LOST = 'lost'
 
 /** Why a bundle failed. A step counts from 1, and is absent for one that expired, or was cancelled, overridden or lost. */
-export type Failure = { reason: string; step?: number | null; ledger?: string | null }
+export type Failure = Omit<Api.Failure, 'reason'> & {
+  /** A later release may have further reasons. */
+  reason: Api.Reason | (string & {})
+}
 
 /**
  * Where a bundle landed. A single, which touches one ledger, has the height of its block. Any other has the
@@ -61,7 +48,7 @@ export type Report = { id: Hex } & (
   | { status: typeof Status.unknown; never?: undefined }
   | { status: typeof Status.unknown; never: true }
   | { status: typeof Status.pruned }
-  | { status: typeof Status.pending; waitingFor: 'slot' | 'votes' | 'hold' | { ledger: string } }
+  | { status: typeof Status.pending; waitingFor: Api.WaitingFor }
   | ({ status: typeof Status.applied } & Landing)
   | ({ status: typeof Status.failed } & Failure)
 )
@@ -73,17 +60,15 @@ export type Outcome = Exclude<
 >
 
 /** What a bundle would do now: `failure` is null if it would succeed. */
-export type Simulation = {
-  failure: Failure | null
-  asOf: Record<string, { height: number; sealed: boolean }>
-  /** What the failing step would revert with, if it is on an EVM ledger. */
-  revertData?: Hex
-  /** For each EVM ledger on which only one such bundle could land in a slot, the reasons. */
-  notShared?: Record<string, string[]>
-}
+export type Simulation = Omit<Api.Simulation, 'failure' | 'revertData'> & { failure: Failure | null; revertData?: Hex }
 
 /** The answer to `sb_getNetwork`. */
-export type NetworkInfo = {
-  network: { name: string; slotMs: number; maxLifetimeS: number; ledgers: { name: string; kind: string }[] }
+export type FullNetworkInfo = {
+  network: Api.Network
   typedData: { domain: TypedDataDomain; types: Record<string, { name: string; type: string }[]> }
+}
+
+/** As much of it as building and signing need. */
+export type NetworkInfo = Pick<FullNetworkInfo, 'typedData'> & {
+  network: Pick<Api.Network, 'name' | 'slotMs' | 'maxLifetimeS'> & { ledgers: Pick<Api.LedgerInfo, 'name' | 'kind'>[] }
 }

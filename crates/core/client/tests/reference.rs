@@ -4,14 +4,21 @@ use std::{env, fs, path::Path};
 
 use sb_client::api;
 
+fn assert_is_current(name: &str, wanted: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../docs").join(name);
+    if env::var_os("UPDATE_DOCS").is_some() {
+        fs::write(&path, wanted).unwrap();
+    }
+    assert!(
+        fs::read_to_string(path).unwrap() == wanted,
+        "docs/{name} is stale: run UPDATE_DOCS=1 cargo test -p sb-client --test reference && npm run generate -w sdk"
+    );
+}
+
 #[test]
 fn the_reference_is_up_to_date() {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../docs/api.md");
-    if env::var_os("UPDATE_DOCS").is_some() {
-        fs::write(&path, api::reference()).unwrap();
-    }
-    let is_current = fs::read_to_string(path).unwrap() == api::reference();
-    assert!(is_current, "docs/api.md is stale: run UPDATE_DOCS=1 cargo test -p sb-client --test reference");
+    assert_is_current("api.md", &api::reference());
+    assert_is_current("openrpc.json", &format!("{:#}\n", api::openrpc()));
 }
 
 #[test]

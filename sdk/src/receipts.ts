@@ -1,0 +1,154 @@
+// Checking a receipt with nothing but the network's public keys, as `Receipt::verify` does in crates/core/protocol.
+//
+// A receipt is a stranger's JSON, whatever its type says. So each value is checked for its form as it is hashed.
+
+import { ed25519 } from '@noble/curves/ed25519'
+import { blake3 } from '@noble/hashes/blake3'
+import { type Hex, bytesToHex, concatBytes, hexToBytes, hexToNumber, numberToBytes, slice, stringToBytes } from 'viem'
+import type { CommitProof, Header, LinkAt, Network, PartProof, Proof, Receipt } from './api.js'
+import { bundleId, typedDataOf } from './bundle.js'
+import type { Bundle, FullNetworkInfo } from './types.js'
+
+/** Children of one node of a Merkle tree. */
+const FAN_OUT = 16
+
+/** Why a receipt proves nothing. */
+export class Forgery extends Error {
+  override name = 'Forgery'
+}
+
+/**
+ * The id of the bundle that `receipt` proves to have landed. It throws a {@link Forgery} if it proves nothing.
+ * Whoever gives you the keys in `trusted` could forge any receipt.
+ */
+export function verifyReceipt(trusted: FullNetworkInfo, receipt: Receipt): Hex {
+  try {
+    return verify(trusted, receipt)
+  } catch (cause) {
+    throw cause instanceof Forgery ? cause : new Forgery('the receipt is malformed', { cause })
+  }
+}
+
+function verify(trusted: FullNetworkInfo, { parts, commit, ...receipt }: Receipt): Hex {
+  const [{ network }, bundle] = [trusted, receipt.bundle as Bundle]
+  const ledgers = [...new Set(bundle.steps.map((step) => step.ledger))]
+  const isKnown = bundle.network === network.name && ledgers.every((name) => keyOf(network, name))
+  if (!isKnown || ledgers.length !== parts.length) throw new Forgery('the bundle is not one of this network')
+  ensure(isJust(bundle, 'Bundle', typedDataOf(trusted, bundle).types), 'a bundle with only the fields that are signed')
+  const id = bundleId(trusted, bundle)
+  const places = ledgers.map((ledger, index) => place(id, ledger, parts[index]!))
+  const uncommitted = new Forgery("the receipt does not show that the bundle's builder group committed it")
+  if (places.length > 1 !== Boolean(commit)) throw uncommitted
+  if (commit) {
+    const candidates = places[0]!.isInOwnSection ? places : places.slice(0, 1)
+    const certified = candidates.find(({ ledger }) => isCommitted(network, id, ledger, commit))
+    if (!certified) throw uncommitted
+    if (!certified.isInOwnSection && commit.link.height !== certified.block.header.height) throw unshown(certified)
+  }
+  const missing = places.find((it) => !isInSignedBlock(network, it, commit?.link))
+  if (missing) throw unshown(missing)
+  return id
+}
+
+/** Where a receipt says that one part is. That of a bundle is in the own section if its ledger has restored it. */
+type Place = ReturnType<typeof place>
+
+function place(id: Hex, ledger: string, { block, proof }: PartProof) {
+  const root = rootWith(id, proof)
+  return { ledger, block, root, isInOwnSection: root === block.header.own.toLowerCase() }
+}
+
+function unshown({ ledger }: Place): Forgery {
+  return new Forgery(`the receipt does not show the bundle in a signed block of ${ledger}`)
+}
+
+function keyOf(network: Network, ledger: string): Hex | undefined {
+  return network.ledgers.find(({ name }) => name === ledger)?.key
+}
+
+function isCommitted(network: Network, id: Hex, ledger: string, commit: CommitProof): boolean {
+  const serving = network.builders.filter(({ fromExpiryS }) => fromExpiryS <= hexToNumber(slice(id, 0, 4)))
+  const home = serving[hexToNumber(slice(id, 28)) % serving.length]
+  const { link, proof, signature } = commit
+  const about = [text(network.name), text(link.group), number(link.number), number(link.slot), text(ledger), number(link.height)]
+  const digest = hash('certificate', ...about, bytes(rootWith(id, proof)), bytes(commit.void))
+  return home?.name === link.group && isSigned(home.key, digest, signature)
+}
+
+function isInSignedBlock(network: Network, { ledger, block, root, isInOwnSection }: Place, link?: LinkAt): boolean {
+  const { header, signature } = block
+  const sealed = header.links.find(({ group }) => group === link?.group)
+  const isInLink = sealed?.accepted.toLowerCase() === root && sealed.number === link?.number && header.slot === link.slot
+  return (
+    (isInOwnSection || isInLink) &&
+    header.network === network.name &&
+    header.ledger === ledger &&
+    headerHash(header) === block.hash.toLowerCase() &&
+    isSigned(keyOf(network, ledger)!, block.hash, signature)
+  )
+}
+
+function headerHash({ network, ledger, height, slot, sealedAtMs, parent, own, links, settled, effects }: Header): Hex {
+  const start = [text(network), text(ledger), number(height), number(slot), number(sealedAtMs), bytes(parent), bytes(own)]
+  const sealed = links.flatMap((link) => [text(link.group), number(link.number), bytes(link.accepted)])
+  return hash('block', ...start, number(links.length), ...sealed, bytes(settled), bytes(effects))
+}
+
+/** The root of the list, if `leaf` is where the proof says. */
+function rootWith(leaf: Hex, { index, count, siblings }: Proof): Hex {
+  ensure(Number.isSafeInteger(index) && Number.isSafeInteger(count) && index >= 0 && index < count, 'a place in a list')
+  const unused = siblings.map((sibling) => bytes(sibling))
+  let node = bytes(leaf)
+  for (let at = index, width = count; width > 1; at = Math.floor(at / FAN_OUT), width = Math.ceil(width / FAN_OUT)) {
+    const others = Math.min(FAN_OUT, width - at + (at % FAN_OUT)) - 1
+    ensure(unused.length >= others, 'more siblings')
+    node = blake3(concatBytes(unused.splice(0, others).toSpliced(at % FAN_OUT, 0, node)))
+  }
+  ensure(unused.length === 0, 'fewer siblings')
+  return hash('list', number(count), node)
+}
+
+/** viem would hash a value with further fields, or the number 97 in place of "a", as if it were the genuine one. */
+function isJust(value: unknown, type: string, types: FullNetworkInfo['typedData']['types']): boolean {
+  const fields = types[type]
+  if (fields) {
+    const isField = ([key, it]: [string, unknown]) => fields.some((field) => field.name === key && isJust(it, field.type, types))
+    return Object.entries(value as object).every(isField)
+  }
+  if (type.endsWith('[]')) return Array.isArray(value) && value.every((it) => isJust(it, type.slice(0, -2), types))
+  if (type.startsWith('uint')) return Number.isSafeInteger(value)
+  return type === 'string' ? typeof value === 'string' : isBytes(value)
+}
+
+function isSigned(key: Hex, digest: Hex, signature: Hex): boolean {
+  return ed25519.verify(bytes(signature, 64), bytes(digest), bytes(key), { zip215: false })
+}
+
+/** The hash of a record's fields, after a word that says what kind of record it is. */
+function hash(purpose: string, ...fields: Uint8Array[]): Hex {
+  return bytesToHex(blake3(concatBytes([text(purpose), ...fields])))
+}
+
+function text(name: string): Uint8Array {
+  ensure(typeof name === 'string', 'a name')
+  const encoded = stringToBytes(name)
+  return concatBytes([numberToBytes(encoded.length, { size: 1 }), encoded])
+}
+
+function number(value: number): Uint8Array {
+  ensure(Number.isSafeInteger(value), 'a whole number')
+  return numberToBytes(value, { size: 8 })
+}
+
+function bytes(value: Hex, size = 32): Uint8Array {
+  ensure(isBytes(value) && value.length === 2 + 2 * size, `${size} bytes`)
+  return hexToBytes(value)
+}
+
+function isBytes(value: unknown): boolean {
+  return typeof value === 'string' && /^0x([0-9a-fA-F]{2})*$/.test(value)
+}
+
+function ensure(isSo: boolean, expected: string): void {
+  if (!isSo) throw new Forgery(`the receipt is malformed: expected ${expected}`)
+}
