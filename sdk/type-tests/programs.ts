@@ -7,7 +7,7 @@ import type { Address, Hex } from 'viem'
 export async function writtenForTheFirstRelease(client: Client, from: Address, id: Hex): Promise<number> {
   const network = { name: 'local', slotMs: 1000, maxLifetimeS: 600, ledgers: [{ name: 'payments-0', kind: 'payments' }] }
   const info: NetworkInfo = { network, typedData: client.info.typedData }
-  const bundle: Bundle = buildBundle(info, [{ ledger: 'payments-0', action: 'transfer', from, amount: 1n }])
+  const bundle: Bundle = buildBundle(info, [{ ledger: 'payments-0', action: 'transfer', from, amount: 1 }])
   const outcome = await client.wait(id)
   const failure: Failure = outcome.status === Status.failed ? outcome : { reason: "the program's own" }
   const foreseen: Failure | null = (await client.simulate(bundle)).failure
