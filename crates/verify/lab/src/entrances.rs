@@ -3,6 +3,9 @@
 use std::sync::Arc;
 
 use sb_client::{CallError, Client, Connection, TlsConfig};
+use sb_protocol::Name;
+
+use crate::eth::EthSocket;
 
 /// The gateways' public ports.
 #[derive(Debug, Clone)]
@@ -21,6 +24,15 @@ impl Entrances {
 
     pub(crate) async fn connect(&self, gateway: usize) -> Result<Connection, CallError> {
         Connection::open_with(&self.urls[gateway], self.tls.as_deref()).await
+    }
+
+    pub(crate) async fn connect_eth(
+        &self,
+        gateway: usize,
+        ledger: Name,
+    ) -> Result<EthSocket, jsonrpsee::core::ClientError> {
+        let url = format!("{}/eth/{ledger}", self.urls[gateway].trim_end_matches('/'));
+        EthSocket::open(&url, self.tls.as_deref()).await
     }
 
     /// A client of them all, which prefers the one that `turn` comes to, going round.

@@ -21,6 +21,7 @@ pub mod clock;
 pub mod drive;
 pub mod driver;
 mod entrances;
+pub mod eth;
 mod faults;
 pub mod local;
 mod meter;

@@ -25,7 +25,8 @@ pub(super) fn faults(
     let is_numbered = (0..).zip(transactions).all(|(index, it)| {
         let first_log_index = logs;
         (gas, logs) = (gas + it.executed.gas_used, logs + it.executed.logs.len() as u32);
-        (it.index, it.cumulative_gas_used, it.first_log_index) == (index, gas, first_log_index)
+        (it.index, it.cumulative_gas_used) == (index, gas)
+            && (it.executed.logs.is_empty() || it.first_log_index == first_log_index)
             && it.hash == keccak256(&it.executed.transaction)
     });
     let rules = [

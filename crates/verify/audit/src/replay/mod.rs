@@ -28,13 +28,14 @@ pub(crate) fn all(audit: &Audit, chains: &dyn Chains, watches: &[Watch]) -> io::
     let replayed = parallel::run(audit.options.threads, watches.len(), |place| {
         let mut replay = Replay::new(audit, place, &watches[place]);
         let (name, mut evm) = (replay.ledger.name, None);
-        if audit.is_evm(name) {
+        let mut blocks = chains.blocks(name)?.peekable();
+        let is_pruned = matches!(blocks.peek(), Some(Ok(first)) if first.seal.header.height > 1);
+        if audit.is_evm(name) && !is_pruned {
             evm = evm::Replay::start(audit, name, &watches[place], chains.eth_blocks(name)?)?;
         }
-        for block in chains.blocks(name)? {
+        for block in blocks {
             let block = block?;
             replay.block(&block)?;
-            evm = evm.filter(|_| !replay.trace.is_pruned());
             evm.iter_mut().try_for_each(|evm| evm.block(&block))?;
         }
         if let Some((chain, mints)) = evm.map(evm::Replay::finish).transpose()? {

@@ -24,7 +24,7 @@ use anyhow::{Context, Result, ensure};
 pub use merge::{Sources, report};
 use sb_audit::{Allowances, Setting};
 use sb_client::{Client, api::GetNetwork};
-use sb_protocol::{Genesis, Network};
+use sb_protocol::{Genesis, Network, action::kind};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -84,6 +84,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     let summaries = directory.join(SHARES_FOLDER);
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
     let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
+    workload::deploy_loops(scenario, seed, network.name, &Entrances::at(&gateway_urls)).await?;
     let workload = Workload::new(scenario, seed, share, network.name, genesis.clone());
     let signature_check = SignatureCheck::time(&network, scenario);
     let signed_us = driver::earliest_start_us(&workload, &network);
@@ -127,7 +128,10 @@ async fn meet(scenario: &Scenario, gateway_urls: &[String]) -> Result<(u64, Arc<
     ensure!(!gateway_urls.is_empty(), "--gateway: give at least one");
     let network = Client::new(gateway_urls).call(GetNetwork {}).await.context("no gateway answers")?.network;
     let ledgers: Vec<_> = network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind)).collect();
-    ensure!(ledgers.starts_with(&scenario.network.ledgers()), "network: the running one has other ledgers");
+    let with_kind =
+        |(name, family)| (name, if scenario.network.evm.contains(&name) { kind::EVM } else { family });
+    let wanted = Vec::from_iter(scenario.network.ledgers().into_iter().map(with_kind));
+    ensure!(ledgers.starts_with(&wanted), "network: the running one has other ledgers");
     ensure!(
         network.slot_ms == scenario.network.slot_ms,
         "network.slot_ms: the running one has {}",

@@ -70,6 +70,14 @@ impl Gateways {
         round.find(|&gateway| pinged[gateway].condition == Condition::Fit).unwrap_or(turn % self.count)
     }
 
+    /// The same, but one that has lost `group` is not fit either.
+    pub(super) fn fit_for(&self, turn: usize, group: Name) -> usize {
+        let is_fit = |&gateway: &usize| {
+            self.condition(gateway) == Condition::Fit && !self.lost_groups(gateway).contains(&group)
+        };
+        (turn..turn + self.count).map(|turn| turn % self.count).find(is_fit).unwrap_or(turn % self.count)
+    }
+
     pub(super) fn condition(&self, gateway: usize) -> Condition {
         self.pinged()[gateway].condition
     }

@@ -1,7 +1,7 @@
 //! The clients of a run. They use the public API alone, and write down all that they send and hear.
 //!
 //! ```text
-//! supply ──signed orders──> lanes ──arrays, or a request for each (`web`)──> gateways
+//! supply ──signed orders──> lanes ──arrays, `web` requests or `raw` ones───> gateways
 //!                             │  <──────acknowledgements and outcomes─────────┘
 //!                             └─watched orders──> watcher ──reads, through every gateway
 //! ```
@@ -10,6 +10,7 @@
 //! counts from then even if the driver itself is late.
 
 mod alarms;
+mod eth_lines;
 mod flight;
 mod follow_up;
 mod gateways;
@@ -18,6 +19,7 @@ mod lane;
 mod line;
 mod logbook;
 mod pacing;
+mod raw;
 mod recorder;
 mod roster;
 mod sample;
@@ -36,6 +38,7 @@ use std::{
     time::Duration,
 };
 
+use eth_lines::EthLines;
 use gateways::Gateways;
 use lane::Lane;
 use logbook::Logbook;
@@ -92,6 +95,8 @@ pub struct Observations {
     pub samples: Vec<Vec<Sample>>,
     /// For the report: one for each read that goes with those.
     pub reads: Vec<ReadSample>,
+    /// For the report: one for each raw transaction whose receipt was asked for, timed from when that was due.
+    pub receipts: Vec<ReadSample>,
     /// How hard the driver had to work.
     pub effort: Effort,
 }
@@ -102,6 +107,7 @@ impl Observations {
         self.record.merge(other.record);
         self.samples.extend(other.samples);
         self.reads.extend(other.reads);
+        self.receipts.extend(other.receipts);
         self.effort.add(&other.effort);
     }
 }
@@ -111,6 +117,9 @@ struct Shared {
     assignment: Assignment,
     gateways: Gateways,
     web: Option<Web>,
+    /// For the watcher.
+    eth_lines: EthLines,
+    nonces: raw::Nonces,
     roster: Roster,
     counters: Arc<Counters>,
     /// Tells the lanes to wait no longer.
@@ -133,6 +142,8 @@ impl Driver {
         let roster = Roster::new(&assignment.workload, gateway_count, assignment.share.index as usize);
         let shared = Arc::new(Shared {
             web: Web::new(&assignment.entrances),
+            eth_lines: EthLines::new(&assignment),
+            nonces: raw::Nonces::default(),
             assignment,
             gateways: Gateways::new(gateway_count),
             roster,
@@ -145,6 +156,7 @@ impl Driver {
             let (shared, logbook) = (shared.clone(), Logbook::new(shared.clone(), watched.clone()));
             match job {
                 Job::Arrays { home } => lanes.spawn(Lane::new(shared, home, logbook).run(supply)),
+                Job::Raw { home } => lanes.spawn(raw::send_all(shared, home, supply, logbook)),
                 Job::Requests(via) => lanes.spawn(web::send_all(shared, via, supply, logbook)),
                 Job::Reads(via, count) => lanes.spawn(web::read_all(shared, via, count, supply, logbook)),
             };

@@ -89,7 +89,16 @@ pub(super) fn retry_at_us(flight: &Flight) -> u64 {
         Phase::Inquiring(_) => LONGEST_INQUIRY_PAUSE_US,
         Phase::Sending | Phase::Saved => LONGEST_RETRY_US,
     };
-    flight.asked_us + FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(flight.asks - 1)).min(longest_us)
+    flight.asked_us + doubled_pause_us(flight.asks).min(longest_us)
+}
+
+/// The time from the start of a raw transaction's attempt with this number, counting from 1, until the next.
+pub(super) fn pause_before_retry_us(attempt: u32) -> u64 {
+    doubled_pause_us(attempt).min(LONGEST_RETRY_US)
+}
+
+fn doubled_pause_us(asks: u32) -> u64 {
+    FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(asks - 1))
 }
 
 /// When the gateway that was last asked has taken too long.

@@ -12,6 +12,8 @@ use crate::{
 
 /// The most orders a second that one lane is given. It could take several times as many.
 const MAX_LANE_RATE: f64 = 40_000.0;
+/// A lane signs its raw transactions itself, which at this rate takes a sixth of a core.
+const MAX_RAW_LANE_RATE: f64 = 4_000.0;
 /// Enough to even out the gateways' load. More would make the arrays smaller for nothing.
 const LANES_FOR_A_GATEWAY: f64 = 2.0;
 
@@ -20,6 +22,8 @@ const LANES_FOR_A_GATEWAY: f64 = 2.0;
 pub(super) enum Job {
     /// It sends arrays, through this gateway while it can.
     Arrays { home: usize },
+    /// It sends raw transactions, through this gateway while it can.
+    Raw { home: usize },
     /// It sends each order by itself, through all gateways in turn.
     Requests(Via),
     /// It makes so many reads for each order.
@@ -30,6 +34,7 @@ pub(super) enum Job {
 struct Crew {
     valid: Range<usize>,
     invalid: Range<usize>,
+    raw: Option<Range<usize>>,
     readers: Option<Range<usize>>,
 }
 
@@ -48,6 +53,7 @@ impl Roster {
         let mut hire = |job: Job, rate: f64| {
             let (lane_rate, load) = match job {
                 Job::Arrays { .. } => (array_rate, rate),
+                Job::Raw { .. } => (array_rate.min(MAX_RAW_LANE_RATE), rate),
                 Job::Requests(_) | Job::Reads(..) => (MAX_LANE_RATE, 0.0),
             };
             let count = ((rate / lane_rate).ceil() as usize).max(1);
@@ -55,7 +61,7 @@ impl Roster {
             loads.extend(std::iter::repeat_n(load / count as f64, count));
             loads.len() - count..loads.len()
         };
-        let crew = |Rates { valid, invalid, via, reads }| {
+        let crew = |Rates { valid, invalid, via, reads, sends_raw }| {
             let job = if via == Via::Batch { Job::Arrays { home: 0 } } else { Job::Requests(via) };
             // A few invalid orders travel among the valid. A flood is somebody else's.
             let is_flood = invalid >= valid;
@@ -63,12 +69,13 @@ impl Roster {
             Crew {
                 invalid: if is_flood { hire(job, invalid) } else { honest.clone() },
                 valid: honest,
+                raw: sends_raw.then(|| hire(Job::Raw { home: 0 }, valid)),
                 readers: (reads > 0).then(|| hire(Job::Reads(via, reads), valid * f64::from(reads))),
             }
         };
         let crews = workload.rates().map(crew).collect();
         for (job, gateway) in jobs.iter_mut().zip(spread(&loads, gateway_count, first_gateway)) {
-            if let Job::Arrays { home } = job {
+            if let Job::Arrays { home } | Job::Raw { home } = job {
                 *home = gateway;
             }
         }
@@ -77,7 +84,8 @@ impl Roster {
 
     /// The lane that sends an order, and any that makes its reads. Successive turns go round its stream's lanes.
     pub(super) fn lanes_of(&self, order: &Order, turn: usize) -> impl Iterator<Item = usize> {
-        let Crew { valid, invalid, readers } = &self.crews[order.stream];
+        let Crew { valid, invalid, raw, readers } = &self.crews[order.stream];
+        let valid = raw.as_ref().filter(|_| order.is_raw).unwrap_or(valid);
         let crews =
             if order.flaw.is_some() { [Some(invalid), None] } else { [Some(valid), readers.as_ref()] };
         crews.into_iter().flatten().map(move |lanes| lanes.start + turn % lanes.len())

@@ -87,6 +87,8 @@ pub struct Effort {
     pub turned_away: u64,
     /// How often no connection was opened because the driver had as many files open as it may.
     pub short_of_files: u64,
+    /// Raw transactions that were not sent, because every user who was drawn had one under way.
+    pub short_of_users: u64,
 }
 
 impl Effort {
@@ -106,6 +108,7 @@ impl Effort {
         self.connections += other.connections;
         self.turned_away += other.turned_away;
         self.short_of_files += other.short_of_files;
+        self.short_of_users += other.short_of_users;
         self.slowest_receipt_ms = self.slowest_receipt_ms.max(other.slowest_receipt_ms);
     }
 }

@@ -44,6 +44,7 @@ pub(super) struct Ready<'a> {
     pub(super) id: BundleId,
     pub(super) due_us: u64,
     pub(super) stream: u32,
+    pub(super) signer: u32,
     pub(super) flaw: Option<Flaw>,
     pub(super) resend_after_us: Option<u64>,
     pub(super) watched: bool,
@@ -131,7 +132,7 @@ fn sign_window(shared: &Shared, window: u64) -> Vec<Bytes> {
     let orders = assignment.workload.orders(window, assignment.schedule.start_us / 1000);
     let sign = |order: &Order| {
         let (id, signed) = assignment.workload.sign(order, &assignment.network);
-        let Order { flaw, resend_after_us, watched, .. } = *order;
+        let Order { signer, flaw, resend_after_us, watched, .. } = *order;
         let (due_us, stream) = (assignment.schedule.start_us + order.due_us, order.stream as u32);
         let places =
             signed.bundle.steps.iter().filter_map(|step| assignment.network.ledger_place(step.ledger));
@@ -139,6 +140,7 @@ fn sign_window(shared: &Shared, window: u64) -> Vec<Bytes> {
             id,
             due_us,
             stream,
+            signer,
             flaw,
             resend_after_us,
             watched,

@@ -7,18 +7,22 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::Bytes;
+use alloy_sol_types::SolCall;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::Rng;
-use sb_audit::{Fact, Seen, Sent};
+use sb_audit::{EthSeen, Fact, Seen, Sent};
 use sb_client::{Connection, Method, api};
+use sb_contracts::{BoxOffice, MONEY, Money};
+use sb_eth::{chain_id, step_hash, to_eth};
 use sb_protocol::{Address, Name, Step, action};
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
 
-use super::{Effort, Observations, Shared, follow_up, recorder::Recorder};
-use crate::clock::now_us;
+use super::{Effort, Observations, Shared, eth_lines::EthLines, follow_up, recorder::Recorder};
+use crate::{clock::now_us, workload::shop_settings};
 
 /// The most transactions that are polled at once, and the most that wait their turn.
 pub(super) const MAX_WATCHED: usize = 512;
@@ -61,7 +65,12 @@ async fn watch(shared: &Shared, recorder: &Mutex<Recorder>, sent: Sent) {
         }
         sleep(pause).await;
         let readers = (0..shared.gateways.count()).filter_map(|gateway| {
-            Some(Reader { gateway, connection: shared.gateways.reader(gateway)?, recorder })
+            Some(Reader {
+                gateway,
+                connection: shared.gateways.reader(gateway)?,
+                eth_lines: &shared.eth_lines,
+                recorder,
+            })
         });
         let sent = &sent;
         let rounds = join_all(readers.map(|reader| async move { reader.poll(sent).await })).await;
@@ -74,6 +83,7 @@ async fn watch(shared: &Shared, recorder: &Mutex<Recorder>, sent: Sent) {
 struct Reader<'a> {
     gateway: usize,
     connection: Connection,
+    eth_lines: &'a EthLines,
     recorder: &'a Mutex<Recorder>,
 }
 
@@ -83,6 +93,10 @@ impl Reader<'_> {
     async fn poll(&self, sent: &Sent) -> bool {
         let (id, steps) = (sent.id, &sent.signed.bundle.steps);
         let report = self.read(api::GetStatus { id }, |report| Seen::Status(id, report.status)).await;
+        // Before the calls that wait for a part, so that some of these fall between the settlings of two.
+        for (number, step) in (1..).zip(steps) {
+            self.read_through_eth(sent, number, step).await;
+        }
         for &Step { ledger, .. } in steps {
             self.read(api::GetPart { ledger, id }, |&part| Seen::Part(id, ledger, part)).await;
         }
@@ -90,6 +104,35 @@ impl Reader<'_> {
             self.read_effects(step).await;
         }
         report.is_some_and(|report| report.status.is_final())
+    }
+
+    /// For a step on an EVM ledger: its signer's money or tickets at `finalized` and at `latest`, and its receipt.
+    async fn read_through_eth(&self, sent: &Sent, number: u8, step: &Step) -> Option<()> {
+        let (ledger, network) = (step.ledger, sent.signed.bundle.network);
+        let socket = timeout(READ_TIMEOUT, self.eth_lines.socket(self.gateway, ledger)).await.ok()??;
+        let mut token = MONEY;
+        if step.action == action::CALL {
+            let asking = socket.read(to_eth(step.to), BoxOffice::ticketsCall {}.abi_encode().into(), false);
+            let EthSeen::Call(read) = self.note_eth(ledger, asking).await? else { return None };
+            token = BoxOffice::ticketsCall::abi_decode_returns(&read.output).ok()?;
+        }
+        // An ERC-721 has the same call.
+        let input = Bytes::from(Money::balanceOfCall { account: to_eth(step.from) }.abi_encode());
+        let hash = step_hash(step, sent.id, number, chain_id(network, ledger), &shop_settings())?;
+        tokio::join!(
+            self.note_eth(ledger, socket.read(token, input.clone(), true)),
+            self.note_eth(ledger, socket.read(token, input.clone(), false)),
+            self.note_eth(ledger, socket.receipt(hash)),
+        );
+        Some(())
+    }
+
+    async fn note_eth(&self, ledger: Name, read: impl Future<Output = Option<EthSeen>>) -> Option<EthSeen> {
+        let asked_us = now_us();
+        let seen = timeout(READ_TIMEOUT, read).await.ok()??;
+        let mut recorder = self.recorder.lock().expect("no holder panics");
+        recorder.call(self.gateway, asked_us..now_us(), Seen::Eth(ledger, seen.clone()));
+        Some(seen)
     }
 
     async fn read_effects(&self, step: &Step) {

@@ -39,6 +39,8 @@ pub struct Findings {
     pub samples: Vec<Vec<Sample>>,
     /// One for each read that goes with those.
     pub reads: Vec<ReadSample>,
+    /// One for each raw transaction whose receipt was asked for.
+    pub receipts: Vec<ReadSample>,
     /// How hard the drivers had to work.
     pub effort: Effort,
     /// What the check found.
@@ -90,6 +92,7 @@ pub struct Report {
     pub healthy_bundles: Waits,
     pub traffic: BTreeMap<String, Waits>,
     pub reads: Reads,
+    pub receipts: Reads,
     pub failures: BTreeMap<&'static str, u64>,
     pub events: BTreeMap<Name, EventFigures>,
     pub ledgers: BTreeMap<Name, LedgerFigures>,
@@ -163,6 +166,7 @@ impl Report {
             healthy_bundles: timed.waits(|sample| !is_single(sample) && health.covers(sample)),
             traffic: names.enumerate().map(stream).collect(),
             reads: Reads::of(&findings.reads, schedule),
+            receipts: Reads::of(&findings.receipts, schedule),
             failures: timed.failures(),
             events: verdict.events,
             ledgers: verdict.ledgers,

@@ -188,11 +188,12 @@ impl Report {
             whole(self.offered_per_s),
             whole(self.final_per_s)
         )];
-        let Reads { sent, failed, p50_ms, p99_ms, max_ms } = self.reads;
-        if sent > 0 {
+        for (what, reads) in [("reads", &self.reads), ("receipts", &self.receipts)] {
+            let Reads { sent: sent @ 1.., failed, p50_ms, p99_ms, max_ms } = *reads else { continue };
             let ([sent, failed], [p50, p99, max]) =
                 ([sent, failed].map(count), [p50_ms, p99_ms, max_ms].map(whole));
-            notes.push(format!("{sent} reads, of which {failed} failed: p50 {p50} ms, p99 {p99}, max {max}"));
+            notes
+                .push(format!("{sent} {what}, of which {failed} failed: p50 {p50} ms, p99 {p99}, max {max}"));
         }
         notes.push(self.signatures());
         if let (Some(cpu_us), Some(floor_us)) = (self.cpu_us_per_tx, self.signature_floor_us) {
@@ -232,6 +233,7 @@ impl Report {
             ("receipts asked for", driver.receipts),
             ("of those in vain", driver.receipts_failed),
             ("ms for the slowest", driver.slowest_receipt_ms),
+            ("unsent for want of a free user", driver.short_of_users),
             ("reads checked", driver.reads_checked),
             ("connections opened", driver.connections),
             ("turned away", driver.turned_away),

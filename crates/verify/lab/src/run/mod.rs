@@ -94,6 +94,15 @@ impl Run<'_> {
 
         let directory = self.workspace.record();
         let fetched = chains::fetch(&self.entrances(&local), &network, &directory).await;
+        for &ledger in self.scenario.network.evm.iter().filter(|_| options.keep.is_some() && fetched.is_ok())
+        {
+            let exported =
+                chains::export(&self.entrances(&local), ledger, &genesis, &self.workspace.root().join("eth"))
+                    .await;
+            findings
+                .problems
+                .extend(exported.err().map(|error| format!("cannot export {ledger}: {error:#}")));
+        }
         findings.problems.extend(local.crashed().iter().map(crash));
         drop(local);
         self.workspace.remove_node_data();
@@ -147,6 +156,7 @@ impl Run<'_> {
     ) -> Result<(Schedule, Record)> {
         let (network, share) = (Arc::new(local.network().clone()), Share::WHOLE);
         let attacks = Attacks::prepare(self.scenario, self.seed, &network, &local.gateway_urls()).await?;
+        workload::deploy_loops(self.scenario, self.seed, network.name, &self.entrances(local)).await?;
         let workload = Workload::new(self.scenario, self.seed, share, network.name, genesis);
         let schedule = Schedule::not_before(driver::earliest_start_us(&workload, &network), self.scenario);
         let spill_to = Needs::of(self.scenario).record_spills().then(|| self.workspace.record());
@@ -168,7 +178,7 @@ impl Run<'_> {
             driver.drain().await.context("cannot write the record")
         };
         let both = async { tokio::try_join!(traffic, injector.run(self.scenario, self.seed)) };
-        let (Observations { mut record, samples, reads, effort }, injuries) = tokio::select! {
+        let (Observations { mut record, samples, reads, receipts, effort }, injuries) = tokio::select! {
             ended = progress::of_traffic(counters, schedule, both) => ended?,
             never = report_crashes(local, &mut findings.problems) => never,
         };
@@ -177,7 +187,7 @@ impl Run<'_> {
             let times = whole(effort.short_of_files as f64);
             findings.problems.push(format!("{times} times the driver could not open a connection: {advice}"));
         }
-        findings.reads = reads;
+        (findings.reads, findings.receipts) = (reads, receipts);
         (findings.samples, findings.effort, findings.struck) = (samples, effort, injuries.struck);
         findings.warnings.extend(injuries.warnings);
         findings.problems.extend(injuries.problems);

@@ -25,6 +25,8 @@ pub struct Shape {
     pub ticketing: u16,
     /// How many loyalty ledgers.
     pub loyalty: u16,
+    /// The payments and ticketing ledgers that run the EVM.
+    pub evm: Vec<Name>,
     /// The replicas of each ledger and builder group.
     pub replicas: u16,
     /// How many builder groups there are.
@@ -71,6 +73,7 @@ impl Default for Shape {
             marketplace: 0,
             ticketing: 0,
             loyalty: 0,
+            evm: Vec::new(),
             replicas: 3,
             builder_groups: 1,
             gateways: 2,
@@ -109,6 +112,7 @@ impl Shape {
         let Self { replicas, builder_groups, gateways, slot_ms, .. } = *self;
         deploy::Shape {
             ledgers: self.kinds().into(),
+            evm: self.evm.iter().copied().map(deploy::EvmLedger::shop).collect(),
             replicas,
             builder_groups,
             gateways,
@@ -152,7 +156,7 @@ impl Shape {
         (0..count).map(|number| numbered(Name::new("archive"), number)).collect()
     }
 
-    /// Each ledger's name and kind, in the network's order.
+    /// Each ledger's name and family, in the network's order. That is also its kind, unless it runs the EVM.
     pub fn ledgers(&self) -> Vec<(Name, Name)> {
         let of_kind = |(kind, count)| (0..count).map(move |number| (numbered(kind, number), kind));
         self.kinds().into_iter().flat_map(of_kind).collect()
@@ -193,6 +197,12 @@ impl Shape {
             require(count <= MAX_GROUPS, kind.as_str(), format!("must be at most {MAX_GROUPS}"))?;
         }
         require(self.ledger_count() > 0, "payments", "a network needs a ledger of some kind")?;
+        for (place, ledger) in self.evm.iter().enumerate() {
+            let suits =
+                [kind::PAYMENTS, kind::TICKETING].iter().any(|&kind| self.ledgers_of(kind).contains(ledger));
+            require(suits, "evm", format!("{ledger} is not a payments or ticketing ledger of this network"))?;
+            require(!self.evm[..place].contains(ledger), "evm", format!("has {ledger} twice"))?;
+        }
         let within = |key, value: u64, least: u64, most: u64| {
             require((least..=most).contains(&value), key, format!("must be from {least} to {most}"))
         };
@@ -241,6 +251,11 @@ impl Event {
         require(!self.name.is_empty() && !taken, "name", "is empty, or that of an event every ledger has")?;
         let sold_there = shape.ledgers_of(kind::TICKETING).contains(&self.ledger);
         require(sold_there, "ledger", format!("{} is not a ticketing ledger of this network", self.ledger))?;
+        require(
+            !(self.numbered && shape.evm.contains(&self.ledger)),
+            "numbered",
+            "an EVM ledger mints its seats in sequence",
+        )?;
         let most = if self.numbered { u32::MAX.into() } else { MAX_AMOUNT };
         require((1..=most).contains(&self.seats), "seats", format!("must be from 1 to {most}"))?;
         require((1..=MAX_AMOUNT).contains(&self.price), "price", format!("must be from 1 to {MAX_AMOUNT}"))

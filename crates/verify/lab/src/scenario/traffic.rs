@@ -34,17 +34,28 @@ pub enum StepKind {
     Gift,
     /// Puts an owned item up for sale.
     List,
+    /// Calls a contract that loops for ever.
+    Loop,
 }
 
 impl StepKind {
-    /// The kind of ledger that it runs on.
-    pub fn ledger_kind(self) -> Name {
+    /// The key of `[network]` that gives the ledgers that it runs on.
+    fn ledger_kind(self) -> Name {
         match self {
             Self::Pay | Self::Send => kind::PAYMENTS,
             Self::Points | Self::Earn => kind::LOYALTY,
             Self::Ticket | Self::Gift => kind::TICKETING,
             Self::Item | Self::List => kind::MARKETPLACE,
+            Self::Loop => kind::EVM,
         }
+    }
+
+    /// The ledgers that it can run on.
+    pub fn ledgers(self, shape: &Shape) -> Vec<Name> {
+        let mut ledgers =
+            if self == Self::Loop { shape.evm.clone() } else { shape.ledgers_of(self.ledger_kind()) };
+        ledgers.retain(|ledger| self != Self::Gift || !shape.evm.contains(ledger));
+        ledgers
     }
 
     /// Whether it uses up a payment.
@@ -146,6 +157,23 @@ impl Traffic {
         self.via != Via::Batch || self.reads > 0
     }
 
+    /// Whether any of its steps may run on an EVM ledger.
+    fn uses_evm(&self, scenario: &Scenario) -> bool {
+        let choices = |(pin, step): (Option<Name>, &StepKind)| {
+            pin.map_or_else(|| step.ledgers(&scenario.network), |it| vec![it])
+        };
+        self.pins(scenario)
+            .into_iter()
+            .zip(&self.steps)
+            .flat_map(choices)
+            .any(|it| scenario.network.evm.contains(&it))
+    }
+
+    /// Whether some of its orders are singles on an EVM ledger, which go as raw transactions.
+    pub fn sends_raw(&self, scenario: &Scenario) -> bool {
+        self.steps.len() == 1 && self.uses_evm(scenario)
+    }
+
     /// How many users it draws from.
     pub fn user_count(&self, shape: &Shape) -> u32 {
         self.users.map_or(shape.users, |users| users.min(shape.users))
@@ -199,7 +227,8 @@ impl Traffic {
         self.check_numbers()?;
         self.check_steps(&scenario.network)?;
         self.check_purchases(scenario)?;
-        self.check_ledgers(scenario)
+        self.check_ledgers(scenario)?;
+        require(!(self.uses_https() && self.uses_evm(scenario)), key, "cannot be combined with an EVM ledger")
     }
 
     fn check_numbers(&self) -> Result<(), BadScenario> {
@@ -234,9 +263,11 @@ impl Traffic {
             let paid = self.payer_of(place).is_some();
             require(paid || !step.is_purchase(), "steps", "each purchase needs an earlier `pay` of its own")?;
             require(paid || *step != StepKind::Earn, "steps", "`earn` needs a `pay`")?;
+            let is_placed = *step != StepKind::Loop || self.named(place).is_some();
+            require(is_placed, "on", "must name the ledger of each `loop`")?;
             let kind = step.ledger_kind();
             let needed = self.steps.iter().filter(|other| other.ledger_kind() == kind).count();
-            let enough = needed <= shape.ledgers_of(kind).len();
+            let enough = needed <= step.ledgers(shape).len();
             require(enough, "steps", format!("network.{kind} must be at least {needed}: one for each step"))?;
         }
         let least_users = if count(StepKind::Send) + count(StepKind::Gift) > 0 { 2 } else { 1 };
@@ -263,9 +294,21 @@ impl Traffic {
         let one_each = self.on.as_ref().is_none_or(|on| on.len() == self.steps.len());
         require(one_each, "on", "needs one ledger, or \"\", for each step")?;
         let pins = self.pins(scenario);
+        for step in self.steps.iter().zip(&pins).filter(|(_, pin)| pin.is_none()).map(|(step, _)| step) {
+            let is_rival = |(other, pin): &(&StepKind, &Option<Name>)| {
+                pin.is_none() && other.ledger_kind() == step.ledger_kind()
+            };
+            let free = step.ledgers(&scenario.network).into_iter().filter(|&it| !pins.contains(&Some(it)));
+            let enough = self.steps.iter().zip(&pins).filter(is_rival).count() <= free.count();
+            require(
+                enough,
+                "on",
+                format!("leaves too few {} ledgers for the other steps", step.ledger_kind()),
+            )?;
+        }
         for (place, pin) in pins.iter().enumerate() {
             let (Some(ledger), kind) = (pin, self.steps[place].ledger_kind()) else { continue };
-            let suits = scenario.network.ledgers_of(kind).contains(ledger);
+            let suits = self.steps[place].ledgers(&scenario.network).contains(ledger);
             require(suits, "on", format!("{ledger} is not a {kind} ledger of this network"))?;
             require(!pins[..place].contains(pin), "on", format!("two steps would run on {ledger}"))?;
         }

@@ -4,6 +4,7 @@
 //! nothing in them, and it lets many cores, or many machines, draw and sign one workload.
 
 mod cast;
+mod contracts;
 mod flaw;
 mod ranks;
 mod stream;
@@ -11,11 +12,15 @@ mod stream;
 use std::{ops::Range, str::FromStr, sync::Arc};
 
 pub use cast::{genesis, issuer, user};
+pub use contracts::raw_transaction;
+pub(crate) use contracts::{deploy_loops, shop_settings};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 use sb_audit::Flaw;
-use sb_protocol::{Bundle, BundleId, Genesis, Hasher, Name, Network, Salt, SignedBundle, eip712};
+use sb_protocol::{
+    Address, Bundle, BundleId, Genesis, Hasher, Name, Network, Salt, SignedBundle, Wallet, eip712,
+};
 use stream::Stream;
 
 use crate::scenario::{Scenario, Traffic, Via};
@@ -70,6 +75,8 @@ pub struct Order {
     pub resend_after_us: Option<u64>,
     /// Whether its status, parts and balances are polled through every gateway.
     pub watched: bool,
+    /// Whether it goes as a raw transaction, which is signed only when it is due.
+    pub is_raw: bool,
 }
 
 /// What a stream sends, while it runs.
@@ -83,6 +90,8 @@ pub struct Rates {
     pub via: Via,
     /// How many reads go with each valid one.
     pub reads: u32,
+    /// Whether any go as raw transactions.
+    pub sends_raw: bool,
 }
 
 /// A scenario's traffic.
@@ -124,7 +133,7 @@ impl Workload {
         self.streams.iter().map(|stream| {
             let valid = stream.traffic.rate / f64::from(self.share.count);
             let Traffic { invalid, via, reads, .. } = stream.traffic;
-            Rates { valid, invalid: valid * invalid, via, reads }
+            Rates { valid, invalid: valid * invalid, via, reads, sends_raw: stream.sends_raw }
         })
     }
 
@@ -160,12 +169,25 @@ impl Workload {
     pub fn sign(&self, order: &Order, network: &Network) -> (BundleId, SignedBundle) {
         let digest = eip712::bundle_digest(&order.bundle);
         let id = order.bundle.id_from(&digest, network).expect("the network has the scenario's ledgers");
+        if order.is_raw {
+            return (id, SignedBundle::new(order.bundle.clone(), Default::default()));
+        }
         let forged = order.flaw == Some(Flaw::BadSignature);
         let wallet = if forged { cast::forger(self.seed) } else { user(self.seed, order.signer) };
         let signature = wallet.sign_digest(&digest);
         // A forger uses the same software as everybody, so its hint names its own key.
         let hints = Vec::from_iter(self.sends_hints.then(|| wallet.hint(&signature, &digest)).flatten());
         (id, SignedBundle { bundle: order.bundle.clone(), signatures: [signature].into(), hints })
+    }
+
+    /// The wallet and the address of the user with this number.
+    pub(crate) fn signer(&self, number: u32) -> (Wallet, Address) {
+        (user(self.seed, number), self.genesis.users[number as usize])
+    }
+
+    /// A user's number, drawn as the stream at `place` draws its signers.
+    pub(crate) fn another_signer(&self, place: usize, rng: &mut impl Rng) -> u32 {
+        self.streams[place].draw_signer(rng) as u32
     }
 
     fn arrivals_per_us(&self, stream: &Stream) -> f64 {
@@ -184,7 +206,8 @@ impl Workload {
         let flaw = invalid.then(|| flaw::plant(&mut bundle, due_ms, rng));
         let resend_after_us = rng.random_bool(traffic.resend).then(|| rng.random_range(0..=MAX_RESEND_US));
         let watched = rng.random_bool(traffic.watch);
-        Order { due_us, stream: place, signer, bundle, flaw, resend_after_us, watched }
+        let is_raw = stream.sends_raw && flaw.is_none() && stream.evm.contains(&bundle.steps[0].ledger);
+        Order { due_us, stream: place, signer, bundle, flaw, resend_after_us, watched, is_raw }
     }
 }
 

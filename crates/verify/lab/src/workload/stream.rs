@@ -6,7 +6,7 @@ use rand::Rng;
 use sb_protocol::{Address, Genesis, Name, ScarceEvent, Step, action};
 
 use super::{
-    microseconds,
+    contracts, microseconds,
     ranks::{LedgerChoice, other_rank, rank},
 };
 use crate::scenario::{Scenario, StepKind, Traffic};
@@ -14,6 +14,9 @@ use crate::scenario::{Scenario, StepKind, Traffic};
 /// One `[[traffic]]` table, ready to draw from.
 pub(super) struct Stream {
     pub(super) traffic: Traffic,
+    pub(super) sends_raw: bool,
+    /// The ledgers that run the EVM.
+    pub(super) evm: Vec<Name>,
     active_us: Range<u64>,
     users: u64,
     plans: Vec<Plan>,
@@ -37,7 +40,7 @@ impl Stream {
             ledgers: match pins[place] {
                 Some(ledger) => LedgerChoice::new(vec![ledger], 0.0, &[]),
                 None => {
-                    let ledgers = scenario.network.ledgers_of(kind.ledger_kind());
+                    let ledgers = kind.ledgers(&scenario.network);
                     LedgerChoice::new(ledgers, traffic.ledger_skew, &pins)
                 }
             },
@@ -48,6 +51,8 @@ impl Stream {
         let since_start_us = |time_s| microseconds(scenario.warmup_s + time_s);
         Self {
             traffic: traffic.clone(),
+            sends_raw: traffic.sends_raw(scenario),
+            evm: scenario.network.evm.clone(),
             active_us: since_start_us(active_s.start)..since_start_us(active_s.end),
             users: traffic.user_count(&scenario.network).into(),
             plans: traffic.steps.iter().enumerate().map(plan).collect(),
@@ -59,9 +64,13 @@ impl Stream {
         span_us.start.max(self.active_us.start)..span_us.end.min(self.active_us.end)
     }
 
+    pub(super) fn draw_signer(&self, rng: &mut impl Rng) -> u64 {
+        rank(self.users, self.traffic.user_skew, rng)
+    }
+
     /// The number of one transaction's signer, and its steps.
     pub(super) fn draw(&self, genesis: &Genesis, rng: &mut impl Rng) -> (u32, Vec<Step>) {
-        let signer = rank(self.users, self.traffic.user_skew, rng);
+        let signer = self.draw_signer(rng);
         let steps = Vec::with_capacity(self.plans.len());
         let mut draft = Draft { stream: self, genesis, rng, signer, steps };
         self.plans.iter().for_each(|plan| draft.add(plan));
@@ -112,8 +121,10 @@ impl<R: Rng> Draft<'_, R> {
                 accepts: vec![action::kind::PAYMENTS],
                 ..blank(action::LIST)
             },
+            StepKind::Loop => Step::call(ledger, from, contracts::loop_address(self.genesis), Vec::new()),
         };
-        self.steps.push(step);
+        let is_minted = plan.kind == StepKind::Ticket && self.stream.evm.contains(&ledger);
+        self.steps.push(if is_minted { contracts::purchase(&step) } else { step });
     }
 
     fn buy_scarce(&mut self, purchase: Step, event: &ScarceEvent) -> Step {

@@ -9,34 +9,23 @@ mod send;
 
 use std::{
     io,
-    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 pub(super) use caller::Web;
-use sb_audit::Seen;
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{Observations, Shared, logbook::Logbook, supply::Supply};
+use super::{
+    Observations, Shared,
+    logbook::{Logbook, Noted},
+    supply::Supply,
+};
 use crate::{clock::now_us, scenario::Via};
 
 const SENDING_TICK: Duration = Duration::from_millis(1);
 /// Reads are started well before they are due, so this delays none.
 const READING_TICK_US: u64 = 20_000;
-
-/// A call for the record.
-struct Noted {
-    gateway: usize,
-    span_us: Range<u64>,
-    seen: Seen,
-}
-
-impl Noted {
-    fn write_in(self, logbook: &mut Logbook) {
-        logbook.recorder.call(self.gateway, self.span_us, self.seen);
-    }
-}
 
 /// Sends each order by itself, and follows it to its end.
 pub(super) async fn send_all(

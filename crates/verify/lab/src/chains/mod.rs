@@ -1,15 +1,19 @@
 //! Fetches every ledger's chain through the public API, and has it checked with the record.
 
+mod eth;
+
 use std::{io, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use eth::EthChain;
+pub(crate) use eth::export;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use sb_audit::{Options, Record, SavedChains, Setting, Verdict};
 use sb_client::{
     ApiError, Client,
     api::{EncodedBlock, GetEncodedBlock, GetHead, Head},
 };
-use sb_protocol::{Name, Network};
+use sb_protocol::{Name, Network, action::kind};
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -44,7 +48,14 @@ pub async fn fetch(entrances: &Entrances, network: &Network, directory: &Path) -
     let save = |(client, ledger, head): (Client, _, _)| async move {
         let client = client.with_ask_another_after(ASK_ANOTHER_AFTER);
         let saved = save_chain(&client, ledger, head, SavedChains::in_directory(directory)).await;
-        saved.with_context(|| format!("cannot fetch the chain of {ledger}"))
+        let is_whole = saved.with_context(|| format!("cannot fetch the chain of {ledger}"))?;
+        let chains = SavedChains::in_directory(directory);
+        let saved = match network.ledger(ledger).is_some_and(|it| it.kind == kind::EVM) {
+            true if is_whole => EthChain::new(entrances, ledger).save(patience, chains).await,
+            true => Ok(chains.save_eth(ledger, [])?),
+            false => Ok(()),
+        };
+        saved.with_context(|| format!("cannot fetch the eth_ blocks of {ledger}"))
     };
     stream::iter(heads).map(save).buffer_unordered(LEDGERS_AT_ONCE).try_collect().await
 }
@@ -61,7 +72,8 @@ async fn next_head(client: &Client, ledger: Name, patience: Duration) -> Result<
     }
 }
 
-async fn save_chain(client: &Client, ledger: Name, head: Head, chains: SavedChains) -> Result<()> {
+/// Says whether none of it has been pruned.
+async fn save_chain(client: &Client, ledger: Name, head: Head, chains: SavedChains) -> Result<bool> {
     let (fetched, mut to_save) = mpsc::channel::<EncodedBlock>(BLOCKS_AT_ONCE);
     let saving = spawn_blocking(move || {
         let blocks = std::iter::from_fn(|| to_save.blocking_recv());
@@ -79,7 +91,9 @@ async fn save_chain(client: &Client, ledger: Name, head: Head, chains: SavedChai
         }
     };
     let mut blocks = stream::iter(1..=head.height).map(fetch).buffered(BLOCKS_AT_ONCE);
+    let mut is_whole = true;
     while let Some(block) = blocks.try_next().await? {
+        is_whole &= block.is_some();
         if let Some(block) = block
             && fetched.send(block).await.is_err()
         {
@@ -87,7 +101,8 @@ async fn save_chain(client: &Client, ledger: Name, head: Head, chains: SavedChai
         }
     }
     drop(fetched);
-    Ok(saving.await??)
+    saving.await??;
+    Ok(is_whole)
 }
 
 /// Checks the record against the chains in `directory`. The ledgers' figures cover the run from the
