@@ -84,7 +84,8 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     let summaries = directory.join(SHARES_FOLDER);
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
     let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
-    workload::deploy_loops(scenario, seed, network.name, &Entrances::at(&gateway_urls)).await?;
+    let deployments =
+        workload::deploy_loops(scenario, seed, network.name, &Entrances::at(&gateway_urls)).await?;
     let workload = Workload::new(scenario, seed, share, network.name, genesis.clone());
     let signature_check = SignatureCheck::time(&network, scenario);
     let signed_us = driver::earliest_start_us(&workload, &network);
@@ -117,6 +118,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
         progress::of_traffic(counters.clone(), schedule, traffic).await?;
     let summary = Summary { share, seed, schedule, drained_us: now_us(), signature_check, effort, samples };
     say(format_args!("{counters}, and at most {} ms late", summary.effort.most_late_ms));
+    record.merge(deployments);
     record.save(&directory)?;
     summary.save(&summaries).with_context(|| format!("cannot write in {}", summaries.display()))
 }

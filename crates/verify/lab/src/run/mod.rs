@@ -156,7 +156,8 @@ impl Run<'_> {
     ) -> Result<(Schedule, Record)> {
         let (network, share) = (Arc::new(local.network().clone()), Share::WHOLE);
         let attacks = Attacks::prepare(self.scenario, self.seed, &network, &local.gateway_urls()).await?;
-        workload::deploy_loops(self.scenario, self.seed, network.name, &self.entrances(local)).await?;
+        let deployments =
+            workload::deploy_loops(self.scenario, self.seed, network.name, &self.entrances(local)).await?;
         let workload = Workload::new(self.scenario, self.seed, share, network.name, genesis);
         let schedule = Schedule::not_before(driver::earliest_start_us(&workload, &network), self.scenario);
         let spill_to = Needs::of(self.scenario).record_spills().then(|| self.workspace.record());
@@ -182,6 +183,7 @@ impl Run<'_> {
             ended = progress::of_traffic(counters, schedule, both) => ended?,
             never = report_crashes(local, &mut findings.problems) => never,
         };
+        record.merge(deployments);
         if effort.short_of_files > 0 {
             let advice = "raise the hard limit on open files, or lower the rates";
             let times = whole(effort.short_of_files as f64);

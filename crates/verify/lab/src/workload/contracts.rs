@@ -3,13 +3,14 @@
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Bytes, TxKind, U256, hex};
 use anyhow::{Context, Result, ensure};
-use sb_audit::RawAnswer;
+use sb_audit::{Call, EthSeen, RawAnswer, Record, Seen};
 use sb_contracts::{MONEY, box_office_address, buy_data};
 use sb_eth::{Money, STEP_GAS, Settings, StepCall, chain_id, from_eth, to_eth};
 use sb_protocol::{Address, Genesis, Name, Step};
 
 use crate::{
     Entrances,
+    clock::now_us,
     eth::{self, Sending},
     scenario::{Scenario, StepKind},
 };
@@ -46,7 +47,8 @@ pub(crate) async fn deploy_loops(
     seed: u64,
     network: Name,
     entrances: &Entrances,
-) -> Result<()> {
+) -> Result<Record> {
+    let mut record = Record::default();
     let is_called = scenario.traffic.iter().any(|stream| stream.steps.contains(&StepKind::Loop));
     for &ledger in scenario.network.evm.iter().filter(|_| is_called) {
         let creation = TxEip1559 {
@@ -57,9 +59,16 @@ pub(crate) async fn deploy_loops(
             ..TxEip1559::default()
         };
         let socket = entrances.connect_eth(0, ledger).await.context("cannot reach a gateway")?;
-        let answers = socket.send(&[eth::sign(&super::issuer(seed), creation)]).await;
+        let (issuer, asked_ms) = (super::issuer(seed), now_us() / 1000);
+        let transaction = eth::sign(&issuer, creation);
+        let answers = socket.send(std::slice::from_ref(&transaction)).await;
         let has_landed = answers == Some(vec![Sending::Answered(RawAnswer::Landed)]);
         ensure!(has_landed, "cannot deploy the loop on {ledger}: {answers:?}");
+        let seen = Seen::Eth(
+            ledger,
+            EthSeen::Send { from: issuer.address(), transaction, answer: RawAnswer::Landed },
+        );
+        record.call(&Call { gateway: 0, asked_ms, answered_ms: now_us().div_ceil(1000), seen });
     }
-    Ok(())
+    Ok(record)
 }

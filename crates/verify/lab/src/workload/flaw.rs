@@ -12,7 +12,9 @@ pub(super) fn plant(bundle: &mut Bundle, due_ms: u64, rng: &mut impl Rng) -> Fla
     let all = [Flaw::BadSignature, Flaw::Expired, Flaw::Malformed, Flaw::Underpaid, Flaw::Unpaid];
     let purchase = bundle.steps.iter().find(|step| step.payment != 0 && step.action != action::EARN);
     let payer = purchase.map(|purchase| usize::from(purchase.payment) - 1);
-    let flaw = *all[..if payer.is_some() { 5 } else { 3 }].choose(rng).expect("there are flaws");
+    // A call that names no payment is well formed.
+    let suitable = purchase.map_or(3, |purchase| if purchase.action == action::CALL { 4 } else { 5 });
+    let flaw = *all[..suitable].choose(rng).expect("there are flaws");
     match (flaw, payer) {
         (Flaw::Expired, _) => bundle.expires_at = (due_ms / 1000).saturating_sub(EXPIRED_FOR_S) as u32,
         (Flaw::Malformed, _) => bundle.steps[0].action = Name::new("conjure"),
