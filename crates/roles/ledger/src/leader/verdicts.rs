@@ -16,14 +16,17 @@ const CALL_PERCENT: u64 = 15;
 const SLOT_PERCENT: u64 = 50;
 /// What a unit of weight is taken to cost until that has been measured. A call that mints a token weighs 2.
 const FIRST_US_PER_WEIGHT: u64 = 40;
-/// A call is given at least this weight, and a lighter one says too little of the pace.
+/// A call is given at least this weight.
 const MIN_WEIGHT: usize = 256;
 
 /// [`Engine::check`] or [`Engine::judge`].
 type Trial = fn(&dyn Engine, &[&CheckedBundle]) -> Vec<PartVerdict>;
 
 pub(super) struct Trials {
-    us_per_weight: u64,
+    /// The time and the weight of recent calls, of which each cut forgets half. A light call counts for little, since
+    /// one endless loop can make it slow.
+    recent_us: u64,
+    recent_weight: u64,
     /// The time that each builder group has had since the last cut.
     spent_us: BTreeMap<Name, u64>,
     /// Their callers' allowances bound them.
@@ -40,11 +43,19 @@ struct ToJudge {
 
 impl Trials {
     pub(super) fn new() -> Self {
-        Self { us_per_weight: FIRST_US_PER_WEIGHT, spent_us: BTreeMap::new(), to_judge: Vec::new() }
+        Self {
+            recent_us: FIRST_US_PER_WEIGHT * MIN_WEIGHT as u64,
+            recent_weight: MIN_WEIGHT as u64,
+            spent_us: BTreeMap::new(),
+            to_judge: Vec::new(),
+        }
     }
 
     pub(super) fn was_cut(&mut self) {
         self.spent_us.clear();
+        if self.recent_weight > MIN_WEIGHT as u64 {
+            (self.recent_us, self.recent_weight) = (self.recent_us.div_ceil(2), self.recent_weight / 2);
+        }
     }
 
     /// The verdicts on the parts that `group` has staged as `ids`, one after the other.
@@ -97,7 +108,8 @@ impl Trials {
             let took_us = (cx.host.uptime_ms() - began_ms + 1) * 1000;
             *self.spent_us.entry(group).or_default() += took_us;
             if 2 * weight >= MIN_WEIGHT {
-                self.us_per_weight = (self.us_per_weight + took_us / weight as u64).div_ceil(2);
+                self.recent_us += took_us;
+                self.recent_weight += weight as u64;
             }
         }
         verdicts
@@ -110,7 +122,7 @@ impl Trials {
         match share_us.checked_sub(self.spent_us.get(&group).copied().unwrap_or(0)) {
             None => 0,
             Some(left_us) => {
-                let weight = left_us.min(CALL_PERCENT * percent_us) / self.us_per_weight;
+                let weight = left_us.min(CALL_PERCENT * percent_us) * self.recent_weight / self.recent_us;
                 (weight as usize).max(MIN_WEIGHT).min(cx.core().engine().max_weight())
             }
         }
