@@ -169,6 +169,7 @@ impl Slot {
         let singles = up.filter_map(|ledger| Some(ledgers.pulse(ledger)?.pending)).max().unwrap_or(0);
         let one_batch = Schedule::of_one_batch(cx.network, self.slot, self.size.time_ms(weight, singles));
         self.close.note(cx.core().recent(cx.core().last_number()));
+        self.close.note_checks(self.slot, draft.check_weight());
         let schedule = self.close.schedule(one_batch, cx.network, weight, cx.settings.min_close_ms);
         self.timing = schedule.timing;
         let has_batches = schedule.close_ms.is_some();

@@ -15,6 +15,8 @@ use crate::Link;
 /// A network counts as busy for so many slots after a link of so many bundles. Those that only wait do not count.
 const BUSY_SLOTS: u64 = 64;
 const BUSY_BUNDLES: usize = 1000;
+/// So it does after a check of about 750 mints.
+const BUSY_CHECK_WEIGHT: usize = 15_000;
 
 /// The times of one slot, counted from its start.
 #[derive(Clone, Copy)]
@@ -115,6 +117,14 @@ impl Close {
     pub(crate) fn note_short(&mut self, slot: u64, bundles: usize, short: usize) {
         if short >= (bundles / 100).max(BUSY_BUNDLES / 100) {
             self.short_slot = Some(slot);
+        }
+    }
+
+    /// Learns that the checks of `slot` take as long as this `weight`. Long ones need a close even if they link little,
+    /// since each batch brings another check.
+    pub(crate) fn note_checks(&mut self, slot: u64, weight: usize) {
+        if weight >= BUSY_CHECK_WEIGHT {
+            self.busy_slot = Some(slot);
         }
     }
 
