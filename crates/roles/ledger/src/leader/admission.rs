@@ -8,6 +8,32 @@ use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
 
 use super::Context;
 
+/// A cut that runs contracts should end within this much of its slot. Fuel bounds its work, but not the machine's speed.
+const CUT_PERCENT: u64 = 50;
+/// Slow cuts never limit a block to less weight than this. With so little, the cause is not the work.
+const MIN_PACED_WEIGHT: usize = 2000;
+
+/// How much weight a ledger's cuts have shown that they can run in time.
+#[derive(Default)]
+struct Pace {
+    limit: Option<usize>,
+    was_slow: bool,
+}
+
+impl Pace {
+    /// A cut of this `weight` has ended at `percent` of its slot. One slow cut may be a pause, and changes nothing.
+    fn note_cut(&mut self, weight: usize, percent: u64) {
+        let is_slow = percent > CUT_PERCENT;
+        let would_fit = (weight * CUT_PERCENT as usize / percent.max(1) as usize).max(MIN_PACED_WEIGHT);
+        self.limit = match (mem::replace(&mut self.was_slow, is_slow), is_slow) {
+            (true, true) => Some(would_fit),
+            (false, true) => self.limit,
+            _ if 2 * percent < CUT_PERCENT => self.limit.and_then(|limit| limit.checked_mul(2)),
+            _ => self.limit.map(|limit| limit.max(would_fit)),
+        };
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Singles {
     count: usize,
@@ -51,21 +77,23 @@ pub(super) struct Admission {
     gathered: Singles,
     /// Of those taken in since the last cut, which the chain may not know yet.
     ids: HashSet<BundleId>,
-    /// Whether the ledger's steps ordinarily have data.
-    expects_data: bool,
+    /// If so, its steps ordinarily have data, and may take long.
+    runs_contracts: bool,
+    pace: Pace,
 }
 
 impl Admission {
     pub(super) fn new(cx: &Context) -> Self {
-        let expects_data = cx.settings.rulebook.gives_verdicts(cx.network, cx.group);
-        Self { logged: Singles::waiting(cx), expects_data, ..Self::default() }
+        let runs_contracts = cx.settings.rulebook.gives_verdicts(cx.network, cx.group);
+        Self { logged: Singles::waiting(cx), runs_contracts, ..Self::default() }
     }
 
     pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
         let Singles { count, load, load_with_data } = self.logged + self.behind_cut + self.gathered;
-        let (weight, bound) = (single.weight(), cx.core().max_own_weight());
+        let (weight, bound) =
+            (single.weight(), cx.core().max_own_weight().min(self.pace.limit.unwrap_or(usize::MAX)));
         count < cx.settings.policy.block_size().singles as usize
-            && if self.expects_data {
+            && if self.runs_contracts {
                 load_with_data.has_room(weight, bound)
             } else {
                 load.has_room(weight, bound)
@@ -89,7 +117,36 @@ impl Admission {
     }
 
     pub(super) fn was_cut(&mut self, cx: &Context) {
+        if let Some(base) = cx.core().base().filter(|_| self.runs_contracts) {
+            // A short slot's cut takes most of it to reach the followers.
+            let percent = cx.since_ms(base.slot) * 100 / cx.network.slot_ms.max(1000);
+            self.pace.note_cut(self.logged.load.total(), percent);
+        }
         self.ids.clear();
         self.logged = Singles::waiting(cx) + mem::take(&mut self.behind_cut);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_second_slow_cut_limits_the_block_and_quick_ones_soon_lift_that() {
+        let mut pace = Pace::default();
+        let cuts = [
+            (16_000, 300),
+            (16_000, 10),
+            (48_000, 200),
+            (48_000, 200),
+            (12_000, 40),
+            (15_000, 10),
+            (30_000, 20),
+        ];
+        let limits = cuts.map(|(weight, percent)| {
+            pace.note_cut(weight, percent);
+            pace.limit
+        });
+        assert_eq!(limits, [None, None, None, Some(12_000), Some(15_000), Some(30_000), Some(60_000)]);
     }
 }
