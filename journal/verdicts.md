@@ -36,6 +36,10 @@ Each has a story in `crates/verify/sim/tests/stories/evm.rs`, which was also run
 - **The line's own order is fair enough for checks.** A contract that sells one in a slot leaves its whole crowd at the front of the line, where it would use up every check. No story showed it at first,
   since a simulated check is free. Now such parts go last, are asked about once in a slot, and do not count as the ledger's backlog, which would have had new bundles refused.
 - **A raw transfer weighs 1.** Data is rounded up, so it weighs 2, and the rule for heavy transactions gave those half of a block: 8,000 in a cut. On an EVM ledger 2 is now ordinary.
+- **A busy network has large links.** Under 3,000 failing parts a second beside 500 checkouts, links stayed under 1,000 bundles, so nothing asked for a close, and a slot had hardly more than one check.
+  On real processes the checkouts' longest wait was 3.7 s, with the ledger's thread 24% busy. Measuring the pace by weight, and not by call, did not help by itself (4.3 s). Now long checks bring the close too.
+- **Fuel bounds a cut's time.** It bounds the work. On a machine with three runnable threads for each core, 2,000 endless loops a second made the backlog grow for as long as they lasted.
+  Now two slow cuts in a row limit what is saved for the next. What that gains has not been measured.
 - **A deferred bundle can leave the slot.** With a slow check, the bundle that pays it is linked a batch later. It now stays, and is chained then.
 
 ## What the seeds found

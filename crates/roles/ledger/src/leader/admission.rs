@@ -90,9 +90,9 @@ impl Admission {
 
     pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
         let Singles { count, load, load_with_data } = self.logged + self.behind_cut + self.gathered;
-        let (weight, bound) =
-            (single.weight(), cx.core().max_own_weight().min(self.pace.limit.unwrap_or(usize::MAX)));
+        let (weight, bound) = (single.weight(), cx.core().max_own_weight());
         count < cx.settings.policy.block_size().singles as usize
+            && self.pace.limit.is_none_or(|limit| load.total() + weight <= limit)
             && if self.runs_contracts {
                 load_with_data.has_room(weight, bound)
             } else {
