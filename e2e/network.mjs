@@ -34,6 +34,7 @@ export async function startNetwork(shape = SMALL) {
 
   return {
     gateways: output.match(/gateways +(.*)/)[1].split(' '),
+    indexer: output.match(/indexer +(.*)/)?.[1],
     keys: [...output.matchAll(/key (0x[0-9a-f]{64})/g)].map((match) => match[1]),
     issuerKey: output.match(/issuer signs with (0x[0-9a-f]{64})/)[1],
     node,

@@ -1,6 +1,6 @@
 // A bundle, and its journey from saved to final.
 
-import { blockLink, brief, make, number, pill, preciseClock } from './dom.js'
+import { accountLink, blockLink, brief, make, number, pill, preciseClock } from './dom.js'
 import { call } from './rpc.js'
 
 const [UNKNOWN, PRUNED, PENDING, APPLIED, FAILED] = [0, 1, 100, 200, 400]
@@ -47,6 +47,8 @@ export async function showBundle(panel, id) {
     journey(stages, final),
     make('h3', 'Steps'),
     make('ol.rows', receipt.bundle.steps.map(step)),
+    make('h3', 'Signed by'),
+    [...new Set(receipt.bundle.steps.map(({ from }) => from))].map(accountLink),
   )
 }
 
@@ -78,7 +80,7 @@ function landing(commit, headers, slotStartMs) {
   return [stage('Linked', `by ${commit.link.group}, in link ${number(commit.link.number)}`, { time }), ...seals, certified]
 }
 
-function step({ ledger, action, amount, asset, from, to, data }) {
+export function step({ ledger, action, amount, asset, from, to, data }) {
   const details = data ? [to !== NOBODY && brief(to)] : [amount && number(amount), asset]
   const what = [action, ...details].filter(Boolean).join(' ')
   return make('li', { title: `signed by ${from}` }, make('span', what), make('span.quiet', ledger))

@@ -2,8 +2,16 @@
 
 import { find, make } from './dom.js'
 
+const settings = async () => (await fetch('settings.json')).json()
+
+/** The URL of the indexer that `superbuilder up` has started, if there is one. */
+export async function findIndexer() {
+  const { controlsPort } = await settings()
+  return controlsPort && (await post(`http://127.0.0.1:${controlsPort}/indexer`)).url
+}
+
 export async function startControls(model) {
-  const { controlsPort } = await (await fetch('settings.json')).json()
+  const { controlsPort } = await settings()
   // Inside another site's frame, a click could be stolen.
   if (!controlsPort || window.top !== window) return
 

@@ -31,5 +31,6 @@ export const sum = (items, value) => items.reduce((total, item) => total + value
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms))
 
 export const bundleLink = (id) => make('a', { href: `#${id}` }, make('code', brief(id)))
+export const accountLink = bundleLink
 export const blockLink = (ledger, height, text) => make('a', { href: `#${ledger}/${height}` }, text)
 export const pill = (tone, text) => make('span.pill', { 'data-tone': tone }, text)

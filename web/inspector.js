@@ -1,8 +1,10 @@
-// The side panel. The address says what it shows: `#0x…` is a bundle, and `#payments-0/42` a block.
+// The side panel. The address says what it shows: `#0x…` is a bundle or an account, `#payments-0/42` a block, and
+// `#ticketing-0/cup-final` an event.
 
 import { showBlock } from './block-view.js'
 import { showBundle } from './bundle-view.js'
 import { find, make, sleep } from './dom.js'
+import { showAccount, showSales } from './index-view.js'
 
 const ASK_AGAIN_AFTER_MS = 500
 /** The API's codes for *unavailable*, *in doubt* and *unknown home*, and the lack of one for no answer at all. */
@@ -42,6 +44,9 @@ function viewOf(model, query) {
   if (/^0x[0-9a-f]{64}$/.test(query)) return (panel) => showBundle(panel, query)
   const [, ledger, height] = query.match(/^([a-z0-9._-]+)\/(\d+)$/) ?? []
   if (ledger) return (panel) => showBlock(panel, ledger, Number(height))
+  if (/^0x[0-9a-f]{40}$/.test(query)) return (panel) => showAccount(panel, query)
+  const [, seller, event] = query.match(/^([a-z0-9._-]+)\/(?:event\/)?([a-z0-9._-]+)$/) ?? []
+  if (event) return (panel) => showSales(panel, seller, event)
   return (panel) => panel.show(query ? notice('Not understood', HOW_TO_ASK) : welcome())
 }
 
@@ -58,7 +63,7 @@ async function persist(panel, view) {
   }
 }
 
-const HOW_TO_ASK = "Search for a bundle's id, a ledger and a height, or a recent block's hash."
+const HOW_TO_ASK = "Search for a bundle's id, an address, a ledger and a height or event, or a recent block's hash."
 
 const notice = (title, text) => [make('h2', title), make('p.quiet', text)]
 

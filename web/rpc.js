@@ -1,26 +1,28 @@
-// JSON-RPC to the gateway that served the page, over one WebSocket that is opened again when it is lost.
+// JSON-RPC, over one WebSocket to each server that is opened again when it is lost.
 
 const PATIENCE_MS = 5000
+const GATEWAY = { name: 'the gateway', url: new URL('.', location.href).href }
 
-let connection
+const connections = new Map()
 let lastId = 0
 
-function open() {
-  const socket = new WebSocket(new URL('.', location.href).href.replace(/^http/, 'ws'))
+function open({ name, url }) {
+  const socket = new WebSocket(url.replace(/^http/, 'ws'))
   const waiting = new Map()
   const opened = new Promise((resolve) => (socket.onopen = resolve))
   socket.onmessage = ({ data }) => {
     const answer = JSON.parse(data)
     waiting.get(answer.id)?.(answer)
   }
-  socket.onclose = () => waiting.forEach((end) => end({ error: { message: 'the gateway cannot be reached' } }))
+  socket.onclose = () => waiting.forEach((end) => end({ error: { message: `${name} cannot be reached` } }))
   return { socket, waiting, opened }
 }
 
-/** Fails with an error that has the API's `code`, if it came from the gateway. */
-export function call(method, params = {}) {
-  if (!connection || connection.socket.readyState >= WebSocket.CLOSING) connection = open()
-  const { socket, waiting, opened } = connection
+/** Asks the gateway that served the page, or another `server`. An error that came from there has the API's `code`. */
+export function call(method, params = {}, server = GATEWAY) {
+  const last = connections.get(server.url)
+  if (!last || last.socket.readyState >= WebSocket.CLOSING) connections.set(server.url, open(server))
+  const { socket, waiting, opened } = connections.get(server.url)
   const id = ++lastId
   return new Promise((resolve, reject) => {
     const end = ({ result, error }) => {
@@ -28,7 +30,7 @@ export function call(method, params = {}) {
       waiting.delete(id)
       error ? reject(Object.assign(new Error(), error)) : resolve(result)
     }
-    const deadline = setTimeout(end, PATIENCE_MS, { error: { message: 'the gateway does not answer' } })
+    const deadline = setTimeout(end, PATIENCE_MS, { error: { message: `${server.name} does not answer` } })
     waiting.set(id, end)
     opened.then(() => waiting.has(id) && socket.send(JSON.stringify({ jsonrpc: '2.0', id, method, params })))
   })

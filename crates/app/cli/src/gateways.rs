@@ -19,7 +19,7 @@ pub(crate) struct Gateways {
     /// A gateway. With several, the next is used when one fails.
     #[arg(long = "gateway", env = "SUPERBUILDER_GATEWAY", value_name = "URL", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:8545")]
-    urls: Vec<String>,
+    pub(crate) urls: Vec<String>,
 }
 
 impl Gateways {

@@ -12,9 +12,11 @@ mod demo;
 mod drive;
 mod gateways;
 mod host;
+mod indexer;
 mod init;
 mod key;
 mod logging;
+mod lookups;
 mod node;
 mod output;
 mod overriding;
@@ -78,6 +80,8 @@ enum Command {
     Send(send::Arguments),
     /// Show an account's money, points, tickets or items.
     Balance(balance::Arguments),
+    #[command(flatten)]
+    Lookup(lookups::Arguments),
     /// Show a ledger's block.
     Block(block::Arguments),
     /// Fetch the proof that a bundle is in a block of each of its ledgers.
@@ -92,6 +96,8 @@ enum Command {
     Init(init::Arguments),
     /// Run all the nodes of one host, and start again any that stops.
     Host(host::Arguments),
+    /// Follow a network's blocks into a database, and answer what accounts own and what happened.
+    Indexer(indexer::Arguments),
     /// Change a network while it runs.
     Admin(admin::Arguments),
     /// Copy what is new in a running network's archives, and the operator's folder, to a folder or an S3 store.
@@ -134,6 +140,7 @@ fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<
         Command::Key(arguments) => key::run(arguments),
         Command::Send(arguments) => block_on(send::run(arguments)),
         Command::Balance(arguments) => block_on(balance::run(arguments)),
+        Command::Lookup(arguments) => block_on(lookups::run(arguments)),
         Command::Block(arguments) => block_on(block::run(arguments)),
         Command::Receipt(arguments) => block_on(receipt::run(arguments)),
         Command::Verify(arguments) => verify::run(arguments),
@@ -141,6 +148,7 @@ fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<
         Command::Node(arguments) => node::run(arguments, extensions),
         Command::Init(arguments) => init::run(arguments),
         Command::Host(arguments) => block_on(host::run(arguments)),
+        Command::Indexer(arguments) => block_on(indexer::run(arguments)),
         Command::Admin(arguments) => block_on(admin::run(arguments)),
         Command::Backup(arguments) => backup::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),

@@ -2,17 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use sb_indexer::Indexer;
 use sb_lab::local::{LocalNetwork, Shape, Site};
 use sb_node::{EvmOpening, NetworkFile, deploy::EvmLedger};
 use sb_protocol::{Address, Genesis, Name, ScarceEvent, Step, Wallet, action::ANYONE};
 
 use crate::controls::Controls;
+use crate::indexer;
 use crate::output::{note, say};
 use crate::stop::until_stopped;
 
@@ -38,6 +41,11 @@ pub(crate) struct Arguments {
     /// The first gateway's port, if that is free. 0 draws one.
     #[arg(long, default_value_t = 8545)]
     port: u16,
+    // Gain: the indexer's CPU and disk writes. Off because `holdings`, `history`, `sales` and the live page's accounts need
+    // the indexer. Turn it on to measure the network alone. Journal: journal/the-indexer.md.
+    /// Start no indexer.
+    #[arg(long)]
+    no_indexer: bool,
     #[command(flatten)]
     shaping: Shaping,
     // Gain: about a quarter of the CPU for each signature (9.7 µs against 37.7). Off because that code is
@@ -145,7 +153,7 @@ fn kind_and_count(text: &str) -> Result<(Name, u16)> {
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     until_stopped(async {
-        let Arguments { directory, port, shaping, vector_signatures } = arguments;
+        let Arguments { directory, port, no_indexer, shaping, vector_signatures } = arguments;
         let controls = Controls::bind().await?;
         let site = Site {
             rpc_port: (port != 0).then_some(port),
@@ -175,11 +183,23 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         };
         network.ready(READY_PATIENCE).await?;
         network.protected(READY_PATIENCE).await?;
-        describe(&network)?;
+        // The network is of use without it.
+        let indexer = (!no_indexer).then(|| start_indexer(&network, &directory, port != 0));
+        let indexer =
+            indexer.and_then(|it| it.inspect_err(|error| note!("warning: no indexer: {error:#}")).ok());
+        let indexer_url = indexer.as_ref().map(Indexer::url);
+        describe(&network, indexer_url.as_deref())?;
         let network = Arc::new(network);
-        match tokio::try_join!(controls.serve(network.clone()), keep_running(&network))? {}
+        match tokio::try_join!(controls.serve(network.clone(), indexer_url), keep_running(&network))? {}
     })
     .await
+}
+
+fn start_indexer(network: &LocalNetwork, directory: &Path, tries_usual_port: bool) -> Result<Indexer> {
+    let usual = tries_usual_port.then(|| TcpListener::bind(indexer::DEFAULT_ADDRESS).ok()).flatten();
+    let listener = usual.map_or_else(|| TcpListener::bind((indexer::DEFAULT_ADDRESS.ip(), 0)), Ok)?;
+    let config = indexer::config(&directory.join("host"), directory.join("index"), network.gateway_urls())?;
+    Indexer::start(config, listener)
 }
 
 async fn reopen(site: Site) -> Result<LocalNetwork> {
@@ -242,12 +262,13 @@ pub(crate) fn genesis(seats: u64) -> Genesis {
     }
 }
 
-fn describe(local: &LocalNetwork) -> Result<()> {
+fn describe(local: &LocalNetwork, indexer_url: Option<&str>) -> Result<()> {
     let network = local.network();
     let ledgers: Vec<&str> = network.ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
     say!("\nThe network `{}` is ready, as {} processes.\n", network.name, local.nodes().count())?;
     say!("  live page {}/", local.gateway_urls()[0])?;
     say!("  gateways  {}", local.gateway_urls().join(" "))?;
+    indexer_url.map_or(Ok(()), |url| say!("  indexer   {url}"))?;
     say!("  ledgers   {}", ledgers.join(" "))?;
     let ScarceEvent { name, ledger, organizer, price, .. } = cup_final(0);
     if network.ledger(ledger).is_some() {

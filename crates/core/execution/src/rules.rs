@@ -147,7 +147,12 @@ impl Rulebook {
 
     /// The rules that `ledger` runs.
     pub fn of(&self, network: &Network, ledger: Name) -> Option<&Arc<dyn Rules>> {
-        self.kinds.get(&network.ledger(ledger)?.kind)
+        self.of_kind(network.ledger(ledger)?.kind)
+    }
+
+    /// The rules of `kind`.
+    pub fn of_kind(&self, kind: Name) -> Option<&Arc<dyn Rules>> {
+        self.kinds.get(&kind)
     }
 
     /// Whether `ledger` [gives verdicts](Rules::gives_verdicts).

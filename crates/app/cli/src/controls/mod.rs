@@ -28,6 +28,8 @@ pub(crate) struct Controls(TcpListener);
 struct Server {
     origins: Vec<String>,
     actions: Actions,
+    /// What the page is told when it posts to `/indexer`.
+    indexer_url: Option<String>,
 }
 
 impl Controls {
@@ -40,10 +42,14 @@ impl Controls {
     }
 
     /// Serves for as long as it is polled.
-    pub(crate) async fn serve(self, local: Arc<LocalNetwork>) -> Result<Infallible> {
+    pub(crate) async fn serve(
+        self,
+        local: Arc<LocalNetwork>,
+        indexer_url: Option<String>,
+    ) -> Result<Infallible> {
         let spellings = |url: String| [url.replace("127.0.0.1", "localhost"), url];
         let origins = local.gateway_urls().into_iter().flat_map(spellings).collect();
-        let server = Arc::new(Server { origins, actions: Actions::new(local) });
+        let server = Arc::new(Server { origins, actions: Actions::new(local), indexer_url });
         let mut connections = JoinSet::new();
         loop {
             if connections.len() == MAX_CONNECTIONS {
@@ -67,8 +73,12 @@ impl Server {
             let refusal = "only the live page of this network may post here\n";
             return Response::builder().status(StatusCode::FORBIDDEN).body(refusal.into());
         };
-        let (status, body) = match self.actions.start(request.uri().path()).await {
-            Ok(started) => (StatusCode::OK, json!(started)),
+        let answer = match request.uri().path() {
+            "/indexer" => Ok(json!({ "url": self.indexer_url })),
+            path => self.actions.start(path).await.map(|started| json!(started)),
+        };
+        let (status, body) = match answer {
+            Ok(body) => (StatusCode::OK, body),
             Err(error) => (StatusCode::CONFLICT, json!({ "message": format!("{error:#}") })),
         };
         Response::builder()

@@ -3,6 +3,7 @@
 mod bad_input;
 mod clocks;
 mod commands;
+mod indexer;
 mod network;
 mod reads;
 mod streams;

@@ -28,6 +28,7 @@ const FILES: &[(&str, &str)] = files![
     "inspector.js",
     "bundle-view.js",
     "block-view.js",
+    "index-view.js",
     "controls.js",
 ];
 

@@ -1,0 +1,166 @@
+//! `superbuilder holdings`, `history`, `sales` and `alarms`, which ask an indexer.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use chrono::{DateTime, SecondsFormat};
+use sb_indexer::api::{self, Answer, Entry, Holding, Holdings, Page, Question, Sales, Takings};
+use sb_protocol::{Address, Name, Step};
+
+use crate::gateways::Format;
+use crate::indexer::DEFAULT_ADDRESS;
+use crate::output::note;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Arguments {
+    /// List an account's money, points, tickets and items, from an indexer.
+    Holdings {
+        /// The account's address.
+        account: Address,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// List an account's applied bundles, newest first, from an indexer.
+    History {
+        /// The account's address.
+        account: Address,
+        #[command(flatten)]
+        paging: Paging,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Show an event's takings, purchases and refunds, from an indexer.
+    Sales {
+        /// A ticketing ledger.
+        ledger: Name,
+        /// The event.
+        event: Name,
+        #[command(flatten)]
+        paging: Paging,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// List the split bundles and replaced chains that an indexer has found. The exit status is 1 if there are any.
+    Alarms {
+        #[command(flatten)]
+        paging: Paging,
+        #[command(flatten)]
+        asking: Asking,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Asking {
+    /// The indexer.
+    #[arg(long, env = "SUPERBUILDER_INDEXER", value_name = "URL")]
+    #[arg(default_value_t = format!("http://{DEFAULT_ADDRESS}"))]
+    indexer: String,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Paging {
+    /// Go on from an earlier page, which printed this number.
+    #[arg(long)]
+    before: Option<u64>,
+    /// The most entries [default: 50]
+    #[arg(long)]
+    limit: Option<u64>,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    match arguments {
+        Arguments::Holdings { account, asking } => {
+            asking.show(api::GetHoldings { account }, holdings).await?;
+        }
+        Arguments::History { account, paging: Paging { before, limit }, asking } => {
+            asking.show(api::GetHistory { account, before, limit }, |it| page(it, entry)).await?;
+        }
+        Arguments::Sales { ledger, event, paging: Paging { before, limit }, asking } => {
+            asking.show(api::GetSales { ledger, event, before, limit }, sales).await?;
+        }
+        Arguments::Alarms { paging: Paging { before, limit }, asking } => {
+            let answer = asking.show(api::GetAlarms { before, limit }, |it| page(it, ToString::to_string));
+            if answer.await?.alarms > 0 {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Asking {
+    async fn show<Q: Question>(
+        &self,
+        question: Q,
+        lines: fn(&Q::Value) -> Vec<String>,
+    ) -> Result<Answer<Q::Value>> {
+        let answer = api::ask(&self.indexer, question).await?;
+        let as_of = match answer.as_of.time_ms {
+            0 => "as of the genesis, on some ledgers".into(),
+            time_ms => format!("as of {}", time(time_ms)),
+        };
+        self.format.print(&answer, [lines(&answer.value), vec![as_of]].concat().join("\n"))?;
+        for (subject, trouble) in &answer.troubles {
+            note!("warning: the index waits for {subject}: {trouble}");
+        }
+        if answer.alarms > 0 {
+            note!("warning: the indexer has raised an alarm: `superbuilder alarms --json` has the evidence");
+        }
+        Ok(answer)
+    }
+}
+
+fn holdings(Holdings { holdings, not_covered }: &Holdings) -> Vec<String> {
+    let line = |Holding { ledger, kind, asset, amount, seats }: &Holding| {
+        let seats = if seats.is_empty() { String::new() } else { format!("seats {seats:?}") };
+        format!("{ledger:<16} {amount:>16} {kind} {asset} {seats}").trim_end().to_owned()
+    };
+    holdings
+        .iter()
+        .map(line)
+        .chain(not_covered.iter().map(|ledger| format!("{ledger:<16} is not covered")))
+        .collect()
+}
+
+fn sales(Sales { seats_left, takings, bundles }: &Sales) -> Vec<String> {
+    let line = |Takings { money, sold, paid, refunded, paid_back }: &Takings| {
+        format!("on {money}: {sold} sold for {paid}, and {refunded} refunded for {paid_back}")
+    };
+    [vec![format!("{seats_left} seats left")], takings.iter().map(line).collect(), page(bundles, entry)]
+        .concat()
+}
+
+fn page<T>(Page { entries, next }: &Page<T>, line: fn(&T) -> String) -> Vec<String> {
+    let none = entries.is_empty().then(|| "none".to_owned());
+    entries
+        .iter()
+        .map(line)
+        .chain(none)
+        .chain(next.map(|next| format!("for older ones: --before {next}")))
+        .collect()
+}
+
+fn entry(Entry { id, time_ms, steps, .. }: &Entry) -> String {
+    steps.iter().fold(format!("{} {id}", time(*time_ms)), |text, it| format!("{text}\n  {}", step(it)))
+}
+
+/// Much as `superbuilder send` takes it.
+fn step(step: &Step) -> String {
+    let Step { ledger, action, from, to, asset, amount, price, seat, .. } = step;
+    let fields = [
+        Some(format!("{ledger} {action} from={from}")),
+        (*to != Address::default()).then(|| format!(" to={to}")),
+        (!asset.is_empty()).then(|| format!(" asset={asset}")),
+        (*amount > 0).then(|| format!(" amount={amount}")),
+        (*price > 0).then(|| format!(" price={price}")),
+        (*seat > 0).then(|| format!(" seat={seat}")),
+    ];
+    fields.into_iter().flatten().collect()
+}
+
+fn time(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms).ok().and_then(DateTime::from_timestamp_millis);
+    time.map_or_else(|| format!("{time_ms} ms"), |time| time.to_rfc3339_opts(SecondsFormat::Secs, true))
+}

@@ -1,0 +1,128 @@
+//! `superbuilder indexer`, and the commands that ask it.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use sb_indexer::api::{GetAlarms, ask};
+use sb_protocol::{Bundle, Genesis, Name, Step, Wallet, action};
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::network::*;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_superbuilder");
+
+struct Indexer {
+    process: Child,
+    url: String,
+}
+
+impl Indexer {
+    async fn start(running: &Running) -> Self {
+        let mut command = Command::new(BINARY);
+        command.args(["indexer", "host", "--listen", "127.0.0.1:0", "--gateway"]);
+        command.arg(running.local.gateway_urls().join(",")).current_dir(&running.folder);
+        let mut process = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let line = BufReader::new(process.stdout.as_mut().unwrap()).lines().next_line().await;
+        Self { url: line.unwrap().unwrap().rsplit(' ').next().unwrap().into(), process }
+    }
+
+    /// Waits until it has all that has landed so far. A single may be in the block after the newest sealed one.
+    async fn catch_up(&self, running: &Running) {
+        for ledger in [MONEY, TICKETS, MARKET] {
+            let sealed = running.client.call(sb_client::api::GetHead { ledger }).await.unwrap().height;
+            at_last(async {
+                while ask(&self.url, GetAlarms::default()).await.unwrap().as_of.heights[&ledger] <= sealed {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            })
+            .await;
+        }
+    }
+
+    /// A command's exit status, and the `value` that it printed.
+    async fn run(&self, arguments: &str) -> (i32, Value) {
+        let mut command = Command::new(BINARY);
+        let output = command.args(arguments.split(' ')).args(["--json", "--indexer", &self.url]).output();
+        let output = output.await.unwrap();
+        (
+            output.status.code().unwrap(),
+            serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["value"].take(),
+        )
+    }
+
+    async fn holdings(&self, owner: &Wallet) -> Vec<String> {
+        let (_, value) = self.run(&format!("holdings {}", owner.address())).await;
+        let line = |it: &Value| format!("{} {} {} {}", it["amount"], it["kind"], it["asset"], it["seats"]);
+        value["holdings"].as_array().unwrap().iter().map(|it| line(it).replace('"', "")).collect()
+    }
+}
+
+async fn land(running: &Running, signer: &Wallet, steps: Vec<Step>) {
+    running.land(signer.sign(Bundle { steps, ..payment(signer, 1) })).await;
+}
+
+#[tokio::test]
+async fn an_indexer_that_is_killed_midway_knows_what_was_bought_given_and_refunded() {
+    let running = Running::start(1).await;
+    let [buyer, friend, seller] = [alice(), bob(), merchant()].map(|wallet| wallet.address());
+    let mut indexer = Indexer::start(&running).await;
+    for seat in [1, 2] {
+        running.land(alice().sign(purchase(&alice(), seat))).await;
+    }
+    indexer.catch_up(&running).await;
+    running.land(alice().sign(purchase(&alice(), 4))).await;
+    indexer.process.kill().await.unwrap();
+
+    let ticket = |action, from, to, seat| Step {
+        to,
+        asset: EVENT,
+        amount: 1,
+        seat,
+        ..Step::new(TICKETS, action, from)
+    };
+    land(&running, &alice(), vec![ticket(action::GIVE_TICKET, buyer, friend, 2)]).await;
+    let refund = Step { payment: 1, ..ticket(action::REFUND_TICKET, seller, buyer, 1) };
+    land(&running, &merchant(), vec![Step::transfer(MONEY, seller, buyer, PRICE), refund]).await;
+    let asset = Name::new("merchant-0");
+    let item =
+        Step { to: seller, asset, amount: 2, payment: 1, ..Step::new(MARKET, action::BUY_ITEM, buyer) };
+    land(&running, &alice(), vec![Step::transfer(MONEY, buyer, seller, 40), item]).await;
+    let indexer = Indexer::start(&running).await;
+    indexer.catch_up(&running).await;
+
+    let (collectibles, passes) = ("1000000 items collectible []", "1000000 tickets season-pass []");
+    let bought = [collectibles, "2 items merchant-0 []", "720 money  []", "1 tickets final [4]", passes];
+    assert_eq!(indexer.holdings(&alice()).await, bought);
+    assert_eq!(
+        indexer.holdings(&bob()).await,
+        [collectibles, "1000 money  []", "1 tickets final [2]", passes]
+    );
+    let listed = format!("{} listed merchant-0 []", Genesis::PLENTY - 2);
+    assert_eq!(indexer.holdings(&merchant()).await, [&listed, "280 money  []"]);
+
+    let last_actions = |page: &Value| -> Value {
+        let entries = page["entries"].as_array().unwrap().iter();
+        entries.map(|entry| entry["steps"].as_array().unwrap().last().unwrap()["action"].clone()).collect()
+    };
+    let (_, newer) = indexer.run(&format!("history {buyer} --limit 3")).await;
+    let (_, older) = indexer.run(&format!("history {buyer} --limit 3 --before {}", newer["next"])).await;
+    assert_eq!(last_actions(&newer), json!(["buy-item", "refund-ticket", "give-ticket"]));
+    assert_eq!(
+        (last_actions(&older), &older["next"]),
+        (json!(["buy-ticket", "buy-ticket", "buy-ticket"]), &Value::Null)
+    );
+
+    let (_, sales) = indexer.run("sales ticketing-0 final").await;
+    let takings = json!([{ "money": MONEY, "sold": 3, "paid": 360, "refunded": 1, "paidBack": 120 }]);
+    assert_eq!((&sales["seatsLeft"], &sales["takings"]), (&json!(3), &takings));
+    assert_eq!(
+        last_actions(&sales["bundles"]),
+        json!(["refund-ticket", "buy-ticket", "buy-ticket", "buy-ticket"])
+    );
+    assert_eq!(indexer.run("alarms").await.0, 0);
+    for mistake in ["sales ticketing-0 semi-final", "sales payments-0 final", "alarms --limit 0"] {
+        assert_eq!(indexer.run(mistake).await.0, 2, "{mistake}");
+    }
+}

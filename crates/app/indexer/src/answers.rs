@@ -1,0 +1,142 @@
+//! Answers each question from one snapshot of the database.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use rusqlite::{Connection, Row, ToSql, params};
+use sb_client::ApiError;
+use sb_execution::kinds::Ticketing;
+use sb_protocol::{MAX_AMOUNT, Name, action::kind};
+
+use crate::api::{
+    Alarm, AsOf, DEFAULT_LIMIT, Entry, GetAlarms, GetHistory, GetHoldings, GetSales, Holding, Holdings,
+    MAX_LIMIT, Page, Sales, Takings,
+};
+use crate::database::{self, name, rows};
+use crate::holdings::is_covered;
+use crate::opening::{Opening, count};
+use crate::{history, replay};
+
+pub(crate) struct Snapshot<'a> {
+    database: &'a Connection,
+    opening: &'a Opening,
+    kinds: BTreeMap<Name, Name>,
+    pub(crate) as_of: AsOf,
+}
+
+/// Which entries of a list are wanted.
+#[derive(Clone, Copy)]
+struct Paging {
+    before: Option<u64>,
+    limit: Option<u64>,
+}
+
+impl<'a> Snapshot<'a> {
+    /// `database` must be in a transaction.
+    pub(crate) fn new(database: &'a Connection, opening: &'a Opening) -> Result<Self> {
+        let (mut kinds, mut heights) = (BTreeMap::new(), BTreeMap::new());
+        let times_ms: Vec<u64> = rows(database, "SELECT * FROM ledgers", [], |row| {
+            kinds.insert(name(row, "ledger")?, name(row, "kind")?);
+            heights.insert(name(row, "ledger")?, row.get("height")?);
+            Ok(row.get("sealed_at_ms")?)
+        })?;
+        let as_of = AsOf { time_ms: times_ms.into_iter().min().unwrap_or(0), heights };
+        Ok(Self { database, opening, kinds, as_of })
+    }
+
+    pub(crate) fn holdings(&self, GetHoldings { account }: GetHoldings) -> Result<Holdings> {
+        let (mut amounts, mut not_covered) = (BTreeMap::new(), Vec::new());
+        for (&ledger, &kind) in &self.kinds {
+            if is_covered(kind) {
+                let opening = self.opening.of(ledger, kind);
+                amounts.extend(
+                    opening.candidates(account).map(|it| ([ledger, it.kind, it.asset], opening.amount(it))),
+                );
+            } else {
+                not_covered.push(ledger);
+            }
+        }
+        amounts.extend(rows(
+            self.database,
+            "SELECT * FROM holdings WHERE account = ?",
+            [account.0],
+            |row| {
+                Ok((
+                    [name(row, "ledger")?, name(row, "kind")?, name(row, "asset")?],
+                    row.get::<_, u64>("amount")?,
+                ))
+            },
+        )?);
+
+        let mut holdings = Vec::new();
+        for ([ledger, kind, asset], amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
+            let sql = "SELECT seat FROM seats WHERE (account, ledger, event) = (?, ?, ?) ORDER BY seat";
+            let event = params![account.0, ledger.as_str(), asset.as_str()];
+            let seats = rows(self.database, sql, event, |row| Ok(row.get(0)?))?;
+            holdings.push(Holding { ledger, kind, asset, amount, seats });
+        }
+        Ok(Holdings { holdings, not_covered })
+    }
+
+    pub(crate) fn history(&self, GetHistory { account, before, limit }: GetHistory) -> Result<Page<Entry>> {
+        let sql = "SELECT bundles.* FROM history JOIN bundles USING (position)
+            WHERE account = ? AND history.position < ? ORDER BY history.position DESC LIMIT ?";
+        self.bundles(sql, params![account.0], Paging { before, limit })
+    }
+
+    pub(crate) fn sales(&self, GetSales { ledger, event, before, limit }: GetSales) -> Result<Sales> {
+        let refusal = || ApiError::InvalidRequest(format!("{ledger} is not a built-in ticketing ledger"));
+        ensure!(self.kinds.get(&ledger) == Some(&kind::TICKETING), refusal());
+        let opening = self.opening.of(ledger, kind::TICKETING);
+        let stored = |key| replay::stored(self.database, &opening, ledger, &key);
+        ensure!(!stored(Ticketing::event(event))?.is_empty(), ApiError::NotFound);
+
+        let subject = params![ledger.as_str(), event.as_str()];
+        let sql = "SELECT * FROM takings WHERE ledger = ? AND event = ? ORDER BY money";
+        let takings = rows(self.database, sql, subject, |row| {
+            Ok(Takings {
+                money: name(row, "money")?,
+                sold: row.get("sold")?,
+                paid: row.get("paid")?,
+                refunded: row.get("refunded")?,
+                paid_back: row.get("paid_back")?,
+            })
+        })?;
+        let sql = "SELECT bundles.* FROM sales JOIN bundles USING (position)
+            WHERE ledger = ? AND event = ? AND sales.position < ? ORDER BY sales.position DESC LIMIT ?";
+        let bundles = self.bundles(sql, subject, Paging { before, limit })?;
+        Ok(Sales { seats_left: count(&stored(Ticketing::seats_left(event))?), takings, bundles })
+    }
+
+    pub(crate) fn alarms(&self, GetAlarms { before, limit }: GetAlarms) -> Result<Page<Alarm>> {
+        let sql = "SELECT * FROM alarms WHERE number < ? ORDER BY number DESC LIMIT ?";
+        self.page(sql, &[], Paging { before, limit }, database::alarm)
+    }
+
+    fn bundles(&self, sql: &str, subject: &[&dyn ToSql], paging: Paging) -> Result<Page<Entry>> {
+        let first = database::value(self.database, "SELECT first_position FROM about", [])?;
+        let refusal = "`before` is of a chain that has been replaced: start again from the first page";
+        ensure!(paging.before.is_none() || paging.before >= first, ApiError::InvalidRequest(refusal.into()));
+        self.page(sql, subject, paging, history::entry)
+    }
+
+    /// `sql` takes the `subject`, then a bound and a limit. Its first column is what the bound is compared with.
+    fn page<T>(
+        &self,
+        sql: &str,
+        subject: &[&dyn ToSql],
+        paging: Paging,
+        read: fn(&Row) -> Result<T>,
+    ) -> Result<Page<T>> {
+        let (before, limit) =
+            (paging.before.unwrap_or(u64::MAX).min(MAX_AMOUNT), paging.limit.unwrap_or(DEFAULT_LIMIT));
+        let refusal = || ApiError::InvalidRequest(format!("`limit` must be from 1 to {MAX_LIMIT}"));
+        ensure!((1..=MAX_LIMIT).contains(&limit), refusal());
+        let (limit, with_one_more) = (limit as usize, limit + 1);
+        let parameters = [subject, params![before, with_one_more]].concat();
+        let found: Vec<(u64, T)> =
+            rows(self.database, sql, &*parameters, |row| Ok((row.get(0)?, read(row)?)))?;
+        let next = (found.len() > limit).then(|| found[limit - 1].0);
+        Ok(Page { entries: found.into_iter().take(limit).map(|(_, entry)| entry).collect(), next })
+    }
+}

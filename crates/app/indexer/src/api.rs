@@ -1,0 +1,261 @@
+//! The indexer's JSON-RPC methods, defined once for its server and its clients. `docs/indexer.md` has examples.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use jsonrpsee::core::client::{ClientT, Error};
+use jsonrpsee::ws_client::WsClientBuilder;
+use sb_protocol::{Address, BundleId, Certificate, Hash, Name, SignedHeader, Step, text};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The entries of a page, unless it is given a `limit`.
+pub const DEFAULT_LIMIT: u64 = 50;
+/// The most entries of a page.
+pub const MAX_LIMIT: u64 = 500;
+pub(crate) const MAX_ANSWER_BYTES: u32 = 64 << 20;
+
+/// The parameters of a call, and through them the call itself.
+pub trait Question: Serialize + DeserializeOwned {
+    /// Its name in JSON-RPC.
+    const NAME: &'static str;
+    /// The `value` of its [`Answer`].
+    type Value: Clone + Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Asks the indexer at `url`, once.
+pub async fn ask<Q: Question>(url: &str, question: Q) -> Result<Answer<Q::Value>> {
+    let builder = WsClientBuilder::new().max_response_size(MAX_ANSWER_BYTES);
+    let client = builder.build(sb_client::websocket_url(url)).await.context("no indexer answers")?;
+    let serde_json::Value::Object(parameters) = serde_json::to_value(question)? else {
+        unreachable!("every question is a struct")
+    };
+    match client.request(Q::NAME, parameters).await {
+        Err(Error::Call(error)) => bail!("{}", error.message()),
+        answer => Ok(answer?),
+    }
+}
+
+/// The result of every method.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Answer<T> {
+    /// What was asked for.
+    pub value: T,
+    /// When it held.
+    pub as_of: AsOf,
+    /// How many [`Alarm`]s have ever been raised.
+    pub alarms: u64,
+    /// Why a ledger, or the `indexer` itself, makes no progress just now.
+    pub troubles: BTreeMap<Name, String>,
+}
+
+/// A point in all the chains.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct AsOf {
+    /// When the oldest of those blocks was sealed, or 0 while a ledger has none.
+    pub time_ms: u64,
+    /// The last block of each ledger that counts.
+    pub heights: BTreeMap<Name, u64>,
+}
+
+/// What an account owns.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetHoldings {
+    /// The account.
+    pub account: Address,
+}
+
+impl Question for GetHoldings {
+    const NAME: &'static str = "sb_getHoldings";
+    type Value = Holdings;
+}
+
+/// What an account owns.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Holdings {
+    /// All that is not zero, in the order of the ledgers' names.
+    pub holdings: Vec<Holding>,
+    /// The ledgers on which it may own more: EVM ledgers, and those of a team's own kind.
+    pub not_covered: Vec<Name>,
+}
+
+/// How much of one thing an account owns on one ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// The ledger.
+    pub ledger: Name,
+    /// `money`, `points`, `tickets`, `items`, or `listed` for items that are for sale.
+    pub kind: Name,
+    /// The event or item. It is empty for money and points.
+    pub asset: Name,
+    /// How much, or how many.
+    pub amount: u64,
+    /// Which seats, if they are numbered.
+    pub seats: Vec<u64>,
+}
+
+/// The applied bundles in which an account is a step's `from` or `to`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetHistory {
+    /// The account.
+    pub account: Address,
+    /// The [`Page::next`] of the page before.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub before: Option<u64>,
+    /// The most entries.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub limit: Option<u64>,
+}
+
+impl Question for GetHistory {
+    const NAME: &'static str = "sb_getHistory";
+    type Value = Page<Entry>;
+}
+
+/// Some of a list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// Newest first.
+    pub entries: Vec<T>,
+    /// The `before` that gives the older ones, if there are any.
+    pub next: Option<u64>,
+}
+
+/// A bundle that is applied on all its ledgers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Entry {
+    /// Its id.
+    pub id: BundleId,
+    /// When its slot began.
+    pub time_ms: u64,
+    /// The block that holds each of its parts.
+    pub heights: BTreeMap<Name, u64>,
+    /// All its steps.
+    pub steps: Vec<Step>,
+}
+
+/// An event's purchases and refunds.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetSales {
+    /// A ticketing ledger.
+    pub ledger: Name,
+    /// The event.
+    pub event: Name,
+    /// The [`Page::next`] of the page before.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub before: Option<u64>,
+    /// The most entries.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub limit: Option<u64>,
+}
+
+impl Question for GetSales {
+    const NAME: &'static str = "sb_getSales";
+    type Value = Sales;
+}
+
+/// An event's purchases and refunds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Sales {
+    /// How many seats are unsold.
+    pub seats_left: u64,
+    /// The totals, for each ledger whose money has paid.
+    pub takings: Vec<Takings>,
+    /// The bundles that bought or refunded.
+    pub bundles: Page<Entry>,
+}
+
+/// An event's totals in one ledger's money. Each stops at 2^53 - 1.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Takings {
+    /// The ledger on which they were paid.
+    pub money: Name,
+    /// The seats that were bought, those that were refunded later included.
+    pub sold: u64,
+    /// What was paid for them.
+    pub paid: u64,
+    /// The seats that were refunded.
+    pub refunded: u64,
+    /// What was paid back for them.
+    pub paid_back: u64,
+}
+
+/// The alarms that have been raised.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetAlarms {
+    /// The [`Page::next`] of the page before.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub before: Option<u64>,
+    /// The most entries.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub limit: Option<u64>,
+}
+
+impl Question for GetAlarms {
+    const NAME: &'static str = "sb_getAlarms";
+    type Value = Page<Alarm>;
+}
+
+/// Something that an operator must look at.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Alarm {
+    /// Bundles are in one ledger's chain, and not in another's.
+    Split(Box<Split>),
+    /// A block that the indexer had read is no longer in its chain, so the index was begun again.
+    Replaced(Tip),
+}
+
+/// The last block that was read of a chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The ledger.
+    pub ledger: Name,
+    /// The block's height, or 0.
+    pub height: u64,
+    /// Its hash, or zero.
+    pub hash: Hash,
+}
+
+/// Bundles of one block whose parts another ledger lacks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Split {
+    /// The bundles.
+    pub ids: Vec<BundleId>,
+    /// The block that holds them.
+    pub block: SignedHeader,
+    /// The ledger that says that they are absent.
+    pub missing_from: Name,
+    /// The certificates by which the two ledgers settled the link, as far as they show them.
+    pub certificates: Vec<Certificate>,
+    /// The builder group, if two of those [contradict](Certificate::contradiction) each other.
+    pub liar: Option<Name>,
+}
+
+impl std::fmt::Display for Alarm {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Replaced(Tip { ledger, height, .. }) => write!(
+                f,
+                "block {height} of {ledger} is gone, as after a restore or an override, so the index was begun again"
+            ),
+            Self::Split(split) => {
+                let (Split { ids, missing_from, .. }, header) = (&**split, &split.block.header);
+                let (height, ledger, count) = (header.height, header.ledger, ids.len());
+                write!(f, "{missing_from} lacks {count} of the bundles in block {height} of {ledger}")?;
+                ids.first().map_or(Ok(()), |id| write!(f, ", such as {id}"))?;
+                split.liar.map_or(Ok(()), |liar| write!(f, ": {liar} has signed both outcomes"))
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Chooses the blocks that can be stored without showing half a bundle. No I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::{HashMap, HashSet};
+use sb_protocol::{Block, BundleId, Name, SignedHeader};
+
+use crate::follower::parts;
+
+/// The blocks that have been read and not yet stored.
+#[derive(Default)]
+pub(crate) struct Waiting {
+    chains: BTreeMap<Name, VecDeque<Block>>,
+    /// Bundles whose other parts are not waited for, since an alarm has been raised.
+    pub(crate) split: HashSet<BundleId>,
+}
+
+/// Bundles of one waiting block, whose parts on another ledger have not been read.
+pub(crate) struct Missing {
+    pub(crate) block: SignedHeader,
+    pub(crate) ids: Vec<BundleId>,
+}
+
+pub(crate) struct Cut {
+    /// In the order of their slots, and each ledger's in the order of its chain.
+    pub(crate) blocks: Vec<Block>,
+    /// For each ledger that others wait for, what the oldest of their blocks lacks.
+    pub(crate) missing: BTreeMap<Name, Missing>,
+}
+
+/// A ledger's waiting block at `index` can be stored only with the first `count` of those of `other`.
+struct Need {
+    ledger: Name,
+    index: usize,
+    other: Name,
+    count: usize,
+}
+
+impl Waiting {
+    pub(crate) fn push(&mut self, block: Block) {
+        self.chains.entry(block.seal.header.ledger).or_default().push_back(block);
+    }
+
+    pub(crate) fn count(&self, ledger: Name) -> u64 {
+        self.chains.get(&ledger).map_or(0, |chain| chain.len() as u64)
+    }
+
+    /// Takes out the greatest cut.
+    pub(crate) fn cut(&mut self) -> Cut {
+        let mut missing = BTreeMap::new();
+        let needs = self.needs(&mut missing);
+        let mut taken: BTreeMap<_, _> =
+            self.chains.iter().map(|(&name, chain)| (name, chain.len())).collect();
+        let mut has_shrunk = true;
+        while std::mem::take(&mut has_shrunk) {
+            for need in &needs {
+                if need.index < taken[&need.ledger] && taken.get(&need.other) < Some(&need.count) {
+                    taken.insert(need.ledger, need.index);
+                    has_shrunk = true;
+                }
+            }
+        }
+
+        let mut blocks = Vec::new();
+        for (ledger, chain) in &mut self.chains {
+            // A ledger's slots can go back, and its blocks must stay in order even so.
+            let mut slot = 0;
+            for block in chain.drain(..taken[ledger]) {
+                slot = block.seal.header.slot.max(slot);
+                blocks.push((slot, block));
+            }
+        }
+        blocks.sort_by_key(|&(slot, _)| slot);
+        Cut { blocks: blocks.into_iter().map(|(_, block)| block).collect(), missing }
+    }
+
+    fn needs(&self, missing: &mut BTreeMap<Name, Missing>) -> Vec<Need> {
+        let blocks = || self.chains.values().flat_map(|chain| chain.iter().enumerate());
+        let linked = |block| parts(block).filter(|it| it.ledgers().len() > 1 && !self.split.contains(&it.id));
+        let mut places = HashMap::new();
+        for (index, block) in blocks() {
+            places.extend(linked(block).map(|part| ((part.id, block.seal.header.ledger), index)));
+        }
+
+        let mut needs = Vec::new();
+        for (index, block) in blocks() {
+            let header = &block.seal.header;
+            let (mut counts, mut unread) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+            for part in linked(block) {
+                for &other in part.ledgers().iter().filter(|&&other| other != header.ledger) {
+                    let place = places.get(&(part.id, other));
+                    let count = counts.entry(other).or_default();
+                    *count = place.map_or(usize::MAX, |index| index + 1).max(*count);
+                    if place.is_none() {
+                        unread.entry(other).or_default().push(part.id);
+                    }
+                }
+            }
+            needs.extend(counts.into_iter().map(|(other, count)| Need {
+                ledger: header.ledger,
+                index,
+                other,
+                count,
+            }));
+            for (other, ids) in unread {
+                if missing.get(&other).is_none_or(|oldest| header.slot < oldest.block.header.slot) {
+                    missing.insert(other, Missing { block: block.seal.clone(), ids });
+                }
+            }
+        }
+        needs
+    }
+}

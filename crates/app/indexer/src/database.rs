@@ -1,0 +1,126 @@
+//! The SQLite file: opening it, where its chains end, and its alarms.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use hashbrown::HashSet;
+use rusqlite::{Connection, OptionalExtension, Params, Row, params, types::FromSql};
+use sb_protocol::{BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, SignedHeader, wire};
+
+use crate::api::{Alarm, Tip};
+
+const SCHEMA: &str = include_str!("schema.sql");
+const VERSION: u32 = 1;
+/// The tables that are made from the chains.
+const DERIVED: [&str; 8] =
+    ["ledgers", "holdings", "seats", "state", "bundles", "history", "sales", "takings"];
+
+/// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
+/// the log is folded into the file at about that size, so that a page which changes often is copied once.
+const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+    PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 65536;";
+
+/// Opens or makes the database, for its one writer.
+pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<Connection> {
+    let mut connection = Connection::open(path)?;
+    connection.execute_batch(SETTINGS)?;
+    connection.set_prepared_statement_cache_capacity(32);
+    let database = connection.transaction()?;
+    let version: u32 = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    ensure!([0, VERSION].contains(&version), "another release made it: remove it, and it is built again");
+    database.pragma_update(None, "user_version", VERSION)?;
+    make_tables(&database, network)?;
+
+    let identity = (network.name, network.ledgers.first().map(|ledger| ledger.key), genesis);
+    let origin = Hasher::new("index").bytes(&wire::encode(&identity)).finish().0;
+    match value::<[u8; 32]>(&database, "SELECT origin FROM about", [])? {
+        Some(stored) => ensure!(stored == origin, "it is of another network"),
+        None => execute(&database, "INSERT INTO about VALUES (?, 0)", [origin])?,
+    }
+    database.commit()?;
+    Ok(connection)
+}
+
+fn make_tables(database: &Connection, network: &Network) -> Result<()> {
+    database.execute_batch(SCHEMA)?;
+    network.ledgers.iter().try_for_each(|ledger| tip(database, ledger).map(drop))
+}
+
+pub(crate) fn execute(database: &Connection, sql: &str, parameters: impl Params) -> Result<()> {
+    database.prepare_cached(sql)?.execute(parameters)?;
+    Ok(())
+}
+
+/// The first column of the first row, if there is one.
+pub(crate) fn value<T: FromSql>(
+    database: &Connection,
+    sql: &str,
+    parameters: impl Params,
+) -> Result<Option<T>> {
+    Ok(database.prepare_cached(sql)?.query_row(parameters, |row| row.get(0)).optional()?)
+}
+
+pub(crate) fn rows<T>(
+    database: &Connection,
+    sql: &str,
+    parameters: impl Params,
+    read: impl FnMut(&Row) -> Result<T>,
+) -> Result<Vec<T>> {
+    database.prepare_cached(sql)?.query_and_then(parameters, read)?.collect()
+}
+
+pub(crate) fn name(row: &Row, column: &str) -> Result<Name> {
+    Ok(row.get_ref(column)?.as_str()?.parse()?)
+}
+
+/// Where the index has got to on `ledger`, which is added if it is new.
+pub(crate) fn tip(database: &Connection, ledger: &LedgerInfo) -> Result<Tip> {
+    let (name, kind) = (ledger.name.as_str(), ledger.kind.as_str());
+    execute(database, "INSERT OR IGNORE INTO ledgers VALUES (?, ?, 0, zeroblob(32), 0)", [name, kind])?;
+    let read = |row: &Row| Ok(Tip { ledger: ledger.name, height: row.get(0)?, hash: Hash(row.get(1)?) });
+    Ok(database.query_row("SELECT height, hash FROM ledgers WHERE ledger = ?", [name], read)?)
+}
+
+pub(crate) fn advance(database: &Connection, SignedHeader { header, hash, .. }: &SignedHeader) -> Result<()> {
+    let sql = "UPDATE ledgers SET height = ?, hash = ?, sealed_at_ms = ? WHERE ledger = ?";
+    execute(database, sql, params![header.height, hash.0, header.sealed_at_ms, header.ledger.as_str()])
+}
+
+/// The position that the next bundle gets. No position is used twice, so a client's place in a list stays good.
+pub(crate) fn next_position(database: &Connection) -> Result<u64> {
+    let sql = "SELECT coalesce((SELECT max(position) FROM bundles) + 1, first_position) FROM about";
+    Ok(database.query_row(sql, [], |row| row.get(0))?)
+}
+
+/// Stores and logs `alarm`. If a chain was replaced, the tables are set aside and begun again. They are not dropped,
+/// since they may be the only record of what was lost.
+pub(crate) fn raise(connection: &mut Connection, network: &Network, alarm: &Alarm) -> Result<()> {
+    tracing::error!("ALARM: {alarm}");
+    let database = connection.transaction()?;
+    execute(&database, "INSERT INTO alarms (json) VALUES (?)", [serde_json::to_string(alarm)?])?;
+    if let Alarm::Replaced(_) = alarm {
+        let number = database.last_insert_rowid();
+        execute(&database, "UPDATE about SET first_position = ?", [next_position(&database)?])?;
+        for table in DERIVED {
+            database.execute_batch(&format!("ALTER TABLE {table} RENAME TO replaced_{number}_{table}"))?;
+        }
+        make_tables(&database, network)?;
+    }
+    Ok(database.commit()?)
+}
+
+pub(crate) fn alarm(row: &Row) -> Result<Alarm> {
+    Ok(serde_json::from_str(row.get_ref("json")?.as_str()?)?)
+}
+
+/// The bundles that are known to be split in the present chains.
+pub(crate) fn split_bundles(database: &Connection) -> Result<HashSet<BundleId>> {
+    let mut ids = HashSet::new();
+    for alarm in rows(database, "SELECT json FROM alarms ORDER BY number", [], alarm)? {
+        match alarm {
+            Alarm::Split(split) => ids.extend(split.ids),
+            Alarm::Replaced(_) => ids.clear(),
+        }
+    }
+    Ok(ids)
+}

@@ -1,0 +1,106 @@
+//! Reads one ledger's settled blocks in order, and checks that they form its chain.
+
+use std::sync::{Arc, mpsc::Sender};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use sb_client::{ApiError, api};
+use sb_protocol::{Block, CheckedBundle, Network, SignedHeader, root};
+use tokio::{sync::watch, time::sleep};
+
+use crate::Shared;
+use crate::api::{Alarm, Tip};
+
+/// For how long a call is tried before it counts as a trouble.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const NETWORK_POLL: Duration = Duration::from_secs(2);
+
+/// What the writer is told.
+pub(crate) enum Event {
+    Block(Box<Block>),
+    Network(Network),
+    Alarm(Alarm),
+}
+
+pub(crate) struct Follower {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) network: Arc<Network>,
+    pub(crate) tip: Tip,
+    /// The highest block that the writer has room for.
+    pub(crate) limit: watch::Receiver<u64>,
+    pub(crate) events: Sender<Event>,
+}
+
+impl Follower {
+    pub(crate) async fn run(mut self) {
+        let ledger = self.tip.ledger;
+        while self.limit.wait_for(|&limit| limit > self.tip.height).await.is_ok() {
+            match self.next().await {
+                Ok(Some(block)) => {
+                    self.shared.troubles().remove(&ledger);
+                    self.tip = Tip { ledger, height: block.seal.header.height, hash: block.seal.hash };
+                    let _ = self.events.send(Event::Block(block.into()));
+                }
+                Ok(None) => return drop(self.events.send(Event::Alarm(Alarm::Replaced(self.tip)))),
+                Err(error) => {
+                    self.shared.complain(ledger, &error.context(format!("block {}", self.tip.height + 1)));
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    /// The block after the tip, or `None` if the tip is no longer in the chain.
+    async fn next(&self) -> Result<Option<Block>> {
+        let (client, ledger, height) = (&self.shared.client, self.tip.ledger, self.tip.height + 1);
+        loop {
+            client.call(api::WaitForHeight { ledger, height }).await?;
+            match client.call(api::GetEncodedBlock { ledger, height }).await {
+                Err(ApiError::NotFound) => {
+                    // A gateway may be behind, so only the leader's word shows that the chain has become shorter.
+                    if client.call(api::GetHead { ledger }).await?.height < self.tip.height {
+                        return Ok(None);
+                    }
+                    sleep(RETRY_AFTER).await;
+                }
+                encoded => {
+                    let block = encoded?.decode()?;
+                    self.check(&block)?;
+                    return Ok((block.seal.header.parent == self.tip.hash).then_some(block));
+                }
+            }
+        }
+    }
+
+    fn check(&self, block: &Block) -> Result<()> {
+        let (SignedHeader { header, hash, signature }, network) = (&block.seal, &*self.network);
+        let key = network.key(self.tip.ledger).context("its ledger is unknown")?;
+        let wanted = (network.name, self.tip.ledger, self.tip.height + 1);
+        ensure!((header.network, header.ledger, header.height) == wanted, "another block came");
+        ensure!(header.hash() == *hash && key.signed(hash, signature), "its ledger has not signed it");
+        let sections = block.linked.iter().map(|section| (section.group, root(section.accepted())));
+        ensure!(
+            root(block.own.iter().map(|single| single.id)) == header.own
+                && sections.eq(header.links.iter().map(|link| (link.group, link.accepted)))
+                && parts(block).all(|part| part.bundle.id(network) == Some(part.id)),
+            "it does not hold what its header says"
+        );
+        Ok(())
+    }
+}
+
+/// The bundles with a part in `block`, in the order in which they ran.
+pub(crate) fn parts(block: &Block) -> impl Iterator<Item = &Arc<CheckedBundle>> {
+    block.own.iter().chain(block.linked.iter().flat_map(|section| &section.committed))
+}
+
+/// Tells the writer of the network's description, so that it hears of new ledgers.
+pub(crate) async fn follow_network(shared: Arc<Shared>, events: Sender<Event>) {
+    loop {
+        if let Ok(info) = shared.client.call(api::GetNetwork {}).await {
+            let _ = events.send(Event::Network(info.network));
+        }
+        sleep(NETWORK_POLL).await;
+    }
+}

@@ -1,0 +1,76 @@
+//! Stores a cut's bundles, and lists each under its accounts and its events.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use hashbrown::{HashMap, HashSet};
+use rusqlite::{Connection, Row, params};
+use sb_protocol::action::{BUY_TICKET, REFUND_TICKET, kind};
+use sb_protocol::{Address, Block, Bundle, BundleId, MAX_AMOUNT, Name, Network, wire};
+
+use crate::api::Entry;
+use crate::database::{self, execute};
+use crate::follower::parts;
+
+/// A bundle is listed at its last part, so it comes after the singles of all its blocks. One that is `split` is not listed.
+pub(crate) fn store(
+    database: &Connection,
+    network: &Network,
+    blocks: &[Block],
+    split: &HashSet<BundleId>,
+) -> Result<()> {
+    let mut position = database::next_position(database)?;
+    let (mut begun, mut parties) = (HashMap::<BundleId, BTreeMap<Name, u64>>::new(), Vec::new());
+    for block in blocks {
+        let header = &block.seal.header;
+        for part in parts(block).filter(|part| !split.contains(&part.id)) {
+            let mut heights = begun.remove(&part.id).unwrap_or_default();
+            heights.insert(header.ledger, header.height);
+            if !part.ledgers().iter().all(|ledger| heights.contains_key(ledger)) {
+                begun.insert(part.id, heights);
+                continue;
+            }
+            let (steps, time_ms) = (&part.bundle.steps, header.start_ms(network.slot_ms));
+            let row = params![position, part.id.0, time_ms, wire::encode(&heights), wire::encode(steps)];
+            execute(database, "INSERT INTO bundles VALUES (?, ?, ?, ?, ?)", row)?;
+            store_sales(database, network, &part.bundle, position)?;
+            parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
+            position += 1;
+        }
+    }
+    parties.sort_unstable();
+    parties.dedup();
+    for (account, position) in parties.into_iter().filter(|&(account, _)| account != Address::default()) {
+        execute(database, "INSERT INTO history VALUES (?, ?)", params![account.0, position])?;
+    }
+    Ok(())
+}
+
+fn store_sales(database: &Connection, network: &Network, bundle: &Bundle, position: u64) -> Result<()> {
+    const ADD: &str = "INSERT INTO takings VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET
+        sold = min(sold + ?4, ?8), paid = min(paid + ?5, ?8),
+        refunded = min(refunded + ?6, ?8), paid_back = min(paid_back + ?7, ?8)";
+    for step in &bundle.steps {
+        let sells_tickets = || network.ledger(step.ledger).is_some_and(|it| it.kind == kind::TICKETING);
+        let Some(payment) = bundle.payment_of(step).filter(|_| sells_tickets()) else { continue };
+        let [sold, paid, refunded, paid_back] = match step.action {
+            BUY_TICKET => [step.amount, payment.amount, 0, 0],
+            REFUND_TICKET => [0, 0, step.amount, payment.amount],
+            _ => continue,
+        };
+        let (ledger, event, money) = (step.ledger.as_str(), step.asset.as_str(), payment.ledger.as_str());
+        execute(database, "INSERT OR IGNORE INTO sales VALUES (?, ?, ?)", params![ledger, event, position])?;
+        execute(database, ADD, params![ledger, event, money, sold, paid, refunded, paid_back, MAX_AMOUNT])?;
+    }
+    Ok(())
+}
+
+/// Reads a row of `bundles`.
+pub(crate) fn entry(row: &Row) -> Result<Entry> {
+    Ok(Entry {
+        id: BundleId(row.get("id")?),
+        time_ms: row.get("time_ms")?,
+        heights: wire::decode(row.get_ref("heights")?.as_blob()?)?,
+        steps: wire::decode(row.get_ref("steps")?.as_blob()?)?,
+    })
+}

@@ -1,0 +1,132 @@
+//! Follows a network's blocks through its public API into SQLite, and answers what an account owns and what happened.
+//!
+//! ```text
+//! gateway -> follower (one for each ledger) -> cut -> replay -> database -> answers -> server
+//! ```
+//!
+//! The writer stores only *cuts*: a height for each ledger, such that every bundle is wholly in or wholly out. A cut is
+//! one SQLite transaction, and so is each answer. So no reader sees half a bundle, and a crash loses only time.
+//! A part that stays missing starts an inquiry, which may end in an [`api::Alarm`].
+//!
+//! It persists one file, whose tables are in `schema.sql`.
+
+mod answers;
+pub mod api;
+mod cut;
+mod database;
+mod follower;
+mod history;
+mod holdings;
+mod inquiry;
+mod opening;
+mod replay;
+mod server;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Result};
+use sb_client::Client;
+use sb_protocol::{Genesis, Name, Network};
+use tokio::runtime::{self, Runtime};
+
+use crate::opening::Opening;
+
+/// What an indexer needs.
+pub struct Config {
+    /// Where it keeps its database.
+    pub directory: PathBuf,
+    /// Any revision of the network's description. Later ones come from the gateways.
+    pub network: Network,
+    /// The ledgers' opening state, which is in no block.
+    pub genesis: Genesis,
+    /// The gateways' URLs.
+    pub gateways: Vec<String>,
+}
+
+/// A running indexer, on threads of its own. Dropping it stops it.
+pub struct Indexer {
+    address: SocketAddr,
+    shared: Arc<Shared>,
+    threads: Option<(JoinHandle<()>, Runtime)>,
+    _lock: File,
+}
+
+/// What its threads have in common.
+struct Shared {
+    database: PathBuf,
+    client: Client,
+    opening: Opening,
+    /// Why a ledger, or the indexer itself, makes no progress just now.
+    troubles: Mutex<BTreeMap<Name, String>>,
+    is_stopping: AtomicBool,
+}
+
+impl Indexer {
+    /// Goes on from where its database ends, and answers on `listener`.
+    pub fn start(config: Config, listener: TcpListener) -> Result<Self> {
+        let Config { directory, network, genesis, gateways } = config;
+        let about = || format!("the index in {}", directory.display());
+        fs::create_dir_all(&directory).with_context(about)?;
+        let lock = File::create(directory.join("lock")).with_context(about)?;
+        lock.try_lock().with_context(|| format!("another indexer uses {}", about()))?;
+        let path = directory.join("index.sqlite");
+        let connection = database::open(&path, &network, &genesis).with_context(about)?;
+        let shared = Arc::new(Shared {
+            database: path,
+            client: Client::new(gateways).with_patience(follower::PATIENCE),
+            opening: Opening::new(genesis),
+            troubles: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+        });
+
+        let address = listener.local_addr()?;
+        listener.set_nonblocking(true)?;
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.worker_threads(2).max_blocking_threads(server::READERS).thread_name("indexer");
+        let runtime = builder.enable_all().build()?;
+        runtime.spawn(server::serve(listener, shared.clone()));
+        let (handle, for_writer) = (runtime.handle().clone(), shared.clone());
+        let writer = thread::spawn(move || {
+            let _in_runtime = handle.enter();
+            writer::run(connection, &network, &for_writer);
+        });
+        Ok(Self { address, shared, threads: Some((writer, runtime)), _lock: lock })
+    }
+
+    /// Where it answers.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+}
+
+impl Drop for Indexer {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Relaxed);
+        if let Some((writer, runtime)) = self.threads.take() {
+            writer.thread().unpark();
+            let _ = writer.join();
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Shared {
+    fn troubles(&self) -> MutexGuard<'_, BTreeMap<Name, String>> {
+        self.troubles.lock().expect("nothing panics while it is held")
+    }
+
+    /// Notes a trouble, and logs it if it is new.
+    fn complain(&self, subject: Name, error: &anyhow::Error) {
+        let trouble = format!("{error:#}");
+        if self.troubles().insert(subject, trouble.clone()).as_ref() != Some(&trouble) {
+            tracing::warn!("the index waits for {subject}: {trouble}");
+        }
+    }
+}

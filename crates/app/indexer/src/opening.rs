@@ -1,0 +1,87 @@
+//! The ledgers' opening state, without a row for each of their millions of accounts.
+//!
+//! All users open alike, and so do all the accounts that nobody has keys for. So the ledgers' own rules are run on a
+//! genesis with one of each, which then stands in for the rest.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use hashbrown::{HashMap, HashSet};
+use sb_execution::{Key, Rulebook};
+use sb_protocol::{Address, Genesis, Name, wire};
+
+use crate::holdings::Owned;
+
+pub(crate) struct Opening {
+    genesis: Genesis,
+    /// Those that are not merchants too.
+    users: HashSet<Address>,
+    sample: Genesis,
+    ledgers: Mutex<HashMap<Name, Arc<HashMap<Key, Bytes>>>>,
+}
+
+/// The opening state of one ledger.
+pub(crate) struct LedgerOpening<'a> {
+    opening: &'a Opening,
+    ledger: Name,
+    kind: Name,
+    values: Arc<HashMap<Key, Bytes>>,
+}
+
+impl Opening {
+    pub(crate) fn new(genesis: Genesis) -> Self {
+        let mut users: HashSet<_> = genesis.users.iter().copied().collect();
+        let mut sampled: Vec<_> = genesis.merchants.iter().copied().filter(|it| users.remove(it)).collect();
+        sampled.extend(users.iter().next());
+        let accounts =
+            (sampled.len() + genesis.merchants.len()) as u64 + genesis.other_account_count().min(1);
+        let sample = Genesis { users: sampled, accounts_per_ledger: accounts, ..genesis.clone() };
+        Self { genesis, users, sample, ledgers: Mutex::default() }
+    }
+
+    /// That of a ledger of a built-in `kind`.
+    pub(crate) fn of(&self, ledger: Name, kind: Name) -> LedgerOpening<'_> {
+        let mut ledgers = self.ledgers.lock().expect("nothing panics while it is held");
+        let values = ledgers.entry(ledger).or_insert_with(|| {
+            let rulebook = Rulebook::standard();
+            let rules = rulebook.of_kind(kind).expect("the kind is built in");
+            let counters = rules.opening(&self.sample, ledger).counters.filter(|&(_, amount)| amount > 0);
+            let counters = counters.map(|(key, amount)| (key, wire::encode(&amount).into()));
+            Arc::new(counters.chain(rules.opening(&self.genesis, ledger).cells).collect())
+        });
+        LedgerOpening { opening: self, ledger, kind, values: values.clone() }
+    }
+}
+
+impl LedgerOpening<'_> {
+    /// The value of a key that is not [`Owned`]. It is empty if there is none.
+    pub(crate) fn value(&self, key: &Key) -> Bytes {
+        self.values.get(key).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn amount(&self, owned: Owned) -> u64 {
+        let Opening { genesis, users, sample, .. } = self.opening;
+        let stand_in = if users.contains(&owned.account) {
+            sample.users.last().copied()
+        } else if genesis.is_other_account(self.ledger, owned.account) {
+            sample.other_accounts(self.ledger).next()
+        } else {
+            None
+        };
+        count(&self.value(&Owned { account: stand_in.unwrap_or(owned.account), ..owned }.key()))
+    }
+
+    /// Every counter that `account` may have opened with.
+    pub(crate) fn candidates(&self, account: Address) -> impl Iterator<Item = Owned> {
+        let merchants = self.opening.genesis.merchants.iter().enumerate();
+        let wares =
+            merchants.filter(move |&(_, &it)| it == account).map(|(index, _)| Genesis::merchant_asset(index));
+        let assets = [Genesis::SEASON_PASS, Genesis::COLLECTIBLE].into_iter().chain(wares);
+        assets.flat_map(move |asset| Owned::all(self.kind, account, asset))
+    }
+}
+
+/// The number in a counter's value. An empty one is zero.
+pub(crate) fn count(value: &[u8]) -> u64 {
+    if value.is_empty() { 0 } else { wire::decode(value).expect("the indexer encoded it") }
+}

@@ -1,0 +1,47 @@
+-- One row. `origin` covers the network's identity and its genesis. Positions below `first_position` are of chains that
+-- were replaced.
+CREATE TABLE IF NOT EXISTS about (origin BLOB NOT NULL, first_position INTEGER NOT NULL) STRICT;
+
+CREATE TABLE IF NOT EXISTS alarms (number INTEGER PRIMARY KEY, json TEXT NOT NULL) STRICT;
+
+-- The cut at which all the tables below hold.
+CREATE TABLE IF NOT EXISTS ledgers (
+    ledger TEXT PRIMARY KEY, kind TEXT, height INTEGER, hash BLOB, sealed_at_ms INTEGER
+) STRICT, WITHOUT ROWID;
+
+-- What has changed since the genesis. A row stays at zero, since without it the opening amount would count.
+CREATE TABLE IF NOT EXISTS holdings (
+    account BLOB, ledger TEXT, kind TEXT, asset TEXT, amount INTEGER,
+    PRIMARY KEY (account, ledger, kind, asset)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS seats (
+    account BLOB, ledger TEXT, event TEXT, seat INTEGER,
+    PRIMARY KEY (account, ledger, event, seat)
+) STRICT, WITHOUT ROWID;
+
+-- The other keys that have changed since the genesis, which the rules need: events, listings, programmes and grants.
+CREATE TABLE IF NOT EXISTS state (
+    ledger TEXT, key BLOB, value BLOB,
+    PRIMARY KEY (ledger, key)
+) STRICT, WITHOUT ROWID;
+
+-- `heights` and `steps` are in the nodes' binary encoding.
+CREATE TABLE IF NOT EXISTS bundles (
+    position INTEGER PRIMARY KEY, id BLOB, time_ms INTEGER, heights BLOB, steps BLOB
+) STRICT;
+
+CREATE TABLE IF NOT EXISTS history (
+    account BLOB, position INTEGER,
+    PRIMARY KEY (account, position)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS sales (
+    ledger TEXT, event TEXT, position INTEGER,
+    PRIMARY KEY (ledger, event, position)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS takings (
+    ledger TEXT, event TEXT, money TEXT, sold INTEGER, paid INTEGER, refunded INTEGER, paid_back INTEGER,
+    PRIMARY KEY (ledger, event, money)
+) STRICT, WITHOUT ROWID;

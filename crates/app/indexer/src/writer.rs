@@ -1,0 +1,182 @@
+//! The one thread that writes: it gathers blocks, and stores each cut.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rusqlite::Connection;
+use sb_protocol::{Block, Name, Network};
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::api::Alarm;
+use crate::cut::{Missing, Waiting};
+use crate::follower::{Event, Follower, follow_network};
+use crate::{Shared, database, history, inquiry, replay};
+
+/// The subject of the troubles that are no ledger's.
+const ITSELF: Name = Name::new("indexer");
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// How many blocks of a ledger are read ahead of the last cut.
+const WINDOW: u64 = 8;
+const MAX_WINDOW: u64 = 1024;
+/// Blocks are gathered until none has come for so long, since each cut writes every page that it touches.
+const QUIET: Duration = Duration::from_millis(20);
+const MAX_GATHERING: Duration = Duration::from_millis(250);
+/// Nearly every missing part is only late, so a ledger is asked about them this seldom.
+const INQUIRY_GAP: Duration = Duration::from_secs(1);
+
+/// Writes until the indexer stops. After any error it starts again from what the database holds.
+pub(crate) fn run(mut connection: Connection, network: &Network, shared: &Arc<Shared>) {
+    while !shared.is_stopping.load(Relaxed) {
+        let (sender, events) = mpsc::channel();
+        let writer = Writer {
+            connection: &mut connection,
+            shared,
+            configured: network,
+            network: Arc::new(network.clone()),
+            waiting: Waiting::default(),
+            chains: BTreeMap::new(),
+            window: WINDOW,
+            sender,
+            tasks: JoinSet::new(),
+        };
+        if let Err(error) = writer.follow(&events) {
+            shared.complain(ITSELF, &error);
+            std::thread::park_timeout(RETRY_AFTER);
+        }
+    }
+}
+
+struct Writer<'a> {
+    connection: &'a mut Connection,
+    shared: &'a Arc<Shared>,
+    /// The description that it starts from. A restore may undo what the gateways have told of since.
+    configured: &'a Network,
+    network: Arc<Network>,
+    waiting: Waiting,
+    chains: BTreeMap<Name, Chain>,
+    window: u64,
+    /// The window bounds what is in this channel.
+    sender: mpsc::Sender<Event>,
+    tasks: JoinSet<()>,
+}
+
+struct Chain {
+    /// That of the last cut.
+    height: u64,
+    limit: watch::Sender<u64>,
+    inquiry: Option<AbortHandle>,
+}
+
+impl Writer<'_> {
+    /// Returns when the indexer stops, or a chain has been replaced.
+    fn follow(mut self, events: &mpsc::Receiver<Event>) -> Result<()> {
+        self.waiting.split = database::split_bundles(self.connection)?;
+        self.follow_new_ledgers()?;
+        self.tasks.spawn(follow_network(self.shared.clone(), self.sender.clone()));
+        while !self.shared.is_stopping.load(Relaxed) {
+            for event in gather(events) {
+                match event {
+                    Event::Block(block) => self.waiting.push(*block),
+                    Event::Network(network) => self.learn(network)?,
+                    Event::Alarm(alarm) => {
+                        database::raise(self.connection, self.configured, &alarm)?;
+                        let Alarm::Split(split) = alarm else { return Ok(()) };
+                        self.chain(split.missing_from).inquiry.take().inspect(|inquiry| inquiry.abort());
+                        self.waiting.split.extend(split.ids);
+                    }
+                }
+            }
+            let cut = self.waiting.cut();
+            self.read_ahead(&cut.blocks);
+            cut.missing.into_iter().for_each(|(ledger, missing)| self.inquire(ledger, missing));
+            if !cut.blocks.is_empty() {
+                self.store(&cut.blocks)?;
+            }
+            while self.tasks.try_join_next().is_some() {}
+        }
+        Ok(())
+    }
+
+    fn chain(&mut self, ledger: Name) -> &mut Chain {
+        self.chains.get_mut(&ledger).expect("only followed ledgers are read")
+    }
+
+    /// Takes a gateway's description of the network, unless it changes a key or lacks a ledger.
+    fn learn(&mut self, network: Network) -> Result<()> {
+        let known = &self.network;
+        let keeps_keys =
+            network.groups().all(|it| known.key(it).is_none_or(|key| network.key(it) == Some(key)));
+        let keeps_ledgers = known.ledgers.iter().all(|it| network.ledger(it.name).is_some());
+        if network.name == known.name && keeps_keys && keeps_ledgers {
+            self.network = Arc::new(network);
+            self.follow_new_ledgers()?;
+        }
+        Ok(())
+    }
+
+    fn follow_new_ledgers(&mut self) -> Result<()> {
+        for ledger in &self.network.ledgers {
+            if self.chains.contains_key(&ledger.name) {
+                continue;
+            }
+            let tip = database::tip(self.connection, ledger)?;
+            let (sender, limit) = watch::channel(tip.height + self.window);
+            self.chains.insert(ledger.name, Chain { height: tip.height, limit: sender, inquiry: None });
+            let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
+            self.tasks.spawn(Follower { shared, network, tip, limit, events }.run());
+        }
+        Ok(())
+    }
+
+    /// Lets the followers read on while `blocks` are stored. The parts of a bundle are nearly always of one slot. If
+    /// they are so far apart that full windows hold no cut, the windows grow.
+    fn read_ahead(&mut self, blocks: &[Block]) {
+        if !blocks.is_empty() {
+            self.window = WINDOW;
+        } else if self.chains.keys().all(|&ledger| self.waiting.count(ledger) >= self.window) {
+            self.window = MAX_WINDOW.min(2 * self.window);
+        }
+        for header in blocks.iter().map(|block| &block.seal.header) {
+            self.chain(header.ledger).height = header.height;
+        }
+        for chain in self.chains.values() {
+            chain.limit.send_replace(chain.height + self.window);
+        }
+    }
+
+    fn inquire(&mut self, ledger: Name, missing: Missing) {
+        let is_idle = |chain: &&mut Chain| chain.inquiry.as_ref().is_none_or(AbortHandle::is_finished);
+        let Some(chain) = self.chains.get_mut(&ledger).filter(is_idle) else { return };
+        let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
+        chain.inquiry = Some(self.tasks.spawn(async move {
+            // After an error the parts are still missing, and so are asked about again.
+            let Ok(Some(split)) = inquiry::inquire(&shared.client, &network, ledger, missing).await else {
+                return tokio::time::sleep(INQUIRY_GAP).await;
+            };
+            let _ = events.send(Event::Alarm(Alarm::Split(split.into())));
+            // The writer ends this once it has the alarm, so that none is raised twice.
+            std::future::pending().await
+        }));
+    }
+
+    fn store(&mut self, blocks: &[Block]) -> Result<()> {
+        let database = self.connection.transaction()?;
+        replay::store(&database, &self.shared.opening, &self.network, blocks)?;
+        history::store(&database, &self.network, blocks, &self.waiting.split)?;
+        blocks.iter().try_for_each(|block| database::advance(&database, &block.seal))?;
+        database.commit()?;
+        self.shared.troubles().remove(&ITSELF);
+        Ok(())
+    }
+}
+
+fn gather(events: &mpsc::Receiver<Event>) -> Vec<Event> {
+    let Ok(first) = events.recv_timeout(MAX_GATHERING) else { return Vec::new() };
+    let began = Instant::now();
+    let next = || (began.elapsed() < MAX_GATHERING).then(|| events.recv_timeout(QUIET).ok()).flatten();
+    std::iter::once(first).chain(std::iter::from_fn(next)).collect()
+}

@@ -1,0 +1,168 @@
+//! A gateway whose chains a test writes by hand, so that it can show what no honest network would.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use jsonrpsee::RpcModule;
+use jsonrpsee::server::{Server, ServerHandle};
+use jsonrpsee::types::ErrorObjectOwned;
+use sb_client::{ApiError, Method, api};
+use sb_protocol::*;
+
+pub(crate) const NETWORK: Name = Name::new("test");
+pub(crate) const MONEY: Name = Name::new("payments-0");
+pub(crate) const TICKETS: Name = Name::new("ticketing-0");
+pub(crate) const BUILDER: Name = Name::new("builder-0");
+
+pub(crate) struct Gateway {
+    pub(crate) url: String,
+    chains: Arc<Mutex<Chains>>,
+    _server: ServerHandle,
+}
+
+pub(crate) struct Chains {
+    pub(crate) network: Network,
+    pub(crate) blocks: BTreeMap<Name, Vec<Block>>,
+    /// The bundles whose parts were asked about, and said to be in doubt.
+    pub(crate) doubted: Vec<BundleId>,
+}
+
+fn key(group: Name) -> GroupKey {
+    GroupKey::from_secret(Hasher::new("key").name(group).finish().0)
+}
+
+impl Gateway {
+    pub(crate) async fn start() -> Self {
+        let builder =
+            BuilderInfo { name: BUILDER, key: key(BUILDER).public(), members: vec![0], from_expiry_s: 0 };
+        let network = Network {
+            name: NETWORK,
+            revision: 0,
+            slot_ms: 1000,
+            delay_ms: 0,
+            max_lifetime_s: 600,
+            retention_s: None,
+            ledgers: Vec::new(),
+            builders: vec![builder],
+            gateways: vec![0],
+        };
+        let mut chains = Chains { network, blocks: BTreeMap::new(), doubted: Vec::new() };
+        chains.add_ledger(MONEY, action::kind::PAYMENTS);
+        chains.add_ledger(TICKETS, action::kind::TICKETING);
+        let chains = Arc::new(Mutex::new(chains));
+        let server = Server::builder().build("127.0.0.1:0").await.unwrap();
+        let url = format!("ws://{}", server.local_addr().unwrap());
+        Self { url, _server: server.start(methods(chains.clone())), chains }
+    }
+
+    pub(crate) fn chains(&self) -> MutexGuard<'_, Chains> {
+        self.chains.lock().unwrap()
+    }
+}
+
+fn methods(chains: Arc<Mutex<Chains>>) -> RpcModule<Mutex<Chains>> {
+    let mut module = RpcModule::from_arc(chains);
+    serve(&mut module, |chains, api::GetNetwork {}| {
+        Ok(api::NetworkInfo { network: chains.network.clone(), typed_data: ().into() })
+    });
+    serve(&mut module, |chains, api::WaitForHeight { ledger, .. }| Ok(chains.height(ledger)));
+    serve(&mut module, |chains, api::GetHead { ledger }| {
+        Ok(api::Head { height: chains.height(ledger), slot: 0 })
+    });
+    serve(&mut module, |chains, api::GetHeader { ledger, height }| {
+        Ok(chains.block(ledger, height)?.seal.clone())
+    });
+    serve(&mut module, |chains, api::GetEncodedBlock { ledger, height }| {
+        Ok(api::EncodedBlock(wire::encode(chains.block(ledger, height)?)))
+    });
+    serve(&mut module, |chains, api::GetPart { ledger, id }| chains.part(ledger, id));
+    serve(&mut module, |chains, api::GetSettledCertificate { ledger, height, disowned, .. }| {
+        if disowned { Err(ApiError::NotFound) } else { Ok(certificate(chains.block(ledger, height)?)) }
+    });
+    module
+}
+
+fn serve<M: Method>(
+    module: &mut RpcModule<Mutex<Chains>>,
+    answer: fn(&mut Chains, M) -> Result<M::Output, ApiError>,
+) {
+    let registered = module.register_async_method(M::NAME, move |parameters, chains, _| async move {
+        // As on a network, answers overtake each other.
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        answer(&mut chains.lock().unwrap(), parameters.parse()?).map_err(ErrorObjectOwned::from)
+    });
+    registered.unwrap();
+}
+
+fn certificate(block: &Block) -> Certificate {
+    let (header, section) = (&block.seal.header, &block.linked[0]);
+    let committed = section.committed.iter().map(|part| (part.id, Decision::Committed));
+    let parts = committed.chain(section.void.iter().map(|&(_, id)| (id, Decision::Void))).collect();
+    let (link, _) = header.link_of(BUILDER).unwrap();
+    let unsigned =
+        Certificate { link, ledger: header.ledger, parts, votes: Vec::new(), signature: Default::default() };
+    Certificate { signature: key(BUILDER).sign(&unsigned.digest(NETWORK)), ..unsigned }
+}
+
+impl Chains {
+    pub(crate) fn add_ledger(&mut self, name: Name, kind: Name) {
+        self.network.ledgers.push(LedgerInfo { name, kind, key: key(name).public(), members: vec![0] });
+        self.network.revision += 1;
+        self.blocks.insert(name, Vec::new());
+    }
+
+    pub(crate) fn height(&self, ledger: Name) -> u64 {
+        self.blocks[&ledger].len() as u64
+    }
+
+    /// Adds a block to each chain, with its parts of `bundles`.
+    pub(crate) fn land(&mut self, bundles: &[&Bundle]) {
+        for ledger in Vec::from_iter(self.blocks.keys().copied()) {
+            self.seal(ledger, bundles, &[]);
+        }
+    }
+
+    /// Adds a block to one chain. Its slot and its link have the number of its height.
+    pub(crate) fn seal(&mut self, ledger: Name, landed: &[&Bundle], void: &[&Bundle]) {
+        let id = |bundle: &Bundle| bundle.id(&self.network).unwrap();
+        let parts = landed.iter().filter(|bundle| bundle.ledgers().contains(&ledger));
+        let (own, committed): (Vec<_>, Vec<_>) = parts
+            .map(|&bundle| Arc::new(CheckedBundle::new(id(bundle), bundle.clone(), Default::default())))
+            .partition(|part| part.ledgers().len() == 1);
+        let void = (committed.len() as u32..).zip(void.iter().map(|bundle| id(bundle))).collect();
+        let section = LinkedSection { group: BUILDER, committed, void, settled_at_ms: 0 };
+        let height = self.height(ledger) + 1;
+        let header = Header {
+            network: NETWORK,
+            ledger,
+            height,
+            slot: height,
+            sealed_at_ms: height * 1000,
+            parent: self.blocks[&ledger].last().map(|block| block.seal.hash).unwrap_or_default(),
+            own: root(own.iter().map(|single| single.id)),
+            links: vec![SealedLink { group: BUILDER, number: height, accepted: root(section.accepted()) }],
+            settled: Hash::default(),
+            effects: Hash::default(),
+        };
+        let seal = SignedHeader { hash: header.hash(), signature: key(ledger).sign(&header.hash()), header };
+        self.blocks.get_mut(&ledger).unwrap().push(Block { seal, own, linked: vec![section] });
+    }
+
+    fn block(&self, ledger: Name, height: u64) -> Result<&Block, ApiError> {
+        self.blocks[&ledger].get(height as usize - 1).ok_or(ApiError::NotFound)
+    }
+
+    /// A part that is in no block so far is open.
+    fn part(&mut self, ledger: Name, id: BundleId) -> Result<PartStatus, ApiError> {
+        for Block { seal, linked, .. } in self.blocks[&ledger].iter().rev() {
+            if linked[0].committed.iter().any(|part| part.id == id) {
+                return Ok(PartStatus::Included { height: seal.header.height });
+            } else if linked[0].accepted().contains(&id) {
+                return Ok(PartStatus::Absent);
+            }
+        }
+        self.doubted.push(id);
+        Err(ApiError::InDoubt)
+    }
+}

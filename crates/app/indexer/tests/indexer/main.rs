@@ -1,0 +1,242 @@
+//! The indexer against chains that are written by hand. `superbuilder`'s tests run it against real ones.
+
+mod gateway;
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use gateway::{BUILDER, Gateway, MONEY, NETWORK, TICKETS};
+use sb_indexer::api::{self, Alarm, Answer, GetAlarms, GetHistory, GetHoldings, GetSales, Question};
+use sb_indexer::{Config, Indexer};
+use sb_protocol::{Address, Bundle, BundleId, Genesis, Name, Salt, ScarceEvent, Step, action::kind};
+use tempfile::TempDir;
+
+const ALICE: Address = Address([1; 20]);
+const BOB: Address = Address([2; 20]);
+const SELLER: Address = Address([3; 20]);
+const EVENT: Name = Name::new("final");
+
+struct Stage {
+    indexer: Option<Indexer>,
+    gateway: Gateway,
+    folder: TempDir,
+}
+
+fn genesis() -> Genesis {
+    let event =
+        ScarceEvent { name: EVENT, ledger: TICKETS, organizer: SELLER, seats: 9, numbered: false, price: 10 };
+    Genesis {
+        users: vec![ALICE, BOB],
+        merchants: vec![SELLER],
+        balance: 100,
+        accounts_per_ledger: 5_000_000,
+        least_balance: 1,
+        events: vec![event],
+        ..Genesis::default()
+    }
+}
+
+fn payment(payer: Address, amount: u64) -> Bundle {
+    let steps = vec![Step::transfer(MONEY, payer, SELLER, amount)];
+    Bundle { network: NETWORK, steps, expires_at: 600, salt: Salt::default() }
+}
+
+fn purchase(buyer: Address) -> Bundle {
+    let mut bundle = payment(buyer, 10);
+    bundle.steps.push(Step::buy_ticket(TICKETS, buyer, EVENT, 1, 1));
+    bundle
+}
+
+async fn until(what: &str, holds: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(120), waiting).await.is_ok(), "never: {what}");
+}
+
+impl Stage {
+    async fn new() -> Self {
+        let mut stage =
+            Self { indexer: None, gateway: Gateway::start().await, folder: TempDir::new().unwrap() };
+        stage.indexer = Some(stage.start(genesis()).unwrap());
+        stage
+    }
+
+    fn start(&self, genesis: Genesis) -> anyhow::Result<Indexer> {
+        let (network, gateways) = (self.gateway.chains().network.clone(), vec![self.gateway.url.clone()]);
+        let config = Config { directory: self.folder.path().into(), network, genesis, gateways };
+        Indexer::start(config, TcpListener::bind("127.0.0.1:0")?)
+    }
+
+    async fn try_to_ask<Q: Question>(&self, question: Q) -> anyhow::Result<Answer<Q::Value>> {
+        api::ask(&self.indexer.as_ref().unwrap().url(), question).await
+    }
+
+    async fn ask<Q: Question>(&self, question: Q) -> Answer<Q::Value> {
+        self.try_to_ask(question).await.unwrap()
+    }
+
+    /// Waits until the index has every block, and so many alarms. Returns those.
+    async fn caught_up(&self, alarms: u64) -> Vec<Alarm> {
+        until("the index has caught up", async || {
+            let (answer, chains) = (self.ask(GetAlarms::default()).await, self.gateway.chains());
+            let heights = chains.blocks.keys().map(|&ledger| (ledger, chains.height(ledger)));
+            answer.alarms == alarms && heights.eq(answer.as_of.heights)
+        })
+        .await;
+        self.ask(GetAlarms::default()).await.value.entries
+    }
+
+    /// The account's money, and its tickets for the event.
+    async fn owns(&self, account: Address) -> [u64; 2] {
+        let holdings = self.ask(GetHoldings { account }).await.value.holdings;
+        let amount =
+            |wanted| holdings.iter().find(|it| (it.ledger, it.asset) == wanted).map_or(0, |it| it.amount);
+        [(MONEY, Name::default()), (TICKETS, EVENT)].map(amount)
+    }
+
+    async fn history(&self, account: Address) -> Vec<BundleId> {
+        let page = self.ask(GetHistory { account, before: None, limit: None }).await.value;
+        page.entries.iter().map(|entry| entry.id).collect()
+    }
+
+    fn id(&self, bundle: &Bundle) -> BundleId {
+        bundle.id(&self.gateway.chains().network).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_bundle_is_shown_only_once_all_its_parts_are_in_even_across_a_restart() {
+    let (mut stage, bought) = (Stage::new().await, purchase(ALICE));
+    stage.gateway.chains().land(&[&payment(ALICE, 1)]);
+    stage.caught_up(0).await;
+    stage.gateway.chains().seal(MONEY, &[&bought], &[]);
+    until("it asks for the other part", async || !stage.gateway.chains().doubted.is_empty()).await;
+    stage.indexer = None;
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+    assert_eq!((stage.owns(ALICE).await, stage.history(ALICE).await.len()), ([99, 0], 1));
+
+    stage.gateway.chains().seal(TICKETS, &[&bought], &[]);
+
+    stage.caught_up(0).await;
+    assert_eq!(stage.owns(ALICE).await, [89, 1]);
+    assert_eq!(stage.history(ALICE).await, [stage.id(&bought), stage.id(&payment(ALICE, 1))]);
+    assert_eq!(stage.ask(GetHoldings { account: ALICE }).await.as_of.time_ms, 2000);
+}
+
+#[tokio::test]
+async fn a_split_raises_one_alarm_with_its_proof_and_the_index_goes_on() {
+    let (mut stage, split, whole) = (Stage::new().await, purchase(ALICE), purchase(BOB));
+    (0..5).for_each(|_| stage.gateway.chains().land(&[]));
+    stage.gateway.chains().seal(TICKETS, &[&whole], &[&split]);
+    stage.gateway.chains().seal(MONEY, &[&whole, &split], &[]);
+    (0..20).for_each(|_| stage.gateway.chains().land(&[]));
+
+    let [Alarm::Split(alarm)] = &stage.caught_up(1).await[..] else { panic!("another alarm") };
+
+    let network = stage.gateway.chains().network.clone();
+    assert_eq!(
+        (&alarm.ids[..], alarm.missing_from, alarm.liar),
+        (&[stage.id(&split)][..], TICKETS, Some(BUILDER))
+    );
+    assert_eq!(alarm.certificates[0].contradiction(&alarm.certificates[1], &network), Some(stage.id(&split)));
+    assert_eq!(stage.history(SELLER).await, [stage.id(&whole)]);
+    let sales = stage.ask(GetSales { ledger: TICKETS, event: EVENT, before: None, limit: None }).await.value;
+    assert_eq!((sales.seats_left, sales.takings[0].paid), (8, 10));
+    assert_eq!(stage.owns(ALICE).await, [90, 0], "that is what her ledgers say");
+
+    // The missing part may land in a later link, and its other part is then not waited for.
+    stage.indexer = None;
+    stage.gateway.chains().seal(TICKETS, &[&split], &[]);
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+    stage.caught_up(1).await;
+    assert_eq!(stage.owns(ALICE).await, [90, 1]);
+}
+
+#[tokio::test]
+async fn a_chain_that_is_replaced_by_a_shorter_or_a_longer_one_is_indexed_again() {
+    let (mut stage, kept) = (Stage::new().await, payment(ALICE, 1));
+    let go_back =
+        |stage: &Stage| stage.gateway.chains().blocks.values_mut().for_each(|chain| chain.truncate(1));
+    stage.gateway.chains().land(&[&kept]);
+    stage.gateway.chains().land(&[&purchase(ALICE)]);
+    stage.caught_up(0).await;
+    let before = stage.ask(GetHistory { account: ALICE, before: None, limit: Some(1) }).await.value.next;
+
+    go_back(&stage);
+
+    assert!(matches!(stage.caught_up(1).await[..], [Alarm::Replaced(tip)] if tip.height == 2));
+    assert_eq!((stage.owns(ALICE).await, stage.history(ALICE).await), ([99, 0], vec![stage.id(&kept)]));
+    let refusal = stage.try_to_ask(GetHistory { account: ALICE, before, limit: None }).await.unwrap_err();
+    assert!(refusal.to_string().contains("replaced"), "{refusal}");
+
+    stage.gateway.chains().land(&[&payment(ALICE, 2)]);
+    stage.caught_up(1).await;
+    stage.indexer = None;
+    go_back(&stage);
+    (3..6).for_each(|amount| stage.gateway.chains().land(&[&payment(ALICE, amount)]));
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+
+    stage.caught_up(2).await;
+    assert_eq!(stage.owns(ALICE).await, [100 - 1 - 3 - 4 - 5, 0]);
+}
+
+#[tokio::test]
+async fn parts_that_are_many_blocks_apart_are_joined() {
+    let (stage, one, other) = (Stage::new().await, purchase(ALICE), purchase(BOB));
+    for (ledger, [first, last]) in [(MONEY, [&one, &other]), (TICKETS, [&other, &one])] {
+        let mut chains = stage.gateway.chains();
+        chains.seal(ledger, &[first], &[]);
+        (0..40).for_each(|_| chains.seal(ledger, &[], &[]));
+        chains.seal(ledger, &[last], &[]);
+    }
+
+    stage.caught_up(0).await;
+
+    assert_eq!([stage.owns(ALICE).await, stage.owns(BOB).await], [[90, 1]; 2]);
+}
+
+#[tokio::test]
+async fn opening_balances_count_for_every_sort_of_account_and_on_a_ledger_that_is_added() {
+    let (stage, keyless) = (Stage::new().await, genesis().other_accounts(MONEY).nth(70).unwrap());
+    let added = Name::new("loyalty-0");
+    let steps = vec![Step::transfer(MONEY, ALICE, keyless, 5), Step::transfer(added, ALICE, BOB, 7)];
+    stage.gateway.chains().add_ledger(added, kind::LOYALTY);
+    stage.gateway.chains().land(&[&Bundle { steps, ..payment(ALICE, 0) }]);
+
+    stage.caught_up(0).await;
+
+    for (account, money) in [(ALICE, 95), (BOB, 100), (SELLER, 1), (keyless, 6), (Address([9; 20]), 0)] {
+        assert_eq!(stage.owns(account).await, [money, 0], "{account}");
+    }
+    let points = &stage.ask(GetHoldings { account: BOB }).await.value.holdings[0];
+    assert_eq!((points.ledger, points.kind.as_str(), points.amount), (added, "points", 107));
+}
+
+#[tokio::test]
+async fn a_block_that_is_forged_or_cannot_be_replayed_is_a_trouble_and_is_not_stored() {
+    for (is_forged, subject) in [(true, MONEY), (false, Name::new("indexer"))] {
+        let stage = Stage::new().await;
+        {
+            let mut chains = stage.gateway.chains();
+            chains.seal(MONEY, &[&payment(ALICE, 1), &payment(ALICE, 100)], &[]);
+            chains.blocks.get_mut(&MONEY).unwrap()[0].own.truncate(if is_forged { 1 } else { 2 });
+        }
+
+        let complains = async || stage.ask(GetAlarms::default()).await.troubles.contains_key(&subject);
+        until("it complains", complains).await;
+
+        assert_eq!((stage.owns(ALICE).await, stage.history(ALICE).await), ([100, 0], vec![]));
+    }
+}
+
+#[tokio::test]
+async fn a_database_has_one_indexer_and_one_network() {
+    let mut stage = Stage::new().await;
+    let refusal = |stage: &Stage, genesis| format!("{:#}", stage.start(genesis).err().unwrap());
+    assert!(refusal(&stage, genesis()).contains("another indexer"));
+    stage.indexer = None;
+    assert!(refusal(&stage, Genesis { balance: 5, ..genesis() }).contains("another network"));
+}
