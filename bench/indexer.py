@@ -102,8 +102,9 @@ def watch(binary: str, work: Path) -> None:
                     agreed.append(indexed == value)
             keys = [key for key in in_index(url, newest[0]["steps"][0]["from"]) if key[1] in newest[0]["heights"]]
             read.update({key: on_ledger(gateway, key) for key in keys if key not in read})
-    except (OSError, KeyError) as error:
-        print(f"indexer: the watch ended with {error!r}")
+    except (OSError, KeyError):
+        # The run has stopped its network. The indexer must still answer.
+        answer = call(url, "sb_getAlarms")
     finally:
         process.kill()
     seconds, cpu_s, written_mb, _ = (last - first for first, last in zip(usages[0], usages[-1], strict=True))

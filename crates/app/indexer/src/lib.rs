@@ -55,7 +55,7 @@ pub struct Indexer {
     address: SocketAddr,
     shared: Arc<Shared>,
     threads: Option<(JoinHandle<()>, Runtime)>,
-    _lock: File,
+    lock: File,
 }
 
 /// What its threads have in common.
@@ -97,7 +97,7 @@ impl Indexer {
             let _in_runtime = handle.enter();
             writer::run(connection, &network, &for_writer);
         });
-        Ok(Self { address, shared, threads: Some((writer, runtime)), _lock: lock })
+        Ok(Self { address, shared, threads: Some((writer, runtime)), lock })
     }
 
     /// Where it answers.
@@ -114,6 +114,8 @@ impl Drop for Indexer {
             let _ = writer.join();
             runtime.shutdown_background();
         }
+        // Closing is not enough while a child that this process is starting has a copy of the file.
+        let _ = self.lock.unlock();
     }
 }
 

@@ -3,6 +3,7 @@
 mod buyers;
 mod damage;
 mod disasters;
+mod indexes;
 mod interruptions;
 mod liars;
 mod s3;
