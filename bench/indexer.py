@@ -10,11 +10,10 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 from typing import Any
-
-import tomllib
 
 KILL_AFTER_S = 20
 SETTLED_AFTER_S = 15
@@ -109,9 +108,11 @@ def watch(binary: str, work: Path) -> None:
         process.kill()
     seconds, cpu_s, written_mb, _ = (last - first for first, last in zip(usages[0], usages[-1], strict=True))
     print(
-        f"indexer: over {seconds:.0f} s, lag median {statistics.median(lags_s):.2f} s, longest {max(lags_s):.2f} s, last {lags_s[-1]:.2f} s;",
+        f"indexer: over {seconds:.0f} s, lag median {statistics.median(lags_s):.2f} s,",
+        f"longest {max(lags_s):.2f} s, last {lags_s[-1]:.2f} s;",
         f"{cpu_s / seconds:.2f} cores, {written_mb / seconds:.0f} MB/s written, {usages[-1][3]:.0f} MB of memory,",
-        f"{(work / 'index/index.sqlite').stat().st_size / 1e6:.0f} MB stored; {sum(agreed)} of {len(agreed)} holdings agree; {answer['alarms']} alarms",
+        f"{(work / 'index/index.sqlite').stat().st_size / 1e6:.0f} MB stored;",
+        f"{sum(agreed)} of {len(agreed)} holdings agree; {answer['alarms']} alarms",
     )
 
 

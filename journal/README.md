@@ -224,3 +224,4 @@ Each is true of the code at the time that it was written.
 - [What the fixes cost in time](what-the-fixes-cost.md)
 - [EVM ledgers: a step's data, and the genesis](evm-steps-and-genesis.md)
 - [Opening balances, and an SDK with the API's types](balances-and-the-sdk.md)
+- [The indexer](the-indexer.md)

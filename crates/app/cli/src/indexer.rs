@@ -1,12 +1,16 @@
 //! `superbuilder indexer`
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use sb_indexer::{Config, Indexer};
+use sb_execution::Key;
+use sb_indexer::{Config, Indexer, NetworkFiles};
 use sb_node::{HostFolder, NetworkFile};
+use sb_protocol::{Name, Network};
 
 use crate::gateways::Gateways;
 use crate::output::say;
@@ -18,7 +22,7 @@ pub(crate) const DEFAULT_ADDRESS: SocketAddr =
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// A folder with the network's `network.toml` and `genesis.bin`, as each host has them. Neither is secret.
+    /// A folder with the network's `network.toml`, `genesis.bin` and any `balances`, as a host has them.
     network: PathBuf,
     /// Where its database is kept.
     #[arg(long, default_value = "index")]
@@ -43,11 +47,29 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
 
 /// The config for the network whose files are in `folder`.
 pub(crate) fn config(folder: &Path, directory: PathBuf, gateways: Vec<String>) -> Result<Config> {
-    let folder = HostFolder::at(folder);
-    let file = NetworkFile::load(&folder.network_file())?;
-    let genesis = file.read_genesis(&folder.genesis_file())?;
-    // A group that is being founded may yet be withdrawn. The gateways tell of it once it is in service.
-    let NetworkFile { mut network, founding, .. } = file;
-    network.ledgers.retain(|ledger| !founding.contains(&ledger.name));
-    Ok(Config { directory, network, genesis, gateways })
+    let files = Arc::new(Folder(folder.into()));
+    let genesis = files.file()?.read_genesis(&HostFolder::at(folder).genesis_file())?;
+    Ok(Config { directory, files, genesis, gateways })
+}
+
+struct Folder(PathBuf);
+
+impl Folder {
+    fn file(&self) -> Result<NetworkFile> {
+        Ok(NetworkFile::load(&HostFolder::at(&self.0).network_file())?)
+    }
+}
+
+impl NetworkFiles for Folder {
+    fn network(&self) -> Result<Network> {
+        let NetworkFile { mut network, founding, .. } = self.file()?;
+        network.ledgers.retain(|ledger| !founding.contains(&ledger.name));
+        Ok(network)
+    }
+
+    fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>> {
+        let file = self.file()?;
+        file.network.ledger(ledger).with_context(|| format!("network.toml lacks {ledger}"))?;
+        Ok(file.balances.get(&ledger).map(|it| it.counters(ledger, &self.0)).transpose()?.unwrap_or_default())
+    }
 }

@@ -48,7 +48,7 @@ impl<'a> Snapshot<'a> {
         let (mut amounts, mut not_covered) = (BTreeMap::new(), Vec::new());
         for (&ledger, &kind) in &self.kinds {
             if is_covered(kind) {
-                let opening = self.opening.of(ledger, kind);
+                let opening = self.opening.of(ledger, kind)?;
                 amounts.extend(
                     opening.candidates(account).map(|it| ([ledger, it.kind, it.asset], opening.amount(it))),
                 );
@@ -87,7 +87,7 @@ impl<'a> Snapshot<'a> {
     pub(crate) fn sales(&self, GetSales { ledger, event, before, limit }: GetSales) -> Result<Sales> {
         let refusal = || ApiError::InvalidRequest(format!("{ledger} is not a built-in ticketing ledger"));
         ensure!(self.kinds.get(&ledger) == Some(&kind::TICKETING), refusal());
-        let opening = self.opening.of(ledger, kind::TICKETING);
+        let opening = self.opening.of(ledger, kind::TICKETING)?;
         let stored = |key| replay::stored(self.database, &opening, ledger, &key);
         ensure!(!stored(Ticketing::event(event))?.is_empty(), ApiError::NotFound);
 

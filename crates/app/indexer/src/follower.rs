@@ -3,9 +3,9 @@
 use std::sync::{Arc, mpsc::Sender};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sb_client::{ApiError, api};
-use sb_protocol::{Block, CheckedBundle, Network, SignedHeader, root};
+use sb_protocol::{Block, CheckedBundle, Name, Network, SignedHeader, root};
 use tokio::{sync::watch, time::sleep};
 
 use crate::Shared;
@@ -14,6 +14,7 @@ use crate::api::{Alarm, Tip};
 /// For how long a call is tried before it counts as a trouble.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const NETWORK_FILE: Name = Name::new("network.toml");
 const NETWORK_POLL: Duration = Duration::from_secs(2);
 
 /// What the writer is told.
@@ -95,11 +96,21 @@ pub(crate) fn parts(block: &Block) -> impl Iterator<Item = &Arc<CheckedBundle>> 
     block.own.iter().chain(block.linked.iter().flat_map(|section| &section.committed))
 }
 
-/// Tells the writer of the network's description, so that it hears of new ledgers.
+/// Tells the writer of new ledgers. One that only the gateways know of is a trouble, since its opening state is unknown.
 pub(crate) async fn follow_network(shared: Arc<Shared>, events: Sender<Event>) {
+    let look = async || {
+        let served = shared.client.call(api::GetNetwork {}).await.map(|info| info.network.ledgers);
+        let network = shared.files.network()?;
+        let unknown = served.into_iter().flatten().find(|ledger| network.ledger(ledger.name).is_none());
+        let _ = events.send(Event::Network(network));
+        unknown.map_or(Ok(()), |ledger| {
+            Err(anyhow!("it lacks {}, which the index leaves out so far", ledger.name))
+        })
+    };
     loop {
-        if let Ok(info) = shared.client.call(api::GetNetwork {}).await {
-            let _ = events.send(Event::Network(info.network));
+        match look().await {
+            Ok(()) => drop(shared.troubles().remove(&NETWORK_FILE)),
+            Err(error) => shared.complain(NETWORK_FILE, &error),
         }
         sleep(NETWORK_POLL).await;
     }

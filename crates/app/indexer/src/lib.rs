@@ -33,6 +33,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use sb_client::Client;
+use sb_execution::Key;
 use sb_protocol::{Genesis, Name, Network};
 use tokio::runtime::{self, Runtime};
 
@@ -42,12 +43,21 @@ use crate::opening::Opening;
 pub struct Config {
     /// Where it keeps its database.
     pub directory: PathBuf,
-    /// Any revision of the network's description. Later ones come from the gateways.
-    pub network: Network,
+    /// What the operator says of the network.
+    pub files: Arc<dyn NetworkFiles>,
     /// The ledgers' opening state, which is in no block.
     pub genesis: Genesis,
     /// The gateways' URLs.
     pub gateways: Vec<String>,
+}
+
+/// What no gateway can tell, or should be trusted to.
+pub trait NetworkFiles: Send + Sync {
+    /// The network's description now, with the ledgers that are in service.
+    fn network(&self) -> Result<Network>;
+
+    /// The counters that one of those ledgers has imported. They take the place of the genesis's.
+    fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>>;
 }
 
 /// A running indexer, on threads of its own. Dropping it stops it.
@@ -62,6 +72,7 @@ pub struct Indexer {
 struct Shared {
     database: PathBuf,
     client: Client,
+    files: Arc<dyn NetworkFiles>,
     opening: Opening,
     /// Why a ledger, or the indexer itself, makes no progress just now.
     troubles: Mutex<BTreeMap<Name, String>>,
@@ -71,7 +82,8 @@ struct Shared {
 impl Indexer {
     /// Goes on from where its database ends, and answers on `listener`.
     pub fn start(config: Config, listener: TcpListener) -> Result<Self> {
-        let Config { directory, network, genesis, gateways } = config;
+        let Config { directory, files, genesis, gateways } = config;
+        let network = files.network()?;
         let about = || format!("the index in {}", directory.display());
         fs::create_dir_all(&directory).with_context(about)?;
         let lock = File::create(directory.join("lock")).with_context(about)?;
@@ -81,7 +93,8 @@ impl Indexer {
         let shared = Arc::new(Shared {
             database: path,
             client: Client::new(gateways).with_patience(follower::PATIENCE),
-            opening: Opening::new(genesis),
+            opening: Opening::new(genesis, files.clone()),
+            files,
             troubles: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         });
@@ -95,7 +108,7 @@ impl Indexer {
         let (handle, for_writer) = (runtime.handle().clone(), shared.clone());
         let writer = thread::spawn(move || {
             let _in_runtime = handle.enter();
-            writer::run(connection, &network, &for_writer);
+            writer::run(connection, &for_writer);
         });
         Ok(Self { address, shared, threads: Some((writer, runtime)), lock })
     }

@@ -3,13 +3,16 @@
 //! All users open alike, and so do all the accounts that nobody has keys for. So the ledgers' own rules are run on a
 //! genesis with one of each, which then stands in for the rest.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use anyhow::Result;
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use sb_execution::{Key, Rulebook};
 use sb_protocol::{Address, Genesis, Name, wire};
 
+use crate::NetworkFiles;
 use crate::holdings::Owned;
 
 pub(crate) struct Opening {
@@ -17,7 +20,13 @@ pub(crate) struct Opening {
     /// Those that are not merchants too.
     users: HashSet<Address>,
     sample: Genesis,
-    ledgers: Mutex<HashMap<Name, Arc<HashMap<Key, Bytes>>>>,
+    files: Arc<dyn NetworkFiles>,
+    ledgers: Mutex<HashMap<Name, Arc<Values>>>,
+}
+
+struct Values {
+    sampled: HashMap<Key, Bytes>,
+    imported: BTreeMap<Key, u64>,
 }
 
 /// The opening state of one ledger.
@@ -25,41 +34,50 @@ pub(crate) struct LedgerOpening<'a> {
     opening: &'a Opening,
     ledger: Name,
     kind: Name,
-    values: Arc<HashMap<Key, Bytes>>,
+    values: Arc<Values>,
 }
 
 impl Opening {
-    pub(crate) fn new(genesis: Genesis) -> Self {
+    pub(crate) fn new(genesis: Genesis, files: Arc<dyn NetworkFiles>) -> Self {
         let mut users: HashSet<_> = genesis.users.iter().copied().collect();
         let mut sampled: Vec<_> = genesis.merchants.iter().copied().filter(|it| users.remove(it)).collect();
         sampled.extend(users.iter().next());
         let accounts =
             (sampled.len() + genesis.merchants.len()) as u64 + genesis.other_account_count().min(1);
         let sample = Genesis { users: sampled, accounts_per_ledger: accounts, ..genesis.clone() };
-        Self { genesis, users, sample, ledgers: Mutex::default() }
+        Self { genesis, users, sample, files, ledgers: Mutex::default() }
     }
 
     /// That of a ledger of a built-in `kind`.
-    pub(crate) fn of(&self, ledger: Name, kind: Name) -> LedgerOpening<'_> {
+    pub(crate) fn of(&self, ledger: Name, kind: Name) -> Result<LedgerOpening<'_>> {
         let mut ledgers = self.ledgers.lock().expect("nothing panics while it is held");
-        let values = ledgers.entry(ledger).or_insert_with(|| {
+        if !ledgers.contains_key(&ledger) {
             let rulebook = Rulebook::standard();
             let rules = rulebook.of_kind(kind).expect("the kind is built in");
             let counters = rules.opening(&self.sample, ledger).counters.filter(|&(_, amount)| amount > 0);
             let counters = counters.map(|(key, amount)| (key, wire::encode(&amount).into()));
-            Arc::new(counters.chain(rules.opening(&self.genesis, ledger).cells).collect())
-        });
-        LedgerOpening { opening: self, ledger, kind, values: values.clone() }
+            let sampled = counters.chain(rules.opening(&self.genesis, ledger).cells).collect();
+            ledgers.insert(ledger, Arc::new(Values { sampled, imported: self.files.imported(ledger)? }));
+        }
+        Ok(LedgerOpening { opening: self, ledger, kind, values: ledgers[&ledger].clone() })
+    }
+
+    /// After a restore, a ledger's name may be given to another.
+    pub(crate) fn forget(&self) {
+        self.ledgers.lock().expect("nothing panics while it is held").clear();
     }
 }
 
 impl LedgerOpening<'_> {
     /// The value of a key that is not [`Owned`]. It is empty if there is none.
     pub(crate) fn value(&self, key: &Key) -> Bytes {
-        self.values.get(key).cloned().unwrap_or_default()
+        self.values.sampled.get(key).cloned().unwrap_or_default()
     }
 
     pub(crate) fn amount(&self, owned: Owned) -> u64 {
+        if let Some(&imported) = self.values.imported.get(&owned.key()) {
+            return imported;
+        }
         let Opening { genesis, users, sample, .. } = self.opening;
         let stand_in = if users.contains(&owned.account) {
             sample.users.last().copied()

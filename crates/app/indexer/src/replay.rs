@@ -20,7 +20,7 @@ pub(crate) fn store(
 ) -> Result<()> {
     let rulebook = &Rulebook::standard();
     for ledger in network.ledgers.iter().filter(|ledger| is_covered(ledger.kind)) {
-        let opening = opening.of(ledger.name, ledger.kind);
+        let opening = opening.of(ledger.name, ledger.kind)?;
         let mut replay = Replay { database, network, rulebook, ledger, opening, touched: HashMap::new() };
         for block in blocks.iter().filter(|block| block.seal.header.ledger == ledger.name) {
             let place = || format!("replaying block {} of {}", block.seal.header.height, ledger.name);

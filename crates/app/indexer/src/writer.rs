@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::api::Alarm;
-use crate::cut::{Missing, Waiting};
+use crate::cut::{Cut, Missing, Waiting};
 use crate::follower::{Event, Follower, follow_network};
 use crate::{Shared, database, history, inquiry, replay};
 
@@ -29,21 +29,20 @@ const MAX_GATHERING: Duration = Duration::from_millis(250);
 const INQUIRY_GAP: Duration = Duration::from_secs(1);
 
 /// Writes until the indexer stops. After any error it starts again from what the database holds.
-pub(crate) fn run(mut connection: Connection, network: &Network, shared: &Arc<Shared>) {
+pub(crate) fn run(mut connection: Connection, shared: &Arc<Shared>) {
     while !shared.is_stopping.load(Relaxed) {
         let (sender, events) = mpsc::channel();
-        let writer = Writer {
+        let writer = shared.files.network().map(|network| Writer {
             connection: &mut connection,
             shared,
-            configured: network,
-            network: Arc::new(network.clone()),
+            network: Arc::new(network),
             waiting: Waiting::default(),
             chains: BTreeMap::new(),
             window: WINDOW,
             sender,
             tasks: JoinSet::new(),
-        };
-        if let Err(error) = writer.follow(&events) {
+        });
+        if let Err(error) = writer.and_then(|writer| writer.follow(&events)) {
             shared.complain(ITSELF, &error);
             std::thread::park_timeout(RETRY_AFTER);
         }
@@ -53,8 +52,6 @@ pub(crate) fn run(mut connection: Connection, network: &Network, shared: &Arc<Sh
 struct Writer<'a> {
     connection: &'a mut Connection,
     shared: &'a Arc<Shared>,
-    /// The description that it starts from. A restore may undo what the gateways have told of since.
-    configured: &'a Network,
     network: Arc<Network>,
     waiting: Waiting,
     chains: BTreeMap<Name, Chain>,
@@ -83,15 +80,18 @@ impl Writer<'_> {
                     Event::Block(block) => self.waiting.push(*block),
                     Event::Network(network) => self.learn(network)?,
                     Event::Alarm(alarm) => {
-                        database::raise(self.connection, self.configured, &alarm)?;
-                        let Alarm::Split(split) = alarm else { return Ok(()) };
+                        database::raise(self.connection, &self.shared.files.network()?, &alarm)?;
+                        let Alarm::Split(split) = alarm else {
+                            self.shared.opening.forget();
+                            return Ok(());
+                        };
                         self.chain(split.missing_from).inquiry.take().inspect(|inquiry| inquiry.abort());
                         self.waiting.split.extend(split.ids);
                     }
                 }
             }
             let cut = self.waiting.cut();
-            self.read_ahead(&cut.blocks);
+            self.read_ahead(&cut);
             cut.missing.into_iter().for_each(|(ledger, missing)| self.inquire(ledger, missing));
             if !cut.blocks.is_empty() {
                 self.store(&cut.blocks)?;
@@ -105,13 +105,9 @@ impl Writer<'_> {
         self.chains.get_mut(&ledger).expect("only followed ledgers are read")
     }
 
-    /// Takes a gateway's description of the network, unless it changes a key or lacks a ledger.
+    /// A description that lacks a ledger, as after a restore, counts once the writer starts again.
     fn learn(&mut self, network: Network) -> Result<()> {
-        let known = &self.network;
-        let keeps_keys =
-            network.groups().all(|it| known.key(it).is_none_or(|key| network.key(it) == Some(key)));
-        let keeps_ledgers = known.ledgers.iter().all(|it| network.ledger(it.name).is_some());
-        if network.name == known.name && keeps_keys && keeps_ledgers {
+        if self.network.ledgers.iter().all(|ledger| network.key(ledger.name) == Some(ledger.key)) {
             self.network = Arc::new(network);
             self.follow_new_ledgers()?;
         }
@@ -133,11 +129,13 @@ impl Writer<'_> {
     }
 
     /// Lets the followers read on while `blocks` are stored. The parts of a bundle are nearly always of one slot. If
-    /// they are so far apart that full windows hold no cut, the windows grow.
-    fn read_ahead(&mut self, blocks: &[Block]) {
-        if !blocks.is_empty() {
+    /// they are so far apart that each ledger which is waited for has a full window, the windows grow.
+    fn read_ahead(&mut self, Cut { blocks, missing }: &Cut) {
+        if self.chains.keys().all(|&ledger| self.waiting.count(ledger) < WINDOW) {
             self.window = WINDOW;
-        } else if self.chains.keys().all(|&ledger| self.waiting.count(ledger) >= self.window) {
+        } else if !missing.is_empty()
+            && missing.keys().all(|&ledger| self.waiting.count(ledger) >= self.window)
+        {
             self.window = MAX_WINDOW.min(2 * self.window);
         }
         for header in blocks.iter().map(|block| &block.seal.header) {

@@ -7,6 +7,7 @@ use sb_protocol::{Address, Name};
 
 use crate::backups::{assert_refused, lose_everything, restore_and_start};
 use crate::fleet::Fleet;
+use crate::indexer::Indexer;
 use crate::{PAYMENTS, eventually};
 
 const MILES: Name = Name::new("loyalty-miles");
@@ -53,6 +54,26 @@ async fn a_first_and_an_added_ledger_open_with_their_files_and_are_restored_with
     for (ledger, account, amount) in expected {
         assert_eq!(balance(&fleet, ledger, account).await, amount);
     }
+}
+
+#[tokio::test]
+async fn an_indexer_counts_the_imports_of_a_first_ledger_and_of_one_that_is_added_while_it_runs() {
+    let mut fleet = describe();
+    fleet.run(INIT).await.unwrap();
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    let indexer = Indexer::start(&fleet, "operator").await;
+
+    fs::write(fleet.path("miles.csv"), format!("{ALICE},9\n")).unwrap();
+    fleet.change(&format!("add-ledger {MILES} --kind loyalty --balances miles.csv")).await;
+
+    let read =
+        async || Some(indexer.holdings(ALICE).await).filter(|it| it.as_of.heights.get(&MILES) > Some(&0));
+    let holdings = eventually("it follows the new ledger", read).await.value.holdings;
+    assert_eq!(
+        Vec::from_iter(holdings.iter().map(|it| (it.ledger, it.amount))),
+        [(MILES, 9), (PAYMENTS, 700)]
+    );
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ mod forks;
 mod health;
 mod homes;
 mod hosts;
+mod indexer;
 mod interruptions;
 mod killed_commands;
 mod leaving;

@@ -8,6 +8,8 @@ use jsonrpsee::RpcModule;
 use jsonrpsee::server::{Server, ServerHandle};
 use jsonrpsee::types::ErrorObjectOwned;
 use sb_client::{ApiError, Method, api};
+use sb_execution::Key;
+use sb_indexer::NetworkFiles;
 use sb_protocol::*;
 
 pub(crate) const NETWORK: Name = Name::new("test");
@@ -26,6 +28,17 @@ pub(crate) struct Chains {
     pub(crate) blocks: BTreeMap<Name, Vec<Block>>,
     /// The bundles whose parts were asked about, and said to be in doubt.
     pub(crate) doubted: Vec<BundleId>,
+}
+
+/// The operator's files are always up to date.
+impl NetworkFiles for Gateway {
+    fn network(&self) -> anyhow::Result<Network> {
+        Ok(self.chains().network.clone())
+    }
+
+    fn imported(&self, _: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
+        Ok(BTreeMap::new())
+    }
 }
 
 fn key(group: Name) -> GroupKey {

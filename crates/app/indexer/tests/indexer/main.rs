@@ -3,6 +3,7 @@
 mod gateway;
 
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gateway::{BUILDER, Gateway, MONEY, NETWORK, TICKETS};
@@ -18,7 +19,7 @@ const EVENT: Name = Name::new("final");
 
 struct Stage {
     indexer: Option<Indexer>,
-    gateway: Gateway,
+    gateway: Arc<Gateway>,
     folder: TempDir,
 }
 
@@ -59,14 +60,14 @@ async fn until(what: &str, holds: impl AsyncFn() -> bool) {
 impl Stage {
     async fn new() -> Self {
         let mut stage =
-            Self { indexer: None, gateway: Gateway::start().await, folder: TempDir::new().unwrap() };
+            Self { indexer: None, gateway: Gateway::start().await.into(), folder: TempDir::new().unwrap() };
         stage.indexer = Some(stage.start(genesis()).unwrap());
         stage
     }
 
     fn start(&self, genesis: Genesis) -> anyhow::Result<Indexer> {
-        let (network, gateways) = (self.gateway.chains().network.clone(), vec![self.gateway.url.clone()]);
-        let config = Config { directory: self.folder.path().into(), network, genesis, gateways };
+        let (files, gateways) = (self.gateway.clone(), vec![self.gateway.url.clone()]);
+        let config = Config { directory: self.folder.path().into(), files, genesis, gateways };
         Indexer::start(config, TcpListener::bind("127.0.0.1:0")?)
     }
 
@@ -186,6 +187,7 @@ async fn a_chain_that_is_replaced_by_a_shorter_or_a_longer_one_is_indexed_again(
 #[tokio::test]
 async fn parts_that_are_many_blocks_apart_are_joined() {
     let (stage, one, other) = (Stage::new().await, purchase(ALICE), purchase(BOB));
+    stage.gateway.chains().add_ledger(Name::new("bystander"), kind::LOYALTY);
     for (ledger, [first, last]) in [(MONEY, [&one, &other]), (TICKETS, [&other, &one])] {
         let mut chains = stage.gateway.chains();
         chains.seal(ledger, &[first], &[]);

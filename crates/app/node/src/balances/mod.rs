@@ -55,7 +55,7 @@ impl Balances {
     }
 
     /// The counters that they set, for a founder on the host whose `folder` this is.
-    pub(crate) fn counters(&self, ledger: Name, folder: &Path) -> Result<BTreeMap<Key, u64>, SetupError> {
+    pub fn counters(&self, ledger: Name, folder: &Path) -> Result<BTreeMap<Key, u64>, SetupError> {
         let file = self.file(ledger);
         let rows = read(&mut file.open(folder)?, &file.path(folder))?;
         Ok(rows.into_iter().map(|row| (Money::balance(row.account), row.balance)).collect())
