@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use sb_audit::{Allowances, Answer, Call, Flaw, Options, Record, Seen, Sent, Setting};
+use sb_audit::{Allowances, Answer, BothChains, Call, Flaw, Options, Record, Seen, Sent, Setting};
 use sb_client::api::{Cancel, GetBlock, GetStatus};
 use sb_protocol::{Block, BundleId, Cancellation, Name, SignedBundle};
 
-use crate::{Breach, Story, world::EPOCH_MS};
+use crate::{Breach, Story, evm::EthChains, world::EPOCH_MS};
 
 /// A story's client that writes down what it sees. Every transaction of the story must be sent through it.
 #[derive(Default)]
@@ -79,12 +79,18 @@ impl Auditor {
     /// The promises that the record and the chains show to be broken.
     pub fn check(mut self, story: &mut Story) -> Vec<Breach> {
         self.follow_chains(story);
+        let mut eth = EthChains::default();
+        if !story.world.plan.evm_ledgers().is_empty() {
+            // The last parts are in the `eth_` block of a later cut.
+            story.wait_ms(2 * story.world.network.slot_ms);
+            eth.follow(&story.world);
+        }
+        let chains = BothChains { blocks: self.chains, eth: eth.0 };
         let (network, genesis) = (story.world.network.clone(), story.world.plan.genesis.clone());
         let allowances = Allowances { group_clocks_ms: 1000, ..Allowances::default() };
         let options = Options { threads: 1, window_ms: None, liar: None };
         let setting = Setting { network, genesis, allowances };
-        let verdict =
-            sb_audit::check(&setting, &self.record, &self.chains, &options).expect("all is in memory");
+        let verdict = sb_audit::check(&setting, &self.record, &chains, &options).expect("all is in memory");
         verdict.violations.into_iter().map(Breach::from).collect()
     }
 }

@@ -8,7 +8,10 @@ use sb_group::{Message, Request};
 use sb_host::Point;
 use sb_protocol::{
     Address, Hint, Name, Network, NodeId, Status, Step,
-    action::{RUN_PROGRAMME, kind::PAYMENTS},
+    action::{
+        RUN_PROGRAMME,
+        kind::{EVM, PAYMENTS},
+    },
 };
 use sb_sim::{Auditor, Story};
 
@@ -132,6 +135,27 @@ fn ignore_lost_disks_saved() {
     archives.iter().for_each(|&node| story.boot(node));
     story.wait_ms(5000);
     auditor.ask_status(&mut story, id);
+    assert_no_breach(auditor, &mut story);
+}
+
+/// While her part on an EVM ledger waits for its certificate, Alice tries to spend the same tokens in a single.
+#[test]
+fn singles_ignore_holds_never_half() {
+    let mut network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+    network.ledgers[0].kind = EVM;
+    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    let alice = Story::user(1);
+    let pay_all = |ledger| Step::transfer(ledger, alice.address(), SHOP, 100);
+    story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
+    let ids = [vec![pay_all(CASH), pay_all(FEES)], vec![pay_all(CASH)]].map(|steps| {
+        let signed = story.sign(&alice, 60, steps);
+        let id = auditor.send(&mut story, signed);
+        story.wait_ms(2500);
+        id
+    });
+    story.heal();
+    story.wait_ms(2000);
+    ids.into_iter().for_each(|id| auditor.ask_status(&mut story, id));
     assert_no_breach(auditor, &mut story);
 }
 
