@@ -41,6 +41,8 @@ pub enum Fault {
     Halted(String),
     #[error("the token's transfer did not return true")]
     TransferNotTrue,
+    #[error("the step names a payment that its target did not claim")]
+    PaymentNotClaimed,
     #[error("it needs more fuel than one transaction may have")]
     OutOfFuel,
     #[error("a part of a bundle may not run {}", OpCode::name_by_op(*opcode))]
@@ -72,6 +74,7 @@ impl Fault {
             Self::Reverted(_)
             | Self::Halted(_)
             | Self::TransferNotTrue
+            | Self::PaymentNotClaimed
             | Self::OutOfFuel
             | Self::NotInPart { .. }
             | Self::UnsupportedPrecompile(_) => Reason::Reverted,

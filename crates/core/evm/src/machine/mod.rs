@@ -203,6 +203,10 @@ impl<'w> Machine<'w> {
             return Err(fault);
         }
         let result = judge(message, result)?;
+        // Otherwise a call to a wrong address would take the money and give nothing.
+        if watch.is_payment_left {
+            return Err(Fault::PaymentNotClaimed);
+        }
         if watch.is_tracking {
             watch.tracker.end_step(&message.env, result.gas(), message.form.must_return_true());
         }

@@ -10,7 +10,7 @@ use revm::{
     handler::FrameResult,
     interpreter::{CallInputs, CallOutcome, FrameInput, Interpreter, interpreter_types::Jumps},
 };
-use sb_eth::authority;
+use sb_eth::{authority, payments};
 
 use super::{
     Context,
@@ -30,12 +30,22 @@ pub(super) struct Watch<'w> {
     pub(super) refusal: Option<Fault>,
     pub(super) tracker: Tracker,
     pub(super) is_tracking: bool,
+    /// Whether the last message named a payment, and ended without having claimed it.
+    pub(super) is_payment_left: bool,
 }
 
 impl<'w> Watch<'w> {
     pub(super) fn new(config: &'w Config) -> Self {
         let (tank, tracker) = Default::default();
-        Self { config, role: Role::Read, tank, refusal: None, tracker, is_tracking: false }
+        Self {
+            config,
+            role: Role::Read,
+            tank,
+            refusal: None,
+            tracker,
+            is_tracking: false,
+            is_payment_left: false,
+        }
     }
 
     /// With no fuel, each frame halts at its next opcode.
@@ -176,7 +186,12 @@ impl<'w> Inspector<Context<'w>> for Watch<'w> {
         None
     }
 
-    fn frame_end(&mut self, _: &mut Context<'w>, _: &FrameInput, result: &mut FrameResult) {
+    fn frame_end(&mut self, context: &mut Context<'w>, _: &FrameInput, result: &mut FrameResult) {
+        let journal = &context.journaled_state.inner;
+        if journal.depth == 0 {
+            self.is_payment_left =
+                !journal.transient_storage.get_value(payments::ADDRESS, U256::ZERO).is_zero();
+        }
         let deployed = if let FrameResult::Create(created) = result { created.output().len() } else { 0 };
         self.tank.burn(deployed as u64);
         if self.is_tracking {

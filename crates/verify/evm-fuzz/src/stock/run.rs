@@ -85,10 +85,12 @@ impl Stock {
             let is_true = |output: &Bytes| output[..] == B256::with_last_byte(1)[..];
             let has_grants = after.may_deploy(to_eth(step.from))
                 | take(&mut path.creators).into_iter().all(|it| after.may_deploy(it));
+            let has_claimed = take(&mut path.has_claimed);
             let is_barred = path.is_barred || is_part && path.is_barred_in_parts;
             match result.filter(|_| has_grants && !is_barred) {
                 Some(it)
                     if it.is_success()
+                        && payment.is_some() == has_claimed
                         && (step.action != action::TRANSFER || it.output().is_some_and(is_true)) =>
                 {
                     let (bundle, from, gas_used) = (checked.id, to_eth(step.from), it.tx_gas_used());

@@ -4,13 +4,13 @@ use std::iter::repeat_n;
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use sb_eth::Settings;
-use sb_evm::{Key, Verdict};
+use sb_eth::{Settings, payments};
+use sb_evm::{Fault, Key, Rejection, Verdict};
 use sb_evm_fuzz::{
     Breach, History, Stock,
     assembler::{Code, add_to, call_data, contract, join, require},
     op,
-    steps::{GWEI, call, raw, signer},
+    steps::{GWEI, OTHER_LEDGER, call, raw, signer, transfer},
 };
 use sb_protocol::Step;
 
@@ -111,6 +111,26 @@ fn a_signed_comparison_keeps_a_word_from_changing_its_sign() -> Result<(), Breac
     assert_eq!(story.hold(function(1))?, Verdict::Yes);
     assert_eq!(story.land(function(2))?, Verdict::Depends);
     Ok(())
+}
+
+#[test]
+fn a_step_fails_unless_its_target_claims_the_payment_that_it_names() -> Result<(), Breach> {
+    let claim =
+        || join([op!(MSTORE, 0, 0x4e71_d92d), require(op!(CALL, 50_000, payments::ADDRESS, 0, 28, 4, 0, 0))]);
+    let takes_it_back = join([claim(), op!(REVERT, 0, 0)]);
+    let mut story = Story::of([claim(), succeeds(0, 99_000), op!(STOP), succeeds(4, 99_000), takes_it_back]);
+    let unclaimed = Verdict::No(Rejection { step: 2, fault: Fault::PaymentNotClaimed });
+    let nowhere = call(signer(0), EMPTY, call_data(0, 0));
+    for (steps, verdict) in
+        [(vec![function(2), function(3), nowhere], unclaimed), (vec![function(0), function(1)], Verdict::Yes)]
+    {
+        for step in steps {
+            let part =
+                story.0.part([transfer(OTHER_LEDGER, signer(0), signer(1), 1), Step { payment: 1, ..step }]);
+            assert_eq!(story.0.hold(&[part])?.remove(0), verdict);
+        }
+    }
+    story.0.settle(&story.0.open(), &[])
 }
 
 /// Function 0 counts. Function 1 runs for so long that it has the fuel only if no tracker follows it. Function 5 does both.
