@@ -7,7 +7,7 @@ The columns are the second of the run, and then:
   w lim pen po               thousands of weight at the close: in the link, its limit, pending, passed over for a ledger
   un                         hundreds of bundles that were not staged in time for the close
   bt lt fs                   the longest turn of a builder's thread and of a ledger's, and the longest fsync, in ms
-  MB st                      what the machine wrote to its disks, and the tenths of a core that its host took from it
+  MB dis st                  what the machine wrote to disk, its ms of discarding deleted files, and the tenths of a core that its host took
 """
 
 import argparse
@@ -60,11 +60,12 @@ def read_slots(folder: Path) -> dict[int, Slot]:
 
 
 def watch_machine(seconds: dict[int, list[int]]) -> None:
-    """Notes the last two columns, by the second since 1970."""
+    """Notes the last three columns, by the second since 1970."""
 
     def totals() -> list[int]:
         written_kb = int(Path("/proc/vmstat").read_text().split("pgpgout")[1].split()[0])
-        return [written_kb // 1000, int(Path("/proc/stat").read_text().split()[8]) // 10]
+        discard_ms = sum(int(disk.read_text().split()[14]) for disk in Path("/sys/block").glob("*/stat"))
+        return [written_kb // 1000, discard_ms, int(Path("/proc/stat").read_text().split()[8]) // 10]
 
     while True:
         before, now = totals(), time.time()
@@ -92,7 +93,7 @@ def main() -> None:
     # The first bundles of the warm-up are linked in its second slot.
     start = min(second for second, slot in slots.items() if slot.get(("builder", "weight"))) - 1 + options.warmup
     waits = {second["at_s"]: second["bundles_p99_ms"] or 0 for second in report["timeline"]}
-    print("s p99", *COLUMNS, "MB st")
+    print("s p99", *COLUMNS, "MB dis st")
     for at in sorted(sorted(waits, key=lambda at: -max(waits[at], waits.get(at - 1, 0)))[: options.worst]):
         slot = slots[start + at]
         figures = (slot[role, name] // unit if (role, name) in slot else "-" for role, name, unit in COLUMNS.values())
