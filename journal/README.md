@@ -219,6 +219,7 @@ Each is true of the code at the time that it was written.
 - [Weight](weight.md)
 - [The fuzzer of EVM ledgers](evm-fuzzer.md)
 - [Bytes on disk](bytes-on-disk.md)
+- [The on-sale, slot by slot](the-on-sale.md)
 - [Figures from before links grew by batches](figures-before-batches.md)
 - [What an organizer can do](the-shop.md)
 - [What the fixes cost in time](what-the-fixes-cost.md)

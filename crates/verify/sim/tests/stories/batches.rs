@@ -352,6 +352,17 @@ fn a_late_buyer_hears_in_the_same_slot_that_her_seat_is_gone_and_waits_for_one_t
     assert_eq!(buy_the_first_seat(story), [("seat_taken", 1)].into());
 }
 
+/// She sends after the cut, and finds the seat held by a part of the same link.
+#[test]
+fn a_late_buyer_who_loses_the_last_seat_hears_before_the_next_cut() {
+    let mut market = Market::open(0);
+    let (story, rival) = (&mut market.story, Story::user(FIRST_BUYER - 1));
+    let purchase = story.sign(&rival, 60, buy_seats(rival.address(), CASH, 1, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_past_close(200);
+    assert_eq!(story.tally(&[id]), [("seat_taken", 1)].into());
+}
+
 /// A leader keeps house while this link is still growing.
 #[test]
 fn a_receipt_is_kept_for_the_whole_retention_after_a_late_close() {
