@@ -30,7 +30,7 @@ test('the replay notices a wrong receipt and a wrong state root', async () => {
   ]
   for (const [complaint, lie] of lies) {
     const lines = readFileSync(`${tickets}.jsonl`, 'utf8').trimEnd().split('\n').map(JSON.parse)
-    lie(lines.find(({ receipts }) => receipts.length > 0))
+    lie(lines.find(({ receipts }) => receipts[0]?.logs.length > 0))
     const forged = join(directory, 'forged')
     writeFileSync(`${forged}.jsonl`, lines.map((line) => JSON.stringify(line)).join('\n'))
     copyFileSync(`${tickets}.genesis.json`, `${forged}.genesis.json`)

@@ -118,10 +118,15 @@ fn start_anvil(mut command: Command, genesis: &Genesis, network: Name, directory
     Ok(command.arg("--cache-path").arg(directory).stdout(Stdio::null()).kill_on_drop(true).spawn()?)
 }
 
+/// Waits until the chain answers.
 async fn connect(url: &str) -> Result<EthSocket> {
     let deadline = Instant::now() + PATIENCE / 10;
     loop {
-        match EthSocket::open(url, None).await {
+        let attempt = async {
+            let socket = EthSocket::open(url, None).await?;
+            socket.call::<U64>("eth_blockNumber", [(); 0]).await.map(|_| socket)
+        };
+        match attempt.await {
             Err(_) if Instant::now() < deadline => sleep(POLL).await,
             opened => return Ok(opened?),
         }
@@ -154,9 +159,9 @@ async fn send(sockets: &[EthSocket], transfers: &[Transfer], window: &Semaphore)
 async fn count_landed(socket: &EthSocket, total: usize, window: &Semaphore) -> Result<u64> {
     let (mut landed, mut number, mut blocks) = (0, 1_u64, 0);
     while landed < total {
-        let count: Option<U64> =
-            socket.call("eth_getBlockTransactionCountByNumber", [U64::from(number)]).await?;
-        let Some(count) = count.map(|count| count.to::<usize>()) else {
+        // anvil answers with an error until the block exists.
+        let count = socket.call::<U64>("eth_getBlockTransactionCountByNumber", [U64::from(number)]).await;
+        let Ok(count) = count.map(|count| count.to::<usize>()) else {
             sleep(POLL).await;
             continue;
         };

@@ -8,6 +8,7 @@ mod balances;
 mod changes;
 mod drivers;
 mod evm;
+mod evm_audit;
 mod fleet;
 mod forks;
 mod health;

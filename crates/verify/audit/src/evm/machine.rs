@@ -105,6 +105,8 @@ pub(crate) struct Liberties {
     pub(crate) deployed: bool,
     /// It asked for a block's hash, or used a precompile that is left out.
     pub(crate) used_what_is_left_out: bool,
+    /// It named a payment, and never called the predeploy to claim it.
+    pub(crate) left_a_payment: bool,
 }
 
 pub(crate) struct Machine<'a>(MainnetEvm<Context<BlockEnv, TxEnv, CfgEnv, Overlay<'a>>>);
@@ -160,6 +162,8 @@ impl<'a> Machine<'a> {
             Err(error) => return End::Failed(reason_for(&error)),
         };
         ran.state.get_mut(&sender).expect("the sender was loaded").info.nonce -= u64::from(!is_raw);
+        self.overlay_mut().liberties.left_a_payment |=
+            payment.is_some() && !ran.state.contains_key(&payments::ADDRESS);
         self.overlay_mut().absorb(ran.state);
         let (gas_used, output) = (ran.result.tx_gas_used(), ran.result.output().cloned().unwrap_or_default());
         End::Succeeded { gas_used, output, logs: ran.result.into_logs() }

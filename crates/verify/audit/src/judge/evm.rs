@@ -138,7 +138,9 @@ fn fails_as_blamed(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &B
         Reason::Reverted => {
             let liberties = machine.liberties();
             is_reached
-                && (liberties.used_what_is_left_out || liberties.deployed && bundle.only_ledger().is_none())
+                && (liberties.used_what_is_left_out
+                    || liberties.left_a_payment
+                    || liberties.deployed && bundle.only_ledger().is_none())
         }
         Reason::NotAuthorised => {
             let deploys =
