@@ -239,6 +239,23 @@ fn a_crowd_of_parts_that_wait_for_each_other_takes_no_checks_time_from_a_new_bun
 }
 
 #[test]
+fn a_checkout_goes_past_more_failing_calls_of_another_contract_than_a_check_has_time_for() {
+    let builders = vec![Story::builder(0, 0), Story::builder(1, 0)];
+    let mut story = Story::start(0, Network { slot_ms: 200, builders, ..network() }, genesis(2, 5));
+    story.lose(|_, _, _, message| matches!(request(message), Some(Request::Check { .. })));
+    let fails = Step::call(TICKETS, address(0), from_eth(tickets_address(GIG)), vec![1]);
+    let steps = vec![Step::transfer(FEES, address(0), SHOP, 1), fails];
+    let flood = Vec::from_iter((0..1500).map(|_| story.sign(&Story::user(0), 60, steps.clone())));
+    let flood = story.send_all(&flood);
+    let ids = send_checkouts(&mut story, 1..2, FEES);
+    story.wait_until_slot_age(199);
+    story.heal();
+    story.wait_ms(150);
+    assert_eq!(story.tally(&ids), [("applied", 1)].into());
+    assert!(story.tally(&flood)["pending"] > 0, "the story needs a flood that outlasts the slot");
+}
+
+#[test]
 fn no_batch_waits_for_a_slow_check_whose_bundles_still_land_in_that_slot() {
     const CHECK_MS: u64 = 160;
     let mut network = Story::network(&THREE_LEDGERS);

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, iter, mem, sync::Arc};
 use hashbrown::HashMap;
 use sb_execution::{Effects, Reading, Verdict};
 use sb_group::PartVerdict;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Failure, Name, Reason, action, sabotage::Bug};
 
 use crate::FailedPart;
 
@@ -111,6 +111,13 @@ impl Verdicts {
     pub(crate) fn ask(&mut self, order: &CheckOrder) -> Vec<BundleId> {
         let placed = |part: u32| (order.place_of(&self.entries[part as usize]), part);
         let mut line = Vec::from_iter(mem::take(&mut self.to_ask).into_iter().map(placed));
+        let mut callers = HashMap::<_, u32>::new();
+        for (place, part) in line.iter_mut().filter(|(place, _)| place.tries == 0) {
+            let call =
+                self.entries[*part as usize].bundle.bundle.steps.iter().find(|it| it.action == action::CALL);
+            let count = callers.entry(call.map(|it| it.to)).or_default();
+            place.callers_ahead = mem::replace(count, *count + 1);
+        }
         for (count, (place, part)) in line.iter_mut().filter(|(place, _)| place.tries > 0).enumerate() {
             self.entries[*part as usize].has_waited = true;
             if count < KEEP_THEIR_PLACES {
@@ -178,8 +185,9 @@ impl Verdicts {
     }
 }
 
-/// The line in which ledgers are asked about bundles. All share it, so that two rivals do not each win on one. It is the
-/// builder's own line, but for two kinds of bundle that could otherwise hold up the others for as long as they live.
+/// The line in which ledgers are asked about bundles. New bundles take turns by the contract that they call. Otherwise it
+/// is the builder's own line, so that two rivals do not keep each winning on one ledger, but for two kinds of bundle that
+/// could hold up the others for as long as they live.
 ///
 /// One that gets a *yes* stands in the way of those behind it, even if another ledger keeps it out of slot after slot. So
 /// it goes to the end. And those that depend on each other may be more than a check has time for. So they come after those
@@ -196,6 +204,8 @@ pub(crate) struct CheckOrder {
 struct Place {
     /// How often the bundle has been tried in vain.
     tries: u32,
+    /// For a new bundle, how many before it call the same contract. So a flood on one contract delays no other's buyers.
+    callers_ahead: u32,
     /// It is at this turn of the builder's own line, or so many `moves` behind it.
     turn: u64,
     moves: u64,
