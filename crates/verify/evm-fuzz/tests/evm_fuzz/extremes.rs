@@ -2,20 +2,21 @@
 
 use alloy_consensus::{TxEip1559, TxEip2930, TxLegacy, TypedTransaction};
 use alloy_eips::eip2930::{AccessList, AccessListItem};
-use alloy_primitives::{Address, B256, TxKind, U256};
+use alloy_primitives::{Address, B256, Bytes, TxKind, U256};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use sb_eth::Settings;
-use sb_evm::{Fault, Key, Verdict};
+use sb_eth::{BlockTime, Call, Settings};
+use sb_evm::{Config, Decided, Evm, Fault, Key, MemoryWorld, Verdict};
 use sb_evm_fuzz::{
     Breach, History, Stock,
     assembler::{Code, add_to, call_data, contract, join, opcode::OPCODE_INFO},
     op,
-    steps::{CHAIN_ID, call, raw_of_any_type, signer},
+    steps::{CHAIN_ID, LEDGER, call, part, raw_of_any_type, signer, single},
 };
 
 const HERE: Address = Address::repeat_byte(0xaa);
 const TRIES_PER_OPERAND: usize = 30;
+const RANDOM_CONTRACTS: usize = 10_000;
 
 fn pick<T: Clone>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
     choices.choose(rng).unwrap().clone()
@@ -92,4 +93,42 @@ fn raw_transactions_of_every_type_and_price_leave_a_held_part_whole() -> Result<
     }
     assert!(landed > 300, "only {landed} landed");
     Ok(())
+}
+
+/// Any opcodes, on operands that are extreme or that come from a slot.
+fn any_code(rng: &mut ChaCha8Rng) -> Bytes {
+    let known =
+        Vec::from_iter((0..=u8::MAX).filter_map(|opcode| Some((opcode, OPCODE_INFO[usize::from(opcode)]?))));
+    let mut code = Vec::new();
+    for _ in 0..pick(rng, &[2, 6, 20]) {
+        let (opcode, info) = pick(rng, &known);
+        for _ in 0..info.inputs() {
+            code.push(if pick(rng, &[true, true, false]) { extreme(rng).into() } else { op!(SLOAD, 0) });
+        }
+        code.push(Code(vec![opcode; 1 + usize::from(info.immediate_size())]));
+    }
+    join(code).0.into()
+}
+
+#[test]
+fn no_code_stops_a_replica_or_fails_once_it_is_held() {
+    let (rng, block) = (&mut ChaCha8Rng::seed_from_u64(0), BlockTime { number: 1, timestamp: 1 });
+    let settings = Settings { base_fee: 0, deployers: [signer(0)].into(), ..Settings::default() };
+    let step = call(signer(0), HERE, call_data(0, 0));
+    let (part, single) = (part(1, [step.clone()]), single(2, [step]));
+    for _ in 0..RANDOM_CONTRACTS {
+        let (code, mut world) = (any_code(rng), MemoryWorld::default());
+        world.set_code(HERE, code.clone());
+        let mut evm = Evm::new(Config { ledger: LEDGER, chain_id: CHAIN_ID, settings: settings.clone() });
+        let is_held = evm.hold(&world, block, &[&part]) == [Verdict::Yes];
+        let read = Call { from: signer(0), input: code.clone(), ..Call::default() };
+        evm.call(&world, block, &read, u64::MAX);
+        evm.estimate(&world, block, &read, u64::MAX);
+        let landed = evm.land(&world, block, &[&single]);
+        world.apply(&landed.changes);
+        if is_held {
+            let settled = evm.settle(&world, &[Decided { bundle: &part, is_committed: true }]);
+            assert_eq!(settled.owed, [], "{code}");
+        }
+    }
 }
