@@ -37,7 +37,8 @@ Each has a story in `crates/verify/sim/tests/stories/evm.rs`, which was also run
   since a simulated check is free. Now such parts go last, are asked about once in a slot, and do not count as the ledger's backlog, which would have had new bundles refused.
 - **A raw transfer weighs 1.** Data is rounded up, so it weighs 2, and the rule for heavy transactions gave those half of a block: 8,000 in a cut. On an EVM ledger 2 is now ordinary.
 - **A busy network has large links.** Under 3,000 failing parts a second beside 500 checkouts, links stayed under 1,000 bundles, so nothing asked for a close, and a slot had hardly more than one check.
-  On real processes the checkouts' longest wait was 3.7 s, with the ledger's thread 24% busy. Measuring the pace by weight, and not by call, did not help by itself (4.3 s). Now long checks bring the close too.
+  On real processes the checkouts' longest wait was 3.7 s, with the ledger's thread 24% busy. Measuring the pace by weight, and not by call, did not help by itself (4.3 s). Now long checks bring the close too,
+  and new bundles take turns by contract (V7). Without either, checkouts waited up to 8 s on 32 idle cores.
 - **Fuel bounds a cut's time.** It bounds the work. On a machine with three runnable threads for each core, 2,000 endless loops a second made the backlog grow for as long as they lasted.
   Now two slow cuts in a row limit what is saved for the next. What that gains has not been measured.
 - **A deferred bundle can leave the slot.** With a slow check, the bundle that pays it is linked a batch later. It now stays, and is chained then.
@@ -52,5 +53,6 @@ Two seeds of about 1,000 show [open matters of the archives](open.md#archives-th
 
 - Each part is run three times on the leader's thread (check, hold, settle) and twice on a follower's. The least is two. A leader could keep a check's claims for the hold, since the settled state seldom changes in between.
 - A buyer who comes after the cut and finds the seats gone hears at the next cut. A built-in ledger tells at once, but `reverted` does not say that no saved single could help.
+- Data adds to a transaction's own fuel, and only a second slow cut limits a block. On a loaded machine, an independent check saw four elections in 12 s from 600 loops a second, each padded with 4 KB.
 - With several builder groups a link is one batch, so each group has one check in a slot.
 - A transaction that is sent again after its block was pruned is told *nonce too low*, and not its hash.
