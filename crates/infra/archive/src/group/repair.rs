@@ -118,7 +118,9 @@ impl Group {
         let (group, store, sources) = (context.group, self.repair.store, self.sources_of_frames(context));
         let Repair { frames, is_writing, .. } = &mut self.repair;
         frames.ask(context.now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
-        frames.retain(|range| self.kept.next_first.is_some() || self.kept.needs(range).is_some());
+        frames.retain(|range| {
+            (self.kept.next_first.is_some() || self.kept.needs(range).is_some()).then_some(range)
+        });
         if !*is_writing && let Some(arrived) = frames.take_arrived(group) {
             *is_writing = true;
             let stored = self.kept.checkpoints.iter().rev().chain(&self.kept.next_first);

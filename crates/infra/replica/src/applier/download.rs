@@ -78,10 +78,12 @@ impl Download {
         is_new
     }
 
-    /// Stops asking for ranges that are no longer needed.
-    pub fn retain(&mut self, is_needed: impl Fn(FrameRange) -> bool) {
-        for (range, _) in self.asked.extract_if(.., |range, _| !is_needed(*range)) {
+    /// Stops asking for frames that have been pruned. A range that began with one could never be judged.
+    pub fn retain(&mut self, needed_part: impl Fn(FrameRange) -> Option<FrameRange>) {
+        let is_current = |range: FrameRange| needed_part(range).is_some_and(|part| range.begins_with(part));
+        for (range, _) in self.asked.extract_if(.., |&range, _| !is_current(range)) {
             self.refusals.remove(&range);
+            needed_part(range).into_iter().for_each(|rest| self.waiting.push_front(rest));
         }
     }
 
@@ -222,5 +224,25 @@ impl Download {
         self.resting.extend(early);
         self.asked.extend(doubted);
         wanted.into_iter().for_each(|range| _ = self.want(range));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_store::{Layout, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn a_range_whose_beginning_is_pruned_is_asked_for_without_it() {
+        let from = |first| FrameRange::try_from((Layout::TINY, StreamId(0), first, 3)).unwrap();
+        let source = NodeId { group: Name::new("archive-0"), number: 0 };
+        let (mut download, mut asked) = (Download::default(), Vec::new());
+        download.want(from(0));
+        download.ask(0, &[source], |_, request| asked.push(request));
+        download.retain(|_| Some(from(2)));
+        download.ask(0, &[source], |_, request| asked.push(request));
+        assert!(matches!(asked[..], [_, Transfer::WantRange(range)] if range == from(2)));
+        assert_eq!(download.ranges_left(), 1);
     }
 }

@@ -282,7 +282,7 @@ impl<M: Machine> Applier<M> {
             if let Some(job) = running.store.take_writes() {
                 spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
             }
-            self.download.retain(|range| running.store.needs(range).is_some());
+            self.download.retain(|range| running.store.needs(range));
             // What is lost for good must leave room to ask for what is read next.
             if self.download.ranges_left() >= MAX_MENDING {
                 self.download.give_up_one(&consensus.other_holders());
