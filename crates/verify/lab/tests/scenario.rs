@@ -83,7 +83,7 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("network.replicas=0", "network.replicas"),
         ("network.regions=0", "network.regions"),
         ("network.region_delay_ms=10001", "network.region_delay_ms"),
-        ("network.evm=['payments-1']", "network.evm"),
+        ("network.evm=['payments-99']", "network.evm"),
         ("network.users=many", "network.users"),
         ("event.opera.ledger=payments-0", "event[0].ledger"),
         ("event.opera.price=0", "event[0].price"),
