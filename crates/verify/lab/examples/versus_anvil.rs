@@ -1,7 +1,7 @@
 //! ERC-20 transfers a second through Ethereum's JSON-RPC, on one EVM ledger of three replicas or on anvil.
 //!
-//!     versus_anvil TRANSFERS WINDOW superbuilder PATH
-//!     versus_anvil TRANSFERS WINDOW anvil PATH [ANVIL'S OPTIONS...]
+//!     versus_anvil USERS TRANSFERS WINDOW superbuilder PATH
+//!     versus_anvil USERS TRANSFERS WINDOW anvil PATH [ANVIL'S OPTIONS...]
 //!
 //! Both get the same genesis and the same signed transactions from the same client, which keeps up to WINDOW of them
 //! sent and not yet in a block. The time runs from the first sending until the last is in a block. Then every
@@ -45,7 +45,7 @@ use tokio::{
 
 const LEDGER: Name = Name::new("payments-0");
 const NETWORK: &str = "duration_s = 1
-network = { payments = 1, evm = ['payments-0'], users = 100_000, merchants = 1000, accounts = 101_000 }";
+network = { payments = 1, evm = ['payments-0'], merchants = 100, accounts = 1 }";
 const CONNECTIONS: usize = 16;
 const POLL: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -59,10 +59,11 @@ struct Transfer {
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
-    let [count, window, system, binary, options @ ..] = &arguments[..] else {
-        bail!("usage: versus_anvil TRANSFERS WINDOW superbuilder|anvil PATH [OPTIONS...]");
+    let [users, count, window, system, binary, options @ ..] = &arguments[..] else {
+        bail!("usage: versus_anvil USERS TRANSFERS WINDOW superbuilder|anvil PATH [OPTIONS...]");
     };
-    let (scenario, seed) = (Scenario::parse(NETWORK, &Default::default())?, rand::random());
+    let (mut scenario, seed) = (Scenario::parse(NETWORK, &Default::default())?, rand::random());
+    scenario.network.users = users.parse()?;
     let (genesis, shape) =
         (workload::genesis(&scenario, seed), scenario.network.applied_to(Shape::default()));
     let transfers = sign(count.parse()?, seed, &genesis, shape.name);
@@ -176,7 +177,12 @@ async fn check_balances(socket: &EthSocket, genesis: &Genesis, transfers: &[Tran
     transfers.iter().for_each(|it| balances[it.merchant] += it.amount);
     for (&merchant, balance) in genesis.merchants.iter().zip(balances) {
         let input = Bytes::from(Money::balanceOfCall { account: to_eth(merchant) }.abi_encode());
-        let found: U256 = socket.call("eth_call", (json!({ "to": MONEY, "input": input }), "latest")).await?;
+        let read = || socket.call("eth_call", (json!({ "to": MONEY, "input": input }), "latest"));
+        // Without history, anvil fails a call during which it mines a block.
+        let found: U256 = match read().await {
+            Ok(found) => found,
+            Err(_) => read().await?,
+        };
         ensure!(found == U256::from(balance), "{merchant} has {found}, and should have {balance}");
     }
     Ok(())
