@@ -169,6 +169,7 @@ Each is true of the code at the time that it was written.
 - [The hot ledger's thread](the-hot-ledgers-thread.md)
 - [A bundle fails as `held` only if it really is](held-for-real.md)
 - [Inclusion or execution: what a bundle is promised](inclusion-or-execution.md)
+- [An independent check of EVM ledgers](independent-check-of-evm-ledgers.md)
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
 - [An independent check of the new slot](independent-check-of-the-slot.md)
 - [An independent check of the promises](independent-check.md)
