@@ -7,6 +7,9 @@ Whole runs of `on-sale.toml` gave bundles a p99 of 2,195 to 4,770 ms, against a 
 
 Figures are from whole runs on virtual machines of 32 EPYC cores. Each group of runs had a fresh machine. They are single runs unless several are given.
 
+**As built, three runs gave 1,333, 1,600 and 1,088, with nothing refused.** So the target is met only when the machine does not disturb the run. [All runs](../bench/reports/deputy/on-sale.txt) are listed.
+The one comparison that alternated with the old code met a stalling disk, and shows no gain: 4,311, 9,877 and 1,715 against 9,207, 2,094 and 3,587. It included the patch below.
+
 ## Four causes
 
 | | what the slots showed | now |
@@ -40,7 +43,7 @@ So the deputy looks for errands every 150 µs by its own timer, and only for a t
 
 ## What did not work
 
-- **Dropping idle files from the page cache**, so that the sale grows into memory that has been used. The one undisturbed first run with it got through the step. But five of six runs then stalled in second 16 or 17,
+- **Dropping idle files from the page cache**, so that the sale grows into memory that has been used. The one undisturbed first run with it got through the step. But five of six runs then had fsyncs of 65 ms or more in second 16 or 17,
   about when the first checkpoint falls, and no run on used memory had before. We suspect reads of what was dropped.
 - **An archive's fetch that gives way to a slow journal.** The stalls went on, at 360 MB/s. It ran only together with the last, and both are in [a patch](the-on-sale-page-cache-and-giving-way.patch).
 - **Checking signatures at `nice` 19**: 1,100 against 1,089 at 129,000 tx/s.
@@ -55,5 +58,6 @@ No core thread is then over 52% busy, and the nodes take 25 cores. At 176 µs ea
 
 - Writing each body once: a block would point into the log. The nodes still write about 400 MB/s at the peak.
 - Keeping all retired files of a log to be written over. Only one is, and a disk that discards what is deleted may stall on the others.
+  The one stall that was watched for this came with 20 to 1,150 ms of discarding a second. But seconds with 300 ms passed without one.
 - Touching a reserve of memory before it is needed.
 - Shrinking a link only for the time that its size took.
