@@ -22,7 +22,7 @@ and order if there are at most four, and otherwise in eight random orders. It re
 A history has 12 commands. Of 32 histories, 29 run on generated bytecode (three of them beside an issuer who changes
 grants and the cap), two on one of 13 real tokens under three settings of the compiler, and one on the shop.
 
-It does not judge fuel, of which revm knows nothing. Its raw transactions are all of EIP-1559. Histories are small, so
+It does not judge fuel, of which revm knows nothing. Its random raw transactions are all of EIP-1559. Histories are small, so
 they never reach the bounds on rows or claims.
 
 ## What was found
@@ -81,6 +81,31 @@ shows in 3 of 15,000 histories of the present generator, and in a story.
 
 The new statements redrew the seeds, and three of the first 16 then needed 19,000 to 79,000 histories. So the 3,000 that
 `scripts/test` runs are no proof. **After a change to the guards, run a million**, with the command in `docs/testing.md`.
+
+## A second reading
+
+Another independent reader looked where the fuzzer does not. No held part could be made to fail or stray. These were found:
+
+| flaw | effect | now |
+| --- | --- | --- |
+| Fuel was counted from the memory that a frame had asked for, even if it could not pay. | `MLOAD` at 2^64 - 1 overflowed, and the replica panicked. An `eth_call` from anyone was enough. | It is counted from the memory that the frame has. |
+| Each key made from a counter kept up to 700 bytes, for 4 fuel. | One part took 132 ms and 105 MB, with fuel for 15 ms. | After 4,096 keys the counter is pinned: 4 ms. |
+| A part's columns were searched for each of its words, at every cut and settling. | A part with 195 counters cost 34 ms each time. | After 128 columns its counters are pinned: 8 ms. |
+| A step could name a payment and not claim it. A check on real processes found this. | A call to a mistyped address took the money. | The step fails. |
+
+The times are from single runs on a busy machine. The fuzzer missed the panic because its offsets never came near 2^64. A smaller
+one only made the transaction short of fuel, which it does not judge. `extremes.rs` now gives every opcode extreme operands, runs random
+bytecode, and sends legacy and access-list transactions at extreme prices beside a held part.
+
+These showed nothing:
+
+- By reading: the bounds on rows when holds are made anew, refunds and the calldata floor, grants and the cap, warm slots
+  under moving keys, a payment left in transient storage by an invalid transaction, raw steps in bundles, and restarts.
+- 600,000 histories from a throwaway generator that shares none of the statements, before the rule on payments. It had
+  `CREATE2`, `SELFDESTRUCT`, the beneficiary, transient storage, parts of up to three steps, and reads with extreme fields.
+- With all four mended: 500,000 random contracts, and the seeds 2,000,000 to 2,999,999. All 30 planted bugs are still caught.
+
+Not measured: making the holds anew at the bound of 1,048,576 claims. By the figure above it would take about a second.
 
 ## Real contracts
 
