@@ -227,3 +227,4 @@ Each is true of the code at the time that it was written.
 - [EVM ledgers: a step's data, and the genesis](evm-steps-and-genesis.md)
 - [Opening balances, and an SDK with the API's types](balances-and-the-sdk.md)
 - [The indexer](the-indexer.md)
+- [History that was not lost, and history that never came](history-that-never-came.md)
