@@ -225,6 +225,7 @@ Each is true of the code at the time that it was written.
 - [What an organizer can do](the-shop.md)
 - [What the fixes cost in time](what-the-fixes-cost.md)
 - [EVM ledgers: a step's data, and the genesis](evm-steps-and-genesis.md)
+- [EVM ledgers under load: the audit, the driver and the first figures](evm-under-load.md)
 - [Opening balances, and an SDK with the API's types](balances-and-the-sdk.md)
 - [The indexer](the-indexer.md)
 - [History that was not lost, and history that never came](history-that-never-came.md)
