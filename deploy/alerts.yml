@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape every node's monitor port under the job `superbuilder`.
-# docs/operations.md says what to do about each. The bounds suit slots of one second.
+# docs/operating/deploy.md says what to do about each. The bounds suit slots of one second.
 # No range is shorter than three minutes, so that each holds two samples at the default scrape interval of one minute.
 groups:
   - name: superbuilder

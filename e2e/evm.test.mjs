@@ -16,7 +16,7 @@ import { openPage, startBrowser } from './browser.mjs'
 import { BINARY, PATIENCE_MS, ROOT, replicasOf, startNetwork, until } from './network.mjs'
 
 const run = promisify(execFile)
-const guide = readFileSync(join(ROOT, 'docs/evm.md'), 'utf8')
+const guide = readFileSync(join(ROOT, 'docs/guides/evm.md'), 'utf8')
 const codeIn = (language) => [...guide.matchAll(`\`\`\`${language}\n([^]*?)\`\`\``)].map((it) => it[1]).join('\n')
 
 const cwd = mkdtempSync(join(tmpdir(), 'superbuilder-guide-'))

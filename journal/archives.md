@@ -116,7 +116,7 @@ has called it forged.
 - In 2 of 2,500 random runs, a damaged frame was repaired from a replica of a history that had been given up. The test
   gave all replicas one number, which made that easy, but the archive did go on trusting the last sender after a new
   fence. It no longer does, and it hashes the live state afresh after any repair. 3,000 runs then passed, but with a number
-  for each history. [That had hidden the rest of the bug](changed-checks-with-archives.md).
+  for each history. [That had hidden the rest of the bug](runs/changed-checks-with-archives.md).
 - Of five safeguards that were taken out on purpose, the tests missed one: the copy of the last segment at a start.
   The test of failed writes cut the power at once after every other write, and those were the fsyncs. It now tries
   both ways at each write.

@@ -61,7 +61,7 @@ Its time follows them at 5%, and it began its slots by that time. Once 200 ms ah
 
 ## The bound
 
-Tracing the longest probes found [three bugs](bugs-found.md). Of those traced since, each had a second fault in the same slot or the next, or an election that took 400 ms. Faults are aimed
+Tracing the longest probes found [three bugs](bugs/bugs-found.md). Of those traced since, each had a second fault in the same slot or the next, or an election that took 400 ms. Faults are aimed
 at the slot's steps up to four times a second, so no bound can hold from a bundle's sending. The check is that no fault holds a bundle up *by lasting*.
 
 We hunted with a bound of 2 s from the last fault that began or ended. It held in 2,400 mixed seeds, but not in 3 of 400 with `--faults bad-link --delay-ms 20` (20179, 20182 and 20377), where

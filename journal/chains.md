@@ -3,7 +3,7 @@
 ## The problem
 
 Rule 2 admits only what succeeds whichever way the open parts go. So a bundle that spent what another had just brought waited a whole slot, and the next
-behind it another. In `busy-wallets.toml` that line grew without end, at only 8,000 tx/s. `docs/protocol.md` has the rules that replace this.
+behind it another. In `busy-wallets.toml` that line grew without end, at only 8,000 tx/s. `docs/internals/protocol.md` has the rules that replace this.
 
 ## Choices (reasoned)
 
@@ -36,7 +36,7 @@ As many transactions fail as before. Reasoned: bundles now get money that used t
 - **A lender that never lands kept its borrower pending until it expired**, on a ledger that the borrower did not touch. An independent check found this. Now a bundle is chained to void lenders three times at most.
   The first limit was two, and a second check showed its price: a ledger that was late for two slots failed 18 of a chain of 30. Any limit has such a threshold.
 - **"The low bound stops at zero" froze new income.** The first version held a chained debit whole. A wallet that had borrowed 50 and was then paid 20 could not spend those, and its single failed as `held`.
-  The same check found this. Now what is borrowed is held only once it has landed, so the low bound never needs stopping. It was still not exact, until [singles got the minimum cut](bug-20-false-held.md).
+  The same check found this. Now what is borrowed is held only once it has landed, so the low bound never needs stopping. It was still not exact, until [singles got the minimum cut](bugs/20-false-held.md).
 - **The simulator's traffic made few chains**: 41 in 48 seeds. With three traders in a third of the seeds, 600 seeds made 5,677.
 
 ## Several builder groups (measured)

@@ -5,7 +5,7 @@
 Three faults had one shape: Raft is content, and the callers are not.
 
 - A link that drops large packets. The leader's own entries stay small, because no call reaches it, so it kept the lead and no bundle of its ledger landed. `status` was content.
-- With nodes 20 ms apart, a leader that was [90 ms slower](bug-new-a-leader-that-is-not-slow-enough.md) voted too late for ever.
+- With nodes 20 ms apart, a leader that was [90 ms slower](bugs/a-leader-that-is-not-slow-enough.md) voted too late for ever.
 - From 50 ms each way, a leader that was cut from its callers was [reached through followers](relaying.md), too late.
 
 ## Options
@@ -40,7 +40,7 @@ The stories are in `lossy_leader.rs` and `stories/failover.rs`.
 
 ## A leader that commits nothing
 
-A machine that is heard for 25 ms in every 50 gets each ping through, and no entry together with its acknowledgement. [An earlier attempt](bug-39-failure-detectors.md) could not tell that from slow disks.
+A machine that is heard for 25 ms in every 50 gets each ping through, and no entry together with its acknowledgement. [An earlier attempt](bugs/39-failure-detectors.md) could not tell that from slow disks.
 The pongs can: they say how far the follower's log goes, and that its disk is idle. Over a sound link the acknowledgement is ahead of such a pong. So a leader goes once a majority's pongs have said so for 200 ms.
 That was not enough: at one phase of five no entry reached a follower at all, for the fault's whole 30 s. So a pong also counts if the follower lacks 16 KiB at most, which would have come as quickly as the ping.
 Singles now take under 2 s at all five, and `a_leader_stays_while_all_disks_of_its_group_stall` still has no election.

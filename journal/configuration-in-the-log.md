@@ -66,4 +66,4 @@ only announced, an id is now at home only where it is so both with and without t
 One of its tests was not kept: two voters whose clocks were both an hour ahead, of which one is put right. To the group that looks exactly like two right clocks of
 which one goes an hour slow, and another test requires the opposite choice there.
 
-Once links were released ledger by ledger from the log, `decide-by-own-file` alone no longer split a bundle in 2,400 seeds. With the old release put back too, it is now a bug of its own, `release-by-own-file`, which [a story catches](bug-01-lucky-seeds.md).
+Once links were released ledger by ledger from the log, `decide-by-own-file` alone no longer split a bundle in 2,400 seeds. With the old release put back too, it is now a bug of its own, `release-by-own-file`, which [a story catches](bugs/01-lucky-seeds.md).

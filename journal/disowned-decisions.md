@@ -26,7 +26,7 @@ Two tests demanded the refusal that was the bug. They now demand that nothing se
 
 ## What is left
 
-- The bundle that the survivor voided was half applied if another of its ledgers never got the instalment. That was [fixed later](bug-08-builder-override.md): the survivor now asks the ledgers first.
+- The bundle that the survivor voided was half applied if another of its ledgers never got the instalment. That was [fixed later](bugs/08-builder-override.md): the survivor now asks the ledgers first.
 - A lost link's certificate is no proof of a lie by itself, since an honest group signs one for a pruned link. So `Certificate::contradiction` does not count it.
   No check of the two certificates could: an honest group that commits a bundle, prunes the link and is then asked for it by a ledger that has gone back, signs the very same bytes as a liar. `an_honest_builder_cannot_be_framed` has that pair.
 - A well-signed certificate for a link that a ledger does not have is answered `Done`, which means only that nothing which it decides is open there. `Rejected` would be false: an honest group sends one to each ledger that has missed its offer,

@@ -29,7 +29,7 @@ To tell nothing wrong, a leader would have to wait for a follower to apply each 
 the slot's steps. Instead digests ride on the messages that pass anyway, and the acknowledgement of the next entry bears the follower's digest.
 Measured, in simulated time with a command each millisecond: after the command on which it differs, an odd leader acknowledged at most one more, in 20 seeds.
 Followers' answers to polls are not on the slot's path, so they do wait for a majority.
-[Leaders now wait too](bug-new-a-leader-that-diverges.md).
+[Leaders now wait too](bugs/a-leader-that-diverges.md).
 
 ## What failed
 

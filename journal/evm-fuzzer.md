@@ -80,7 +80,7 @@ A 24th, `SLT` taken for `LT`, seemed to be missed too, but had been planted wher
 shows in 3 of 15,000 histories of the present generator, and in a story.
 
 The new statements redrew the seeds, and three of the first 16 then needed 19,000 to 79,000 histories. So the 3,000 that
-`scripts/test` runs are no proof. **After a change to the guards, run a million**, with the command in `docs/testing.md`.
+`scripts/test` runs are no proof. **After a change to the guards, run a million**, with the command in `docs/internals/testing.md`.
 
 ## A second reading
 
@@ -110,7 +110,7 @@ Not measured: making the holds anew at the bound of 1,048,576 claims. By the fig
 ## Real contracts
 
 With 320 buyers for 300 tokens, nine of the 13 samples hold all 300 at once, and four hold one. Neither the compiler's
-setting (plain, optimized, via IR) nor an empty counter made any difference. `sharing.rs` asserts the table in `docs/evm.md`.
+setting (plain, optimized, via IR) nor an empty counter made any difference. `sharing.rs` asserts the table in `docs/guides/evm.md`.
 
 The compiled contracts are committed in `contracts/out`, so that building needs only cargo. `scripts/test lint` compiles
 them again and compares, which takes 20 s. The genesis writes storage directly, as a stream. A test runs the

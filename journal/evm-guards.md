@@ -17,7 +17,7 @@ From a model of 500 bundles a slot on one counter, made before the code: the med
 | 1% touch a ledger that misses votes | never | never | 1, 2 | 1, 2 |
 | two counters, whose ledgers veto 1% | never | never | never | 1, 2 |
 
-Only the last never makes one bundle depend on another, so it was built: [the rules](../docs/evm-design.md). Its price is a tracker of about 1,300 lines
+Only the last never makes one bundle depend on another, so it was built: [the rules](../docs/internals/evm.md). Its price is a tracker of about 1,300 lines
 in which any flaw is half a bundle. So it pins what it does not understand, and has 29 planted bugs (`Bug::IN_EVM_GUARDS`) for its fuzzer to find.
 
 ## What changed from the prototype

@@ -1,7 +1,7 @@
 # Ethereum's JSON-RPC
 
 Stock tools must work on a ledger that has no mempool and includes no reverts, at 20,000 sends a second.
-[docs/eth-api.md](../docs/eth-api.md) says what they get. The figures here are CPU times and counts from release builds, on a
+[docs/reference/eth-api.md](../docs/reference/eth-api.md) says what they get. The figures here are CPU times and counts from release builds, on a
 32-core machine that was busy with other work (load 20 to 40). The waits are only a rough guide.
 
 ## Who signs the wrapper

@@ -52,7 +52,7 @@ The later commit also has [the builder's own changes](bundles-through-faults.md)
 | p99, ms | 1,859; 1,706; 1,846 | 1,098; 1,066; 1,206 |
 | longest, ms | 2,053; 2,035; 2,039 | 1,389; 1,249; 2,028 |
 
-So a failover still costs a slot now and then, and more often on a busy machine ([`docs/testing.md`](../docs/testing.md)). Those were not traced.
+So a failover still costs a slot now and then, and more often on a busy machine ([`docs/internals/testing.md`](../docs/internals/testing.md)). Those were not traced.
 
 ## What was wrong, and what is built
 
@@ -74,7 +74,7 @@ So a failover still costs a slot now and then, and more often on a busy machine 
 - That the slow leader's hand-over was too late. It was the hand-over itself that was slow, and a shorter timeout deposes the slowest leaders without one.
 - That watching a leader's link from the moment a heartbeat is overdue, and not from the next one's arrival, would thin the tail. One group's worst wait
   fell from 381 to 224 ms, so it stays, but 3,000 seeds of bad links had 28 singles over 1.5 s before and 23 after.
-- That the new first round was sound once the hunt was clean. An independent review found [votes that split for 22 s](bugs-found.md) in the later rounds, as they had before.
+- That the new first round was sound once the hunt was clean. An independent review found [votes that split for 22 s](bugs/bugs-found.md) in the later rounds, as they had before.
 
 ## Set aside, by reasoning
 
@@ -86,5 +86,5 @@ So a failover still costs a slot now and then, and more often on a busy machine 
 ## What is left
 
 Two replicas of five that each lead, turn slow and then die, all within one single's wait, would by reasoning still pass 2 s at 20 ms each way. So may any
-failover across more distance. On real machines with 5% loss on every link, 30 s had 15 elections that no fault called for ([`real-machines.md`](real-machines.md)); no single passed 1.6 s.
+failover across more distance. On real machines with 5% loss on every link, 30 s had 15 elections that no fault called for ([`real-machines.md`](runs/real-machines.md)); no single passed 1.6 s.
 The first stall of a leader that has been quiet costs an election if it lasts over about 150 ms; before, that took 250 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Overload had been met one failure at a time ([overload.md](overload.md), [sharing.md](sharing.md), bugs [35](bug-35-backlogs-of-down-ledgers.md) to [37](bug-37-late-singles-under-overload.md)).
+Overload had been met one failure at a time ([overload.md](overload.md), [sharing.md](sharing.md), bugs [35](bugs/35-backlogs-of-down-ledgers.md) to [37](bugs/37-late-singles-under-overload.md)).
 On the way of a send alone there were four ideas of fairness (credit, heavy connections, heavy accounts, heavy transactions) and three loops on one slot's lateness.
 They all refused what did not fit into the *next* slot, so 200,000 bundles in one second were mostly refused though the network was idle a moment later.
 

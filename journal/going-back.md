@@ -36,7 +36,7 @@ A witness gives a mark up only when a leader has checked that very mark, or the 
 barrier, since it may be its successor's. Groups log the marks that they hold once a second, so that restoring one group while everything is off is caught too.
 
 **At first nobody waited for a witness**, because a ledger may not wait for a builder. So a group could sign blocks before it was shown the mark, and a balance was
-spent twice. Now [one witness must vouch](bug-05-old-disks.md), at a cost to promise 5, and a fork takes a wrong word from that witness or from the operator. I first promised that a group which had forked
+spent twice. Now [one witness must vouch](bugs/05-old-disks.md), at a cost to promise 5, and a fork takes a wrong word from that witness or from the operator. I first promised that a group which had forked
 would go on by itself once all its true disks were back. The test failed, because the peers remembered the fork's progress, and the test was right: going
 back to the true disks loses what the fork acknowledged. After a fork only an override goes on.
 
@@ -94,6 +94,6 @@ override, an old file can list a replica of the history that was given up.
 ## What is left
 
 - Old disks on half of a group or more lose what no witness has seen: the last moments, or anything if the whole network goes back together.
-- A mark from more than 128 terms ago cannot be checked, and is let pass. So is one of a leader whose clock has [leapt more than 128 times since](bug-new-leaps-hid-old-disks.md).
+- A mark from more than 128 terms ago cannot be checked, and is let pass. So is one of a leader whose clock has [leapt more than 128 times since](bugs/leaps-hid-old-disks.md).
 - After a ledger's override, nothing lists the parts that it has lost.
 - The model's probes and elections are single steps. Answers that cross a restart are covered only by the random fault tests.

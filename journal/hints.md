@@ -13,7 +13,7 @@ what was signed lands" on the builder's team, so they had to become cheaper inst
 
 The builder recovers the key as before, and sends it on with the `y` of the signature's point. A ledger checks that the key hashes to
 the signer, and that one random linear combination of all the call's signatures is the neutral point. If it is not, the ledger recovers
-them all. [security.md](../docs/security.md#hints) has the rules. Hints live in memory only, so a bundle that is sent again by a new
+them all. [security.md](../docs/operating/security.md#hints) has the rules. Hints live in memory only, so a bundle that is sent again by a new
 leader, or after an outage, has none and is recovered.
 
 The builder pays a square root for the `y`, 3.6 µs, so that two to four ledgers need not.

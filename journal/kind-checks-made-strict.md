@@ -1,6 +1,6 @@
 # Kind checks that were made strict
 
-Found by: simulator seed 981500183, in [the fifth independent check of the fixes](independent-check-of-the-fixes.md#the-fifth-check) (the first section). For the other sections, not recorded unless they say so.
+Found by: simulator seed 981500183, in [the fifth independent check of the fixes](runs/independent-check-of-the-fixes.md#the-fifth-check) (the first section). For the other sections, not recorded unless they say so.
 
 ## A restored part seemed to make blocks come too fast
 
@@ -43,7 +43,7 @@ Ever since programmes have needed a grant, all its bundles failed as `not_author
 
 ## Settled certificates
 
-No seed could see [an instalment that took back an earlier one](bug-new-an-instalment-after-a-restart.md): every answer was right until a later override.
+No seed could see [an instalment that took back an earlier one](bugs/an-instalment-after-a-restart.md): every answer was right until a later override.
 Now a seed ends by asking each ledger for the certificate of each of its links. It must commit exactly the parts that landed, and must have disowned no earlier one. Only a lying builder group is excused.
 On the code before that bug's fix, the check found both faults in its story. `a_certificate_that_disagrees_with_its_block_is_found` plants two more.
 Seeds with a disaster are left out, and so are certificates that have been pruned.

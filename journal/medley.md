@@ -10,7 +10,7 @@ are lost, nodes are killed, and replicas are told to ignore each other. Clients 
 Each transaction pays an account of its own on each of its ledgers. So the balances at the end say what has landed, whatever is pruned. No bundle may be half applied, no lasting status may change,
 nothing acknowledged may be unknown, and nothing may land whose sends were all refused.
 
-**What it found.** [One bug](bug-new-receipt-denied-after-an-override.md), in about 1,000 stories, of which 440 had no new builder group and no override that lost anything. Two more failed by the story's own fault: one had replicas
+**What it found.** [One bug](bugs/receipt-denied-after-an-override.md), in about 1,000 stories, of which 440 had no new builder group and no override that lost anything. Two more failed by the story's own fault: one had replicas
 ignore a peer that they could not do without, and one saved a bundle while the new builder group was withdrawn. The real commands do neither. With *never* said of any retired id, and 2002 of any unanswered send, 16 stories of 16 fail by the former.
 
 **What it does not check.** Times, the reasons of failures, and that nothing is pruned too soon. After an override that loses entries, it forgets what was told of bundles before.

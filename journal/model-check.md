@@ -33,7 +33,7 @@ No promise is broken. Each test also lists the endings that must be reachable, s
 
 The four take 17 s side by side, on a machine that was busy with other work. One scenario with everything at once (`rivals`, and a
 second bundle in the first link) had not ended after 100 s, which is why there are four.
-`chained_refund` and `chain_of_three` came with [chains](chains.md). `instalments` and `refund` also run [with a time that goes back](review-of-changed-checks.md).
+`chained_refund` and `chain_of_three` came with [chains](chains.md). `instalments` and `refund` also run [with a time that goes back](runs/review-of-changed-checks.md).
 
 | deliberate bug | breaks | moves in the shortest trace |
 | --- | --- | --- |

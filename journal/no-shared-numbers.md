@@ -9,7 +9,7 @@ most likely because a leader's time [fell by a millisecond](stories-and-stalls.m
 
 ## What was chosen (reasoned)
 
-Nothing is kept under a slot's number any more. `docs/protocol.md` has the names. Slot offsets, `Renumber`, `Skip`, the builder's numbering, a ledger's index from
+Nothing is kept under a slot's number any more. `docs/internals/protocol.md` has the names. Slot offsets, `Renumber`, `Skip`, the builder's numbering, a ledger's index from
 height to slot, and `sb_getBlockBySlot` are gone.
 
 | question | chosen | set aside |

@@ -6,7 +6,7 @@ never makes a second batch, so every existing seed and story would have passed w
 
 ## What reading the design found
 
-These were found before the code was written, and are now [rules](../docs/protocol.md#batches).
+These were found before the code was written, and are now [rules](../docs/internals/protocol.md#batches).
 
 | the plan said | what would have happened | rule |
 | --- | --- | --- |

@@ -44,4 +44,4 @@ A surprise: acknowledging before the fsync on *followers alone* passed every pow
 
 - Half of a group or more on empty or old disks is the subject of [`going-back.md`](going-back.md). This page once said that no protocol can tell. Mostly one can.
 - Members change when the entry commits. For one round trip after that, followers still need a majority of the old voters to elect.
-- A group of one that was later grown, restored to a backup of when it was alone *with its network file*, believes itself alone. It [waits for a witness](bug-06-restored-machine.md), and learns of its peers only from the operator.
+- A group of one that was later grown, restored to a backup of when it was alone *with its network file*, believes itself alone. It [waits for a witness](bugs/06-restored-machine.md), and learns of its peers only from the operator.

@@ -15,6 +15,6 @@ and a drift of 100 parts in a million, that stays under 48 s for three days. Bey
 
 ## What is left
 
-The simulator's seeds had no such staircase, and [now have](bug-46-the-simulator-was-kind.md). With one of eight steps in a tenth of the episodes, seeds 15, 58, 63 and 81 of the first 100 (`--wrong-clocks --faults`) failed, before this
+The simulator's seeds had no such staircase, and [now have](bugs/46-the-simulator-was-kind.md). With one of eight steps in a tenth of the episodes, seeds 15, 58, 63 and 81 of the first 100 (`--wrong-clocks --faults`) failed, before this
 change and after it, and not on expiry: a ledger made blocks faster than the 105% of real time that the check of the record allows. By reasoning, each step forward begins a slot early, on top of
-the 5% by which the clocks lean, and the check has only three blocks to spare. The check was not loosened. Cuts have since been [paced by uptime](bug-40-blocks-and-clock-steps.md).
+the 5% by which the clocks lean, and the check has only three blocks to spare. The check was not loosened. Cuts have since been [paced by uptime](bugs/40-blocks-and-clock-steps.md).

@@ -17,7 +17,7 @@ A second engine in `tests/ledger/engine.rs` runs a part only when it is settled,
 | Where are holds kept? | Where the engine likes: in the store, or in its own bytes of the checkpoint's head. | Empty `effects` and `loans` in the chain's parts |
 | What does the chain know of chains? | Each part's lenders, for the vote and to check certificates. | The loans |
 
-`start_batch_over` is the least pleasant method. Near the state's cap, [the offered order says who gets the last room](bug-new-the-last-room-and-two-orders.md), which takes a second run.
+`start_batch_over` is the least pleasant method. Near the state's cap, [the offered order says who gets the last room](bugs/the-last-room-and-two-orders.md), which takes a second run.
 An engine that never answers `MayNotFit` is never asked. `retry_owed` and `Cut::is_of_format_8` serve format 8 alone.
 
 The seam costs nothing that could be measured: 3.7 to 4.6 µs a single or part before it, and 3.4 to 4.9 after ([the same benchmark](the-hot-ledgers-thread.md)).

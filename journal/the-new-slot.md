@@ -10,7 +10,7 @@ Figures are from a 32-core EPYC VM. The new slot's runs have 6 million accounts,
 
 ## What is built
 
-The slot is an enum (`leader/slot/mod.rs`), and [`docs/protocol.md`](../docs/protocol.md#batches) has its rules. A slot at on-sale's peak, as means in ms:
+The slot is an enum (`leader/slot/mod.rs`), and [`docs/internals/protocol.md`](../docs/internals/protocol.md#batches) has its rules. A slot at on-sale's peak, as means in ms:
 
 | read | bulk simulated | bulk held | close | last offers | votes | told | booked |
 | --- | --- | --- | --- | --- | --- | --- | --- |

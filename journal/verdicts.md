@@ -8,7 +8,7 @@ the ledger's thread about ten times as long as a read of the same parts.
 
 ## What is built
 
-[The rules](../docs/protocol.md#verdicts) are V1 to V6. In the builder, `LedgerCopy` has a second way to know a part, so the simulation, the chains and the offers are the same code for any mix of ledgers.
+[The rules](../docs/internals/protocol.md#verdicts) are V1 to V6. In the builder, `LedgerCopy` has a second way to know a part, so the simulation, the chains and the offers are the same code for any mix of ledgers.
 The builder's log and state did not change: a failure by verdict is logged as that of a team's own kind is, with no values.
 
 | question | chosen | instead of, and why not |

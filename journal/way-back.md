@@ -22,7 +22,7 @@ They rise, name one block each, and are common to the ledgers of a link.
 
 The offset is in each header, so that expiry can still be audited. It changes at a slot's start, or a ledger could be made to cut twice in one. The builder passes it on in the middle of a slot, so that all
 ledgers change at the same cut. A wrong or lying ledger can thus move everyone's slot *numbers*, and nobody's time. They are bounded by 500 for each millisecond since 1970: a fixed bound, once reached, would close the way back for good.
-That bound alone let a lying ledger close it all the same, so builders now give each ledger [an allowance](a-ledgers-lies.md).
+That bound alone let a lying ledger close it all the same, so builders now give each ledger [an allowance](runs/a-ledgers-lies.md).
 
 A builder does not raise the offset when its own time goes back, unless its last link is ahead. Its numbers need only fit the ledgers'.
 
@@ -84,4 +84,4 @@ seed 703 then kept every safety promise, and still found five transactions pendi
 - The check of a record dates a hold by its ledger's time. One that was settled after that time went back (seed 70002319) is recognised if it is dated before its own seal.
   After a step shorter than the hold, a true `held` may still be called false.
 - A group that is founded on clocks ahead has no earlier time to doubt them by. If it takes transactions meanwhile, their seconds are closed when the true time gets there.
-- A builder group that was added later could become the home of ids that were saved in a wrong future. That was [fixed later](bug-07-second-home.md).
+- A builder group that was added later could become the home of ids that were saved in a wrong future. That was [fixed later](bugs/07-second-home.md).

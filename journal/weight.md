@@ -53,7 +53,7 @@ another thread would keep the memory, and add a hop to each honest read. So the 
 ## Measured
 
 Each attack of `scenarios/attacks.toml` beside Tidewell's traffic, with 3 million accounts, everything on **one machine of 8 cores** (EPYC, vector signatures), one run each,
-before the ordinary single was lowered to 1. [`docs/testing.md`](../docs/testing.md#after-the-hostile-look) has the whole scenario.
+before the ordinary single was lowered to 1. [`docs/internals/testing.md`](../docs/internals/testing.md#after-the-hostile-look) has the whole scenario.
 
 | attacks, one after another | honest refused | longest single, ms | bundles' p99 in the worst 5 s, ms | elections |
 | --- | --- | --- | --- | --- |
@@ -63,7 +63,7 @@ before the ordinary single was lowered to 1. [`docs/testing.md`](../docs/testing
 
 Of 9,983 heavy bundles 280 were taken. Of 133,694 conflicting ones that were taken, 122,409 failed as `held`.
 
-At full size on 32 cores the whole scenario meets its bounds. Heavy bundles also had to be kept from closing a ledger, and from filling its candidate: see [what the fixes broke](a-hostile-look.md#what-the-fixes-broke).
+At full size on 32 cores the whole scenario meets its bounds. Heavy bundles also had to be kept from closing a ledger, and from filling its candidate: see [what the fixes broke](runs/a-hostile-look.md#what-the-fixes-broke).
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # What archives cost
 
 The targets were at most 20 ms on the p99 of `tidewell`, 50 ms on that of `three-regions`, and a tenth more CPU. The waits
-are met. **The CPU is missed: it rose by about a quarter.** The final figures are in [the figures of that time](figures-before-batches.md).
+are met. **The CPU is missed: it rose by about a quarter.** The final figures are in [the figures of that time](runs/figures-before-batches.md).
 All runs here are release builds on an AMD EPYC of 32 vCPUs, alternately with `1e8713e`, the last version without archives.
 
 ## A first run of 2,252 ms

@@ -94,7 +94,7 @@ class Clients:
         await connection.call("sb_sendBundles", record_each, bundles=[*forgeries, *map(self.signed, ids)])
 
     async def submit(self, id, patient=True, connection=None):
-        """Acts as docs/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
+        """Acts as docs/reference/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
         connection = connection or self.dice.choice(self.connections)
         while code := await self.send(id, connection):
             elsewhere = code in (1004, 2007) and not self.record["bundles"][id]["refusal"]

@@ -1,4 +1,4 @@
-"""Steps with data, Ethereum transactions and geneses, written from docs/evm.md and docs/api.md."""
+"""Steps with data, Ethereum transactions and geneses, written from docs/guides/evm.md and docs/reference/api.md."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""Adds a builder group to the running network, with a command that is killed on the way, as docs/operations.md allows."""
+"""Adds a builder group to the running network, with a command that is killed on the way, as docs/operating/change.md allows."""
 import asyncio
 import time
 

@@ -18,7 +18,7 @@ from wire import ledgers_of
 
 SHARE_OF_RATE = 0.5
 CALM_S = 15
-LETS_GO_S, AT_ONCE_S = 0.8, 0.25  # docs/api.md says "about 0.4 s", and "at once".
+LETS_GO_S, AT_ONCE_S = 0.8, 0.25  # docs/reference/api.md says "about 0.4 s", and "at once".
 
 
 async def cut_off(network, clients, _group, dice):

@@ -1,4 +1,4 @@
-"""The rules of the four kinds of ledger, written from the table in docs/protocol.md."""
+"""The rules of the four kinds of ledger, written from the table in docs/reference/actions.md."""
 
 ANYONE = "0x" + "ff" * 20
 CREATING = ("run-programme", "create-event", "create-numbered-event", "create-item")

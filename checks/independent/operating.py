@@ -1,4 +1,4 @@
-"""What the operator does after a loss, by docs/recover.md and the advice of `status`, and the check that `status` is honest."""
+"""What the operator does after a loss, by docs/operating/recover.md and the advice of `status`, and the check that `status` is honest."""
 
 import asyncio
 import random
@@ -92,7 +92,7 @@ class Scene:
             if may_lose and "stop every host and use `superbuilder restore`" in said:
                 return False
             advised = set(re.findall(r"`superbuilder admin ([^`A-Z]+)`", said))
-            advised |= {"finish"} if "runs on revision" in said else set()  # As docs/operations.md says.
+            advised |= {"finish"} if "runs on revision" in said else set()  # As docs/operating/change.md says.
             for command in sorted(advised & before, key=lambda words: (not words.startswith("override "), words))[:1]:
                 status, answer = await self.admin(*command.split())
                 if status and may_lose and "--accept-data-loss" in answer:

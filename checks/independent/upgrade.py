@@ -14,7 +14,7 @@ from network import ARCHIVES
 from operating import Faults, History, Scene, start
 from overrides import grow_back, kill, leader_first, strand_a_link
 
-AFTER_AN_OVERRIDE_S = 60  # As docs/operations.md asks.
+AFTER_AN_OVERRIDE_S = 60  # As CHANGELOG.md asks.
 
 
 async def the_previous_release_overrides(scene: Scene) -> Faults:

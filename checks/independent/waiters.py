@@ -23,7 +23,7 @@ WAYS = ["one call", "two calls", "a batch", "a WebSocket"]
 
 
 class Phone:
-    """Makes each call on a new connection, in one of the ways that docs/api.md shows, and repeats nothing that fails."""
+    """Makes each call on a new connection, in one of the ways that docs/reference/api.md shows, and repeats nothing that fails."""
 
     def __init__(self, clients: Clients, gateway: Node, way: str) -> None:
         self.clients, self.gateway, self.way = clients, gateway, way

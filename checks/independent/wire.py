@@ -1,4 +1,4 @@
-"""Ids, hashes and signatures, written from docs/protocol.md."""
+"""Ids, hashes and signatures, written from docs/reference/formats.md."""
 from functools import cache
 
 from blake3 import blake3

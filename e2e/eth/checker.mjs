@@ -22,7 +22,7 @@ export function isPassing({ code, message, data }) {
   return [2001, 2003, 4, -32002, -32005].includes(code) || ['too_busy', 'expired'].includes(data?.reason) || lacksDetails
 }
 
-/** Repeats a message while it meets passing trouble, as docs/eth-api.md tells clients to. */
+/** Repeats a message while it meets passing trouble, as docs/reference/eth-api.md tells clients to. */
 export function postPatiently(url, message) {
   return until('a call is answered', async () => {
     const answer = await post(url, message)

@@ -1,6 +1,6 @@
 //! A new kind of ledger, and a policy for it, from outside superbuilder's crates.
 //!
-//! `docs/ledger-teams.md` walks through it.
+//! `docs/guides/own-ledger.md` walks through it.
 
 mod gate;
 pub mod rules;

@@ -165,7 +165,7 @@ enum Upkeep {
         group: Name,
         // Gain: the group stops waiting for witnesses that are down. Not measured. Off because only a witness can
         // tell an old disk from a current one. Turn it on if no witness can be started and you know that no disk
-        // was restored. Journal: journal/bug-05-old-disks.md.
+        // was restored. Journal: journal/bugs/05-old-disks.md.
         /// Declare that none of its disks is from a backup. If one is, acknowledged bundles can be lost.
         #[arg(long, required = true)]
         no_disk_is_old: bool,

@@ -23,7 +23,7 @@ pub(crate) struct Arguments {
     folder: PathBuf,
     // Gain: empty replicas begin a new history, and do not wait to be filled. Not measured. Off because on emptied
     // disks that could replace a network's history by its genesis. Turn it on at a network's very first start
-    // only. Journal: journal/bug-10-founded-again.md.
+    // only. Journal: journal/bugs/10-founded-again.md.
     /// First found the groups of its nodes. Give it at a new network's first start and never again: a
     /// host that has lost its disk is filled by the others.
     #[arg(long)]

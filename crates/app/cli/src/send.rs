@@ -37,7 +37,7 @@ command that is killed.";
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub(crate) struct Arguments {
-    /// Each is 'LEDGER ACTION FIELD=VALUE...', with a step's fields as in docs/api.md. `from` is the
+    /// Each is 'LEDGER ACTION FIELD=VALUE...', with a step's fields as in docs/reference/actions.md. `from` is the
     /// first key's address unless given, and `accepts` is a list with commas.
     #[arg(required = true, value_name = "STEP")]
     steps: Vec<String>,

@@ -1,4 +1,4 @@
-//! The indexer's JSON-RPC methods, defined once for its server and its clients. `docs/indexer.md` has examples.
+//! The indexer's JSON-RPC methods, defined once for its server and its clients. `docs/reference/indexer.md` has examples.
 
 use std::collections::BTreeMap;
 

@@ -17,7 +17,7 @@ fn assert_is_current(name: &str, wanted: &str) {
 
 #[test]
 fn the_reference_is_up_to_date() {
-    assert_is_current("api.md", &api::reference());
+    assert_is_current("reference/api.md", &api::reference());
     assert_is_current("openrpc.json", &format!("{:#}\n", api::openrpc()));
 }
 

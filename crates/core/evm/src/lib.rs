@@ -4,7 +4,7 @@
 //! so a token gets its number only then, and a void part costs those after it nothing.
 //!
 //! [`Evm`] makes all the decisions. It reads the settled state from a [`World`], and returns the [`Changes`] to it.
-//! Its caller stores those, and the [`Held`] of each open part. `docs/evm-design.md` gives the rules.
+//! Its caller stores those, and the [`Held`] of each open part. `docs/internals/evm.md` gives the rules.
 //!
 //! | folder | job |
 //! | --- | --- |

@@ -5,7 +5,7 @@
 //! [`Block`] and sends a [`Vote`]; the group's [`Certificate`] commits the bundles that all their
 //! ledgers voted for. A client follows its bundle's [`Status`], and may keep a [`Receipt`].
 //!
-//! `docs/protocol.md` gives every hash and signature byte by byte.
+//! `docs/reference/formats.md` gives every hash and signature byte by byte.
 
 pub mod action;
 mod archives;

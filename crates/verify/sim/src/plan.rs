@@ -27,7 +27,7 @@ use crate::{
     operator::Change,
     // Gain: every seed tests wrong clocks, and not one in twenty. The gain in bugs found was not measured. Off
     // because ordinary seeds should mostly test ordinary faults. Turn it on after a change to time or expiry.
-    // Journal: journal/bug-21-wrong-clocks-and-expiry.md, journal/bug-46-the-simulator-was-kind.md.
+    // Journal: journal/bugs/21-wrong-clocks-and-expiry.md, journal/bugs/46-the-simulator-was-kind.md.
     wrong_clocks::Episode,
 };
 

@@ -271,7 +271,7 @@ fn a_chain_is_judged_within_a_few_slots_behind_a_ledger_that_stays_silent() {
     assert_eq!(chain_behind_a_silent_ledger(8000), [("applied", 11), ("insufficient_funds", 19)]);
 }
 
-/// `docs/protocol.md` gives a chain three slots, and Tidewell's slow ledger misses its slots for 3 s.
+/// `docs/internals/protocol.md` gives a chain three slots, and Tidewell's slow ledger misses its slots for 3 s.
 #[test]
 fn a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_three() {
     assert_eq!([0, 1000, 3000].map(chain_behind_a_silent_ledger), [[("applied", 30)]; 3].map(Vec::from));
@@ -294,7 +294,7 @@ fn a_bundle_does_not_fail_as_expired_before_its_expiry() {
     );
 }
 
-/// `docs/security.md`: signed steps run only "before the expiry". The gateways have the true time.
+/// `docs/operating/security.md`: signed steps run only "before the expiry". The gateways have the true time.
 #[test]
 fn a_single_does_not_land_after_its_expiry() {
     let mut story = two_currencies(100);
@@ -341,7 +341,7 @@ fn a_staircase_of_small_steps_makes_no_ledger_too_fast() {
     assert!(blocks <= seconds * 105 / 100 + 3, "{blocks} blocks in {seconds} s");
 }
 
-/// `docs/operations.md`: "Within 30 s service is normal". The ledgers have the true time throughout.
+/// `docs/operating/monitor.md`: "Within 30 s service is normal". The ledgers have the true time throughout.
 #[test]
 fn what_a_builder_saved_on_slow_clocks_ends_within_30_s_of_their_correction() {
     let mut story = two_currencies(100);

@@ -117,7 +117,7 @@ async fn an_old_copy_of_the_operators_folder_is_refused_whatever_revision_is_wri
     fleet.all_is_well().await;
     let (voters, path) = (fleet.voters(PAYMENTS).await, fleet.path("backup/network.toml"));
 
-    // As `docs/operations.md` says to change the retention.
+    // As `docs/operating/change.md` says to change the retention.
     let mut old = NetworkFile::load(&path).unwrap();
     (old.network.revision, old.network.retention_s) = (fleet.file().network.revision + 1, Some(86_400));
     old.save(&path).unwrap();

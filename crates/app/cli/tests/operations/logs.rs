@@ -1,4 +1,4 @@
-//! Following one bundle through the nodes' logs, as `docs/operations.md` says that one can.
+//! Following one bundle through the nodes' logs, as `docs/operating/monitor.md` says that one can.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -129,8 +129,10 @@ async fn a_gateway_that_is_cut_off_says_so_and_lets_its_clients_go() {
 
 /// Those in the first column of the operator's table of metrics.
 fn documented_metrics() -> impl Iterator<Item = String> {
-    let table =
-        include_str!("../../../../../docs/operations.md").split_once("| metrics | what |\n").unwrap().1;
+    let table = include_str!("../../../../../docs/operating/monitor.md")
+        .split_once("| metrics | what |\n")
+        .unwrap()
+        .1;
     let cells = table.lines().map_while(|row| row.split('|').nth(1));
     let names = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
     names.map(|name| format!("superbuilder_{}", name.split('{').next().unwrap()))
@@ -140,7 +142,10 @@ fn documented_metrics() -> impl Iterator<Item = String> {
 async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
     let rules = include_str!("../../../../../deploy/alerts.yml");
     for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
-        assert!(include_str!("../../../../../docs/operations.md").contains(&format!("`{alert}`")), "{alert}");
+        assert!(
+            include_str!("../../../../../docs/operating/monitor.md").contains(&format!("`{alert}`")),
+            "{alert}"
+        );
     }
     let lab = Lab::start().await;
     let _load = Load::start(lab.client.clone()).await;

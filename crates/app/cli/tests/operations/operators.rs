@@ -77,7 +77,7 @@ pub(crate) async fn within(seconds: u64, mut holds: impl AsyncFnMut() -> bool) -
     true
 }
 
-/// Edits the operator's file as `docs/operations.md` says.
+/// Edits the operator's file as `docs/operating/change.md` says.
 pub(crate) fn edit(fleet: &Fleet, change: impl FnOnce(&mut NetworkFile)) {
     let mut file = fleet.file();
     change(&mut file);

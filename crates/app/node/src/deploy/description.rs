@@ -59,7 +59,7 @@ pub struct HostSettings {
     // Gain: clients (`rpc`) or a metrics collector (`monitor`) can reach the port from other machines. Not
     // measured. Off because these ports need no credential. Turn it on for `rpc` when clients connect with no
     // proxy on the gateway's host, and for `monitor` only in a private network. Journal:
-    // journal/bug-45-operators-small-ones.md.
+    // journal/bugs/45-operators-small-ones.md.
     /// Which of the ports that need no credential listen on the host's address rather than on loopback.
     pub expose: BTreeSet<OpenPort>,
     // Gain: an operator can cut, delay, skew or fail a running node, to rehearse faults. There is no gain in speed

@@ -50,7 +50,7 @@ pub struct Shape {
     // Gain: old blocks, certificates and statuses are deleted, so history no longer fills the disks. The saving
     // was not measured. Off because what is pruned is gone: it has no receipt, and an overridden ledger cannot get
     // it back. Turn it on when the disks would otherwise fill, with a time far longer than any outage or override
-    // would take. Journal: journal/storage.md, journal/bug-43-pruning-of-links.md.
+    // would take. Journal: journal/storage.md, journal/bugs/43-pruning-of-links.md.
     /// For how long history is kept. `None`: for ever.
     pub retention_s: Option<u32>,
 }

@@ -1,6 +1,6 @@
 //! What a client that waits costs a gateway, and how many of them it holds.
 
-#![allow(clippy::print_stdout, reason = "the figures in docs/operations.md come from here")]
+#![allow(clippy::print_stdout, reason = "the figures in docs/performance.md come from here")]
 
 #[allow(dead_code, reason = "the tests of the port use the rest")]
 #[path = "../edge/port.rs"]

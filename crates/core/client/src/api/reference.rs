@@ -1,4 +1,4 @@
-//! `docs/api.md`, made from the OpenRPC document.
+//! `docs/reference/api.md`, made from the OpenRPC document.
 
 use serde_json::Value;
 

@@ -239,7 +239,10 @@ fn point_of(block: BlockId) -> At {
 fn left_out(method: &str) -> EthError {
     let method: String = method.chars().take(MAX_NAME_CHARACTERS).collect();
     let known = LEFT_OUT.iter().find(|(parts, _)| parts.iter().any(|part| method.contains(part)));
-    EthError::LeftOut { why: known.map_or("docs/eth-api.md lists those that are", |it| it.1), method }
+    EthError::LeftOut {
+        why: known.map_or("docs/reference/eth-api.md lists those that are", |it| it.1),
+        method,
+    }
 }
 
 fn bad(why: impl ToString) -> EthError {

@@ -1,4 +1,4 @@
-//! The rules of `docs/evm-design.md`, each on a small case. `sb-evm-fuzz` tries the guards on random contracts.
+//! The rules of `docs/internals/evm.md`, each on a small case. `sb-evm-fuzz` tries the guards on random contracts.
 
 mod bounds;
 mod costs;

@@ -1,4 +1,4 @@
-//! The size of a state, as `docs/protocol.md` defines it.
+//! The size of a state, as `docs/reference/actions.md` defines it.
 
 use sb_protocol::{Bundle, Step};
 

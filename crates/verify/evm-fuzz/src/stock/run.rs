@@ -1,4 +1,4 @@
-//! Runs steps as `docs/evm-design.md` says that they run, each on a fresh revm.
+//! Runs steps as `docs/internals/evm.md` says that they run, each on a fresh revm.
 
 use std::mem::take;
 

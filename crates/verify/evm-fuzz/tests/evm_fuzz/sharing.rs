@@ -1,4 +1,4 @@
-//! Which real contracts sell many in one slot. `docs/evm.md` has this table.
+//! Which real contracts sell many in one slot. `docs/guides/evm.md` has this table.
 
 use alloy_primitives::keccak256;
 use sb_eth::{BlockTime, Settings};

@@ -65,7 +65,7 @@ pub struct Findings {
     pub warnings: Vec<String>,
 }
 
-/// The report. `docs/scenarios.md` defines its fields. Counts and waits leave the warm-up out.
+/// The report. `docs/reference/scenarios.md` defines its fields. Counts and waits leave the warm-up out.
 #[derive(Debug, Clone, Serialize)]
 #[allow(missing_docs, reason = "the document says it")]
 pub struct Report {

@@ -11,7 +11,7 @@ use super::{BadScenario, Event, Scenario, Shape, require, require_time};
 const MAX_RATE: f64 = 1e7;
 const MAX_CONNECTIONS: u16 = 4_096;
 
-/// What strangers do. `docs/scenarios.md` describes each.
+/// What strangers do. `docs/reference/scenarios.md` describes each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttackKind {

@@ -1,6 +1,6 @@
 //! A scenario file: a network, the traffic sent to it, the faults it suffers, and what is expected.
 //!
-//! `docs/scenarios.md` describes every key. A [`Scenario`] that was parsed is also meaningful: each
+//! `docs/reference/scenarios.md` describes every key. A [`Scenario`] that was parsed is also meaningful: each
 //! name in it exists, and each number is in range.
 
 mod attack;

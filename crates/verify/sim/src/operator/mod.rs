@@ -1,4 +1,4 @@
-//! An operator, who changes the network under load and faults as `docs/operations.md` describes.
+//! An operator, who changes the network under load and faults as `docs/operating/change.md` describes.
 //!
 //! Some nodes miss a change. They keep their old files until the storm is over, and are made to lead meanwhile.
 

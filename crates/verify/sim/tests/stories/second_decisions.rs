@@ -102,7 +102,7 @@ fn a_bundle_that_one_ledger_has_applied_is_not_voided_with_a_link_that_the_survi
     assert!(ending.is_paid && ending.has_ticket, "{ending:?}");
 }
 
-/// `docs/operations.md`: "What a ledger had already settled stays, and is logged likewise if the new decision differs."
+/// What a ledger had already settled stays, and is logged if the new decision differs.
 #[test]
 fn a_bundle_that_an_override_leaves_half_applied_is_logged() {
     for has_link in [false, true] {
