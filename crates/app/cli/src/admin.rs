@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_node::admin::{Admin, AdminError, Operation};
-use sb_node::deploy::{self, Deployment, EvmLedger, Host, Role};
+use sb_node::deploy::{self, Deployment, EvmLedger, Host, Role, Sites};
 use sb_node::{EvmOpening, NetworkFile, OperatorFolder};
 use sb_protocol::{Name, NodeId, action::kind};
 
@@ -64,6 +64,13 @@ enum Change {
         /// Keep it for archives: no other node goes there unless `--on` names it.
         #[arg(long)]
         only_archives: bool,
+    },
+    /// Say which site a host is in. No node moves.
+    SetSite {
+        /// The host.
+        host: Name,
+        /// Its data centre or zone.
+        site: Name,
     },
     /// Give a group more replicas, or with `gateway` the network more gateways.
     Grow {
@@ -212,6 +219,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
     };
     let is_for_all = matches!(change, Change::Finish);
     let adds_archives = matches!(change, Change::AddArchives { .. });
+    let sites = deployment.sites();
     let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address)?,
         Change::ReplaceReplica { node, on } => deployment.replace_replica(node, on.as_slice())?,
@@ -219,6 +227,9 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             let runs = if only_archives { [Role::Archive].into() } else { Role::all() };
             let site = site.unwrap_or_default();
             return deployment.add_host(Host { name, address, listen: None, site, runs });
+        }
+        Change::SetSite { host, site } => {
+            return deployment.set_site(host, site).map(|()| warn_of_sites(&sites, &deployment.sites()));
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
         Change::AddLedger { name, kind, genesis: Some(path), replicas, .. } => {
@@ -246,6 +257,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::WriteNode { node } => return deployment.write_node(node),
         Change::Finish => Vec::new(),
     };
+    warn_of_sites(&sites, &deployment.sites());
     let left = old.into_iter().find(|&id| !deployment.is_leaving(id));
     let finished = tokio::select! {
         finished = deployment.finish((!is_for_all).then_some(&awaited), patience) => finished,
@@ -268,6 +280,11 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
     }
     Ok(())
+}
+
+fn warn_of_sites(before: &Sites, after: &Sites) {
+    let risks = after.risks.iter().chain(&after.lapses);
+    risks.filter(|risk| !before.risks.contains(risk)).for_each(|risk| note!("warning: {risk}"));
 }
 
 /// Returns whether all of it was done. What is amiss with one group does not keep it from the others.

@@ -9,7 +9,7 @@ use sb_node::deploy::{Deployment, Description, Shape};
 use sb_protocol::{Address, Genesis, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::output::say;
+use crate::output::{note, say};
 
 /// The `issuer` of deploy/example.toml.
 const PLACEHOLDER: Address = Address([0x11; 20]);
@@ -104,6 +104,16 @@ pub(crate) fn run(
     }
     for &ledger in deployment.file().evm.keys() {
         say!("chain id at /eth/{ledger}: {}", sb_eth::chain_id(deployment.file().network.name, ledger))?;
+    }
+    let sites = deployment.sites();
+    if sites.risks.is_empty() {
+        sites.summary().iter().try_for_each(|line| say!("{line}"))?;
+    } else {
+        sites.risks.iter().for_each(|risk| note!("warning: {risk}"));
+        note!(
+            "To outlast any one site, a network needs three sites or more with hosts for every role, three or five \
+             replicas, three archives in a set, two gateways, and no `placement` that puts half of a group in one site."
+        );
     }
     say!(
         "\nCopy each folder in {} to its host, with its permissions. There, run",

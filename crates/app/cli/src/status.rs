@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use sb_client::api::GetStatus;
 use sb_node::admin::{AdminError, Health, NodeStatus};
+use sb_node::deploy::Sites;
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
@@ -66,11 +67,13 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     {
         note!("warning: a copy of a host's folder could found this network again: {error}");
     }
+    let sites = Sites::of(&operator, &file)?;
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
         .chain(broken_links(&statuses))
         .chain(unfinished(&file))
+        .chain(sites.troubles())
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
     if arguments.format.json {
@@ -78,6 +81,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         say!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?)?;
     } else {
         say!("network {}, revision {}", file.network.name, file.network.revision)?;
+        sites.summary().iter().try_for_each(|line| say!("{line}"))?;
         say!("{}\n{}\n", signatures(&statuses), versions(&statuses))?;
         print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
         file.network

@@ -45,6 +45,53 @@ fn replicas_are_in_different_sites_and_nodes_and_first_leaders_are_spread() {
 }
 
 #[test]
+fn a_nation_can_lose_any_city_and_each_leads_a_third_at_first() {
+    let network = "network = { replicas = 5, builder_groups = 6, archive_sets = 3, gateways = 9, ledgers.payments = 99 }";
+    let deployment = lay_out(&format!("{network}\n{}", hosts(48))).unwrap();
+
+    assert_eq!(deployment.sites().summary(), ["any one of the 3 sites can be lost"]);
+    for site in deployment.sites().names {
+        let hosts = deployment.hosts().iter().filter(|host| host.site == site);
+        let nodes: Vec<NodeId> = hosts.flat_map(|host| deployment.nodes_on(host)).collect();
+        for group in deployment.file().groups() {
+            let here = nodes.iter().filter(|id| id.group == group).count();
+            assert!(
+                here > 0 && 2 * here < deployment.file().group(group).len(),
+                "{group} has {here} in {site}"
+            );
+        }
+        let leaders = nodes.iter().filter(|&&id| id.number == 0 && deployment.file().is_replica(id)).count();
+        assert!((32..=38).contains(&leaders), "{site} leads {leaders} of 105 groups");
+    }
+}
+
+#[test]
+fn a_description_that_cannot_lose_a_site_is_told_what_would_stop() {
+    let summary = |settings: &str, hosts: String| {
+        lay_out(&format!("network.ledgers.payments = 1\n{settings}\n{hosts}")).unwrap().sites().summary()
+    };
+    let two = "network.gateways = 2";
+
+    assert_eq!(
+        summary("placement.gateway = ['h1']", hosts(3)),
+        ["losing the site s1 would stop every gateway"]
+    );
+    assert_eq!(
+        summary(two, hosts(3).replace("s2", "s0")),
+        ["losing the site s0 would stop archive-0, builder-0, payments-0"]
+    );
+    assert_eq!(
+        summary(&format!("{two}\nplacement.payments-0 = ['h0', 'h1', 'h4']"), hosts(6)),
+        ["losing the site s1 would stop payments-0"]
+    );
+    assert_eq!(
+        summary(&format!("{two}\nnetwork.replicas = 4"), hosts(4).replace("site = 's0'", "")),
+        ["losing the hosts that have no `site` would stop builder-0, payments-0"]
+    );
+    assert!(summary("", hosts(3).replace("site", "# site")).is_empty());
+}
+
+#[test]
 fn a_host_can_be_kept_for_one_group() {
     let hub =
         "[[host]]\nname = 'hub'\naddress = 'hub'\nruns = []\n[placement]\npayments-0 = ['hub', 'h0', 'h1']";

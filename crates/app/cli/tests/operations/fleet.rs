@@ -72,14 +72,19 @@ impl Fleet {
     /// The same, with these `settings` in its description.
     pub(crate) async fn init_with(hosts: u8, settings: &str) -> Self {
         let fleet = Self::describe(hosts, settings);
+        fleet.lay_out().await;
+        fleet
+    }
+
+    /// Lays that out on the hosts that are described, and returns what `init` has printed.
+    pub(crate) async fn lay_out(&self) -> String {
         let network = format!("payments = 1, ticketing = 1, gateways = 2, accounts = 20000, users = {USERS}");
         fs::write(
-            fleet.path("scenario.toml"),
+            self.path("scenario.toml"),
             format!("seed = {SEED}\nduration_s = 1\nnetwork = {{ {network} }}"),
         )
         .unwrap();
-        fleet.run("init hosts.toml --out . --scenario scenario.toml").await.unwrap();
-        fleet
+        self.run("init hosts.toml --out . --scenario scenario.toml").await.unwrap()
     }
 
     /// The same, founded and ready.

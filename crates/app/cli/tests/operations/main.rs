@@ -29,6 +29,7 @@ mod nodes;
 mod old_disks;
 mod operators;
 mod overrides;
+mod sites;
 mod small_print;
 mod stale_nodes;
 mod state;

@@ -77,7 +77,8 @@ impl Deployment {
         }
         self.estate.lost.remove(&name);
         self.new_machine = Some(name);
-        self.replace(replaced, &[name])
+        let added = self.replace(&replaced, &[name])?;
+        self.save_revision().map(|()| added)
     }
 
     /// Revokes one replica or archive, and gives its group a new one: on `hosts`, or wherever there is most room.
@@ -85,7 +86,8 @@ impl Deployment {
         ensure!(!old.is_gateway() && self.file.nodes.contains_key(&old), "there is no replica {old}");
         ensure!(!self.is_leaving(old), "{old} is being replaced already: run `superbuilder admin finish`");
         self.check_spared(old)?;
-        self.replace(vec![old], hosts)
+        let added = self.keeping_spread(old.group, hosts, |it| it.replace(&[old], hosts))?;
+        self.save_revision().map(|()| added)
     }
 
     fn check_spared(&self, old: NodeId) -> Result<()> {
@@ -103,19 +105,19 @@ impl Deployment {
         Ok(())
     }
 
-    fn replace(&mut self, old: Vec<NodeId>, hosts: &[Name]) -> Result<Vec<NodeId>> {
+    fn replace(&mut self, old: &[NodeId], hosts: &[Name]) -> Result<Vec<NodeId>> {
         self.estate.leaving.extend(old.iter().map(|&id| (id, self.file.nodes[&id].clone())));
         // A gateway or an archive is in no group's log, and is revoked at once.
-        for &id in &old {
+        for &id in old {
             if !self.file.is_replica(id) {
                 self.retire(id);
             }
         }
         let mut added = Vec::new();
-        for id in &old {
+        for id in old {
             added.extend(self.grow_in_service(id.group, 1, hosts)?);
         }
-        self.save_revision().map(|()| added)
+        Ok(added)
     }
 
     /// What can be done about a group that does not serve.
@@ -134,7 +136,8 @@ impl Deployment {
         ensure!(self.role(group)? != Role::Archive, "a set of archives keeps its size");
         let present = self.staying(group).len();
         ensure!(usize::from(replicas) > present, "{group} has {present} replicas already");
-        let added = self.grow_in_service(group, usize::from(replicas) - present, hosts)?;
+        let count = usize::from(replicas) - present;
+        let added = self.keeping_spread(group, hosts, |it| it.grow_in_service(group, count, hosts))?;
         self.save_revision().map(|()| added)
     }
 

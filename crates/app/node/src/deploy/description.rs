@@ -124,7 +124,7 @@ pub struct Host {
     pub address: String,
     /// The interface to listen on. The default is `address` if that is an IP address, and else all, of IPv4 and IPv6.
     pub listen: Option<IpAddr>,
-    /// Its data centre or zone. A group is spread over as many as there are.
+    /// Its data centre or zone. Groups, archives and gateways are each spread over as many as there are.
     #[serde(default)]
     pub site: Name,
     /// The kinds of node that may be placed on it, beyond those that `placement` puts there.

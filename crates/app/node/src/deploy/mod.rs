@@ -29,6 +29,7 @@ mod placement;
 mod recovery;
 mod setup;
 mod shape;
+mod sites;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -47,6 +48,7 @@ use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use setup::{Renewed, Setup};
 pub use shape::{EvmLedger, Shape};
+pub use sites::{SiteRisk, Sites};
 
 use crate::admin::{Admin, NodeStatus, Operation};
 use crate::files::{self, InFile};
@@ -96,6 +98,9 @@ struct Estate {
     /// By these, a network that has been put back from backups is told from one that has only missed a change.
     #[serde(default)]
     milestones: Milestones,
+    /// The groups that could lose any one site, now or at some time before.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    spread: BTreeSet<Name>,
 }
 
 /// A command does not write over an edit by hand that it has not read.
@@ -135,19 +140,7 @@ impl Deployment {
         let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;
         shape.archives.get_or_insert(placement::usual_set_size(&host));
         let file = shape.file(&operator, genesis)?;
-        let estate = Estate {
-            hosts,
-            host,
-            numbers: BTreeMap::new(),
-            lost: BTreeSet::new(),
-            issued: BTreeSet::new(),
-            is_held_back: false,
-            leaving: BTreeMap::new(),
-            provisioned: BTreeSet::new(),
-            overriding: BTreeMap::new(),
-            sizes: BTreeMap::new(),
-            milestones: Milestones::default(),
-        };
+        let estate = Estate { hosts, host, ..Estate::default() };
         let mut deployment = Self {
             operator,
             estate,
@@ -359,6 +352,7 @@ impl Deployment {
             self.estate.milestones.note_change(&on_disk, &self.file);
         }
         self.estate.issued.insert(self.file.revision().digest);
+        self.estate.note_spread(&self.file);
         self.file.save(&self.operator.path().join(NEXT_NETWORK))?;
         self.save_estate()?;
         Self::settle_next(&self.operator, &self.estate)?;
