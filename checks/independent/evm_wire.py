@@ -66,7 +66,7 @@ def hash_of(signed_transaction: str) -> str:
 def box_office(seats: int, organizer: str) -> str:
     accepts = hexed(PAYING.encode().ljust(32, b"\0"))
     arguments = b"".join(map(word, [6 * 32, seats, 0, organizer, PRICE, accepts, 0]))
-    return "0x" + (ROOT / "contracts/out/BoxOffice.bin").read_text() + arguments.hex()
+    return "0x" + (ROOT / "crates/core/contracts/out/BoxOffice.bin").read_text() + arguments.hex()
 
 
 def write_genesis(path: Path) -> None:
@@ -78,6 +78,6 @@ def write_genesis(path: Path) -> None:
     alloc: Json = {wallet.address: {"balance": str(10**24)} for wallet in [ISSUER, *BUYERS, *SENDERS, *FLOODERS, *PAUPERS]}
     alloc |= {address: {"balance": "0", "code": "0x" + code} for address in TRAPS}
     balances = {hexed(keccak(word(wallet.address), word(0))): hexed(word(FORTUNE)) for wallet in BUYERS + SENDERS + FLOODERS}
-    alloc[MONEY] = {"balance": "0", "code": "0x" + (ROOT / "contracts/out/Money.bin-runtime").read_text(), "storage": balances}
+    alloc[MONEY] = {"balance": "0", "code": "0x" + (ROOT / "crates/core/contracts/out/Money.bin-runtime").read_text(), "storage": balances}
     settings = {"issuer": ISSUER.address, "deployers": [ISSUER.address], "money": MONEY}
     path.write_text(json.dumps({"config": {"superbuilder": settings}, "alloc": alloc}))

@@ -12,7 +12,7 @@ export const LEDGER = 'payments-evm'
 export const BASE_FEE = parseGwei('1')
 const ACCOUNTS = 32
 
-const built = (file) => readFileSync(join(ROOT, 'contracts/out', file), 'utf8')
+const built = (file) => readFileSync(join(ROOT, 'crates/core/contracts/out', file), 'utf8')
 export const abiOf = (contract) => JSON.parse(built(`${contract}.abi`))
 export const MONEY = { abi: abiOf('Money'), bytecode: `0x${built('Money.bin')}` }
 

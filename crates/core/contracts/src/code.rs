@@ -12,8 +12,8 @@ pub struct Compiled {
 macro_rules! compiled {
     ($name:literal) => {
         Compiled {
-            creation_hex: include_str!(concat!("../../../../contracts/out/", $name, ".bin")),
-            runtime_hex: include_str!(concat!("../../../../contracts/out/", $name, ".bin-runtime")),
+            creation_hex: include_str!(concat!("../out/", $name, ".bin")),
+            runtime_hex: include_str!(concat!("../out/", $name, ".bin-runtime")),
         }
     };
 }

@@ -19,9 +19,9 @@ pub const STOCK: u64 = 300;
 pub const SOLD_AT_OPENING: [u64; 3] = [0, 4, STOCK - 4];
 
 const BUILDS: [(&str, &str); 3] = [
-    ("plain", include_str!("../../../../contracts/out/samples-plain.json")),
-    ("optimized", include_str!("../../../../contracts/out/samples-optimized.json")),
-    ("via-ir", include_str!("../../../../contracts/out/samples-via-ir.json")),
+    ("plain", include_str!("../out/samples-plain.json")),
+    ("optimized", include_str!("../out/samples-optimized.json")),
+    ("via-ir", include_str!("../out/samples-via-ir.json")),
 ];
 
 /// Every contract under every setting.

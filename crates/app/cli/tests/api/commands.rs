@@ -180,7 +180,7 @@ async fn a_mistyped_address_is_refused_wherever_it_is_typed() {
     let config = running.local.log_file("payments-0/0".parse().unwrap()).with_file_name("node.toml");
     sb_node::NodeConfig::edit(&config, |it| it.policy = format!("deny = ['{typed}']").parse().unwrap())
         .unwrap();
-    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/example.toml");
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/example.toml");
     let cases: [(&[&str], &str); 6] = [
         (&["send", "--key", &key, &pay(&typed)], "checksum"),
         (&["balance", "payments-0", &typed], "checksum"),

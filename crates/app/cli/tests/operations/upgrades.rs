@@ -38,7 +38,8 @@ fn unpack(specimen: &str) -> (Fleet, Told) {
     let fleet = Fleet::describe(HOSTS, "");
     let run =
         |command: &mut Command| assert!(command.current_dir(fleet.path("")).status().unwrap().success());
-    let path = format!("{}/tests/specimens/format-8/{specimen}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let path =
+        format!("{}/crates/app/cli/tests/specimens/format-8/{specimen}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     run(Command::new("tar").args(["xf", &path]));
     let told: Told = serde_json::from_slice(&fs::read(fleet.path("told.json")).unwrap()).unwrap();
     for host in 0..HOSTS {

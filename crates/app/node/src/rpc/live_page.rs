@@ -10,7 +10,7 @@ use crate::NodeConfig;
 
 macro_rules! files {
     ($($name:literal),* $(,)?) => {
-        &[$(($name, include_str!(concat!("../../../../../web/", $name)))),*]
+        &[$(($name, include_str!(concat!("../../web/", $name)))),*]
     };
 }
 
