@@ -1,231 +1,144 @@
 # The journal
 
-How the system came to be as it is. [`docs/`](../docs) says what is true now, and [`open.md`](open.md) what is still wrong.
-Where an entry names a branch, that held an attempt which was not merged. Its code and its tests are not in this tree.
+How the system came to be as it is. Each entry is true of the code at the time that it was written; [the manual](../README.md#the-manual) says what is true now.
+Where an entry names a branch, that held an attempt which was not merged, and is not in this tree.
 
-## Bugs
+- [`open.md`](open.md): what is still wrong, and its tests.
+- [`bugs/`](bugs/README.md): one entry for each bug.
+- [`runs/`](runs/README.md): records of measurements, checks and reviews.
+- [`details/`](details): the manual's fine print.
 
-Each says who or what found the bug, how it showed, its cause, the fix, the test, what the fix cost and what is left.
-The numbered ones come from separate reviews of each part of `bc5612f`, and from an independent check of its promises on real processes.
+The rest are decisions. Each entry has the problem, the options with their numbers, and the wrong guesses. *Reasoned* means that the alternative was not measured.
 
-- 1: [Checks that passed by a lucky seed](bugs/01-lucky-seeds.md)
-- 2: [A test failed whenever the machine was quiet](bugs/02-a-histogram-that-came-late.md)
-- 3: [The driver called a bundle refused that then landed](bugs/03-driver-gave-up-too-soon.md)
-- 4: [A failed fsync left data that a restarted replica took for durable](bugs/04-failed-fsync.md)
-- 5: [A group that started on two old disks answered before any witness was heard](bugs/05-old-disks.md)
-- 6: [One machine that was restored to just after an override served alone](bugs/06-restored-machine.md)
-- 7: [A new builder group became the home of bundles that an old one had saved](bugs/07-second-home.md)
-- 8: [After an override of a builder group, a payment landed without its ticket](bugs/08-builder-override.md)
-- 9: [A leader that was reached through its followers had no witnesses](bugs/09-marks-not-relayed.md)
-- 10: [One replica founded again and one empty lost data in silence](bugs/10-founded-again.md)
-- 11: [One damaged entry made an override drop every entry since the checkpoint](bugs/11-damaged-entry-and-override.md)
-- 12: [An override discarded entries that a loading replica held](bugs/12-override-while-loading.md)
-- 13: [The true disks of a group with two histories were marked as diverged](bugs/13-true-disk-diverged.md)
-- 14: [`replace-host` deleted the disk that a stopped group was waiting for](bugs/14-replace-host-deleted-a-disk.md)
-- 15: [`superbuilder send` said that sending again is safe, and running it again paid twice](bugs/15-repeating-a-command.md)
-- 16: [The clients said "nothing was changed" of bundles that their own retry had saved](bugs/16-a-retry-forgotten.md)
-- 17: ["Never saved" was said of bundles that then landed](bugs/17-not-yet-and-never.md)
-- 18: [Commands said "Done." with their work undone](bugs/18-done-with-work-undone.md)
-- 19: [A replica's number was given to two machines](bugs/19-one-number-two-machines.md)
-- 20: [A single failed as `held` though it succeeds whichever way the open parts go](bugs/20-false-held.md)
-- 21: [One group's wrong clocks gave wrong answers about expiry](bugs/21-wrong-clocks-and-expiry.md)
-- 22: [A replacement revoked a voter before its group had removed it](bugs/22-revoked-before-removed.md)
-- 23: [A new replica that answered once and died made any restart stop its group](bugs/23-new-replica-that-died.md)
-- 24: [A damaged checkpoint under the longest log stopped a group](bugs/24-damaged-checkpoint.md)
-- 25: [A replica that missed a replacement stayed out](bugs/25-missed-replacement.md)
-- 26: [The operator could be locked out](bugs/26-operator-locked-out.md)
-- 27: [One id that a leader could not tell kept other subscribers from hearing](bugs/27-one-id-held-up-all.md)
-- 28: [One faulty builder replica could stop a ledger](bugs/28-a-costly-builder.md)
-- 29: [Networks in which bundles only ever expired](bugs/29-bundles-that-only-expired.md)
-- 29: [One wrong clock of two stopped a ledger's bundles](bugs/29-two-voters.md)
-- 30: [Every unnamed network was named `local`](bugs/30-networks-named-local.md)
-- 31: [A stranger could take a gateway's memory](bugs/31-a-gateways-memory.md)
-- 32: [A stranger could fill a node's log](bugs/32-a-gateways-log.md)
-- 33: [A stolen host could veto its own revocation, and end all changes to the network](bugs/33-a-thiefs-revision.md)
-- 34: [A few addresses took every connection, and all room for waits](bugs/34-connections-and-waits.md)
-- 35: [An empty key filled the backlogs of ledgers that were down](bugs/35-backlogs-of-down-ledgers.md)
-- 36: [Singles and bundles were refused after a builder outage](bugs/36-refused-after-an-outage.md)
-- 37: [Acknowledged singles took over 2 s under overload](bugs/37-late-singles-under-overload.md)
-- 38: [One slow ledger stalled bundles that do not touch it](bugs/38-a-slow-ledger.md)
-- 39: [Singles were late when a link flapped, lost much or turned slow](bugs/39-failure-detectors.md)
-- 40: [Steps of the clocks made blocks come too fast, or twice in a slot](bugs/40-blocks-and-clock-steps.md)
-- 41: [What had expired stayed pending, and clocks that were ahead closed future expiries](bugs/41-expired-stays-pending.md)
-- 42: [Subscribers waited in silence, and clients stopped at a stale gateway](bugs/42-silent-and-stale-gateways.md)
-- 43: [A block that was long in doubt was pruned as soon as it could be read](bugs/43-pruned-at-once.md)
-- 43: [One ledger that was cut off stopped all pruning of links](bugs/43-pruning-of-links.md)
-- 44: ["Stock tools sign them" was true only of viem](bugs/44-stock-tools.md)
-- 45: [Heavy bundles seemed to crowd out an ordinary one](bugs/45-heavy-crowded-out-ordinary.md)
-- 45: [Small faults of the operator's tools](bugs/45-operators-small-ones.md)
-- 45: [Small faults of the API](bugs/45-small-faults-of-the-api.md)
-- 46: [The simulator excused too much](bugs/46-the-simulator-was-kind.md)
-- 47: [Figures and statements in the documents were false](bugs/47-false-statements.md)
-- new: [A group with two histories told its operator to give up the one that it had been serving](bugs/advice-chose-a-history.md)
-- new: [An overridden ledger lost its parts of bundles](bugs/a-ledgers-lost-parts.md)
-- new: [An overridden ledger never served again if an old link was damaged for good](bugs/a-damaged-link.md)
-- new: [Nor did it if it had the damaged link open](bugs/a-damaged-link-that-is-open.md)
-- new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bugs/a-link-in-the-first-block.md)
-- new: [An override of a builder group that had two histories split bundles](bugs/override-of-two-histories.md)
-- new: [A group waited for the damaged entry of a replica that it had forgotten](bugs/a-forgotten-replicas-damaged-entry.md)
-- new: [A builder group on snapshots of running machines split its open link](bugs/snapshots.md)
-- new: [Leaps of a clock kept a ledger on old disks from being stopped](bugs/leaps-hid-old-disks.md)
-- new: [A leader that had diverged told wrong outcomes, votes and certificates](bugs/a-leader-that-diverges.md)
-- new: [A landed bundle was told as failed, because its ledgers had pruned it](bugs/a-failure-from-what-was-pruned.md)
-- new: [After an override, a builder group believes its own false commit](bugs/a-false-commit-outlives-an-override.md)
-- new: [Seven tests that failed on a starved machine](runs/seven-failures-under-load.md)
-- new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](runs/five-seeds.md)
-- new: [The last fresh seeds: four that failed, all after an override of a ledger](runs/last-seeds.md)
-- new: [After an override, the receipt of a bundle that had landed was "not found"](bugs/receipt-denied-after-an-override.md)
-- new: [After a restart of a builder group, an instalment took back an earlier one](bugs/an-instalment-after-a-restart.md)
-- new: [After a step back of the clocks, what was saved before it got wrong answers](bugs/steps-back-and-what-was-saved.md)
-- new: [`grow` stalled after an override of a builder group](bugs/grow-stalls-after-an-override.md)
-- new: [Small corrections of the clocks kept a ledger 50 years ahead](bugs/small-corrections-kept-a-large-error.md)
-- new: [A leader is too slow to vote, and not slow enough to hand over](bugs/a-leader-that-is-not-slow-enough.md)
-- new: [A bundle was judged by one time and logged at another, and three more seeds](bugs/judged-by-one-time-logged-at-another.md)
-- new: [A single that expired only by its ledger's witnesses stayed pending](bugs/a-single-between-two-times.md)
-- new: [A ledger on old disks answered a gateway that had seen more](bugs/a-gateway-showed-only-its-oldest-mark.md)
-- new: [`sb_simulate` judged expiry by the gateway's clock](bugs/simulate-by-the-gateways-clock.md)
-- new: [Subscriptions stayed silent while no leader was heard](bugs/silent-subscriptions.md)
-- new: [`superbuilder send` named no id](bugs/send-named-no-id.md)
-- new: [An id in doubt was said to have an unknown home](bugs/a-doubt-called-an-unknown-home.md)
-- new: [A faulty builder group crowded the others out of a limited block](bugs/a-faulty-builder-group-and-the-others.md)
-- new: [A builder group pruned an outcome that an outage had held back](bugs/a-late-outcome-was-pruned.md)
-- new: [With two builder groups, a bundle that wrote what others kept reading only expired](bugs/a-writer-out-of-step.md)
-- new: [Near their caps, two ledgers kept vetoing each other's choice](bugs/the-last-room-and-two-orders.md)
-- new: [A backlog for a narrow ledger took the room of another](bugs/a-backlog-for-a-narrow-ledger.md)
-- new: [A bundle that was only ever refused read as overridden](bugs/refused-and-then-overridden.md)
-- new: [A failover set off a storm of marks, which caused more failovers](bugs/a-storm-of-marks.md)
-- new: [One garbled call shut a builder group out of a ledger for good](bugs/an-unsigned-epoch.md)
-- new: [Killed commands left ports and keys to the wrong owner](bugs/what-killed-commands-left.md)
-- new: [Any change undid the addresses and ports that a host had edited](bugs/edited-ports-undone.md)
-- new: [After a network was put back, `finish` revoked the voters of a serving group](bugs/finish-after-a-network-was-put-back.md)
-- new: [A restart upgraded nothing if the program was installed as a symbolic link](bugs/an-upgrade-by-a-symbolic-link.md)
-- new: [A repeated override threw away a newer log that had come back](bugs/a-repeated-override.md)
-- new: [Commands wrote a node's config anew, without its policy](bugs/a-config-written-anew.md)
-- new: [The parking example's policy was skipped on a parking ledger with another name](bugs/a-policy-chosen-by-name.md)
-- new: [A power cut could have lost a new key's name](bugs/keys-in-unsynced-folders.md)
-- new: [A subscriber to blocks was not told that an override had forked the chain](bugs/a-subscriber-and-a-fork.md)
-- new: [Subscriptions to blocks in doubt held up those to a healthy ledger](bugs/doubts-held-up-other-blocks.md)
-- new: [Subscriptions to a ledger with no leader held up a healthy ledger's blocks](bugs/a-leaderless-ledger-held-up-other-blocks.md)
-- new: [A gateway that had told "applied" told "expired", by a poll or a notice](bugs/polls-showed-no-mark.md)
-- new: [A ledger that was behind saved singles that had been expired for over a second](bugs/a-second-that-was-two.md)
-- new: [A subscriber heard nothing while its gateway's questions to a leader were lost](bugs/a-round-that-never-ends.md)
-- new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bugs/a-builder-that-decides-twice.md)
+## What a bundle is promised
+
+| decision | what decided it |
+| --- | --- |
+| [Promise execution, and not just inclusion](inclusion-or-execution.md) | A plain sequencer left 20,630 bundles half applied, against 0. |
+| [Decide each bundle, and not the whole link](commit-rule.md) | With one ledger frozen, the others' p99 was at most 1,206 ms, against 1,654 or more. |
+| [One signature for each vote](linking.md) | Reasoned: one for each pair would be up to 792 a slot at 100 ledgers. |
+| [Singles are final at the cut](singles-final-at-the-cut.md) | Reasoned: the worst case falls from 1,900 to 1,500 ms. |
+| [Chain bundles within a link](chains.md) | Busy wallets' p99 fell from over 16 s to 1,018 ms. |
+| [Fail as `held` only on the ledger's word](held-for-real.md) | 976 false failures in a payroll of 2,000 became 0. |
+| [Groups share no numbers](no-shared-numbers.md) | With shared numbers, 12 ledgers renumbered in a run with no fault. |
+| [The exceptions to the promises](exceptions.md) | Of 21, three were fixed, two cannot be, and 16 were open. |
+
+## The slot and its speed
+
+| decision | what decided it |
+| --- | --- |
+| [Links grow by batches, with a fixed close](the-new-slot.md) | From the last admission to the outcomes: 47 ms, against 294. |
+| [Ledgers hold batches as they come](the-ledgers-slot.md) | It takes 34 ms of CPU off the path to every outcome. |
+| [Send bundles ahead](staging.md) | Reasoned: over a second of signature checks would not fit a grace of 400 ms. |
+| [A second thread sends for a busy node](the-on-sale.md) | The builder's thread went from 74% to 59% busy. |
+| [The hot ledger's thread](the-hot-ledgers-thread.md) | About 4 µs an item in its benchmark, against a floor of 1. |
+| [Gateways send on shared beats](beats.md) | 659 µs a transaction became about 580. |
+| [Check signatures in batches, with hints](hints.md) | The ledgers' second check went from 26.5 to 10.5 µs a transaction. |
+| [Recover eight signatures at a time](cpu.md) | 9.7 µs each, against 37.7. |
+| [That vector code is opt-in](vector-code-opt-in.md) | Reasoned: it is unaudited, and its yes moves money. |
+| [Bundles stay decoded](decoded-bodies.md) | Reasoned: keeping bytes would gain 5 to 8 µs of 348. |
+| [Compress long entries, and write fewer zeros](bytes-on-disk.md) | 11.2 KB a transaction became 5.7. |
+| [The core thread does its own socket I/O](transport.md) | Reasoned: one thread is woken for a message, against three. |
+| [State is in memory](storage.md) | An update takes 0.6 µs, against 8 in an on-disk store. |
+
+## Failures and clocks
+
+| decision | what decided it |
+| --- | --- |
+| [Use the `raft` crate](raft-library.md) | Reasoned: it does no I/O, so the simulator can run it. |
+| [Replace a leader quickly](failover.md) | A killed leader costs 21 ms, against 326. |
+| [A builder's leader keeps nothing that its successor needs](builder-failover.md) | Reasoned. |
+| [Wait for a ledger that is electing](bundles-through-faults.md) | 15 of about 7,000 probes lost a slot, against 115. |
+| [Followers relay for a leader that is cut off](relaying.md) | Bundles' p99 was 1,034 ms, against 7,420. |
+| [Callers can ask a leader to hand over](complaints.md) | A leader that was 90 ms slower voted too late for ever. |
+| [A gateway that is cut off lets go](cut-off-gateway.md) | The longest single took 1.45 s, against 6.9. |
+| [Keep the last good address of a name](name-servers.md) | A break of 2.5 s had stopped every group. |
+| [A restarted replica distrusts its disk](rejoining.md) | Without the rule, 44 of 200 seeds fail. |
+| [Witnesses keep signed marks](going-back.md) | Two forks were reproduced, and each of eight weaker rules fails the model. |
+| [Replicas compare digests of their states](divergence.md) | One balance had read 777 or 500, by who led. |
+| [Fetch live state first, and history later](fetching.md) | A repair that never ended takes under a quarter of one reading of the store. |
+| [A group's time is the median of steady clocks](group-time.md) | With one clock an hour off, it stays within 2 ms. |
+| [A group's time may go back](way-back.md) | An error of 3 hours had taken 60 hours to correct. |
+| [Doubt every step of the clocks for a day](small-steps.md) | Twelve steps of 9 s had closed 108 s of expiries. |
 
 ## Archives, recovery and backups
 
-These replace the old recovery, of which many entries above tell.
+| decision | what decided it |
+| --- | --- |
+| [Three archives that execute nothing](archives.md) | An ordinary backup had left 89 payments with 63 tickets. |
+| [Accept their cost in CPU](what-archives-cost.md) | The variants cut it from 22% to 12%, but acknowledged 22 ms later. |
+| [Recover a group from its archives](recovery.md) | A ledger of 4 million accounts had a leader 1.3 s after the fence. |
+| [An override revokes last](archives-as-nodes.md) | Revoking first had two holes. |
+| [Singles go on without archives, and gateways note them](unprotected-singles.md) | Reasoned: the promise of 2 s leaves 100 ms to wait. |
+| [One comparison makes the list of lost singles](lists-and-statuses.md) | A listed single had read as `expired`. |
+| [Every offer waits for the archives](offers-always-wait.md) | The mean wait is the same at 10 ms each way, and 39 ms shorter at 40. |
+| [Marks carry four bytes of the log's hash](fingerprints.md) | Without them, two stories split a bundle. |
+| [Keep every fingerprint on disk](late-marks.md) | Reasoned: 70 MB a day, and no shorter memory can notice a fork. |
+| [Sign history with a hash tree](false-history.md) | Reasoned: it adds 0.5% to the store. |
+| [Restore to the greatest consistent cut](backups.md) | Taking each log to its end failed 5 of 7 stories. |
+| [Delete the old recovery](deleting-the-old-recovery.md) | The two roles went from 10,892 lines to 7,509. |
+| [A builder group may disown its decisions, once](disowned-decisions.md) | A link's parts had been held for ever. |
+| [Open format 8 without converting it](format-9.md) | Reasoned: 40 lines, against a converter that must survive a kill. |
+| [Go on trying a part that format 8 owes](owed-parts.md) | Reasoned: about 50 lines, against a bundle that stays half applied. |
 
-- [Archives](archives.md), and [archives as nodes, with an override that revokes last](archives-as-nodes.md)
-- [Shipping a log, and recovering a group from it](recovery.md)
-- [Singles that are told before the archives have them](unprotected-singles.md)
-- [Every offer waits for the archives](offers-always-wait.md)
-- [Marks that pin the log](fingerprints.md)
-- [Backups that never split a bundle](backups.md)
-- [Deleting the old recovery](deleting-the-old-recovery.md)
-- [Format 9, and opening format 8](format-9.md)
-- [A checksum on each value that a builder reads](checksums-on-values.md)
-- [Faults that give no error, and input that people type](health-and-typed-input.md)
-- [What archives cost](what-archives-cost.md)
-- The checks: [stories](runs/retold-stories.md), [seeds](seeds-with-archives.md), [a second reading of what changed](runs/changed-checks-with-archives.md), and [an independent check on real processes](runs/independent-check-of-archives.md)
-- [History that an archive cannot forge](false-history.md)
-- [A mark that is shown late](late-marks.md)
-- [The list of lost singles, and what they read as](lists-and-statuses.md)
-- [Opening a ledger of format 8 that owes a part](owed-parts.md)
+## Overload, strangers and liars
 
-## Designs, measurements and reviews
+| decision | what decided it |
+| --- | --- |
+| [Five rules for overload](five-rules.md) | 22 mechanisms became 12, and a burst of 200,000 has no refusals. |
+| [Refuse on arrival what would wait too long](overload.md) | In an overload, bundles' p99 fell from 8 to 11 s to about 3. |
+| [Draft links as bundles arrive](the-slot-under-load.md) | The first on-sale had a p99 of 104 s. |
+| [Bound everything by weight](weight.md) | 3,000 heavy bundles had stopped all others for 590 s. |
+| [Throttle senders whose bundles are waste](edge.md) | Under a flood, honest waits over 2 s went from up to 4,984 to 0. |
+| [Share waits and reads fairly](sharing.md) | 222 of 531 honest receipts had been refused, and then none. |
+| [Merge reads of the same thing](shared-reads.md) | 16,384 subscribers make one read, against 1,639. |
+| [Serve the public port ourselves](the-public-port.md) | A waiting client takes 12 KB, against 60. |
+| [Grants, and a cap on the state](state-limits.md) | One empty key had added 5.1 million keys in 50 s. |
+| [Check all that other groups send](other-groups-are-input.md) | One flipped bit had split bundles. Checking votes costs 0.6 µs a bundle. |
+| [A checksum on each value that a builder reads](checksums-on-values.md) | Reasoned: four bytes a key, against a round trip for each failure. |
 
-Each is true of the code at the time that it was written.
+## EVM ledgers
 
-- [A hostile look, and what came of it](runs/a-hostile-look.md)
-- [A ledger's lies](runs/a-ledgers-lies.md)
-- [A stranger's attacks](runs/a-strangers-attacks.md)
-- [An operator's mistakes](runs/an-operators-mistakes.md)
-- [Attacks as a benchmark](attacks.md)
-- [Bugs that tests and simulations found](bugs/bugs-found.md)
-- [Beats: one wait instead of three](beats.md)
-- [Builder failover](builder-failover.md)
-- [A bundle's wait while machines fail](bundles-through-faults.md)
-- [Chains within a link](chains.md)
-- [Changing a running network](changing-a-running-network.md)
-- [The commit rule: log the votes, and let applying them decide](commit-rule.md)
-- [The network's configuration is in each group's log](configuration-in-the-log.md)
-- [Where the CPU went, and checking signatures eight at a time](cpu.md)
-- [A gateway that is cut off lets go](cut-off-gateway.md)
-- [A leader and a gateway that are cut off together](bugs/cut-off-together.md)
-- [Bundles stay decoded](decoded-bodies.md)
-- [A builder group may disown its decisions, once](disowned-decisions.md)
-- [Hints, and checking signatures in batches](hints.md)
-- [Comparing replicas' states](divergence.md)
-- [The edge: floods, and what one client may hold](edge.md)
-- [The 21 exceptions to the promises](exceptions.md)
-- [An EVM ledger's blocks: hashed beside the slot, and never denying a part](evm-blocks.md)
-- [Ethereum's JSON-RPC](evm-json-rpc.md)
-- [Holding a contract's part: claims, and running it again when it is settled](evm-guards.md)
-- [How fast a leader is replaced](failover.md)
-- [Fetching a large state and a long history](fetching.md)
-- [Fuzzing the decoders](fuzzing.md)
-- [A group never goes back in silence](going-back.md)
-- [A group's time](group-time.md)
-- [The hot ledger's thread](the-hot-ledgers-thread.md)
-- [A bundle fails as `held` only if it really is](held-for-real.md)
-- [Inclusion or execution: what a bundle is promised](inclusion-or-execution.md)
-- [An independent check of EVM ledgers](runs/independent-check-of-evm-ledgers.md)
-- [An independent check of the fixes](runs/independent-check-of-the-fixes.md)
-- [An independent check of the new slot](runs/independent-check-of-the-slot.md)
-- [An independent check of the promises](runs/independent-check.md)
-- [Instruments for the next bottleneck](instruments.md)
-- [Kind checks that were made strict](kind-checks-made-strict.md)
-- [Linking: what ties the ledgers' blocks together](linking.md)
-- [The live page, when a ledger's slots go back](live-page-and-slots-that-go-back.md)
-- [The live page, and the SDK's transport](live-page.md)
-- [The load driver](load-driver.md)
-- [A lying group in the simulator](lying-group.md)
-- [A medley of faults and changes](medley.md)
-- [A model check on the real state machines](model-check.md)
-- [Groups share no numbers](no-shared-numbers.md)
-- [Other groups are input](other-groups-are-input.md)
-- [Overload](overload.md)
-- [Checking the slot of batches](proving-the-new-slot.md)
-- [Five rules for overload](five-rules.md)
-- [The Raft library, and the log under it](raft-library.md)
-- [The public port, rebuilt for real clients](the-public-port.md)
-- [On real machines](runs/real-machines.md)
-- [Checking a client record against the promises](record-check.md)
-- [Rejoining on a disk that cannot be trusted](rejoining.md)
-- [A leader that its callers cannot use](complaints.md)
-- [Name servers, addresses and peers that stay out of reach](name-servers.md)
-- [A leader that is cut off from its callers](relaying.md)
-- [An independent review of the checks that changed](runs/review-of-changed-checks.md)
-- [A review of the fixes together](runs/review-of-the-fixes-together.md)
-- [One read for all subscribers](shared-reads.md)
-- [Sharing waits and reads](sharing.md)
-- [The simulator](simulator.md)
-- [Singles are final at the cut, not at the seal](singles-final-at-the-cut.md)
-- [Small steps of the clocks add up](small-steps.md)
-- [Sending bundles ahead, and linking only what has arrived](staging.md)
-- [Tests that failed on a starved machine](runs/starved-machines.md)
-- [An owner and a limit for the state](state-limits.md)
-- [Storage: state in memory, on streams that every replica shares](storage.md)
-- [Stories in place of seeds, and stalls within a turn](stories-and-stalls.md)
-- [The driver: phones, proxies, reads, and what it costs](the-driver.md)
-- [The builder's slot: batches, a fixed close, and telling first](the-new-slot.md)
-- [The ledger's slot: batches that are held as they come](the-ledgers-slot.md)
-- [One trait between a ledger's chain and its execution](the-engine-seam.md)
-- [Linking bundles on a ledger's verdicts](verdicts.md)
-- [The slot under load: a collapse, and what replaced it](the-slot-under-load.md)
-- [Seven checks that excused too much](tighter-checks.md)
-- [The transport: epoll on the core thread](transport.md)
-- [The vector code is opt-in](vector-code-opt-in.md)
-- [The way back from wrong clocks](way-back.md)
-- [Weight](weight.md)
-- [The fuzzer of EVM ledgers](evm-fuzzer.md)
-- [Bytes on disk](bytes-on-disk.md)
-- [The on-sale, slot by slot](the-on-sale.md)
-- [Figures from before links grew by batches](runs/figures-before-batches.md)
-- [What an organizer can do](the-shop.md)
-- [What the fixes cost in time](runs/what-the-fixes-cost.md)
-- [EVM ledgers: a step's data, and the genesis](evm-steps-and-genesis.md)
-- [EVM ledgers under load: the audit, the driver and the first figures](runs/evm-under-load.md)
-- [Opening balances, and an SDK with the API's types](balances-and-the-sdk.md)
-- [The indexer](the-indexer.md)
-- [History that was not lost, and history that never came](bugs/history-that-never-came.md)
+| decision | what decided it |
+| --- | --- |
+| [Hold claims, and run a part again when it is settled](evm-guards.md) | In a model, it alone kept the p99 at 2 slots under every fault. |
+| [Builders link on a ledger's verdicts](verdicts.md) | Without its rules for floods, checkouts waited up to 8 s. |
+| [Hash blocks beside the slot](evm-blocks.md) | The ledger's thread waits 0 ms, against 266 to 315. |
+| [A raw transaction's wrapper has no signature](evm-json-rpc.md) | The replicas take 138 µs a transfer, against 281. |
+| [Only a step that uses `data` has that field](evm-steps-and-genesis.md) | A step grows by 8 bytes, and no signature changes. |
+| [One trait between a chain and its execution](the-engine-seam.md) | 3.4 to 4.9 µs an item, against 3.7 to 4.6 without it. |
+
+## Running a business on it
+
+| decision | what decided it |
+| --- | --- |
+| [One file says how the network should be](changing-a-running-network.md) | With a planned hand-over, a restart's p99 was 1,083 ms, against 1,676. |
+| [That file is in each group's log](configuration-in-the-log.md) | Four wrong answers had come from stale files. |
+| [Limits, prices and refunds](the-shop.md) | One buyer had taken 49,998 of 50,000 seats. |
+| [An indexer replays whole cuts into SQLite](the-indexer.md) | At 8,000 tx/s it is 1.1 s behind, on half a core. |
+| [Import balances as CSV, and generate the SDK's types](balances-and-the-sdk.md) | 5 million rows are checked and copied in about 6 s. |
+| [Health means recent progress](health-and-typed-input.md) | A hung disk shows in 4 s. It had counted as healthy. |
+| [The live page reads summaries](live-page.md) | Reasoned: blocks would be tens of megabytes a second. |
+| [On that page, a newer block takes an older one's column](live-page-and-slots-that-go-back.md) | One block a year ahead had crashed the tab. |
+| [A short manual, with its fine print in the journal](the-manual.md) | The documents had 48,000 words. |
+
+## Checking it
+
+| decision | what decided it |
+| --- | --- |
+| [A simulator on the production code](simulator.md) | It found eight bugs at the start. |
+| [The audit orders events by cause, and not by clocks](record-check.md) | It checks 20 million transactions in 27 s. |
+| [A model check on the real state machines](model-check.md) | Up to 7 million states, and eight planted bugs caught. |
+| [A liar in the simulator](lying-group.md) | 42 of 70 seeds failed at first. |
+| [Keep bugs as stories, and not as seeds](stories-and-stalls.md) | 8 of 16 kept seeds passed with their fix reverted. |
+| [Name each loss exactly](seeds-with-archives.md) | 13 of 2,094 fresh seeds then failed. |
+| [Half of the seeds use batches](proving-the-new-slot.md) | Light load never makes a second batch. |
+| [Run the fixes against each other](medley.md) | One bug in about 1,000 stories. |
+| [Tighten seven checks](tighter-checks.md) | The old audit passed all of 19 planted errors. |
+| [Tighten more of them](kind-checks-made-strict.md) | No false alarm in 1,640 seeds. |
+| [Fuzz with mutated real messages](fuzzing.md) | Seven panics, none of them in a decoder. |
+| [Judge the EVM's holds by stock revm](evm-fuzzer.md) | It catches all 30 planted bugs, and at first 16 of 23 others. |
+| [Attacks are scenarios](attacks.md) | Before any fix, one took bundles' p99 to 27 s. |
+| [An open-loop driver with bounded retries](load-driver.md) | Its retries had added over half again to an overload. |
+| [Drive phones and proxies, and prepare the JSON](the-driver.md) | 8.7 µs a transaction, against 14 to 16. |
+| [Nodes count their own disk writes](instruments.md) | The kernel reported 2,130 MB for 263 MB of files. |

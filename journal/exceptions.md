@@ -3,7 +3,7 @@
 The documents had added [21 exceptions](../checks/independent/PROMISES.md#exceptions-that-the-documents-added) to what was asked for, many of them after a failing run. This is how each has ended.
 An exception of which any part remains, and might be cured, counts as **open**. Three are fixed, two are impossible to remove, and sixteen are open.
 
-"Issue" is the number among the [README's known issues](../README.md#known-issues). [`open.md`](open.md) lists every expected failure under the same numbers, and [the index](README.md) each bug.
+"Issue" is the number among the [known issues](../docs/reference/limits.md). [`open.md`](open.md) lists every expected failure under the same numbers, and [the index](README.md) each bug.
 
 | | the exception | ended | what was fixed, or the argument | what is open, and its expected failure |
 | --- | --- | --- | --- | --- |

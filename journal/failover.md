@@ -52,7 +52,7 @@ The later commit also has [the builder's own changes](bundles-through-faults.md)
 | p99, ms | 1,859; 1,706; 1,846 | 1,098; 1,066; 1,206 |
 | longest, ms | 2,053; 2,035; 2,039 | 1,389; 1,249; 2,028 |
 
-So a failover still costs a slot now and then, and more often on a busy machine ([`docs/internals/testing.md`](../docs/internals/testing.md)). Those were not traced.
+So a failover still costs a slot now and then, and more often on a busy machine ([the runs](runs/older-checks.md)). Those were not traced.
 
 ## What was wrong, and what is built
 

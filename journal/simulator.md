@@ -94,7 +94,7 @@ The four misses, of 881,346 singles held to 2 s, all have a delay of 20 ms each 
 | 8000407 | Two leaders of five in a row had slow, lossy links | not yet saved at 2,179 ms |
 
 In at least two the single was final in time, and only the word was late. [`failover.md`](failover.md) has what was done about them, and
-[`docs/internals/testing.md`](../docs/internals/testing.md) the long runs since.
+[`older-checks.md`](runs/older-checks.md) the long runs since.
 
 A second review found the clients still looser than they could be, though only when a gateway has a fault within the single's 2 s: a
 resend through the same gateway can be taken for the first attempt, and a gateway excuses a single even if it had answered promptly.

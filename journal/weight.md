@@ -53,7 +53,7 @@ another thread would keep the memory, and add a hop to each honest read. So the 
 ## Measured
 
 Each attack of `scenarios/attacks.toml` beside Tidewell's traffic, with 3 million accounts, everything on **one machine of 8 cores** (EPYC, vector signatures), one run each,
-before the ordinary single was lowered to 1. [`docs/internals/testing.md`](../docs/internals/testing.md#after-the-hostile-look) has the whole scenario.
+before the ordinary single was lowered to 1. [`docs/internals/testing.md`](runs/older-checks.md#after-the-hostile-look) has the whole scenario.
 
 | attacks, one after another | honest refused | longest single, ms | bundles' p99 in the worst 5 s, ms | elections |
 | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@ Found by: an independent check of the promises, in its `limits` trial with seed 
 **How it showed.** In two runs of the independent check's `limits`, two sends of a bundle "of weight 4" were refused, 2.0 to 2.5 s after its ledger had come back from a pause.
 No other ordinary bundle was, though the check sends about a hundred a second.
 
-**Cause.** Most likely the check's own. It left out the weight of signatures, which [the protocol](../../docs/internals/protocol.md#weight) counts. About one of its bundles in 200, a gift of two numbered seats
+**Cause.** Most likely the check's own. It left out the weight of signatures, which [the protocol](../../docs/reference/actions.md#weight) counts. About one of its bundles in 200, a gift of two numbered seats
 for which the receiver pays, weighs 5 and not 4. That is heavy, and heavy bundles are refused for a ledger that has left many over for three slots.
 `beside_heavy_bundles_for_a_ledger_that_was_paused_no_ordinary_one_is_refused` shows just that: four steps with two signers are refused until 2.4 s after the ledger is back, and with one signer never.
 The records of those two runs are gone, so the refused bundles could not be weighed again. A third run refused none of either kind, and so decides nothing.

@@ -58,7 +58,7 @@ Only the first was built.
 A second reader went through each case, and found the argument sound. But it shows a trade, and not that the bug has no fix.
 
 - It rests on 2. That is rule 8's promise that a bundle is final soon after its expiry though a ledger stays down, and the promise that holds end.
-  It is not one of [the eight](../../docs/internals/protocol.md#promises): a single that meets a hold fails in time, and holds already last for as long as their builder group is down.
+  It is not one of [the eight](../../docs/concepts.md#promises): a single that meets a hold fails in time, and holds already last for as long as their builder group is down.
 - So the first row of the table is a fix, at a cost in availability. It was then tried, as follows. It would also need a signed refusal for a block that was sealed without the link,
   a proof for a chained bundle whose lender is void, and some way to void the links that an override has lost.
 - It says nothing of a network that may count on other ledgers being up and honest. There the second row is a fix.

@@ -19,11 +19,11 @@ This page says where each is tested and where its design is recorded, and then w
 | 12 | One team's rules crashed every builder | `a_mistake_in_the_rules_fails_its_own_step_…` | the same |
 | 13 | A gateway could kill a ledger | `ledger`: `oversized`; `look-without-bound` | [weight](../weight.md) |
 | 14 | One client took all waits, or all reads | `gateway`: `sharing`; `ledger`: `greedy_gateways` | [sharing](../sharing.md) |
-| 15 | A mistyped kind could not be undone | `a_mistyped_command_changes_nothing` | [operations](../../docs/operating/deploy.md#changes) |
+| 15 | A mistyped kind could not be undone | `a_mistyped_command_changes_nothing` | [operations](../../docs/operating/change.md) |
 | 16 | Repair never ended | `repair_ends_although_peers_prune_faster_…` | [fetching](../fetching.md) |
 | 17 | An unreadable sector crash-looped a replica | `replica`: `unreadable` | the same |
 | 18 | A cut-off gateway held its clients | `gateway`: `partitions` | [a cut-off gateway](../cut-off-gateway.md) |
-| 19 | `grow` chose dead hosts; a host could run twice | `an_override_revives_…`, `a_host_is_not_run_twice_…` | [operations](../../docs/operating/deploy.md#changes) |
+| 19 | `grow` chose dead hosts; a host could run twice | `an_override_revives_…`, `a_host_is_not_run_twice_…` | [operations](../../docs/operating/change.md) |
 | 20 | Ledgers threw the proof against a builder away | `ledger`: `evidence` | [other groups are input](../other-groups-are-input.md) |
 | 21 | A sender could be framed; any ledger could pose as money | `nobody_is_taken_for_a_heavy_sender_…`, `no_node_takes_a_ledger_whose_name_…` | [weight](../weight.md) |
 | 22 | Three checks were too kind | the simulator's own clocks and `overload.rs`; `wide`'s tests are reported as skipped | [a lying group](../lying-group.md) |

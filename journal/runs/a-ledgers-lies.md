@@ -7,7 +7,7 @@ The simulator's liar altered their fields at random, which seldom hits a number 
 
 ## What bit (measured)
 
-Each was shown by a test that failed first. The first five are in `crates/roles/builder/tests/builder/renumbering.rs`.
+Each was shown by a test that failed first. The first five were in a file that went with [the slot offsets](../no-shared-numbers.md).
 
 | the liar | did this to bundles that it had no part in | now |
 | --- | --- | --- |

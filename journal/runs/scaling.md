@@ -1,6 +1,6 @@
 # Scaling
 
-**Every figure here is from an older build**, from before chains and the fixes of correctness. None was measured again; [performance.md](../../docs/performance.md#the-latest-runs) has newer runs on one machine.
+**Every figure here is from an older build**, from before chains and the fixes of correctness. None was measured again; [performance.md](../../docs/performance.md) has newer runs on one machine.
 
 They were measured on separate machines of 8 cores. Those are virtual and share their hosts with strangers, who took up to half of the
 worst one's CPU, and their traffic goes through tunnels that use their own cores. Each figure is one run of 15 to 25 s.

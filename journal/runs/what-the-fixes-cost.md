@@ -78,7 +78,7 @@ Since then a leader [waits for its followers' digests](../bugs/a-leader-that-div
 - **`on-sale` has most likely become worse.** The one run of `bc5612f` on a host as quiet refused nothing. Its two others were contended, so the runs do not prove it.
 - Each pair of runs of `b2978b9` took about 50 s longer than those of `bc5612f`, though the nodes were ready as soon. Some other runs of both this build and older ones did too. That was not traced.
 
-One run of each other scenario at `f150f90` is in [`docs/internals/testing.md`](../../docs/internals/testing.md#runs-on-real-processes). Their seeds, in that order: 2513694371, 3221894833, 2753222989, 3715695685, 235115037, 4021150054 and 413696999.
+One run of each other scenario at `f150f90` is in [`docs/internals/testing.md`](older-checks.md#runs-on-real-processes). Their seeds, in that order: 2513694371, 3221894833, 2753222989, 3715695685, 235115037, 4021150054 and 413696999.
 **`federation` missed two bounds**: healthy bundles' median was 756 ms, and 533 were refused. It was then run alternately from before and after those two fixes, on a busier host. All six runs missed, so they do not tell what the fixes cost it.
 
 | `federation` | `101e9c2` | `6ca8e89` |
@@ -107,7 +107,7 @@ The mends that the attempts to break those fixes led to came later, and were not
 
 All the fixes together cost `tidewell` about 9 ms and 18% more CPU. They cost `on-sale` 150 to 200 ms in the runs that refuse nothing.
 
-One run of each other scenario at `0aafaae` is in [`docs/internals/testing.md`](../../docs/internals/testing.md#runs-on-real-processes). Their seeds, in that order: 112501474, 2250392358, 2055864511, 4129611261, 1483114077, 3652274948 and 3393280106.
+One run of each other scenario at `0aafaae` is in [`docs/internals/testing.md`](older-checks.md#runs-on-real-processes). Their seeds, in that order: 112501474, 2250392358, 2055864511, 4129611261, 1483114077, 3652274948 and 3393280106.
 That host was busy: the vCPUs waited for it for 113 s in the first three, 67 s in the next three, and 325 s in `federation` and `overload`. **Three scenarios missed.**
 
 - `builder-outage` refused 248 bundles. That was not traced.

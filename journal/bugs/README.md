@@ -1,0 +1,113 @@
+# Bugs
+
+Each entry says what found the bug, how it showed, its cause, the fix, the test, what the fix cost and what is left. [`open.md`](../open.md) lists what is still wrong.
+
+## From one review of every part
+
+These come from separate reviews of each part of `bc5612f`, and from an independent check of its promises on real processes. Their numbers are not those of the known issues.
+
+- 1: [Checks that passed by a lucky seed](01-lucky-seeds.md)
+- 2: [A test failed whenever the machine was quiet](02-a-histogram-that-came-late.md)
+- 3: [The driver called a bundle refused that then landed](03-driver-gave-up-too-soon.md)
+- 4: [A failed fsync left data that a restarted replica took for durable](04-failed-fsync.md)
+- 5: [A group that started on two old disks answered before any witness was heard](05-old-disks.md)
+- 6: [One machine that was restored to just after an override served alone](06-restored-machine.md)
+- 7: [A new builder group became the home of bundles that an old one had saved](07-second-home.md)
+- 8: [After an override of a builder group, a payment landed without its ticket](08-builder-override.md)
+- 9: [A leader that was reached through its followers had no witnesses](09-marks-not-relayed.md)
+- 10: [One replica founded again and one empty lost data in silence](10-founded-again.md)
+- 11: [One damaged entry made an override drop every entry since the checkpoint](11-damaged-entry-and-override.md)
+- 12: [An override discarded entries that a loading replica held](12-override-while-loading.md)
+- 13: [The true disks of a group with two histories were marked as diverged](13-true-disk-diverged.md)
+- 14: [`replace-host` deleted the disk that a stopped group was waiting for](14-replace-host-deleted-a-disk.md)
+- 15: [`superbuilder send` said that sending again is safe, and running it again paid twice](15-repeating-a-command.md)
+- 16: [The clients said "nothing was changed" of bundles that their own retry had saved](16-a-retry-forgotten.md)
+- 17: ["Never saved" was said of bundles that then landed](17-not-yet-and-never.md)
+- 18: [Commands said "Done." with their work undone](18-done-with-work-undone.md)
+- 19: [A replica's number was given to two machines](19-one-number-two-machines.md)
+- 20: [A single failed as `held` though it succeeds whichever way the open parts go](20-false-held.md)
+- 21: [One group's wrong clocks gave wrong answers about expiry](21-wrong-clocks-and-expiry.md)
+- 22: [A replacement revoked a voter before its group had removed it](22-revoked-before-removed.md)
+- 23: [A new replica that answered once and died made any restart stop its group](23-new-replica-that-died.md)
+- 24: [A damaged checkpoint under the longest log stopped a group](24-damaged-checkpoint.md)
+- 25: [A replica that missed a replacement stayed out](25-missed-replacement.md)
+- 26: [The operator could be locked out](26-operator-locked-out.md)
+- 27: [One id that a leader could not tell kept other subscribers from hearing](27-one-id-held-up-all.md)
+- 28: [One faulty builder replica could stop a ledger](28-a-costly-builder.md)
+- 29: [Networks in which bundles only ever expired](29-bundles-that-only-expired.md)
+- 29: [One wrong clock of two stopped a ledger's bundles](29-two-voters.md)
+- 30: [Every unnamed network was named `local`](30-networks-named-local.md)
+- 31: [A stranger could take a gateway's memory](31-a-gateways-memory.md)
+- 32: [A stranger could fill a node's log](32-a-gateways-log.md)
+- 33: [A stolen host could veto its own revocation, and end all changes to the network](33-a-thiefs-revision.md)
+- 34: [A few addresses took every connection, and all room for waits](34-connections-and-waits.md)
+- 35: [An empty key filled the backlogs of ledgers that were down](35-backlogs-of-down-ledgers.md)
+- 36: [Singles and bundles were refused after a builder outage](36-refused-after-an-outage.md)
+- 37: [Acknowledged singles took over 2 s under overload](37-late-singles-under-overload.md)
+- 38: [One slow ledger stalled bundles that do not touch it](38-a-slow-ledger.md)
+- 39: [Singles were late when a link flapped, lost much or turned slow](39-failure-detectors.md)
+- 40: [Steps of the clocks made blocks come too fast, or twice in a slot](40-blocks-and-clock-steps.md)
+- 41: [What had expired stayed pending, and clocks that were ahead closed future expiries](41-expired-stays-pending.md)
+- 42: [Subscribers waited in silence, and clients stopped at a stale gateway](42-silent-and-stale-gateways.md)
+- 43: [A block that was long in doubt was pruned as soon as it could be read](43-pruned-at-once.md)
+- 43: [One ledger that was cut off stopped all pruning of links](43-pruning-of-links.md)
+- 44: ["Stock tools sign them" was true only of viem](44-stock-tools.md)
+- 45: [Heavy bundles seemed to crowd out an ordinary one](45-heavy-crowded-out-ordinary.md)
+- 45: [Small faults of the operator's tools](45-operators-small-ones.md)
+- 45: [Small faults of the API](45-small-faults-of-the-api.md)
+- 46: [The simulator excused too much](46-the-simulator-was-kind.md)
+- 47: [Figures and statements in the documents were false](47-false-statements.md)
+
+## Found at other times
+
+- [A backlog for a narrow ledger took the room of another](a-backlog-for-a-narrow-ledger.md)
+- [A lying builder group can split a bundle, and no protocol with these promises prevents it](a-builder-that-decides-twice.md)
+- [Commands wrote a node's config anew, without its policy](a-config-written-anew.md)
+- [An overridden ledger never served again if it had a damaged link open](a-damaged-link-that-is-open.md)
+- [An overridden ledger never served again if an old link was damaged for good](a-damaged-link.md)
+- [An id in doubt was said to have an unknown home](a-doubt-called-an-unknown-home.md)
+- [A landed bundle was told as failed, because its ledgers had pruned it](a-failure-from-what-was-pruned.md)
+- [After an override, a builder group believes its own false commit](a-false-commit-outlives-an-override.md)
+- [A faulty builder group crowded the others out of a limited block](a-faulty-builder-group-and-the-others.md)
+- [A group waited for the damaged entry of a replica that it had forgotten](a-forgotten-replicas-damaged-entry.md)
+- [A ledger on old disks answered a gateway that had seen more, just after a change of leader](a-gateway-showed-only-its-oldest-mark.md)
+- [A builder group pruned an outcome that an outage had held back](a-late-outcome-was-pruned.md)
+- [A leader that had diverged told wrong outcomes, votes and certificates](a-leader-that-diverges.md)
+- [A leader is too slow to vote, and not slow enough to hand over](a-leader-that-is-not-slow-enough.md)
+- [Subscriptions to a ledger with no leader held up a healthy ledger's blocks](a-leaderless-ledger-held-up-other-blocks.md)
+- [An overridden ledger lost its parts of bundles](a-ledgers-lost-parts.md)
+- [The inquiry after an override never ended if a link in question was in a ledger's first block](a-link-in-the-first-block.md)
+- [The parking example's policy was skipped on a parking ledger with another name](a-policy-chosen-by-name.md)
+- [A repeated override threw away a newer log that had come back](a-repeated-override.md)
+- [A subscriber heard nothing while its gateway's questions to a leader were lost](a-round-that-never-ends.md)
+- [A ledger that was behind saved singles that had been expired for over a second](a-second-that-was-two.md)
+- [A single that expired only by its ledger's witnesses stayed pending](a-single-between-two-times.md)
+- [A failover set off a storm of marks, which caused more failovers](a-storm-of-marks.md)
+- [A subscriber to blocks was not told that an override had forked the chain](a-subscriber-and-a-fork.md)
+- [With two builder groups, a bundle that wrote what others kept reading only expired](a-writer-out-of-step.md)
+- [A group with two histories told its operator to give up the one that it had been serving](advice-chose-a-history.md)
+- [After a restart of a builder group, an instalment took back an earlier one](an-instalment-after-a-restart.md)
+- [One garbled call shut a builder group out of a ledger for good](an-unsigned-epoch.md)
+- [A restart upgraded nothing if the program was installed as a symbolic link](an-upgrade-by-a-symbolic-link.md)
+- [Bugs that tests and simulations found](bugs-found.md)
+- [A leader and a gateway that are cut off together](cut-off-together.md)
+- [Subscriptions to blocks in doubt held up those to a healthy ledger](doubts-held-up-other-blocks.md)
+- [Any change undid the addresses and ports that a host had edited](edited-ports-undone.md)
+- [After a network was put back, `finish` revoked the voters of a serving group](finish-after-a-network-was-put-back.md)
+- [`grow` stalled after an override of a builder group](grow-stalls-after-an-override.md)
+- [History that was not lost, and history that never came](history-that-never-came.md)
+- [A bundle was judged by one time and logged at another, and three more seeds](judged-by-one-time-logged-at-another.md)
+- [A power cut could have lost a new key's name](keys-in-unsynced-folders.md)
+- [Leaps of a clock kept a ledger on old disks from being stopped](leaps-hid-old-disks.md)
+- [An override of a builder group that had two histories split bundles](override-of-two-histories.md)
+- [A gateway that had told "applied" told "expired", by a poll or a notice](polls-showed-no-mark.md)
+- [After an override, the receipt of a bundle that had landed was "not found"](receipt-denied-after-an-override.md)
+- [A bundle that was only ever refused read as overridden](refused-and-then-overridden.md)
+- [`superbuilder send` said that the outcome was not known, and named no id](send-named-no-id.md)
+- [Subscriptions stayed silent while a gateway heard a group's majority and no leader](silent-subscriptions.md)
+- [During a failover, `sb_simulate` judged expiry by the gateway's clock](simulate-by-the-gateways-clock.md)
+- [Small corrections of the clocks kept a ledger 50 years ahead](small-corrections-kept-a-large-error.md)
+- [A builder group on snapshots of running machines split its open link](snapshots.md)
+- [After a step back of the clocks, what was saved before it got wrong answers](steps-back-and-what-was-saved.md)
+- [Near their caps, two ledgers kept vetoing each other's choice](the-last-room-and-two-orders.md)
+- [Killed commands left ports and keys to the wrong owner](what-killed-commands-left.md)

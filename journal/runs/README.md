@@ -1,0 +1,39 @@
+# Records of runs and reviews
+
+Each is true of the build that it names. [Performance](../../docs/performance.md) has the present figures.
+
+## Figures
+
+- [Figures from when links first grew by batches](figures-with-batches.md)
+- [EVM ledgers under load: the audit, the driver and the first figures](evm-under-load.md)
+- [Figures from before links grew by batches](figures-before-batches.md)
+- [What the fixes cost in time](what-the-fixes-cost.md)
+- [Scaling](scaling.md)
+- [On real machines](real-machines.md)
+
+## Independent checks of the promises
+
+- [An independent check of the promises](independent-check.md)
+- [An independent check of the fixes](independent-check-of-the-fixes.md)
+- [An independent check of archives, recoveries and restores](independent-check-of-archives.md)
+- [An independent check of the new slot](independent-check-of-the-slot.md)
+- [An independent check of EVM ledgers](independent-check-of-evm-ledgers.md)
+
+## Reviews
+
+- [A hostile look, and what came of it](a-hostile-look.md)
+- [A ledger's lies](a-ledgers-lies.md)
+- [A stranger's attacks](a-strangers-attacks.md)
+- [An operator's mistakes](an-operators-mistakes.md)
+- [An independent review of the checks that changed](review-of-changed-checks.md)
+- [A review of the fixes together](review-of-the-fixes-together.md)
+- [The checks that changed with the archives](changed-checks-with-archives.md)
+- [Telling the stories again, with archives](retold-stories.md)
+
+## Seeds and tests
+
+- [Runs of the simulator and of scenarios, before archives](older-checks.md)
+- [Five seeds that failed, traced](five-seeds.md)
+- [The last fresh seeds: four that failed, all after an override of a ledger](last-seeds.md)
+- [Tests that failed on a starved machine](starved-machines.md)
+- [Seven tests that failed on a starved machine](seven-failures-under-load.md)
