@@ -1,8 +1,9 @@
 //! What a node counts, and its Prometheus form.
 
 use std::collections::BTreeMap;
-use std::fmt::{Display, Write};
 
+use prometheus::TextEncoder;
+use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
 use sb_host::Point;
 use serde::{Deserialize, Serialize};
 
@@ -87,84 +88,88 @@ impl Metrics {
 
     /// The text of `/metrics`.
     pub(crate) fn expose(&self, status: &NodeStatus, traffic: Traffic) -> String {
-        let labels = format!("group=\"{}\",node=\"{}\"", status.id.group, status.id);
-        let mut page = Page { text: String::new(), labels, family: String::new() };
+        let labels = vec![label("group", status.id.group), label("node", status.id)];
+        let mut page = Page { labels, families: BTreeMap::new() };
         let health = match status.role.health {
             Health::Good => 2,
             Health::Degraded(_) => 1,
             Health::Down(_) => 0,
         };
-        page.add("gauge", &format!("build_info{{version=\"{}\"}}", status.version), 1);
-        page.add("gauge", "health", health);
-        page.add("gauge", "ready", u8::from(status.role.ready));
-        page.add("gauge", "leading", u8::from(status.role.leading));
-        page.add("gauge", "term", status.role.term);
-        page.add("gauge", "network_revision", status.revision);
-        page.add("gauge", "vector_signatures", u8::from(status.vector_signatures));
-        for (name, value) in &status.role.gauges {
-            page.add(
-                if name.split('{').next().is_some_and(|it| it.ends_with("_total")) {
-                    "counter"
-                } else {
-                    "gauge"
-                },
-                name,
-                value,
-            );
+        page.add(&format!("build_info{{version=\"{}\"}}", status.version), 1.0);
+        for (name, value) in [
+            ("health", health),
+            ("ready", status.role.ready.into()),
+            ("leading", status.role.leading.into()),
+            ("term", status.role.term),
+            ("network_revision", status.revision),
+            ("vector_signatures", status.vector_signatures.into()),
+            ("sent_messages_total", traffic.sent_messages),
+            ("sent_bytes_total", traffic.sent_bytes),
+            ("dropped_messages_total", traffic.dropped_messages),
+            ("refused_connections_total", traffic.refusals),
+        ] {
+            page.add(name, value as f64);
         }
-        page.add("counter", "sent_messages_total", traffic.sent_messages);
-        page.add("counter", "sent_bytes_total", traffic.sent_bytes);
-        page.add("counter", "dropped_messages_total", traffic.dropped_messages);
-        page.add("counter", "refused_connections_total", traffic.refusals);
-        for (point, count) in &status.points {
-            page.add("counter", &format!("points_total{{point=\"{point}\"}}"), count);
+        status.role.gauges.iter().for_each(|(series, &value)| page.add(series, value));
+        for (point, &count) in &status.points {
+            page.add(&format!("points_total{{point=\"{point}\"}}"), count as f64);
         }
         self.measures.iter().for_each(|(name, histogram)| page.add_histogram(name, histogram));
         if !self.measures.contains_key("long_turn_ms") {
             page.add_histogram("long_turn_ms", &Histogram::default());
         }
-        page.text
+        let families: Vec<_> = page.families.into_values().collect();
+        TextEncoder::new().encode_to_string(&families).expect("each family has a name and a series")
     }
 }
 
 struct Page {
-    text: String,
     /// Those that every series has.
-    labels: String,
-    /// The last one declared.
-    family: String,
+    labels: Vec<LabelPair>,
+    families: BTreeMap<String, MetricFamily>,
 }
 
 impl Page {
-    /// `series` is a name, and perhaps labels in braces.
-    fn add(&mut self, kind: &str, series: &str, value: impl Display) {
-        let (name, labels) = series.trim_end_matches('}').split_once('{').unwrap_or((series, ""));
-        self.declare(kind, name);
-        self.sample(name, labels, value);
-    }
-
-    fn add_histogram(&mut self, name: &str, histogram: &Histogram) {
-        self.declare("histogram", name);
-        let bounds = BUCKET_BOUNDS.iter().map(u64::to_string).chain(["+Inf".into()]);
-        let mut count = 0;
-        for (bound, samples) in bounds.zip(histogram.buckets) {
-            count += samples;
-            self.sample(&format!("{name}_bucket"), &format!("le=\"{bound}\""), count);
-        }
-        self.sample(&format!("{name}_sum"), "", histogram.sum);
-        self.sample(&format!("{name}_count"), "", count);
-    }
-
-    fn declare(&mut self, kind: &str, family: &str) {
-        if self.family != family {
-            family.clone_into(&mut self.family);
-            writeln!(self.text, "# TYPE superbuilder_{family} {kind}").expect("a string takes all");
+    /// `series` is `name` or `name{label="value"}`. A counter's name ends in `_total`.
+    fn add(&mut self, series: &str, value: f64) {
+        let (name, own) = series.trim_end_matches("\"}").split_once('{').unwrap_or((series, ""));
+        let own = own.split_once("=\"").map(|(name, value)| label(name, value));
+        if name.ends_with("_total") {
+            let mut counter = proto::Counter::default();
+            counter.set_value(value);
+            self.new_series(name, MetricType::COUNTER, own).set_counter(counter);
+        } else {
+            let mut gauge = proto::Gauge::default();
+            gauge.set_value(value);
+            self.new_series(name, MetricType::GAUGE, own).set_gauge(gauge);
         }
     }
 
-    fn sample(&mut self, name: &str, labels: &str, value: impl Display) {
-        let comma = if labels.is_empty() { "" } else { "," };
-        writeln!(self.text, "superbuilder_{name}{{{}{comma}{labels}}} {value}", self.labels)
-            .expect("a string takes all");
+    fn add_histogram(&mut self, name: &str, samples: &Histogram) {
+        let buckets = BUCKET_BOUNDS.iter().enumerate().map(|(place, &bound)| {
+            let mut bucket = proto::Bucket::default();
+            bucket.set_upper_bound(bound as f64);
+            bucket.set_cumulative_count(samples.buckets[..=place].iter().sum());
+            bucket
+        });
+        let mut histogram = proto::Histogram::default();
+        histogram.set_bucket(buckets.collect());
+        histogram.set_sample_sum(samples.sum as f64);
+        histogram.set_sample_count(samples.count());
+        self.new_series(name, MetricType::HISTOGRAM, None).set_histogram(histogram);
     }
+
+    fn new_series(&mut self, name: &str, kind: MetricType, own: Option<LabelPair>) -> &mut Metric {
+        let family = self.families.entry(name.to_owned()).or_default();
+        family.set_name(format!("superbuilder_{name}"));
+        family.set_field_type(kind);
+        family.mut_metric().push_mut(Metric::from_label(self.labels.iter().cloned().chain(own).collect()))
+    }
+}
+
+fn label(name: &str, value: impl ToString) -> LabelPair {
+    let mut pair = LabelPair::default();
+    pair.set_name(name.into());
+    pair.set_value(value.to_string());
+    pair
 }

@@ -4,15 +4,18 @@ use std::io;
 use std::net::TcpListener;
 use std::time::Duration;
 
-use hyper::StatusCode;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
 use crate::admin::Health;
 use crate::listener::{self, within};
 use crate::{Hosted, Remote};
 
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
+const MAX_REQUEST_BYTES: usize = 8 << 10;
 const CALLER_PATIENCE: Duration = Duration::from_secs(5);
 /// A core thread that is busy for longer keeps none of its promises.
 const CORE_PATIENCE: Duration = Duration::from_secs(2);
@@ -29,17 +32,19 @@ pub(crate) async fn serve<P: Hosted>(listener: TcpListener, remote: Remote<P>) {
         .await;
 }
 
-async fn serve_one<P: Hosted>(mut socket: TcpStream, remote: Remote<P>) -> io::Result<()> {
-    let mut lines = BufReader::new((&mut socket).take(MAX_REQUEST_BYTES)).lines();
-    let request = lines.next_line().await?.unwrap_or_default();
-    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-    let path =
-        request.strip_prefix("GET ").and_then(|rest| rest.split([' ', '?']).next()).unwrap_or_default();
-    let (code, body) = page(path, &remote).await;
-    let headers = format!("Content-Type: {CONTENT_TYPE}\r\nContent-Length: {}", body.len());
-    socket
-        .write_all(format!("HTTP/1.1 {code}\r\n{headers}\r\nConnection: close\r\n\r\n{body}").as_bytes())
-        .await
+async fn serve_one<P: Hosted>(socket: TcpStream, remote: Remote<P>) -> io::Result<()> {
+    let mut http = http1::Builder::new();
+    http.keep_alive(false).half_close(true).title_case_headers(true).max_buf_size(MAX_REQUEST_BYTES);
+    let service = service_fn(|request| respond(request, &remote));
+    http.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
+}
+
+async fn respond<P: Hosted>(
+    request: Request<Incoming>,
+    remote: &Remote<P>,
+) -> hyper::http::Result<Response<String>> {
+    let (status, body) = page(request.uri().path(), remote).await;
+    Response::builder().status(status).header(header::CONTENT_TYPE, CONTENT_TYPE).body(body)
 }
 
 /// A gateway serves these on its public port too, but for the metrics.
