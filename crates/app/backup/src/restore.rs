@@ -4,26 +4,21 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use rayon::prelude::*;
 use sb_archive::restore::{Cut, Disks, Source, Survivors};
 use sb_node::deploy::{Renewed, Setup};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::Name;
-use sb_store::{FrameRange, fetch};
+use sb_store::fetch;
 
 use crate::repository::Repository;
 use crate::stopped::ArchiveFolder;
-use crate::stored::Stored;
+use crate::stored::{FrameSink, Stored};
 use crate::workers::Workers;
 use crate::{Credentials, Location, OutFolder, Summary};
 
 /// So many ranges of an archive's frames are written with one fsync.
 const RANGES_PER_WRITE: usize = 8;
-
-pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
-/// Takes checked frames of a group.
-pub(crate) type FrameSink<'a> = dyn Fn(Name, &Frames) -> Result<()> + Sync + 'a;
 
 /// A network that has been read as far as is needed to say what a restore would give up.
 pub struct Restorable {

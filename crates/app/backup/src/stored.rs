@@ -13,7 +13,11 @@ use sb_store::{FrameRange, Manifest as Checkpointed};
 
 use crate::format::{GroupBackup, Manifest, ManifestId, Piece};
 use crate::repository::{Damage, Repository};
-use crate::restore::{FrameSink, Frames};
+
+pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
+
+/// Takes checked frames of a group.
+pub(crate) type FrameSink<'a> = dyn Fn(Name, &Frames) -> Result<()> + Sync + 'a;
 
 pub(crate) struct Stored {
     repository: Repository,

@@ -21,8 +21,9 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::output::say;
+use crate::showcase::{self, EVM_MONEY};
 use crate::stop::until_stopped;
-use crate::up::{self, EVM_MONEY, READY_PATIENCE};
+use crate::up::READY_PATIENCE;
 
 const MONEY: Name = Name::new("payments-0");
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -31,10 +32,10 @@ const LIFETIME_S: u32 = 60;
 pub(crate) async fn run() -> Result<ExitCode> {
     until_stopped(async {
         let directory = tempfile::Builder::new().prefix("superbuilder-demo-").tempdir()?;
-        let shape = up::usual_shape();
-        let (event, started) = (up::cup_final(1), Instant::now());
+        let shape = showcase::usual_shape();
+        let (event, started) = (showcase::cup_final(1), Instant::now());
         let site = Site::new(directory.path(), std::env::current_exe()?);
-        let local = LocalNetwork::create(site, &shape, &up::genesis(1))?;
+        let local = LocalNetwork::create(site, &shape, &showcase::genesis(1))?;
         let (ledgers, processes) = (local.network().ledgers.len(), local.nodes().count());
         say!(
             "Starting {ledgers} ledgers and a builder, {} replicas each, and a gateway ...",
@@ -66,7 +67,7 @@ impl Demo {
     async fn buy_the_last_seat(&self) -> Result<()> {
         let ScarceEvent { name, ledger, price, .. } = self.event;
         say!("\n1. Alice pays {price} on {MONEY} for the last seat of {name} on {ledger}.\n")?;
-        let alice = up::user(0);
+        let alice = showcase::user(0);
         let (money, _) = self.show_holdings("before", &alice).await?;
         let Report { id, status } = self.buy(&alice).await?;
         let Status::Applied { at: link } = status else { bail!("the purchase ended as {status:?}") };
@@ -82,7 +83,7 @@ impl Demo {
 
     async fn come_too_late(&self) -> Result<()> {
         say!("\n3. Bob tries the same. His payment would succeed by itself, but no seat is left.\n")?;
-        let bob = up::user(1);
+        let bob = showcase::user(1);
         let before = self.show_holdings("before", &bob).await?;
         let status = self.buy(&bob).await?.status;
         ensure!(
@@ -95,12 +96,12 @@ impl Demo {
     }
 
     async fn buy_the_last_token(&self) -> Result<()> {
-        let ScarceEvent { name, ledger, organizer, price, .. } = up::premiere(1);
+        let ScarceEvent { name, ledger, organizer, price, .. } = showcase::premiere(1);
         let buy = async |buyer: &Wallet| {
             let pay = Step::transfer(EVM_MONEY, buyer.address(), organizer, price);
-            self.send(buyer, vec![pay, up::buy_token(ledger, buyer.address(), name)]).await
+            self.send(buyer, vec![pay, showcase::buy_token(ledger, buyer.address(), name)]).await
         };
-        let (alice, bob) = (up::user(0), up::user(1));
+        let (alice, bob) = (showcase::user(0), showcase::user(1));
 
         say!(
             "\n4. Alice pays {price} of an ERC-20 on {EVM_MONEY} to mint the last ERC-721 of {name} on {ledger}.\n"
@@ -124,7 +125,7 @@ impl Demo {
 
     /// As [`Self::show_holdings`], on the EVM ledgers.
     async fn show_tokens(&self, when: &str, wallet: &Wallet) -> Result<(u64, u64)> {
-        let (account, ScarceEvent { name, ledger, .. }) = (wallet.address(), up::premiere(1));
+        let (account, ScarceEvent { name, ledger, .. }) = (wallet.address(), showcase::premiere(1));
         let money = self.client.call(api::GetBalance { ledger: EVM_MONEY, account }).await?.value;
         let question = Tickets::balanceOfCall::new((to_eth(account),)).abi_encode();
         let call = json!({ "to": tickets_address(name), "data": Data::from(question) });

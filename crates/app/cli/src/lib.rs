@@ -25,6 +25,7 @@ mod report;
 mod restore;
 mod run;
 mod send;
+mod showcase;
 mod sim;
 mod status;
 mod stop;

@@ -8,10 +8,11 @@ use sb_protocol::{Name, NodeId};
 use sb_replica::{Accepted, RangeHashes};
 use sb_store::FrameRange;
 
-use crate::{
-    disk::{CheckpointFile, Found, Span, Written},
-    group::Ticket,
-};
+use crate::disk::{CheckpointFile, Found, Span, Written};
+
+/// Names one question.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(pub(crate) u64);
 
 /// What a job hands back.
 pub(crate) enum Finished {

@@ -17,6 +17,7 @@
 //! Decided links, in a record log; and in each checkpoint's head the pending bundles, the open link with what is unbooked of it,
 //! the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
 
+mod ancestry;
 mod leader;
 mod link;
 mod state;

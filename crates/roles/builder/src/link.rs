@@ -13,7 +13,7 @@ use sb_protocol::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::state::Ancestry;
+use crate::ancestry::Ancestry;
 
 /// Why a bundle of a link was decided as it was.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]

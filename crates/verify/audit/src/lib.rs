@@ -18,6 +18,7 @@
 //! A saved directory holds `setting.json` (with the version of all the files), `genesis.bin`, the
 //! record in `sent/` and `calls/`, and perhaps `chains/`.
 
+mod audit;
 mod chains;
 mod check;
 mod evm;
@@ -32,10 +33,13 @@ mod progress;
 mod record;
 mod replay;
 mod setting;
+mod timeline;
+mod transactions;
 mod verdict;
 
+pub use audit::Options;
 pub use chains::{Blocks, BothChains, Chains, EthBlocks, SavedChains};
-pub use check::{Options, check};
+pub use check::check;
 pub use losses::LedgerRecovery;
 pub use record::{Answer, Call, EthRead, EthSeen, Fact, Flaw, RawAnswer, Record, Seen, Sent, Sighting};
 pub use setting::{Allowances, Setting, WrongTime};

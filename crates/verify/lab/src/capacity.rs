@@ -10,8 +10,9 @@ use sb_protocol::Reason;
 use serde::Serialize;
 
 use crate::{
+    numbers::whole,
     progress::say,
-    report::{Chart, Line, Report, Table, whole},
+    report::{Chart, Line, Report, Table},
     run::{self, Options},
     scenario::{Expectations, Scenario},
 };

@@ -7,7 +7,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{scenario::Scenario, workload::microseconds};
+use crate::scenario::Scenario;
+
+/// A scenario's time in whole microseconds. Before 0 it is 0.
+pub(crate) fn microseconds(time_s: f64) -> u64 {
+    (time_s * 1e6).round() as u64
+}
 
 /// The wall clock is read once, so that setting it during a run changes no wait.
 static ORIGIN: LazyLock<(Instant, Duration)> =

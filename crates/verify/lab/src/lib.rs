@@ -25,6 +25,7 @@ pub mod eth;
 mod faults;
 pub mod local;
 mod meter;
+mod numbers;
 mod progress;
 pub mod report;
 pub mod run;

@@ -10,7 +10,7 @@ use std::{
 use crate::{
     clock::{Schedule, now_us},
     driver::Counters,
-    report::whole,
+    numbers::whole,
 };
 
 /// A terminal's one line is redrawn this often.

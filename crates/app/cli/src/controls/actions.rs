@@ -15,7 +15,7 @@ use tokio::{task::JoinHandle, time::sleep};
 
 use super::crowd::Crowd;
 use crate::output::note;
-use crate::up::{cup_final, premiere};
+use crate::showcase::{cup_final, premiere};
 
 const EVERYDAY_FOR: Duration = Duration::from_secs(120);
 const EVERYDAY_PER_S: u32 = 500;

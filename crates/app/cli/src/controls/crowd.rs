@@ -10,7 +10,7 @@ use sb_protocol::{
 };
 use tokio::{task::JoinSet, time::MissedTickBehavior};
 
-use crate::up::{EVM_MONEY, MERCHANTS, USERS, buy_token, merchant, user};
+use crate::showcase::{EVM_MONEY, MERCHANTS, USERS, buy_token, merchant, user};
 
 const LIFETIME_S: u32 = 60;
 const BATCHES_PER_S: u32 = 20;

@@ -12,10 +12,11 @@ use std::{
 use sb_replica::archive::{Choice, End, Holding, Run, Wanted, choose};
 
 use super::{
-    Group, Ticket,
+    Group,
     fetch::Purpose,
     graft::{Fit, Graft},
 };
+use crate::job::Ticket;
 use crate::{context::Context, disk::Grant};
 
 /// The time between rounds, and for how long another archive must have been ahead for one to be needed.

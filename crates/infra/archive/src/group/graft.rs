@@ -4,8 +4,9 @@ use std::task::{Poll, ready};
 
 use sb_replica::archive::{End, Run};
 
-use super::{Group, Ticket};
+use super::Group;
 use crate::context::Context;
+use crate::job::Ticket;
 
 /// A run that is being compared with the log.
 pub(super) struct Graft {

@@ -10,7 +10,6 @@ mod queries;
 mod repair;
 mod serve;
 
-pub(crate) use queries::Ticket;
 use sb_protocol::{NodeId, PublicKey};
 use sb_replica::{
     Heard, Transfer,

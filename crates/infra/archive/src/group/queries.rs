@@ -6,15 +6,16 @@ use sb_host::Lane;
 use sb_protocol::PublicKey;
 use sb_replica::archive::{End, Run, Wanted};
 
-use crate::{context::Context, disk::Kept, job::News, message::Exchange};
+use crate::{
+    context::Context,
+    disk::Kept,
+    job::{News, Ticket},
+    message::Exchange,
+};
 
 /// A question is repeated after this long, doubled for each earlier try.
 const TIMEOUT_MS: u64 = 200;
 const MAX_TRIES: u32 = 4;
-
-/// Names one question.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket(u64);
 
 /// A question is forgotten once its time is up, so whoever has asked it may simply drop its ticket.
 #[derive(Default)]

@@ -9,7 +9,8 @@ use sb_protocol::NodeId;
 use sb_replica::{Accepted, Checkpoint, Download, archive::Wanted};
 use sb_store::{FrameRange, fetch};
 
-use super::{Group, Ticket};
+use super::Group;
+use crate::job::Ticket;
 use crate::{
     context::Context,
     disk::{Change, CheckpointFile, Hole, Span, StoreDisk},

@@ -7,7 +7,7 @@ use sb_host::Disk;
 use sb_protocol::NodeId;
 use sb_store::{FrameRange, Manifest, Verdict, fetch};
 
-use super::download::Request;
+use super::request::Request;
 
 #[derive(Debug)]
 pub(super) struct Answer {

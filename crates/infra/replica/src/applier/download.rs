@@ -15,6 +15,7 @@ use sb_store::FrameRange;
 use super::{
     Transfer,
     arrived::{Accepted, Answer, Arrived},
+    request::Request,
 };
 
 /// The most that is asked for or being written at once, so that a peer's link stays responsive.
@@ -43,24 +44,6 @@ pub struct Download {
     rest_until_ms: u64,
     /// For each range that rests or is being tried again, the peers that lacked it.
     refusals: BTreeMap<FrameRange, BTreeSet<NodeId>>,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Request {
-    tries: usize,
-    ask_at_ms: u64,
-    /// The sources that have answered, and not settled it.
-    passed_over: BTreeSet<NodeId>,
-    /// What some of those have given, which no hash can judge.
-    pub(super) claims: BTreeMap<NodeId, Bytes>,
-}
-
-impl Request {
-    pub(super) fn pass_over(&mut self, source: NodeId) {
-        if self.passed_over.insert(source) {
-            self.ask_at_ms = 0;
-        }
-    }
 }
 
 impl Download {

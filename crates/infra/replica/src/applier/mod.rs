@@ -10,6 +10,7 @@ mod download;
 mod fetch;
 mod head;
 mod recall;
+mod request;
 mod running;
 mod scrub;
 mod signing;

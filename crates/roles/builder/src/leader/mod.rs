@@ -18,7 +18,7 @@ use sb_replica::ProposalId;
 
 use self::{
     certificates::Certificates,
-    overload::admission::{LineState, SlotTime},
+    overload::pace::{LineState, SlotTime},
     slot::{Slot, World, clock::SlotClock, recheck::Recheck},
     staging::{Shipment, Staging},
 };

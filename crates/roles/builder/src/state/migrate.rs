@@ -18,6 +18,7 @@ use sb_replica::probe::Position;
 use serde::{Deserialize, Serialize};
 
 use super::{Aside, Booking, BuilderCommand, BuilderSetup, BuilderState, Head, Kept, Pending};
+use crate::ancestry::{Ancestry, Break};
 use crate::{CheckedVote, FailedPart, Link, link::Fate};
 
 /// A link's number had its group's epoch above so many bits.
@@ -145,22 +146,6 @@ impl OldLosses {
     pub(crate) fn is_unconfirmed(&self, number: u64) -> bool {
         self.unconfirmed_links.contains(&number)
     }
-}
-
-/// What format 8 wrote into each candidate about its ledger's earlier links. It is zero in newer links.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Ancestry {
-    before: u64,
-    last_break: Break,
-}
-
-/// The links around the last change of a ledger's leader, or of the gap between its slots and its heights.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-struct Break {
-    before: u64,
-    after: u64,
-    lag: u64,
-    session: u64,
 }
 
 /// The links on which one ledger may still lack a certificate.

@@ -12,7 +12,6 @@ pub use failures::FailedPart;
 pub(crate) use failures::is_replayed;
 pub use format::{BuilderCommand, Opening};
 use hashbrown::HashMap;
-pub(crate) use migrate::Ancestry;
 use sb_execution::Rulebook;
 use sb_group::{Cache, Change, Deadline, FIRST_FREE_STREAM, Format8, RoleState, Unfinished};
 use sb_protocol::{

@@ -6,7 +6,7 @@ use alloy_primitives::{Address, Bytes};
 use sb_protocol::Name;
 
 use super::{Chain, Watch};
-use crate::{Call, EthRead, Map, Promise, check::Audit, progress::Progress};
+use crate::{Call, EthRead, Map, Promise, audit::Audit, progress::Progress};
 
 /// A read, and when it was made.
 pub(crate) struct Read {

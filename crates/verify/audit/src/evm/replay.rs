@@ -9,7 +9,7 @@ use sb_eth::{BlockHead, BlockTime, Included, Transactions, chain_id, genesis};
 use sb_protocol::{Block, Bundle, BundleId, Name};
 
 use super::{Chain, End, History, Landed, Machine, Mark, Message, Rules, roots, ties::Ties};
-use crate::{EthBlocks, Map, Promise, check::Audit, files::damaged, findings::Gap, index::Watch};
+use crate::{EthBlocks, Map, Promise, audit::Audit, files::damaged, findings::Gap, index::Watch};
 
 /// The state root is worked out from nothing. Up to so many words that is done for every block that changes any.
 const SMALL_STATE_WORDS: usize = 20_000;

@@ -7,7 +7,7 @@ use sb_eth::to_eth;
 use sb_protocol::{Address, AsOf};
 
 use super::Read;
-use crate::{Call, EthSeen, Map, RawAnswer, index::NEVER};
+use crate::{Call, EthSeen, Map, RawAnswer, transactions::NEVER};
 
 #[derive(Default)]
 pub(crate) struct Watch {

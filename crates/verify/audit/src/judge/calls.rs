@@ -8,7 +8,7 @@ use super::Judge;
 use crate::{
     Answer, Call, Promise, Seen,
     findings::Gap,
-    index::{NEVER, Transaction},
+    transactions::{NEVER, Transaction},
 };
 
 impl Judge<'_> {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io};
 
 use sb_protocol::{Reason, Status};
 
-use crate::{Map, check::Audit, index::Transaction};
+use crate::{Map, audit::Audit, transactions::Transaction};
 
 /// The protocol's bound on the weight of bundles that are tried again, and an ordinary bundle's weight.
 const MAX_RETRIED_WEIGHT: u64 = 65_536;

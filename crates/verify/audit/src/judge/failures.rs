@@ -12,9 +12,9 @@ use super::{Judge, evm::Blame};
 use crate::{
     Promise,
     findings::Gap,
-    index::Transaction,
     model::{self, Key, Run, Use},
     replay::Trace,
+    transactions::Transaction,
 };
 
 /// How much of a pending transaction's life a step of its home's time may take.

@@ -16,7 +16,7 @@ use sb_protocol::{AsOf, BundleId, Name};
 
 use crate::{
     Promise,
-    check::Audit,
+    audit::Audit,
     index::Watch,
     model::{Key, Value},
     progress::Progress,

@@ -8,7 +8,7 @@ use super::Judge;
 use crate::{
     Flaw, Promise,
     findings::Gap,
-    index::{NEVER, Transaction},
+    transactions::{NEVER, Transaction},
 };
 
 impl Judge<'_> {

@@ -15,12 +15,13 @@ pub(crate) use trace::{Claim, Mark, OtherFate, Trace};
 
 use crate::{
     Chains, Map, Promise, Sighting,
-    check::Audit,
+    audit::Audit,
     evm,
     findings::Gap,
-    index::{NEVER, Watch, fingerprint},
+    index::Watch,
     model::{self, Key, Run, Value},
     parallel,
+    transactions::{NEVER, fingerprint},
 };
 
 /// Replays every ledger's chain, and notes in the index where each transaction landed.

@@ -9,7 +9,7 @@ use sb_protocol::{
     action::{BUY_TICKET, CALL, REFUND_TICKET, SET_PRICE},
 };
 
-use crate::{EventFigures, Promise, check::Audit, evm::Mint};
+use crate::{EventFigures, Promise, audit::Audit, evm::Mint};
 
 #[derive(Default)]
 pub(super) struct Sales {

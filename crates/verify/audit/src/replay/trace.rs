@@ -9,8 +9,8 @@ use sb_protocol::{AsOf, Hash, Name};
 use crate::{
     LedgerFigures, Map, evm,
     findings::Gap,
-    index::Transaction,
     model::{Key, Value},
+    transactions::Transaction,
 };
 
 /// What is kept of one block.

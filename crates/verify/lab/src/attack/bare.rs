@@ -11,7 +11,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{stranger::Stranger, strike::TICK};
+use super::stranger::{Stranger, TICK};
 use crate::clock::{now_us, sleep_until};
 
 const UPGRADE: &str = "GET / HTTP/1.1\r\nHost: gateway\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\

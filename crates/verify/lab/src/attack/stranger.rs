@@ -22,6 +22,8 @@ use crate::{
     workload::issuer,
 };
 
+pub(super) const TICK: Duration = Duration::from_millis(20);
+
 /// How many transactions are under way at a time while an attack is prepared.
 const LANDING_AT_ONCE: usize = 5_000;
 

@@ -14,10 +14,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{bare, kinds::Plan, stranger::Stranger};
+use super::{
+    bare,
+    kinds::Plan,
+    stranger::{Stranger, TICK},
+};
 use crate::clock::{Schedule, now_us, sleep_until};
 
-pub(super) const TICK: Duration = Duration::from_millis(20);
 const MAX_BUNDLES_IN_A_CALL: usize = 250;
 /// With this many calls of one connection unanswered, what falls due is left out.
 const MAX_UNANSWERED: usize = 1_024;

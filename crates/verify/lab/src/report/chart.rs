@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use super::whole;
+use crate::numbers::whole;
 
 const WIDTH: f64 = 960.0;
 const HEIGHT: f64 = 300.0;

@@ -22,7 +22,7 @@ use sb_audit::{EventFigures, LedgerFigures, Promise, Verdict, Violation};
 use sb_host::Point;
 use sb_protocol::{Name, Reason};
 use serde::Serialize;
-pub(crate) use table::{Table, whole};
+pub(crate) use table::Table;
 pub use waits::{Reads, Second, Waits};
 
 use crate::{

@@ -8,6 +8,7 @@ use std::{
 use sb_node::admin::Histogram;
 
 use super::{Reads, Report, Role, Struck, Waits};
+use crate::numbers::whole;
 
 /// Of more faults or ledgers than this, only the worst are shown. The JSON has them all.
 const MAX_ROWS: usize = 24;
@@ -34,14 +35,6 @@ impl Display for Table {
         }
         Ok(())
     }
-}
-
-/// A whole number with commas, or a dash for none.
-pub(crate) fn whole(figure: impl Into<Option<f64>>) -> String {
-    let Some(figure) = figure.into() else { return "-".into() };
-    let digits = format!("{:.0}", figure.abs());
-    let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
-    groups.join(",")
 }
 
 fn count(count: u64) -> String {

@@ -29,8 +29,9 @@ use crate::{
     faults::Injector,
     local::{LocalNetwork, Site},
     meter::Meter,
+    numbers::whole,
     progress::{self, say},
-    report::{Findings, Report, Struck, whole},
+    report::{Findings, Report, Struck},
     scenario::{Effect, Scenario},
     workload::{self, Share, Workload},
 };

@@ -23,6 +23,7 @@ use sb_protocol::{
 };
 use stream::Stream;
 
+use crate::clock::microseconds;
 use crate::scenario::{Scenario, Traffic, Via};
 
 /// The length of a window.
@@ -209,9 +210,4 @@ impl Workload {
         let is_raw = stream.sends_raw && flaw.is_none() && stream.evm.contains(&bundle.steps[0].ledger);
         Order { due_us, stream: place, signer, bundle, flaw, resend_after_us, watched, is_raw }
     }
-}
-
-/// A scenario's time in whole microseconds. Before 0 it is 0.
-pub(crate) fn microseconds(time_s: f64) -> u64 {
-    (time_s * 1e6).round() as u64
 }

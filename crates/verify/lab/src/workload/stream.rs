@@ -6,9 +6,10 @@ use rand::Rng;
 use sb_protocol::{Address, Genesis, Name, ScarceEvent, Step, action};
 
 use super::{
-    contracts, microseconds,
+    contracts,
     ranks::{LedgerChoice, other_rank, rank},
 };
+use crate::clock::microseconds;
 use crate::scenario::{Scenario, StepKind, Traffic};
 
 /// One `[[traffic]]` table, ready to draw from.

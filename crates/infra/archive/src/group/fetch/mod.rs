@@ -15,7 +15,8 @@ use sb_replica::{
 use sb_store::{FrameRange, Manifest};
 
 use self::pace::Pace;
-use super::{Group, Ticket};
+use super::Group;
+use crate::job::Ticket;
 use crate::{context::Context, disk::CheckpointFile, message::Exchange};
 
 /// A source has this long to offer a manifest.

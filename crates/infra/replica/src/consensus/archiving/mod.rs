@@ -5,6 +5,7 @@ mod recovery;
 mod reports;
 mod seats;
 mod shipping;
+mod stream;
 mod trail;
 
 use bytes::Bytes;

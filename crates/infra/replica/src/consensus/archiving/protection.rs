@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use sb_protocol::sabotage::Bug;
 use serde::{Deserialize, Serialize};
 
-use super::reports::Relation;
+use super::stream::Relation;
 use crate::{Barrier, Mark, Payload, Protection, archive::Report, consensus::Consensus};
 
 /// The group is unprotected once an entry or a barrier has waited for this long, and a round trip.

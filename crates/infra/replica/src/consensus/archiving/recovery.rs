@@ -10,7 +10,7 @@ use bytes::Bytes;
 use sb_host::{Channel, Host};
 use sb_protocol::{NodeId, sabotage::Bug, wire};
 
-use super::{reports::Relation, seats::count_together};
+use super::{seats::count_together, stream::Relation};
 use crate::{
     Entry, Generation, Mark, Membership, OperationError, Position, Recovery, RecoveryStep, Standing,
     archival::MAX_FORGED,

@@ -3,7 +3,7 @@
 use sb_host::Host;
 use sb_protocol::NodeId;
 
-use super::seats::Seat;
+use super::{seats::Seat, stream::Relation};
 use crate::{
     Entry, Fingerprint, Generation, Heard, Mark, Payload, Position, Standing,
     archive::{End, FromArchive, Holding, Report, Request},
@@ -20,21 +20,6 @@ const IDLE_ASK_MS: u64 = 1_000;
 /// Archives know nothing of singles that were told unprotected, and may have been put back with the group. So the
 /// witnesses get this long to speak before the archives' word is enough.
 const HEARING_MS: u64 = 600;
-
-/// How an archive's log compares with this replica's committed one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Relation {
-    /// It has none.
-    Empty,
-    /// It is the beginning of this one, and ends before the entries that this replica still has.
-    Behind,
-    /// It is the beginning of this one, and ends at this index.
-    Within(u64),
-    /// It is longer.
-    Ahead,
-    /// It has other entries.
-    Parted,
-}
 
 impl Consensus {
     pub(super) fn mark_of(&self, end: &End) -> Mark {

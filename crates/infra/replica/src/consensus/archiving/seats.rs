@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sb_host::{Channel, Host};
 use sb_protocol::{ArchiveSet, GroupKey, NodeId, PublicKey, wire};
 
-use super::shipping::Stream;
+use super::stream::Stream;
 use crate::archive::{Ask, Report, Request, SignedFence, ToArchive};
 
 /// An archive that has not answered for this long is taken to be away. It is asked more than twice meanwhile.

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem};
 use sb_group::{Applicant, Delay, Holding, forecast_ms};
 use sb_protocol::{Load, Name};
 
-use super::pace::Pace;
+use super::pace::{LineState, Pace, SlotTime};
 
 /// A burst may wait for this many slots, beside the one in which it comes.
 const PATIENCE_SLOTS: u64 = 3;
@@ -25,25 +25,6 @@ pub(crate) fn is_light(sender: Option<Holding>, weight: usize) -> bool {
 /// Whether a link or a candidate that has this `weight` and this `cap` is full for one more bundle.
 pub(crate) fn is_full(weight: usize, cap: usize, is_prompt: impl Fn() -> bool) -> bool {
     weight >= cap && (weight >= cap + cap / LIGHT_PART || !is_prompt())
-}
-
-/// The whole line, as the slot sees it.
-#[derive(Clone, Copy)]
-pub(crate) struct LineState {
-    /// The weight that waits for a link.
-    pub(crate) in_line: usize,
-    /// The weight that one slot decides in time.
-    pub(crate) per_slot: usize,
-}
-
-/// The group's time.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct SlotTime {
-    pub(crate) slot: u64,
-    pub(crate) slot_ms: u64,
-    /// How far into that slot it is.
-    pub(crate) since_ms: u64,
-    pub(crate) uptime_ms: u64,
 }
 
 /// What one ledger has done with its bundles in a slot.

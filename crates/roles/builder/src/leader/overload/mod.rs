@@ -2,4 +2,4 @@
 
 pub(crate) mod admission;
 pub(crate) mod held;
-mod pace;
+pub(crate) mod pace;

@@ -4,7 +4,24 @@
 //! the next links hold gains nothing, and makes those links late and so smaller. So busy senders' bundles are taken
 //! in at the rate at which links drain the line. The rest wait in the gateways. Journal: journal/five-rules.md.
 
-use super::admission::{LineState, SlotTime};
+/// The whole line, as the slot sees it.
+#[derive(Clone, Copy)]
+pub(crate) struct LineState {
+    /// The weight that waits for a link.
+    pub(crate) in_line: usize,
+    /// The weight that one slot decides in time.
+    pub(crate) per_slot: usize,
+}
+
+/// The group's time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SlotTime {
+    pub(crate) slot: u64,
+    pub(crate) slot_ms: u64,
+    /// How far into that slot it is.
+    pub(crate) since_ms: u64,
+    pub(crate) uptime_ms: u64,
+}
 
 /// One part in this many of a link may be taken in at once, as after a pause.
 const BURST_PART: usize = 4;

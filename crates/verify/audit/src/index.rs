@@ -1,15 +1,12 @@
 //! The first pass over the record: sums it up for each transaction and for each ledger.
 
-mod transactions;
-
 use std::{io, sync::Mutex};
 
 use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Status, action::SET_CAP};
-pub(crate) use transactions::{Index, NEVER, Transaction, fingerprint};
 
 use crate::{
     Answer, Call, EthSeen, Fact, Flaw, Map, Promise, RawAnswer, Seen, Sent,
-    check::Audit,
+    audit::Audit,
     evm,
     files::damaged,
     losses,
@@ -17,6 +14,7 @@ use crate::{
     parallel::{self, lock},
     progress::Progress,
     record::Location,
+    transactions::{NEVER, Transaction, fingerprint},
 };
 
 /// What the record asks of one ledger's replay.
