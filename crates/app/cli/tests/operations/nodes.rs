@@ -320,6 +320,30 @@ async fn a_trap_strikes_between_two_steps_of_the_slot() {
 }
 
 #[tokio::test]
+async fn traps_on_a_whole_group_strike_only_one_replica_however_slow_the_lab_is() {
+    let lab = Lab::start().await;
+    let (admin, ticketing) = (lab.local.admin(), lab.local.members(TICKETING));
+    let mut traps = tokio::task::JoinSet::new();
+    for &id in &ticketing {
+        let mut trap = admin.trap(id, Point::AfterCut, Strike::Die).await.unwrap();
+        traps.spawn(async move { trap.reached().await.map(|()| (id, trap)).unwrap() });
+    }
+    // As a starved lab does, it leaves the other traps set until the next leader has walked into its own.
+    let (struck, mut first) = traps.join_next().await.unwrap().unwrap();
+    let second = traps.join_next().await.unwrap().unwrap();
+
+    first.strike().await.unwrap();
+    drop((second, traps));
+
+    eventually("all serve but the one that was struck", async || {
+        let statuses = admin.statuses(ticketing.clone()).await;
+        let ready = statuses.values().flatten().filter(|status| status.role.ready).count();
+        (statuses[&struck].is_err() && ready == 2).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_policy_is_reloaded_while_the_node_runs() {
     let lab = Lab::start().await;
     let set_policy = async |node, text: &str| {

@@ -183,6 +183,17 @@ impl Trap {
     /// Waits until the node walks into it. The strike follows within microseconds, and the node
     /// does nothing in between. Fails if the node dies first.
     pub async fn sprung(mut self) -> Result<(), AdminError> {
+        self.strike().await?;
+        self.reached().await
+    }
+
+    /// Waits until the node walks into it. The node then stands still until the trap strikes or is dropped.
+    pub async fn reached(&mut self) -> Result<(), AdminError> {
         read_line(&mut self.stream).await.map_err(|error| AdminError::Unreachable(self.node, error))
+    }
+
+    /// Lets it strike, now or as soon as the node is there.
+    pub async fn strike(&mut self) -> Result<(), AdminError> {
+        write_line(&mut self.stream, &true).await.map_err(|error| AdminError::Unreachable(self.node, error))
     }
 }

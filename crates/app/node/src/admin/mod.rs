@@ -48,7 +48,8 @@ pub enum Request {
     Exit,
     /// Replaces a lab node's fault switches.
     Switch(Switches),
-    /// Answered twice: when the trap is set, and when it springs. Hanging up removes it.
+    /// Answered twice: when the trap is set, and when the node has walked into it. It strikes once the caller has
+    /// also sent `true`, and the node stands still until then. Hanging up removes it.
     Trap {
         /// The name of the [`Point`] at which it springs.
         point: String,

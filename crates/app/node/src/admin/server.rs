@@ -126,7 +126,7 @@ impl<P: Hosted> AdminServer<P> {
     }
 
     async fn watch_trap(&self, mut stream: Stream, point: &str, strike: Strike) -> io::Result<()> {
-        let (watcher, sprung) = oneshot::channel();
+        let (watcher, mut sprung) = oneshot::channel();
         let set = match Point::ALL.iter().find(|known| known.name() == point) {
             Some(&point) => {
                 self.remote.with_core(move |core| core.host.set_trap(Snare { point, strike, watcher })).await
@@ -135,9 +135,18 @@ impl<P: Hosted> AdminServer<P> {
         };
         write_line(&mut stream, &set).await?;
         set.map_err(refusal)?;
-        tokio::select! {
-            Ok(_holding_the_strike) = sprung => write_line(&mut stream, &()).await,
-            _hung_up = stream.fill_buf() => Ok(()),
+        let mut is_wanted = false;
+        let waiting_node = loop {
+            tokio::select! {
+                node = &mut sprung => break node.map_err(io::Error::other)?,
+                // Reading fails if the lab has hung up.
+                _ = stream.fill_buf() => is_wanted = read_line(&mut stream).await?,
+            }
+        };
+        write_line(&mut stream, &()).await?;
+        if is_wanted || read_line(&mut stream).await? {
+            waiting_node.send(()).map_err(io::Error::other)?;
         }
+        Ok(())
     }
 }

@@ -16,13 +16,12 @@ use crate::{Strike, Switches};
 const MAX_DELAYED_BYTES: usize = 512 << 20;
 /// For earlier messages to leave before a strike. Those for a frozen peer never do.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(50);
-const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The node's end of a trap.
 pub(crate) struct Snare {
     pub(crate) point: Point,
     pub(crate) strike: Strike,
-    /// Told when the trap springs. It drops what it is sent once the lab has been told in turn.
+    /// Told when the node has reached the point. It answers if the lab still wants the strike.
     pub(crate) watcher: oneshot::Sender<mpsc::Sender<()>>,
 }
 
@@ -118,11 +117,11 @@ impl RealHost {
             faults.drain(&mut self.transport);
         }
         let (reporting, reported) = mpsc::channel();
-        if watcher.send(reporting).is_err() {
+        // The lab may have traps on the whole group, and one of those may just have struck.
+        if watcher.send(reporting).is_err() || reported.recv().is_err() {
             return;
         }
         tracing::info!(point = point.name(), ?strike, "walked into a trap");
-        let _ = reported.recv_timeout(REPORT_PATIENCE);
         let raise = |signal| kill_process(getpid(), signal).expect("a process may signal itself");
         match strike {
             Strike::Freeze => raise(Signal::STOP),

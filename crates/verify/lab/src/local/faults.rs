@@ -98,15 +98,20 @@ impl LocalNetwork {
             };
             traps.spawn(async move {
                 loop {
-                    match async { admin.trap(id, point, sent.clone()).await?.sprung().await }.await {
+                    let reached = async {
+                        let mut trap = admin.trap(id, point, sent.clone()).await?;
+                        trap.reached().await.map(|()| trap)
+                    };
+                    match reached.await {
                         Err(AdminError::Unreachable(..)) => sleep(RETRY).await,
-                        outcome => return outcome.map(|()| (id, strike)),
+                        outcome => return outcome.map(|trap| (id, strike, trap)),
                     }
                 }
             });
         }
-        let (id, strike) = traps.join_next().await.context("a trap needs a node")???;
+        let (id, strike, mut trap) = traps.join_next().await.context("a trap needs a node")???;
         drop(traps);
+        let _may_have_been_killed_meanwhile = trap.strike().await;
         match strike {
             Strike::Die => self.kill(id).await,
             Strike::Switch(switches) => self.save_switches(id, switches)?,
