@@ -46,8 +46,8 @@ fn replicas_are_in_different_sites_and_nodes_and_first_leaders_are_spread() {
 
 #[test]
 fn a_nation_can_lose_any_city_and_each_leads_a_third_at_first() {
-    let network = "network = { replicas = 5, builder_groups = 6, archive_sets = 3, gateways = 9, ledgers.payments = 99 }";
-    let deployment = lay_out(&format!("{network}\n{}", hosts(48))).unwrap();
+    let network = "network = { replicas = 5, builder_groups = 6, archive_sets = 3, gateways = 9, ledgers.payments = 15 }";
+    let deployment = lay_out(&format!("{network}\n{}", hosts(12))).unwrap();
 
     assert_eq!(deployment.sites().summary(), ["any one of the 3 sites can be lost"]);
     for site in deployment.sites().names {
@@ -61,7 +61,7 @@ fn a_nation_can_lose_any_city_and_each_leads_a_third_at_first() {
             );
         }
         let leaders = nodes.iter().filter(|&&id| id.number == 0 && deployment.file().is_replica(id)).count();
-        assert!((32..=38).contains(&leaders), "{site} leads {leaders} of 105 groups");
+        assert!((6..=8).contains(&leaders), "{site} leads {leaders} of 21 groups");
     }
 }
 

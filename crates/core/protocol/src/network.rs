@@ -46,7 +46,7 @@ pub struct Network {
     pub revision: u64,
     /// The time between blocks. It never changes.
     pub slot_ms: u64,
-    /// The longest usual one-way delay between two nodes, for which every timeout leaves room.
+    /// Every timeout leaves room for at least this one-way delay. Nodes measure the real one, so it is usually 0.
     pub delay_ms: u64,
     /// How far ahead a bundle's expiry may lie: 600 at most.
     pub max_lifetime_s: u32,

@@ -1,7 +1,7 @@
 //! The one table of a slot's times, for builders and ledgers alike.
 //!
 //! The usual times are for slots of a second. Short slots keep the order of the steps, with less room for each,
-//! and [`Network::delay_ms`] adds room for the network.
+//! and [`Network::delay_ms`] adds room for the network. A node puts the delay that it has measured there.
 
 use crate::Network;
 

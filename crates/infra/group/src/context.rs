@@ -96,6 +96,11 @@ pub trait Leader: Sized {
     /// Fills in what the core says of itself.
     fn pulse(core: &Self::RoleState) -> Pulse;
 
+    /// How far away it has found the groups that it calls, if any.
+    fn measured_delay_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// Adds to a node's gauges.
     fn gauges(&self, core: &Self::RoleState, gauges: &mut Vec<Gauge>) {}
 
@@ -232,7 +237,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// Answers a call, as soon as the present state may be told.
     pub fn answer(&mut self, call: Call, response: Response) {
-        if response.awaits_confirmation(self.network) {
+        if response.awaits_confirmation() && !self.resources.responder.is_unconfirmed(call) {
             self.resources.responder.answer(self.replica.applied_index(), call, response);
         } else {
             self.answer_at_once(call, response);

@@ -156,7 +156,7 @@ impl<L: Leader> Leadership<L> {
         match request {
             Request::Save { bundles, watch, within_ms, senders } => self
                 .save(cx, Save { call, arrived_ms: cx.host.uptime_ms(), bundles, watch, within_ms, senders }),
-            request if !request.reads(cx.network) => self.role.request(cx, call, request),
+            request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
     }

@@ -1,6 +1,7 @@
 //! A ledger or builder node: a replica, and while it leads, a [`Leadership`].
 
 mod recovery;
+mod returning;
 mod revisions;
 
 use std::{
@@ -18,11 +19,12 @@ use crate::{
     Trouble, Witness, WitnessMessage,
     checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
     context::{ReadDone, Resources},
+    distance::Distances,
     health,
     leadership::Leadership,
     recovery::survey::Survey,
     rpc::{
-        complaints::Complaints,
+        complaints::{Complaints, may_call},
         early_calls::EarlyCalls,
         responder::{RecentCalls, Responder},
     },
@@ -84,6 +86,7 @@ pub struct Server<L: Leader> {
     lead: Option<(Leadership<L>, Resources)>,
     recent_calls: RecentCalls,
     complaints: Complaints,
+    distances: Distances,
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
@@ -129,6 +132,7 @@ impl<L: Leader> Server<L> {
         Ok(Self {
             group,
             key,
+            distances: Distances::new(file.network.clone()),
             newest: Arc::new(file),
             compared: (0, None),
             proposed_revision: None,
@@ -282,9 +286,20 @@ impl<L: Leader> Server<L> {
             > outsiders
     }
 
-    /// What a leader decides by.
+    /// What a leader decides by, with the delay that this replica has measured.
     fn network(&self) -> Option<Arc<Network>> {
-        Some(self.committed()?.network.clone())
+        Some(self.distances.network.applied_to(&self.committed()?.network))
+    }
+
+    fn measure_distances(&mut self, now_ms: u64) {
+        if let Some(stated) = self.committed().map(|it| it.network.clone()) {
+            self.distances.network.restate(stated);
+        }
+        let found_ms = || self.lead.as_ref()?.0.role.measured_delay_ms();
+        self.distances.review(now_ms, || self.replica.round_trip_ms(), found_ms);
+        if let Some((_, resources)) = &mut self.lead {
+            resources.responder.span_ms = self.distances.span_ms();
+        }
     }
 
     /// Carries out an operator's command.
@@ -304,6 +319,7 @@ impl<L: Leader> Server<L> {
             Gauge::new("open_links", pulse.open.len() as u64),
             Gauge::new("oldest_open_link_ms", ages_ms.max().unwrap_or(0)),
             Gauge::new("doubted_time_ms", doubted_ms),
+            Gauge::new("delay_ms", self.distances.network.working().delay_ms),
             Gauge::new(
                 LATEST_EXPIRY_GAUGE,
                 self.replica.machine().map_or(0, |(it, _)| it.latest_expiry_s().into()),
@@ -447,6 +463,11 @@ impl<L: Leader> Server<L> {
             return;
         };
         let from = route.peer;
+        if let Message::Ping { delay_ms, .. } = message
+            && may_call(&self.newest.network, from, self.group)
+        {
+            self.distances.hear(from, delay_ms, host.uptime_ms());
+        }
         match message {
             Message::Ping { .. } if !self.replica.is_leading() => {
                 if from.is_gateway() {
@@ -488,7 +509,13 @@ impl<L: Leader> Server<L> {
             Message::Call { .. } if self.is_leading() => self.complaints.note_call(from, host.uptime_ms()),
             Message::Complaint { session, complaint } => {
                 if self.lead.as_ref().is_some_and(|(_, resources)| resources.responder.session == session) {
-                    self.complaints.hear(host, &self.newest.network, &mut self.replica, &route, complaint);
+                    self.complaints.hear(
+                        host,
+                        self.distances.network.working(),
+                        &mut self.replica,
+                        &route,
+                        complaint,
+                    );
                 }
                 return;
             }
@@ -529,7 +556,8 @@ impl<L: Leader> Server<L> {
             }
             (&WitnessMessage::Swear { nonce, held, has_been_led }, ..) => {
                 let oath = (from, nonce, held, has_been_led);
-                self.marking.hear_oath(host, &self.newest.network, &mut self.replica, oath)
+                let network = self.distances.network.applied_to(&self.newest.network);
+                self.marking.hear_oath(host, &network, &mut self.replica, oath)
             }
             (&WitnessMessage::Ask { nonce, acquaintance, heard_index }, lead, Some(_)) => {
                 let logged =
@@ -649,10 +677,10 @@ impl<L: Leader> Server<L> {
                 if route.relays() > 0 {
                     cx.host.reach(Point::RelayedCall);
                 }
-                cx.resources.responder.accept(Call { from, serial }, route);
+                cx.resources.responder.accept(Call { from, serial }, route, &request);
                 lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
             }
-            Message::Ping { awaited } => {
+            Message::Ping { awaited, .. } => {
                 lead.role.heard(cx, from);
                 lead.pong(
                     cx,
@@ -718,7 +746,9 @@ impl<L: Leader> Process for Server<L> {
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.replica.renew_lead_after_sleep(host);
+        self.return_lead(host);
         self.drain(host)?;
+        self.measure_distances(host.uptime_ms());
         self.advance_recovery(host);
         self.ask_for_newer(host);
         loop {

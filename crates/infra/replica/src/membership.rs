@@ -71,7 +71,7 @@ pub enum Operation {
     /// Ignores this replica for a few seconds, as if the link from it were cut. Its peers can so elect another
     /// leader and remove it, and one of them that restarts meanwhile still hears it, as rule 9 demands.
     Ignore(u16),
-    /// Passes the lead to this voter, or to the fittest.
+    /// Passes the lead to this voter for good. Or to the fittest, which gives it back once this one has been well for a while.
     HandOver(Option<u16>),
     /// Begins a recovery: this replica takes the log from the archives, and retires every other member. Its own
     /// disk may be old, damaged or empty.

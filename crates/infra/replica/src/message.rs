@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Mark, Standing,
     applier::Transfer,
-    consensus::Digest,
+    consensus::{Digest, Home},
     log::{Entry, Payload, Position},
     probe::Answer,
 };
@@ -130,6 +130,9 @@ pub(crate) struct Report {
     pub(crate) busy_ms: u64,
     /// Its leader, if their link is bad while those to a majority are good.
     pub(crate) doubted_leader: Option<u16>,
+    pub(crate) home: Home,
+    /// Whether it has applied nearly all that it knows to be committed.
+    pub(crate) keeps_up: bool,
 }
 
 /// Those of `raft`'s messages and fields that this crate lets onto the network.

@@ -8,8 +8,8 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_group::{
-    CallEvent, Caller, CancelOutcome, LatestMarks, Message, NoStatus, Response, Route, Rule, TimeReading,
-    TimeTeller, Trouble, Witness, WitnessMessage,
+    CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, NoStatus, Response, Route, Rule,
+    TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, Status, eip712};
@@ -59,7 +59,9 @@ pub(crate) enum Finished {
 
 /// A gateway.
 pub struct Gateway {
+    /// Its network is the working one of `measured`.
     pub(crate) config: GatewayConfig,
+    measured: MeasuredNetwork,
     pub(crate) caller: Caller<Purpose>,
     /// When to give up each call to a leader, and its group. Entries outlive their calls' answers.
     deadlines: BinaryHeap<Reverse<(u64, Name, sb_group::CallId)>>,
@@ -91,6 +93,7 @@ impl Gateway {
             notes: Notes::open(disk, &config, &mut witness)?,
             caller: Caller::new(host, network.clone(), NodeId::gateway(config.number)),
             config,
+            measured: MeasuredNetwork::new(network.clone()),
             deadlines: BinaryHeap::new(),
             groups: BTreeMap::new(),
             sendings: Map::with_hasher(seed.clone()),
@@ -118,9 +121,14 @@ impl Gateway {
             let intake = || Intake::new(network.ledger(name).is_some());
             self.groups.entry(name).or_insert_with(|| Group::new(&self.seed, intake(), self.advanced_ms));
         }
-        self.caller.set_network(network.clone());
-        self.config.network = network;
+        self.measured.restate(network);
+        self.follow_measured();
         self.move_watches_home();
+    }
+
+    fn follow_measured(&mut self) {
+        self.config.network = self.measured.working().clone();
+        self.caller.set_network(self.config.network.clone());
     }
 
     /// Takes a client's call.
@@ -205,7 +213,7 @@ impl Gateway {
             Request::Ping(_) if !self.hears_a_leader(host) => return Err(ApiError::Unavailable),
             Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
             Request::GetNetwork(_) => {
-                let network = Network::clone(&self.config.network);
+                let network = Network::clone(self.measured.stated());
                 let info = NetworkInfo { network, typed_data: eip712::typed_data() };
                 self.answer(call, Ok(Reply::GetNetwork(info)));
             }
@@ -387,6 +395,9 @@ impl Process for Gateway {
     /// Deadlines ask for no wakeup of their own: the caller's pings bring one at least every 100 ms.
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.advanced_ms = host.uptime_ms();
+        if self.measured.review(self.advanced_ms, || self.caller.measured_delay_ms().unwrap_or(0)) {
+            self.follow_measured();
+        }
         for (&name, group) in &mut self.groups {
             group.intake.advance(self.caller.leader(host, name), self.advanced_ms);
         }

@@ -67,6 +67,8 @@ pub struct GatewayStatus {
     pub notes_bytes: u64,
     /// Whether it has given up such an answer, because a write to its disk has still not ended.
     pub is_disk_stuck: bool,
+    /// The one-way delay for which its timeouts leave room.
+    pub delay_ms: u64,
 }
 
 impl Gateway {
@@ -90,6 +92,7 @@ impl Gateway {
             suspect_connections: self.waste.suspect_connections(),
             notes_bytes: self.notes.bytes(),
             is_disk_stuck: self.notes.is_disk_stuck(),
+            delay_ms: self.config.network.delay_ms,
         }
     }
 

@@ -247,6 +247,15 @@ impl Story {
         self.world.node(id).role().and_then(|role| role.status()).map_or_else(Vec::new, |it| it.troubles)
     }
 
+    /// The delay for which the deadlines of a replica or a gateway that runs leave room.
+    pub fn delay_ms(&mut self, id: NodeId) -> u64 {
+        if id.is_gateway() {
+            return self.gateway(id.number).delay_ms;
+        }
+        let status = self.world.node(id).role().and_then(|role| role.status()).expect("it runs");
+        status.gauges.iter().find(|it| it.name == "delay_ms").expect("every replica has it").value
+    }
+
     /// How far a replica that runs has come with its group's recovery, if it has begun one since it started.
     pub fn recovery(&self, id: NodeId) -> Option<RecoveryStatus> {
         self.world.node(id).role()?.status()?.recovery

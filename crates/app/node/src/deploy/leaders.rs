@@ -17,7 +17,10 @@ const UNREADY_PATIENCE: Duration = Duration::from_secs(10);
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
     ensure!(file.is_replica(node) && file.nodes.contains_key(&node), "there is no replica {node}");
-    hand_over(admin, file, node.group, Some(node.number), |leader| leader == node, patience).await
+    hand_over(admin, file, node.group, Some(node.number), |leader| leader == node, patience).await?;
+    // If it led already, it may have been standing in for another, to which it would give the lead back.
+    let _may_have_lost_it_since = admin.operate(node, Operation::HandOver(Some(node.number))).await;
+    Ok(())
 }
 
 /// Has `node` pass the lead to the fittest of its peers, if it has any, and waits until another leads.

@@ -43,7 +43,7 @@ pub struct Shape {
     pub archived_by: BTreeMap<Name, Vec<Name>>,
     /// The time between blocks.
     pub slot_ms: u64,
-    /// The one-way delay between two nodes. A local network adds it to every message.
+    /// The least one-way delay for which the nodes leave room. A local network adds it to every message.
     pub delay_ms: u64,
     /// How far ahead a bundle's expiry may lie.
     pub max_lifetime_s: u32,

@@ -133,6 +133,7 @@ fn gauges(status: &GatewayStatus) -> BTreeMap<String, f64> {
         ("feeds", status.feeds as u64),
         ("suspect_connections", status.suspect_connections as u64),
         ("notes_bytes", status.notes_bytes),
+        ("delay_ms", status.delay_ms),
         ("calls_total", counts.calls),
         ("calls_given_up_total", counts.given_up),
         ("bundles_saved_total", counts.saved),

@@ -11,6 +11,7 @@ use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
 use crate::{
     Complaint, Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble,
+    distance::{self, LeastDelay},
     rpc::{
         answers,
         complaints::{LossCount, is_far, is_too_long},
@@ -126,6 +127,8 @@ struct Group<T> {
     losing_since_ms: Option<u64>,
     /// Marks of this group, which go with a gateway's calls. There is one, but just after a change of leader.
     shown: Vec<SignedMark>,
+    /// To whichever replica leads, or from there to its majorities.
+    delay: LeastDelay,
 }
 
 /// Keeps calls, each with a tag of type `T`, until they are answered or cancelled. It never gives
@@ -160,6 +163,11 @@ impl<T> Caller<T> {
         caller
     }
 
+    /// The description of the network that it works with.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
     /// Takes a newer description of the network.
     pub fn set_network(&mut self, network: Arc<Network>) {
         for name in network.groups().filter(|&name| self.id.is_gateway() || network.ledger(name).is_some()) {
@@ -174,6 +182,7 @@ impl<T> Caller<T> {
                 watches_lost: false,
                 losing_since_ms: None,
                 shown: Vec::new(),
+                delay: LeastDelay::default(),
             });
         }
         self.network = network;
@@ -266,6 +275,11 @@ impl<T> Caller<T> {
         (trip_ms.unwrap_or(0) / 2).min(self.network.delay_ms)
     }
 
+    /// How far away most groups are, once any has been measured.
+    pub fn measured_delay_ms(&self) -> Option<u64> {
+        distance::usual_ms(self.groups.values().filter_map(|group| group.delay.get_ms()))
+    }
+
     /// Tells the leader of `group` that it has missed a deadline of the slot.
     pub fn complain_of_lateness(&self, host: &mut dyn Host, group: Name) {
         let leader = self.groups.get(&group).and_then(|it| it.leader.as_ref());
@@ -306,10 +320,11 @@ impl<T> Caller<T> {
                 self.hear_outcomes(from.group, outcomes, stamp.mark);
             }
             Message::Polled { outcomes, mark } => return self.hear_outcomes(from.group, outcomes, mark),
-            Message::Pong { term, stamp, forgotten, can_serve, mut pulse } => {
+            Message::Pong { term, stamp, forgotten, can_serve, mut pulse, span_ms } => {
                 answers::trim(&mut pulse, &self.network);
                 let pinged_ms = forgotten.last().and_then(|it| it.checked_sub(TIME_SERIAL));
                 let least_trip_ms = pinged_ms.and_then(|at_ms| now_ms.checked_sub(at_ms));
+                least_trip_ms.into_iter().for_each(|it| group.delay.note(span_ms.max(it / 2), now_ms));
                 if let Some(seen) = group.hear(stamp, now_ms) {
                     group.watches_lost |= stamp.notices > seen;
                     let leader = group.leader.as_mut().expect("just heard");
@@ -484,7 +499,7 @@ impl<T> Caller<T> {
             group.pinged_ms = now_ms;
             let overdue = group.attempts.iter().filter(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
             let awaited = overdue.map(|(&serial, _)| serial).chain([TIME_SERIAL + now_ms]).collect();
-            let ping = Message::Ping { awaited };
+            let ping = Message::Ping { awaited, delay_ms: self.network.delay_ms };
             if let Some(Leader { route, .. }) = leader {
                 route.send(host, &ping);
                 if route.relays() > 0 {

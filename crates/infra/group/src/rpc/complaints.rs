@@ -91,7 +91,7 @@ pub(crate) struct Complaints {
 }
 
 /// A builder group is one caller, whichever replica leads it.
-fn caller(node: NodeId) -> NodeId {
+pub(crate) fn caller(node: NodeId) -> NodeId {
     if node.is_gateway() { node } else { NodeId { number: 0, ..node } }
 }
 
@@ -182,7 +182,7 @@ pub(super) fn is_too_long(network: &Network, route: &Route, caller: NodeId) -> b
     route.relays() > 0 && is_far(network) && (caller.is_gateway() || link_ms > network.slot_ms * 95 / 100)
 }
 
-fn may_call(network: &Network, node: NodeId, group: Name) -> bool {
+pub(crate) fn may_call(network: &Network, node: NodeId, group: Name) -> bool {
     node.is_gateway()
         || network.ledger(group).is_some() && network.builders.iter().any(|it| it.name == node.group)
 }

@@ -7,8 +7,8 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, Network, NodeId, PartProof, PartStatus, Pulse, Reason, Refusal, SignedBundle,
-    SignedHeader, Status, Vote, wire,
+    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, Pulse, Reason, Refusal, SignedBundle, SignedHeader,
+    Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,10 +25,12 @@ pub enum Message {
     /// The answer to that attempt.
     Answer { serial: u64, stamp: Stamp, response: Response },
     /// Looks for the leader, and asks after the attempts that are still `awaited`.
-    Ping { awaited: Vec<u64> },
+    /// The caller's deadlines leave room for `delay_ms`.
+    Ping { awaited: Vec<u64>, delay_ms: u64 },
     /// A leader's answer to a ping, or its announcement. It is not working on the attempts `forgotten`.
     /// It `can_serve` the caller if this answers a ping, and it still hears a majority of its group.
-    Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, can_serve: bool, pulse: Pulse },
+    /// That majority, or that of its archives, is `span_ms` away.
+    Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, can_serve: bool, pulse: Pulse, span_ms: u64 },
     /// The final statuses of watched bundles.
     Notice { stamp: Stamp, outcomes: Vec<(BundleId, Status)> },
     /// A gateway whose leader is slow to answer asks every replica which of these bundles are final.
@@ -141,7 +143,8 @@ pub enum Request {
     Stage { bundles: crate::Shipped, forget: Vec<BundleId> },
     /// Builder to a ledger, once for each batch: these `keys` at the base of `slot`, under the holds made since.
     /// The group's last batch will begin `close_ms` into the slot. The ledger waits for it, within its own bound.
-    Read { slot: u64, keys: Vec<Key>, close_ms: u64 },
+    /// A group that will fail no bundle on the answer asks for it `unconfirmed`, which saves a round trip.
+    Read { slot: u64, keys: Vec<Key>, close_ms: u64, unconfirmed: bool },
     /// Builder to a ledger: one batch of its candidate in the link with this `number`, which was simulated on `base`.
     /// The `parts` are those from place `first` on. The last so many of them are `chained`: they may spend what any
     /// part before them credits. The `last` batch, which may be empty, asks for the vote.
@@ -164,7 +167,7 @@ pub enum Request {
     /// Builder to a ledger that gives verdicts, in place of a `Read`: how its parts of the staged bundles `ids` would fare
     /// in the block of `slot`, one after the other. They are to follow the first `linked` places of the group's candidate,
     /// so the ledger holds those first.
-    Check { slot: u64, ids: Vec<BundleId>, linked: u32, close_ms: u64 },
+    Check { slot: u64, ids: Vec<BundleId>, linked: u32, close_ms: u64, unconfirmed: bool },
     /// Builder to such a ledger, in place of a `Look`: how each of those parts would fare alone, now. If `patient`, first
     /// wait briefly for the group's open links to be settled.
     Judge { ids: Vec<BundleId>, patient: bool },
@@ -175,12 +178,16 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it is answered from the leader's state alone. The true leader refuses an offer on a false base.
+    pub(crate) fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::Read { unconfirmed: true, .. } | Self::Check { unconfirmed: true, .. })
+    }
+
     /// Whether its answer is about the present, so that the leader must first make sure that it
     /// still leads. The other answers are about what the log has committed, which stays true.
-    pub(crate) fn reads(&self, network: &Network) -> bool {
-        if let Self::Read { .. } | Self::Check { .. } = self {
-            // An unconfirmed base fails no bundle, and the true leader refuses an offer on a false one.
-            return network.has_time_to_confirm_bases();
+    pub(crate) fn reads(&self) -> bool {
+        if self.is_unconfirmed() {
+            return false;
         }
         !matches!(
             self,
@@ -273,13 +280,12 @@ pub enum PartVerdict {
 
 impl Response {
     /// Whether it must wait until a majority has had the state that it was made from.
-    pub(crate) fn awaits_confirmation(&self, network: &Network) -> bool {
+    pub(crate) fn awaits_confirmation(&self) -> bool {
         match self {
             // If one of these is wrong, a bundle waits a slot or a call is repeated.
             Self::Staged(_) | Self::Held { .. } | Self::Missed | Self::Trouble(Trouble::Unavailable) => false,
             // No state went into it.
             Self::Reran(_) => false,
-            Self::Base { .. } | Self::Checked { .. } => network.has_time_to_confirm_bases(),
             _ => true,
         }
     }

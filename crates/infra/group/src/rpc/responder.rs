@@ -11,7 +11,7 @@ use sb_protocol::{BundleId, NodeId, Status};
 use smallvec::SmallVec;
 
 use crate::{
-    Message, Pulse, Response, Route, SignedMark, Stamp,
+    Message, Pulse, Request, Response, Route, SignedMark, Stamp,
     overload::reads::CALLER_ALLOWANCE,
     signed_mark::{OwnMarks, Tellable},
 };
@@ -58,6 +58,8 @@ struct Open {
     notices: Option<u64>,
     /// What it has been charged, if it is a read.
     cost: usize,
+    /// Whether its caller wants the answer before a majority has had the state.
+    is_unconfirmed: bool,
 }
 
 enum Held {
@@ -68,6 +70,8 @@ enum Held {
 pub(crate) struct Responder {
     generation: u64,
     pub(crate) session: u64,
+    /// For the pongs. The server keeps it up to date.
+    pub(crate) span_ms: u64,
     /// For the stamps. [`Context::renew_mark`](crate::Context::renew_mark) keeps them up to date.
     pub(crate) marks: OwnMarks,
     /// For each caller, in order, with the index of the state that each was made from. Such a call is still open.
@@ -89,6 +93,7 @@ impl Responder {
         Self {
             session: host.random(),
             generation,
+            span_ms: 0,
             marks: OwnMarks::default(),
             held: BTreeMap::new(),
             points: VecDeque::new(),
@@ -100,9 +105,13 @@ impl Responder {
         }
     }
 
-    pub(crate) fn accept(&mut self, call: Call, route: Route) {
-        self.open.entry(call).or_default();
+    pub(crate) fn accept(&mut self, call: Call, route: Route, request: &Request) {
+        self.open.entry(call).or_default().is_unconfirmed = request.is_unconfirmed();
         self.routes.insert(call.from, route);
+    }
+
+    pub(crate) fn is_unconfirmed(&self, call: Call) -> bool {
+        self.open.get(&call).is_some_and(|open| open.is_unconfirmed)
     }
 
     /// Charges a read to its caller until it is answered, unless that caller's allowance is spent.
@@ -208,7 +217,10 @@ impl Responder {
     ) {
         awaited.retain(|&serial| !self.open.contains_key(&Call { from: to.peer, serial }));
         let stamp = self.stamp(to.peer, 0);
-        to.send(host, &Message::Pong { term, stamp, forgotten: awaited, can_serve, pulse });
+        to.send(
+            host,
+            &Message::Pong { term, stamp, forgotten: awaited, can_serve, pulse, span_ms: self.span_ms },
+        );
     }
 
     /// For a message that was made from the state at `index`.

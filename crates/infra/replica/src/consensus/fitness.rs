@@ -54,7 +54,7 @@ impl Consensus {
     }
 
     /// The round trip to a majority.
-    pub(super) fn round_trip_ms(&self) -> u64 {
+    pub(crate) fn round_trip_ms(&self) -> u64 {
         let round_trip_ms = self.for_quorum(|voter| Some(self.peers.get(&voter)?.round_trip_ms()));
         round_trip_ms.unwrap_or(0).min(MAX_ROUND_TRIP_MS)
     }
@@ -121,7 +121,13 @@ impl Consensus {
             Successor::Quicker => self.fittest_peer(now_ms).filter(is_quicker).map(|(_, number)| number),
         };
         drop(fit);
-        chosen.filter(|_| self.opening().is_some()).map(|successor| self.hand_over(host, successor)).is_some()
+        let Some(chosen) = chosen.filter(|_| self.opening().is_some()) else { return false };
+        if self.is_home() {
+            self.hand_over_for_good(host, chosen);
+        } else {
+            self.hand_over(host, chosen);
+        }
+        true
     }
 
     /// A link that comes and goes can let each ping through, and no entry together with its acknowledgement. Over a

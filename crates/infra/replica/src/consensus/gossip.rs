@@ -111,6 +111,8 @@ impl Consensus {
             lag_ms: self.lag_ms(now_ms),
             busy_ms: self.busy.get(now_ms),
             doubted_leader: self.doubted_leader(now_ms),
+            home: self.home,
+            keeps_up: self.keeps_up(),
         }
     }
 
@@ -163,6 +165,7 @@ impl Consensus {
         let is_same_history =
             !pong.report.answer.evidence.has_forked && !self.evidence.has_forked && !pong.is_given_up;
         self.hear_digest(from, pong.digest.filter(|_| is_same_history), now_ms);
+        self.hear_home(pong.report.home);
         self.hear_evidence(&pong.report.answer);
         self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));
         // There may be no leader to say so, as when one has just committed its own removal.

@@ -8,7 +8,7 @@ use raft::{
 };
 use sb_host::{Host, Point};
 
-use super::{Consensus, raft_id};
+use super::{Consensus, Home, home::Calm, raft_id};
 use crate::{
     Barrier,
     log::{Payload, Position},
@@ -38,6 +38,9 @@ pub(super) struct Lead {
     pub(super) outdone_since_ms: Option<u64>,
     /// The commit index, and since when followers have said that they hold more without acknowledging it.
     pub(super) unacknowledged: Option<(u64, u64)>,
+    pub(super) calm: Calm,
+    /// The home before the hand-over that is under way, if that has changed it.
+    pub(super) former_home: Option<Home>,
     /// The blank entry that opened the lead, or reopened it after a hand-over was called off.
     opening: Position,
     followers: BTreeMap<u16, Follower>,
@@ -97,6 +100,8 @@ impl Consensus {
             since_ms: now_ms,
             outdone_since_ms: None,
             unacknowledged: None,
+            calm: Calm::default(),
+            former_home: None,
             opening,
             followers: BTreeMap::new(),
             offered: opening.index,
@@ -274,6 +279,9 @@ impl Consensus {
         lead.heartbeat_at_ms = now_ms;
         if lead.hand_over_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
             lead.since_ms = now_ms;
+            if let Some(home) = lead.former_home.take() {
+                self.change_home(home);
+            }
             self.raft.abort_leader_transfer();
             let opening = self.append(&Payload::Blank);
             self.lead.as_mut().expect("it still leads").opening = opening;

@@ -131,12 +131,17 @@ impl Consensus {
             Operation::Seed => self.order_seeding(),
             Operation::AddMember(number) => self.add(number),
             Operation::RemoveMember(number) => self.remove(number, now_ms),
-            Operation::HandOver(Some(number)) if number == self.me() => Ok(()),
-            Operation::HandOver(wanted) => {
-                let successor = match wanted {
-                    Some(wanted) => self.healthy_peers(now_ms).find(|&number| number == wanted),
-                    None => self.fittest_peer(now_ms).map(|(_, number)| number),
-                };
+            Operation::HandOver(Some(number)) if number == self.me() => {
+                self.make_home(number);
+                Ok(())
+            }
+            Operation::HandOver(Some(wanted)) => {
+                let successor = self.healthy_peers(now_ms).find(|&number| number == wanted);
+                self.hand_over_for_good(host, successor.ok_or(OperationError::NoFitSuccessor)?);
+                Ok(())
+            }
+            Operation::HandOver(None) => {
+                let successor = self.fittest_peer(now_ms).map(|(_, number)| number);
                 self.hand_over(host, successor.ok_or(OperationError::NoFitSuccessor)?);
                 Ok(())
             }

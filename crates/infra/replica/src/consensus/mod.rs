@@ -8,6 +8,7 @@ mod divergence;
 mod election;
 pub(crate) mod fitness;
 mod gossip;
+mod home;
 mod hung_disks;
 mod lead;
 mod loss;
@@ -29,11 +30,11 @@ use raft::{
 use sb_host::{Disk, Host, Point};
 use sb_protocol::sabotage::Bug;
 
-pub(crate) use self::divergence::Digest;
 use self::{
     archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
     outbox::Outbox, rejoin::Floor, repair::Repair,
 };
+pub(crate) use self::{divergence::Digest, home::Home};
 use crate::{
     Membership, ReplicaConfig, Standing,
     archival::Archival,
@@ -98,6 +99,7 @@ pub(crate) struct Consensus {
     archiving: Archiving,
     election: Election,
     lead: Option<Lead>,
+    home: Home,
     /// Whether, since the machine was loaded, it has once applied all that was committed.
     has_caught_up: bool,
     /// The only learners that it makes voters as leader, if there is such a limit.
@@ -176,6 +178,7 @@ impl Consensus {
             archiving: Archiving::default(),
             election: Election::default(),
             lead: None,
+            home: Home::default(),
             has_caught_up: false,
             promotable: None,
             ignored_until_ms: BTreeMap::new(),
@@ -403,6 +406,7 @@ impl Consensus {
             self.watch_for_loss(host);
             self.promote_learner();
             self.consider_fitness(host);
+            self.watch_home(host.uptime_ms());
         }
         self.advance_election(host);
         self.log_for_archives();

@@ -461,6 +461,23 @@ impl<M: Machine> Replica<M> {
         self.consensus.pass_lead(host, successor)
     }
 
+    /// For how long this leader has been due to give the lead back to the replica that was placed to have it, if it is.
+    pub fn return_overdue_ms(&self) -> Option<u64> {
+        self.consensus.return_overdue_ms()
+    }
+
+    /// Begins to do that, if that replica could serve at once.
+    pub fn return_lead(&mut self, host: &mut dyn Host) {
+        self.is_stirred |= self.consensus.return_lead(host);
+    }
+
+    /// The round trip to a majority of its group, or of its archives if that is longer.
+    pub fn round_trip_ms(&self) -> u64 {
+        let archives_ms =
+            self.consensus.archives().and_then(|it| it.majority_round_trip_ms(self.turn_at_ms()));
+        self.consensus.round_trip_ms().max(archives_ms.unwrap_or(0))
+    }
+
     /// Carries out an operator's command.
     pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
         self.is_stirred = true;

@@ -61,7 +61,6 @@ pub struct BuilderLeader {
     slot_clock: SlotClock,
     slot: Slot,
     certificates: Certificates,
-    revision: u64,
 }
 
 impl Leader for BuilderLeader {
@@ -84,7 +83,6 @@ impl Leader for BuilderLeader {
             slot_clock: SlotClock::new(),
             slot: Slot::new(cx),
             certificates: Certificates::default(),
-            revision: cx.network.revision,
         }
     }
 
@@ -217,6 +215,10 @@ impl Leader for BuilderLeader {
         Pulse { slot: queue.last_slot(), pending: queue.len() as u64, open, ..Pulse::default() }
     }
 
+    fn measured_delay_ms(&self) -> Option<u64> {
+        self.ledgers.measured_delay_ms()
+    }
+
     fn gauges(&self, _: &BuilderState, gauges: &mut Vec<Gauge>) {
         let backlogs = self.staging.backlogs();
         gauges.extend(
@@ -244,8 +246,7 @@ impl BuilderLeader {
     }
 
     fn follow_network(&mut self, cx: &Context) {
-        if self.revision != cx.network.revision {
-            self.revision = cx.network.revision;
+        if !Arc::ptr_eq(self.ledgers.network(), cx.network) {
             self.ledgers.set_network(cx.network.clone());
         }
     }

@@ -108,11 +108,18 @@ impl Ledger {
                 self.calls.insert(serial, (time_ms, Request::clone(&request)));
                 None
             }
-            Message::Ping { mut awaited } => {
+            Message::Ping { mut awaited, .. } => {
                 awaited.retain(|serial| !self.calls.contains_key(serial));
                 awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
                 let (term, pulse) = (self.id.number.into(), self.pulse(time_ms));
-                Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, can_serve: true, pulse })
+                Some(Message::Pong {
+                    term,
+                    stamp: self.stamp(),
+                    forgotten: awaited,
+                    can_serve: true,
+                    pulse,
+                    span_ms: 0,
+                })
             }
             _ => None,
         }

@@ -379,6 +379,7 @@ impl Stage {
     pub(crate) fn move_session(&mut self, group: Name) {
         let Leader { number, stamp, .. } = self.leader(group);
         let pong = Message::Pong {
+            span_ms: 0,
             term: 0,
             stamp: *stamp,
             forgotten: Vec::new(),
@@ -457,6 +458,7 @@ impl Stage {
                 self.deliver(
                     group,
                     &Message::Pong {
+                        span_ms: 0,
                         term: stamp.session,
                         stamp,
                         forgotten: Vec::new(),

@@ -48,7 +48,12 @@ impl Link {
         let mut keys: Vec<_> = payments.flat_map(|step| [step.from, step.to].map(Money::balance)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let read = Request::Read { slot: node.slot(), keys, close_ms: BATCHES_MS[BATCHES_MS.len() - 1] };
+        let read = Request::Read {
+            slot: node.slot(),
+            keys,
+            close_ms: BATCHES_MS[BATCHES_MS.len() - 1],
+            unconfirmed: false,
+        };
         let Response::Base { base, .. } = node.ask("read", BUILDER, read) else { panic!("no base") };
         self.base = base;
 

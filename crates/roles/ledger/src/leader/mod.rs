@@ -105,10 +105,10 @@ impl Leader for LedgerLeader {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles.into_vec(), forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
-            Request::Read { slot, keys, close_ms } => {
+            Request::Read { slot, keys, close_ms, .. } => {
                 self.slot.read(cx, Read { call, slot, subject: Subject::Keys(keys) }, close_ms)
             }
-            Request::Check { slot, ids, linked, close_ms } => {
+            Request::Check { slot, ids, linked, close_ms, .. } => {
                 self.slot.read(cx, Read { call, slot, subject: Subject::Parts { ids, linked } }, close_ms)
             }
             Request::Judge { ids, patient } => self.slot.trials.judge(cx, call, ids, patient),

@@ -51,7 +51,7 @@ impl Offering {
     /// What the builder is shown of Alice's money.
     fn read(&mut self, net: &mut Net) -> View {
         let keys = vec![Money::balance(ALICE.address())];
-        let read = Request::Read { slot: net.slot(), keys, close_ms: CLOSE_MS };
+        let read = Request::Read { slot: net.slot(), keys, close_ms: CLOSE_MS, unconfirmed: false };
         let Response::Base { base, mut views, .. } = net.ask(self.from, CASH, read) else {
             panic!("no base")
         };

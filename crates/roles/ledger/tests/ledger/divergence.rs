@@ -200,7 +200,9 @@ fn votes_on(seats: u64) -> Vec<(u16, usize)> {
         });
         let request = match (uptime_ms, base) {
             (2500, _) => Request::Stage { bundles: vec![purchase.clone()].into(), forget: Vec::new() },
-            (3000, _) => Request::Read { slot: START_MS / 1000 + 3, keys: Vec::new(), close_ms: 0 },
+            (3000, _) => {
+                Request::Read { slot: START_MS / 1000 + 3, keys: Vec::new(), close_ms: 0, unconfirmed: false }
+            }
             (3100 | 4900, Some(base)) => {
                 Request::Offer { number: 1, base, first: 0, parts: vec![id], chained: 0, last: true }
             }

@@ -288,7 +288,11 @@ fn another_link_on_a_base_that_has_one_gets_no_vote() {
     net.next_slot();
     let base = net.base(CASH);
     // The ledger waits for the rival's offer, so the second link comes before the seal and then after it.
-    net.ask(RIVAL, CASH, Request::Read { slot: base.slot, keys: Vec::new(), close_ms: 0 });
+    net.ask(
+        RIVAL,
+        CASH,
+        Request::Read { slot: base.slot, keys: Vec::new(), close_ms: 0, unconfirmed: false },
+    );
     let offer =
         |number| Request::Offer { number, base, first: 0, parts: vec![sale.id], chained: 0, last: true };
     let [first, second] = [1, 2].map(|number| net.send(BUILDER, CASH, offer(number)));
@@ -325,7 +329,7 @@ fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     let (before, slot) = (net.picture(), net.next_slot());
     let requests = [
         Request::Stage { bundles: vec![sale.to_signed()].into(), forget: vec![sale.id] },
-        Request::Read { slot, keys: Vec::new(), close_ms: 0 },
+        Request::Read { slot, keys: Vec::new(), close_ms: 0, unconfirmed: false },
         Request::Offer {
             number: 1,
             base: net.base(CASH),

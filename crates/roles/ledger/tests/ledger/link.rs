@@ -89,7 +89,11 @@ impl Net {
     }
 
     pub(crate) fn base(&mut self, ledger: Name) -> Base {
-        match self.ask(BUILDER, ledger, Request::Read { slot: self.slot(), keys: Vec::new(), close_ms: 0 }) {
+        match self.ask(
+            BUILDER,
+            ledger,
+            Request::Read { slot: self.slot(), keys: Vec::new(), close_ms: 0, unconfirmed: false },
+        ) {
             Response::Base { base, .. } => base,
             other => panic!("{other:?}"),
         }

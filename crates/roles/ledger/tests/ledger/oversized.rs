@@ -20,7 +20,10 @@ fn a_request_that_repeats_a_key_or_an_id_a_million_times_is_turned_down() {
         (gateway(), Request::Look { keys: keys(1_000_000), patient: false }),
         (gateway(), Request::Look { keys: keys(5_000), patient: true }),
         (BUILDER, Request::Look { keys: keys(1_000_000), patient: false }),
-        (BUILDER, Request::Read { slot: net.slot() + 1, keys: keys(1_000_000), close_ms: 0 }),
+        (
+            BUILDER,
+            Request::Read { slot: net.slot() + 1, keys: keys(1_000_000), close_ms: 0, unconfirmed: false },
+        ),
         (
             BUILDER,
             Request::Stage { bundles: Vec::new().into(), forget: vec![BundleId::default(); 1_000_000] },

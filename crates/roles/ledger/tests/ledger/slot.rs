@@ -50,7 +50,7 @@ fn a_deposed_leaders_pass_does_not_end_the_slot_that_its_successor_has_read() {
 fn a_read_that_is_repeated_before_the_cut_is_not_missed() {
     let mut net = Net::start();
     net.wait_ms(900);
-    let read = Request::Read { slot: net.slot() + 1, keys: Vec::new(), close_ms: 0 };
+    let read = Request::Read { slot: net.slot() + 1, keys: Vec::new(), close_ms: 0, unconfirmed: false };
     for attempt in [(); 2].map(|()| net.send(BUILDER, CASH, read.clone())) {
         assert!(matches!(net.await_answer(attempt), Response::Base { .. }));
     }
@@ -72,7 +72,11 @@ fn a_builder_that_asks_for_more_grace_does_not_outlast_the_link_of_another() {
     let mut net = Net::start();
     let slot = net.next_slot();
     for ledger in [CASH, TICKETS] {
-        net.ask(RIVAL, ledger, Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX });
+        net.ask(
+            RIVAL,
+            ledger,
+            Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX, unconfirmed: false },
+        );
     }
     let base = net.base(CASH);
     assert!(net.offer(CASH, base, &[]).is_some());

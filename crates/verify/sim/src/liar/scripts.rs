@@ -218,7 +218,7 @@ pub(super) fn stall(message: &mut Message) {
     | Request::Check { slot, .. }
     | Request::Offer { base: Base { slot, .. }, .. } = **request
     {
-        *request = Arc::new(Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX });
+        *request = Arc::new(Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX, unconfirmed: false });
     }
 }
 

@@ -53,6 +53,7 @@ mod sale;
 mod second_decisions;
 mod several_overrides;
 mod silent_ledgers;
+mod sites;
 mod snapshots;
 mod stalled_bundles;
 mod stalls;

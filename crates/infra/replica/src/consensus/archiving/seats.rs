@@ -146,6 +146,14 @@ impl Archives {
         self.seats.values().map(Seat::round_trip_ms).max().unwrap_or(0)
     }
 
+    /// The round trip to the nearest majority of those that answer.
+    pub(crate) fn majority_round_trip_ms(&self, now_ms: u64) -> Option<u64> {
+        let answering = self.seats.values().filter(|seat| seat.recent_report(now_ms).is_some());
+        let mut round_trips_ms = Vec::from_iter(answering.map(Seat::round_trip_ms));
+        round_trips_ms.sort_unstable();
+        round_trips_ms.get(self.set.majority() - 1).copied()
+    }
+
     /// What each archive's wall clock shows now, by its last report.
     pub(crate) fn time_ms(&self, now_ms: u64) -> Option<u64> {
         let mut times_ms = Vec::from_iter(self.seats.values().filter_map(|seat| {

@@ -34,6 +34,7 @@ pub(crate) enum Part {
 pub(crate) struct Asking<'a> {
     pub(crate) slot: u64,
     pub(crate) close_ms: u64,
+    pub(crate) unconfirmed: bool,
     /// How many parts the link has on the ledger.
     pub(crate) linked: u32,
     pub(crate) order: &'a CheckOrder,
@@ -81,17 +82,20 @@ impl LedgerCopy {
     }
 
     /// What to ask the ledger now, unless there is nothing new, or it has yet to answer the last question.
-    pub(crate) fn ask(&mut self, Asking { slot, close_ms, linked, order }: Asking) -> Option<Request> {
+    pub(crate) fn ask(
+        &mut self,
+        Asking { slot, close_ms, unconfirmed, linked, order }: Asking,
+    ) -> Option<Request> {
         let keys = self.state.unread();
         let has_question = self.base.is_none() || !keys.is_empty() || self.verdicts.has_question();
         (self.contact == Contact::Idle && has_question).then(|| {
             if self.gives_verdicts {
                 let ids = self.verdicts.ask(order);
                 self.contact = Contact::Asked(ids.len());
-                Request::Check { slot, ids, linked, close_ms }
+                Request::Check { slot, ids, linked, close_ms, unconfirmed }
             } else {
                 self.contact = Contact::Asked(keys.len());
-                Request::Read { slot, keys: keys.to_vec(), close_ms }
+                Request::Read { slot, keys: keys.to_vec(), close_ms, unconfirmed }
             }
         })
     }

@@ -109,6 +109,7 @@ impl Growing {
         let request = copy.ask(Asking {
             slot: self.schedule.slot,
             close_ms: self.schedule.announced_ms,
+            unconfirmed: !slot.confirms_bases,
             linked: world.cx.core().undecided().map_or(0, |link| link.parts_of(copy.ledger).len() as u32),
             order: &slot.check_order,
         })?;
@@ -407,7 +408,7 @@ impl Slot {
 
     /// Fails the bundles whose parts have `failed` on their ledgers' bases.
     fn fail_on_base(&mut self, world: &mut World, failed: Vec<FailedPart>) {
-        if world.cx.network.has_time_to_confirm_bases() {
+        if self.confirms_bases {
             self.failures.fail(world.cx, world.ledgers, failed);
         } else {
             let mut by_ledger = BTreeMap::<_, Vec<_>>::new();

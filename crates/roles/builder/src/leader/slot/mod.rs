@@ -92,6 +92,8 @@ pub(crate) struct Slot {
     /// The last slot that was begun, or passed, and its times.
     slot: u64,
     timing: Timing,
+    /// Whether its bases are confirmed, so that bundles may fail on them. The measured delay may change meanwhile.
+    confirms_bases: bool,
     /// Its reads, passes and looks, which lose their point when the next begins.
     calls: Vec<CallId>,
     /// For the slot after it.
@@ -116,6 +118,7 @@ impl Slot {
             phase: Voting::of_found_link(cx).map_or(Phase::Idle, |it| Phase::Voting(it.into())),
             slot: cx.core().last_slot(),
             timing: cx.network.timing(),
+            confirms_bases: false,
             calls: Vec::new(),
             next: Draft::default(),
             passed_over: 0,
@@ -278,7 +281,7 @@ impl Slot {
         if since_ms < last_moment_ms && !(may_begin && is_drafted) {
             return cx.uptime_at(slot, last_moment_ms);
         }
-        self.slot = slot;
+        (self.slot, self.confirms_bases) = (slot, cx.network.has_time_to_confirm_bases());
         self.calls.drain(..).for_each(|call| drop(world.ledgers.cancel(call)));
         if may_begin {
             let draft = mem::take(&mut self.next);

@@ -1,0 +1,270 @@
+//! A nation in small: five replicas in three cities, whose operator has stated no delay.
+
+use std::collections::BTreeMap;
+
+use sb_client::api::SendAndWait;
+use sb_gateway::CallId;
+use sb_group::Message;
+use sb_host::Point;
+use sb_protocol::{Name, Network, NodeId, Status, Step};
+use sb_sim::Story;
+
+use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, clocks::pay_on, genesis};
+
+const GROUPS: [Name; 4] = [CASH, FEES, TICKETS, BUILDER];
+/// Between two cities, each way.
+const APART_MS: u64 = 15;
+/// The longest that a lead waits to go home for the first time, and a few slots.
+const RETURNED_AFTER_MS: u64 = 44_000;
+
+/// City 0 has replicas 0 and 1, and so all the first leaders. Each city has an archive and a gateway.
+fn city(id: NodeId) -> u16 {
+    if GROUPS.contains(&id.group) { id.number / 2 } else { id.number }
+}
+
+/// How long transactions have waited for their outcomes.
+#[derive(Debug, Default)]
+struct Waits {
+    singles_ms: Vec<u64>,
+    bundles_ms: Vec<u64>,
+}
+
+impl Waits {
+    /// Those of the slowest single and of the slowest bundle.
+    fn longest_ms(&self) -> [u64; 2] {
+        [&self.singles_ms, &self.bundles_ms].map(|waits_ms| *waits_ms.iter().max().unwrap())
+    }
+}
+
+fn nation(seed: u64, apart_ms: u64, close_ms: u64) -> Story {
+    let mut network =
+        Network { delay_ms: stated(), gateways: vec![0, 1, 2], ..Story::network(&THREE_LEDGERS) };
+    GROUPS.into_iter().for_each(|group| *network.members_mut(group).unwrap() = (0..5).collect());
+    let mut story = Story::start_with_close(seed, network, genesis(2, 1_000_000), close_ms);
+    story.delay_by(move |from, to| if city(from) == city(to) { 0 } else { apart_ms });
+    story.wait_ms(12_000);
+    story
+}
+
+/// Its machines lose their power, and close no connection.
+fn darken(story: &mut Story) {
+    story.lose(|_, from, to, _| city(from) == 0 || city(to) == 0);
+    story.nodes().into_iter().filter(|&id| city(id) == 0).for_each(|id| story.freeze(id, true));
+}
+
+fn relight(story: &mut Story) {
+    let nodes = Vec::from_iter(story.nodes().into_iter().filter(|&id| city(id) == 0));
+    nodes.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(100);
+    story.heal();
+    for id in nodes {
+        story.freeze(id, false);
+        story.boot(id);
+    }
+}
+
+/// Sends a single and a bundle every `gap_ms` through the gateways of cities 1 and 2, and sees each applied.
+fn shop(
+    story: &mut Story,
+    duration_ms: u64,
+    gap_ms: u64,
+    mut meanwhile: impl FnMut(&mut Story, u64),
+) -> Waits {
+    let (mut open, mut waits) = (BTreeMap::<CallId, (u64, bool)>::new(), Waits::default());
+    for now_ms in 0.. {
+        meanwhile(story, now_ms);
+        if now_ms < duration_ms && now_ms % gap_ms == 0 {
+            let (alice, gateway) = (Story::user(1), 1 + (now_ms / gap_ms % 2) as u16);
+            let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+            for (bundle, is_single) in [(single, true), (pay_on(story, &[CASH, FEES], 60), false)] {
+                let call = story.begin(gateway, SendAndWait { bundle: bundle.into(), timeout_ms: None });
+                open.insert(call, (now_ms, is_single));
+            }
+        } else if now_ms >= duration_ms && open.is_empty() {
+            break;
+        }
+        story.wait_ms(1);
+        open.retain(|&call, &mut (sent_ms, is_single)| {
+            let Some(answer) = story.answer_so_far::<SendAndWait>(call) else { return true };
+            let is_applied = matches!(&answer, Ok(it) if matches!(it.status, Status::Applied { .. }));
+            assert!(is_applied, "what was sent at {sent_ms} ms ends at {now_ms} as {answer:?}");
+            if is_single { &mut waits.singles_ms } else { &mut waits.bundles_ms }.push(now_ms - sent_ms);
+            false
+        });
+    }
+    waits
+}
+
+fn leaders(story: &mut Story) -> [u16; 4] {
+    GROUPS.map(|group| story.leader(group).number)
+}
+
+/// Those of the leaders, and then those of the gateways.
+fn delays_ms(story: &mut Story) -> Vec<u64> {
+    let nodes = GROUPS.map(|group| story.leader(group)).into_iter().chain(story.members(NodeId::GATEWAYS));
+    nodes.map(|id| story.delay_ms(id)).collect()
+}
+
+fn stated() -> u64 {
+    std::env::var("STATED").map_or(0, |it| it.parse().unwrap())
+}
+#[test]
+#[ignore]
+fn probe() {
+    let apart = std::env::var("APART").map_or(APART_MS, |it| it.parse().unwrap());
+    for close_ms in [0, 400] {
+        let mut story = nation(0, apart, close_ms);
+        println!(
+            "close {close_ms} delays {:?} calm {:?}",
+            delays_ms(&mut story),
+            shop(&mut story, 3000, 7, |_, _| {}).longest_ms()
+        );
+        for at in (0..1000).step_by(100) {
+            let mut story = nation(at, apart, close_ms);
+            let w = shop(&mut story, 4000, 10, |story, now| {
+                if now == 2000 + at {
+                    darken(story)
+                }
+            });
+            println!(
+                "  dark at {at}: {:?} over1500 {}",
+                w.longest_ms(),
+                w.bundles_ms.iter().filter(|&&it| it > 1500).count() * 10
+            );
+            if at == 400 {
+                println!("  dark calm {:?}", shop(&mut story, 3000, 7, |_, _| {}).longest_ms());
+                relight(&mut story);
+                println!(
+                    "  return {:?} {:?}",
+                    shop(&mut story, RETURNED_AFTER_MS, 23, |_, _| {}).longest_ms(),
+                    leaders(&mut story)
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn deadlines_follow_the_distance_both_ways() {
+    let mut story = nation(0, 80, 0);
+    assert_eq!(delays_ms(&mut story), [80; 7]);
+    let [single_ms, bundle_ms] = shop(&mut story, 2000, 50, |_, _| {}).longest_ms();
+    assert!(
+        single_ms <= 2000 && bundle_ms <= 3000,
+        "a single waited {single_ms} ms, and a bundle {bundle_ms}"
+    );
+
+    story.delay_by(|_, _| 0);
+    story.wait_ms(1000);
+    assert_eq!(delays_ms(&mut story), [0; 7]);
+
+    story.revise(|network| network.delay_ms = 20);
+    story.wait_ms(1000);
+    assert_eq!(delays_ms(&mut story), [20; 7], "a stated delay is the least");
+}
+
+#[test]
+fn one_peer_that_is_slow_or_frozen_or_lies_stretches_nobody_elses_deadlines() {
+    let network = Network { delay_ms: 0, ..Story::network(&THREE_LEDGERS) };
+    let mut story = Story::start(0, network, genesis(2, 100));
+    let watch = |story: &mut Story, suspects: &[NodeId], meanwhile: &dyn Fn(&mut Story)| {
+        for _ in 0..140 {
+            meanwhile(story);
+            story.wait_ms(50);
+            for id in
+                story.nodes().into_iter().filter(|id| !suspects.contains(id) && id.group != Story::ARCHIVES)
+            {
+                assert_eq!(story.delay_ms(id), 0, "{id} is misled by {suspects:?}");
+            }
+        }
+    };
+    let (archive, gateway) = (story.archives()[0], NodeId::gateway(0));
+    let (follower, builder) = (NodeId { group: CASH, number: 1 }, story.leader(BUILDER));
+
+    for liar in [gateway, builder] {
+        watch(&mut story, &[], &|story| {
+            let lie = Message::Ping { awaited: Vec::new(), delay_ms: u64::MAX };
+            story
+                .nodes()
+                .into_iter()
+                .filter(|to| to.group != liar.group)
+                .for_each(|to| story.forge(liar, to, &lie));
+        });
+    }
+    for slow in [vec![follower], vec![archive], vec![gateway], story.members(FEES), story.members(BUILDER)] {
+        slow.iter().for_each(|&id| story.delay(id, 90));
+        watch(&mut story, &slow, &|_| {});
+        slow.iter().for_each(|&id| story.delay(id, 0));
+        story.wait_ms(1000);
+    }
+    for frozen in [story.leader(CASH), story.leader(BUILDER), gateway] {
+        story.pause(frozen, 7000);
+        watch(&mut story, &[], &|_| {});
+    }
+}
+
+/// One ledger and the builders, close together, with three replicas each.
+fn small() -> Story {
+    Story::start(0, Story::network(&THREE_LEDGERS[..1]), genesis(2, 100))
+}
+
+fn restart(story: &mut Story, id: NodeId) {
+    story.kill(id);
+    story.wait_ms(1000);
+    story.boot(id);
+}
+
+#[test]
+fn the_lead_stays_where_the_operator_has_put_it_and_goes_back_there() {
+    let (mut story, chosen) = (small(), NodeId { group: CASH, number: 2 });
+    story.make_leader(chosen);
+    story.wait_ms(RETURNED_AFTER_MS);
+    assert_eq!(story.leader(CASH), chosen);
+
+    restart(&mut story, chosen);
+    assert_ne!(story.leader(CASH), chosen);
+    story.wait_ms(RETURNED_AFTER_MS);
+
+    assert_eq!(story.leader(CASH), chosen);
+    assert_eq!(story.times_reached(Point::HandedOver), 2);
+}
+
+#[test]
+fn a_slow_replica_gets_the_lead_back_only_when_it_is_quick_and_later_if_it_fails_again() {
+    let (mut story, home) = (small(), NodeId { group: CASH, number: 0 });
+    story.slow_disk(home, 150);
+    story.wait_ms(10_000 + RETURNED_AFTER_MS);
+    assert_ne!(story.leader(CASH), home);
+    assert_eq!(story.times_reached(Point::HandedOver), 1);
+
+    story.slow_disk(home, 0);
+    story.wait_ms(RETURNED_AFTER_MS);
+    assert_eq!(story.leader(CASH), home);
+
+    restart(&mut story, home);
+    story.wait_ms(RETURNED_AFTER_MS);
+    assert_ne!(story.leader(CASH), home);
+    story.wait_ms(30_000);
+    assert_eq!(story.leader(CASH), home);
+}
+
+#[test]
+fn a_leader_that_has_gone_for_its_callers_complaints_does_not_get_the_lead_back() {
+    let (mut story, first, alice) = (small(), NodeId { group: CASH, number: 0 }, Story::user(1));
+    // As over a link that drops large packets.
+    story.lose(move |_, _, to, message| {
+        to == first
+            && matches!(message, Some(it @ (Message::Call { .. } | Message::Relayed { .. }))
+                if sb_protocol::wire::encode(it).len() > 150)
+    });
+    while story.leader(CASH) == first {
+        assert!(story.now_ms() < 20_000, "it keeps the lead");
+        let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+        let _may_be_lost = story.send(&single);
+    }
+    let moves = story.times_reached(Point::HandedOver);
+
+    story.wait_ms(2 * RETURNED_AFTER_MS);
+
+    assert_eq!(story.times_reached(Point::HandedOver), moves);
+}
