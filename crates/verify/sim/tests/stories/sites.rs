@@ -37,8 +37,7 @@ impl Waits {
 }
 
 fn nation(seed: u64, apart_ms: u64, close_ms: u64) -> Story {
-    let mut network =
-        Network { delay_ms: stated(), gateways: vec![0, 1, 2], ..Story::network(&THREE_LEDGERS) };
+    let mut network = Network { delay_ms: 0, gateways: vec![0, 1, 2], ..Story::network(&THREE_LEDGERS) };
     GROUPS.into_iter().for_each(|group| *network.members_mut(group).unwrap() = (0..5).collect());
     let mut story = Story::start_with_close(seed, network, genesis(2, 1_000_000), close_ms);
     story.delay_by(move |from, to| if city(from) == city(to) { 0 } else { apart_ms });
@@ -105,43 +104,44 @@ fn delays_ms(story: &mut Story) -> Vec<u64> {
     nodes.map(|id| story.delay_ms(id)).collect()
 }
 
-fn stated() -> u64 {
-    std::env::var("STATED").map_or(0, |it| it.parse().unwrap())
-}
 #[test]
-#[ignore]
-fn probe() {
-    let apart = std::env::var("APART").map_or(APART_MS, |it| it.parse().unwrap());
-    for close_ms in [0, 400] {
-        let mut story = nation(0, apart, close_ms);
-        println!(
-            "close {close_ms} delays {:?} calm {:?}",
-            delays_ms(&mut story),
-            shop(&mut story, 3000, 7, |_, _| {}).longest_ms()
-        );
-        for at in (0..1000).step_by(100) {
-            let mut story = nation(at, apart, close_ms);
-            let w = shop(&mut story, 4000, 10, |story, now| {
-                if now == 2000 + at {
-                    darken(story)
-                }
-            });
-            println!(
-                "  dark at {at}: {:?} over1500 {}",
-                w.longest_ms(),
-                w.bundles_ms.iter().filter(|&&it| it > 1500).count() * 10
-            );
-            if at == 400 {
-                println!("  dark calm {:?}", shop(&mut story, 3000, 7, |_, _| {}).longest_ms());
-                relight(&mut story);
-                println!(
-                    "  return {:?} {:?}",
-                    shop(&mut story, RETURNED_AFTER_MS, 23, |_, _| {}).longest_ms(),
-                    leaders(&mut story)
-                );
+fn the_city_with_every_leader_goes_dark_at_any_step_of_a_slot_and_nothing_is_refused_or_late() {
+    for (close_ms, age_ms) in [(0, 0), (0, 100), (0, 900), (400, 100), (400, 500)] {
+        let mut story = nation(age_ms, APART_MS, close_ms);
+
+        let waits = shop(&mut story, 2500, 25, |story, now_ms| {
+            if now_ms == 1000 + age_ms {
+                darken(story);
             }
-        }
+        });
+
+        let [single_ms, bundle_ms] = waits.longest_ms();
+        assert!(
+            single_ms <= 1600 && bundle_ms <= 1800,
+            "at {age_ms} ms of a slot: {single_ms} and {bundle_ms} ms"
+        );
     }
+}
+
+#[test]
+fn a_city_that_returns_gets_its_leads_back_once_each_and_no_transaction_misses_its_slot() {
+    let mut story = nation(0, APART_MS, 400);
+    assert_eq!(delays_ms(&mut story), [APART_MS; 7]);
+    darken(&mut story);
+    story.wait_ms(3000);
+    relight(&mut story);
+    story.wait_ms(28_000);
+    assert!(leaders(&mut story).iter().all(|&number| number >= 2), "a lead has gone back too soon");
+    let moves = story.times_reached(Point::HandedOver);
+
+    let [single_ms, bundle_ms] = shop(&mut story, RETURNED_AFTER_MS - 28_000, 47, |_, _| {}).longest_ms();
+
+    assert_eq!(leaders(&mut story), [0; 4]);
+    assert_eq!(story.times_reached(Point::HandedOver), moves + 4);
+    assert!(
+        single_ms <= 1150 && bundle_ms <= 1450,
+        "a single waited {single_ms} ms, and a bundle {bundle_ms}"
+    );
 }
 
 #[test]
@@ -190,6 +190,8 @@ fn one_peer_that_is_slow_or_frozen_or_lies_stretches_nobody_elses_deadlines() {
                 .filter(|to| to.group != liar.group)
                 .for_each(|to| story.forge(liar, to, &lie));
         });
+        // Until its word has lapsed, the next would be a second liar.
+        story.wait_ms(3500);
     }
     for slow in [vec![follower], vec![archive], vec![gateway], story.members(FEES), story.members(BUILDER)] {
         slow.iter().for_each(|&id| story.delay(id, 90));
