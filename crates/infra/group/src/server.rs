@@ -1,5 +1,6 @@
 //! A ledger or builder node: a replica, and while it leads, a [`Leadership`].
 
+mod connections;
 mod recovery;
 mod returning;
 mod revisions;
@@ -87,6 +88,7 @@ pub struct Server<L: Leader> {
     recent_calls: RecentCalls,
     complaints: Complaints,
     distances: Distances,
+    connections: connections::Connections,
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
@@ -133,6 +135,7 @@ impl<L: Leader> Server<L> {
             group,
             key,
             distances: Distances::new(file.network.clone()),
+            connections: Default::default(),
             newest: Arc::new(file),
             compared: (0, None),
             proposed_revision: None,
@@ -291,12 +294,14 @@ impl<L: Leader> Server<L> {
         Some(self.distances.network.applied_to(&self.committed()?.network))
     }
 
-    fn measure_distances(&mut self, now_ms: u64) {
+    fn follow_distances(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
         if let Some(stated) = self.committed().map(|it| it.network.clone()) {
             self.distances.network.restate(stated);
         }
         let found_ms = || self.lead.as_ref()?.0.role.measured_delay_ms();
         self.distances.review(now_ms, || self.replica.round_trip_ms(), found_ms);
+        self.connections.advance(host, self.distances.network.working(), self.group, now_ms);
         if let Some((_, resources)) = &mut self.lead {
             resources.responder.span_ms = self.distances.span_ms();
         }
@@ -748,7 +753,7 @@ impl<L: Leader> Process for Server<L> {
         self.replica.renew_lead_after_sleep(host);
         self.return_lead(host);
         self.drain(host)?;
-        self.measure_distances(host.uptime_ms());
+        self.follow_distances(host);
         self.advance_recovery(host);
         self.ask_for_newer(host);
         loop {

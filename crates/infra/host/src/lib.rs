@@ -72,6 +72,9 @@ pub trait Host {
         self.send(to, channel, encode());
     }
 
+    /// Gets ready to send on [`Channel::Service`], if the first message would take longer than later ones.
+    fn connect(&mut self, _to: NodeId) {}
+
     /// Runs `job` elsewhere, and later passes its result to [`Process::complete`].
     fn spawn(&mut self, lane: Lane, job: Job);
 

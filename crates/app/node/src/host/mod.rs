@@ -126,6 +126,10 @@ impl Host for RealHost {
         }
     }
 
+    fn connect(&mut self, to: NodeId) {
+        self.transport.connect(to, Channel::Service);
+    }
+
     fn spawn(&mut self, lane: Lane, job: Job) {
         if let Some(idle) = self.lanes.spawn(lane, job) {
             self.transport.delegate(move || idle.unpark());

@@ -149,6 +149,11 @@ impl Transport {
         self.sending.ask(move |sending| sending.send(Envelope { peer, channel, message: encode() }));
     }
 
+    /// Dials `peer`, unless there is a connection or an attempt at one.
+    pub(crate) fn connect(&mut self, peer: NodeId, channel: Channel) {
+        self.sending.ask(move |sending| sending.connect(peer, channel));
+    }
+
     /// Leaves an `errand` that wakes another thread to the deputy, if that is on duty.
     pub(crate) fn delegate(&mut self, errand: impl FnOnce() + Send + 'static) {
         self.sending.ask(|_| errand());

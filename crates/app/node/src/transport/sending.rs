@@ -109,6 +109,13 @@ impl Sending {
         }
     }
 
+    pub(super) fn connect(&mut self, peer: NodeId, channel: Channel) {
+        let place = self.place(peer, channel);
+        if let Some(not_before) = self.routes[place].outbound.start_dialing() {
+            self.handshakes.dial(peer, channel, not_before);
+        }
+    }
+
     /// Takes the outcome of dialing.
     pub(super) fn adopt(
         &mut self,

@@ -399,11 +399,7 @@ impl<T> Caller<T> {
                         losses: LossCount::default(),
                     });
                     group.watches_lost = true;
-                    // A pong is cheap and the calls are not. After two leaders in a row, a ping finds what is lost.
-                    if now_ms >= group.may_resend_all_ms {
-                        group.may_resend_all_ms = now_ms + URGENT_PING_MS / 2;
-                        again.extend(group.attempts.values().map(|&(number, _)| number));
-                    }
+                    again = group.calls_for_new_leader(now_ms);
                 } else {
                     return;
                 }
@@ -554,6 +550,15 @@ impl Leader {
 }
 
 impl<T> Group<T> {
+    /// A pong is cheap and the calls are not. After two leaders in a row, a ping finds what is lost.
+    fn calls_for_new_leader(&mut self, now_ms: u64) -> Vec<u64> {
+        if now_ms < self.may_resend_all_ms {
+            return Vec::new();
+        }
+        self.may_resend_all_ms = now_ms + URGENT_PING_MS / 2;
+        self.attempts.values().map(|&(number, _)| number).collect()
+    }
+
     /// A pause of the gateway's own, in which it asked nobody, ends a search.
     fn searching_since_ms(&self, now_ms: u64) -> Option<u64> {
         let goes_on = now_ms < self.search_ms.end && now_ms <= self.pinged_ms + 2 * URGENT_PING_MS;
