@@ -102,6 +102,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The state of {{ $labels.group }} is at {{ $value | humanizePercentage }} of its cap" }
 
+      - alert: ReferencesNearTheirCap
+        expr: superbuilder_reference_bytes / superbuilder_state_cap_bytes >= 0.8
+        labels: { severity: page }
+        annotations: { summary: "The references on {{ $labels.group }} are at {{ $value | humanizePercentage }} of its cap" }
+
       - alert: DiskHangs
         expr: superbuilder_disk_since_sync_ms >= 4000
         for: 1m

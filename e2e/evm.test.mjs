@@ -139,7 +139,7 @@ test('reads by key, data on another kind of ledger, and data that is not bytes a
     await assert.rejects(client.call(method, { ledger, ...params }), /eth_call at \/eth\/ticketing-evm/)
   }
   const step = { ledger: 'payments-0', action: 'transfer', from: account, to: organizer, amount: 1, data }
-  await assert.rejects(client.send(await client.sign(client.build([step]), bob)), /only a step on an EVM ledger/)
+  await assert.rejects(client.send(await client.sign(client.build([step]), bob)), /only a reference or a step on an EVM ledger/)
   assert.throws(() => client.build([{ ...step, data: '0x123' }]), /two hexadecimal digits/)
 })
 

@@ -2,8 +2,10 @@
 
 import assert from 'node:assert/strict'
 import { after, test } from 'node:test'
+import { connect } from '@superbuilder/sdk'
+import { privateKeyToAccount } from 'viem/accounts'
 import { openPage, startBrowser } from './browser.mjs'
-import { startNetwork, until } from './network.mjs'
+import { PATIENCE_MS, startNetwork, until } from './network.mjs'
 
 const shape = ['--ledgers', 'payments=1,ticketing=1', '--evm', 'payments-evm,ticketing-evm', '--replicas', '1']
 const [network, browser] = await Promise.all([startNetwork(shape), startBrowser()])
@@ -43,6 +45,19 @@ test('steps on EVM ledgers are in the history', async () => {
   })
   assert.deepEqual(steps.map(({ action }) => action), ['transfer', 'call'])
   await shows('.entry', /call.*ticketing-evm/)
+})
+
+test('an order is found by its reference, also one that is paid on an EVM ledger', async () => {
+  const [client, reference] = [await connect(network.gateways, { patienceMs: PATIENCE_MS }), 'Shop/#17%']
+  const [buyer, seller] = network.keys.map((key) => privateKeyToAccount(key))
+  const pay = { ledger: 'payments-evm', action: 'transfer', from: buyer.address, to: seller.address, amount: 35 }
+  const { id } = await client.sendAndWait(await client.sign(client.build([pay], { reference }), buyer))
+  await page.fill('#search input', `order ${reference}`)
+  await page.press('#search input', 'Enter')
+  await shows('#inspector h2', 'Order')
+  await shows('.entry', /order Shop\/#17%.*transfer 35/)
+  const found = async (account) => (await ask('sb_getOrders', { reference, account })).result.value.entries.map((it) => it.id)
+  assert.deepEqual([await found(buyer.address), await found(seller.address)], [[id], []])
 })
 
 test('parameters go by position too, and bad ones are refused', async () => {

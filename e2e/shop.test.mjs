@@ -1,4 +1,4 @@
-// A shop on the SDK: imported balances, reads, signing by two parties, subscriptions and receipts.
+// A shop on the SDK: imported balances, reads, signing by two parties, references, subscriptions and receipts.
 
 import assert from 'node:assert/strict'
 import { mkdtempSync, rmSync, writeFileSync } from 'node:fs'
@@ -67,6 +67,22 @@ test('two parties sign apart, and neither can change what the other has signed',
 
   const signed = await client.combine(bundle, signature, await client.signAlone(bundle, buyer))
   assert.equal((await client.sendAndWait(signed)).status, Status.applied)
+})
+
+test('an order that is built and sent three times is paid once, and the failures lead to the bundle that paid', async () => {
+  await land([{ ledger: 'ticketing-0', action: 'create-event', from: seller.address, asset: 'fair', amount: 9, price: 7, accepts: ['payments'] }])
+  const steps = [pay(7), { ledger: 'ticketing-0', action: 'buy-ticket', from: buyer.address, asset: 'fair', amount: 1, payment: 1 }]
+  for (const reference of [crypto.randomUUID(), '@marketplace-0/A-17']) {
+    const attempt = async () => client.sendAndWait(await client.sign(client.build(steps, { reference }), buyer))
+    assert.equal(await client.order(buyer.address, reference), null)
+    const [paid, ...others] = (await Promise.all([1, 2, 3].map(attempt))).sort((one, other) => one.status - other.status)
+    assert.deepEqual(others.map(({ reason }) => reason), ['reference_used', 'reference_used'])
+    assert.equal(await client.order(buyer.address, reference), paid.id)
+    assert.equal(await client.order(seller.address, reference), null)
+    assert.equal(verifyReceipt(client.info, await receiptOf(paid.id)), paid.id)
+  }
+  assert.equal(await client.tickets('ticketing-0', 'fair', buyer.address), 2)
+  for (const reference of ['', 'two words', '@17', 17]) assert.throws(() => client.build(steps, { reference }), /reference:/)
 })
 
 test('each of many outcomes comes once, and each applied one has a receipt', async () => {

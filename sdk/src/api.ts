@@ -68,6 +68,8 @@ export type Reason =
   | 'sale_closed'
   | 'over_limit'
   | 'reverted'
+  | 'reference_used'
+  | 'too_many_references'
 /**
  * Why a call, or one item of it, has no result. This is the `data` of the JSON-RPC error.
  */
@@ -124,6 +126,11 @@ export type Refusal =
         retryAfterMs: number
       }
     }
+/**
+ * Names an order, in 1 to 100 characters of ASCII without spaces. One that begins with `@LEDGER/` is kept by that
+ * ledger, and any other by the network's first payments, loyalty, ticketing or marketplace ledger.
+ */
+export type Reference = string
 /**
  * Bytes, written `0x…`.
  */
@@ -550,6 +557,35 @@ export interface Methods {
     }
   }
   /**
+   * The id of the applied bundle in which an account has used an order's reference, while that is remembered: for a day
+   * at least. A bundle that is pending or has failed does not count. `sb_getReceipt` shows what the bundle did.
+   */
+  sb_getReference: {
+    params: {
+      /**
+       * The `from` of the reference's step.
+       */
+      account: Address
+      /**
+       * The reference, as text.
+       */
+      reference: Reference
+    }
+    /**
+     * Something read from a ledger's state.
+     */
+    result: {
+      /**
+       * What was read.
+       */
+      value?: BundleId | null
+      /**
+       * The point in the chain at which it had exactly this value.
+       */
+      asOf: AsOf
+    }
+  }
+  /**
    * Whether an account may create events, items and programmes: it has a grant, or anyone has.
    */
   sb_mayCreate: {
@@ -868,7 +904,7 @@ export interface Step {
    */
   accepts?: Name[]
   /**
-   * On an EVM ledger, what the contract is called with. If any step has some, each step is signed with this field.
+   * What a contract is called with, or the text of a reference. If any step has some, each step is signed with this field.
    */
   data?: Data
 }

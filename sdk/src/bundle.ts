@@ -1,6 +1,6 @@
 // Building, naming and signing bundles. None of this needs a connection.
 
-import { concat, hashTypedData, isAddress, isAddressEqual, recoverAddress, slice, toHex, zeroAddress } from 'viem'
+import { concat, hashTypedData, isAddress, isAddressEqual, recoverAddress, slice, stringToHex, toHex, zeroAddress } from 'viem'
 import type { Account, Address, Hex, LocalAccount, Transport, WalletClient, Chain } from 'viem'
 import type { Bundle, NetworkInfo, SignedBundle, Step, StepInput } from './types.js'
 
@@ -10,21 +10,46 @@ export type Signer = LocalAccount | WalletClient<Transport, Chain | undefined, A
 export type BuildOptions = {
   /** For how long the bundle may land: 60 s by default. */
   lifetimeS?: number
+  /**
+   * An order's reference. Of the bundles with the same one and the same first signer, only one lands within a day.
+   * It becomes step 1, so each `payment`, and the `step` of a failure, counts one higher than in the steps given.
+   */
+  reference?: string
 }
 
 const DEFAULT_LIFETIME_S = 60
 /** The home in the id of a bundle that touches several ledgers. */
 const LINKED = 0xffff
+/** The first ledger of these kinds keeps the references that name none. */
+const BUILT_IN_KINDS = ['payments', 'loyalty', 'ticketing', 'marketplace']
 
-/** A new bundle. Each has a salt of its own, so building twice and sending both pays twice. */
+/** A new bundle. Each has a salt of its own, so building twice and sending both pays twice, unless they have a reference. */
 export function buildBundle({ network }: NetworkInfo, steps: StepInput[], options: BuildOptions = {}): Bundle {
   const lifetimeS = options.lifetimeS ?? Math.min(DEFAULT_LIFETIME_S, network.maxLifetimeS)
+  const built = steps.map(buildStep)
   return {
     network: network.name,
-    steps: steps.map(buildStep),
+    steps: options.reference === undefined ? built : withReference(network, built, options.reference),
     expiresAt: Math.floor(Date.now() / 1000) + lifetimeS,
     salt: toHex(crypto.getRandomValues(new Uint8Array(8))),
   }
+}
+
+function withReference(network: NetworkInfo['network'], steps: Step[], reference: string): Step[] {
+  const [ledger, from] = [keeperOf(network, reference), steps[0]?.from ?? zeroAddress]
+  const moved = steps.map((step) => ({ ...step, payment: step.payment && step.payment + 1 }))
+  return [buildStep({ ledger, action: 'reference', from, data: stringToHex(reference) }), ...moved]
+}
+
+function keeperOf({ ledgers }: NetworkInfo['network'], reference: string): string {
+  if (typeof reference !== 'string' || !/^[!-~]{1,100}$/.test(reference)) {
+    throw new Error('reference: expected 1 to 100 characters of ASCII, without spaces')
+  }
+  const keeper = reference.startsWith('@')
+    ? reference.match(/^@([^/]+)\//)?.[1]
+    : ledgers.find(({ kind }) => BUILT_IN_KINDS.includes(kind))?.name
+  if (keeper) return keeper
+  throw new Error(`reference: no ledger keeps ${reference}: begin it with @LEDGER/, for a ledger that does not run the EVM`)
 }
 
 function buildStep({ data = '0x', ...step }: StepInput): Step {

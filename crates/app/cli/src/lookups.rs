@@ -1,11 +1,11 @@
-//! `superbuilder holdings`, `history`, `sales` and `alarms`, which ask an indexer.
+//! `superbuilder holdings`, `history`, `order`, `sales` and `alarms`, which ask an indexer.
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use chrono::{DateTime, SecondsFormat};
 use sb_indexer::api::{self, Answer, Entry, Holding, Holdings, Page, Question, Sales, Takings};
-use sb_protocol::{Address, Name, Step};
+use sb_protocol::{Address, Name, Reference, Step};
 
 use crate::gateways::Format;
 use crate::indexer::DEFAULT_ADDRESS;
@@ -24,6 +24,18 @@ pub(crate) enum Arguments {
     History {
         /// The account's address.
         account: Address,
+        #[command(flatten)]
+        paging: Paging,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Show the applied bundles with an order's reference, from an indexer. The exit status is 1 if it has none.
+    Order {
+        /// The reference.
+        reference: Reference,
+        /// Whose reference it is. Anyone can use the same text, so without this theirs count too.
+        #[arg(long, value_name = "ADDRESS")]
+        account: Option<Address>,
         #[command(flatten)]
         paging: Paging,
         #[command(flatten)]
@@ -76,6 +88,13 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Arguments::History { account, paging: Paging { before, limit }, asking } => {
             asking.show(api::GetHistory { account, before, limit }, |it| page(it, entry)).await?;
+        }
+        Arguments::Order { reference, account, paging: Paging { before, limit }, asking } => {
+            let answer =
+                asking.show(api::GetOrders { reference, account, before, limit }, |it| page(it, entry));
+            if answer.await?.value.entries.is_empty() {
+                return Ok(ExitCode::FAILURE);
+            }
         }
         Arguments::Sales { ledger, event, paging: Paging { before, limit }, asking } => {
             asking.show(api::GetSales { ledger, event, before, limit }, sales).await?;
@@ -156,6 +175,7 @@ fn step(step: &Step) -> String {
         (*amount > 0).then(|| format!(" amount={amount}")),
         (*price > 0).then(|| format!(" price={price}")),
         (*seat > 0).then(|| format!(" seat={seat}")),
+        step.is_reference().then(|| format!(" {}", String::from_utf8_lossy(&step.data))),
     ];
     fields.into_iter().flatten().collect()
 }

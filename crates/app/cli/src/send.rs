@@ -6,7 +6,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use sb_client::{ApiError, Client, Report, api};
 use sb_protocol::{
-    Address, Bundle, BundleId, Network, Salt, SignedBundle, Status, Step, WaitingFor, Wallet, eip712,
+    Address, Bundle, BundleId, Network, Reason, Reference, Salt, SignedBundle, Status, Step, WaitingFor,
+    Wallet, eip712,
 };
 use serde_json::{Value, json};
 
@@ -32,7 +33,7 @@ The issuer says who may create events, items, programmes and contracts, and caps
 
 Each run signs a new bundle. After exit status 1 nothing has happened. After 3 the bundle may
 have landed, or may yet: ask `superbuilder status ID` before you repeat it. The same goes for a
-command that is killed.";
+command that is killed. With the same --reference, it is safe to repeat for a day.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
@@ -50,6 +51,10 @@ pub(crate) struct Arguments {
         value_name = "KEY"
     )]
     keys: Vec<String>,
+    /// An order's reference, which becomes step 1. Of the first signer's bundles with the same one, only one
+    /// lands within a day. The others fail as reference_used.
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
     /// For how long the bundle may land.
     #[arg(long, default_value_t = 60)]
     expires_s: u32,
@@ -71,14 +76,19 @@ pub(crate) struct Arguments {
 
 /// The exit status is 1 if the bundle fails or would, and [`NOT_KNOWN`] if it may land. A refusal is an error.
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { steps, keys, expires_s, format, .. } = &arguments;
+    let Arguments { steps, keys, reference, expires_s, format, .. } = &arguments;
     let wallets: Vec<_> = keys.iter().map(|source| key::read(source)).collect::<Result<_>>()?;
     let step = |text: &String| parse_step(text, wallets[0].address()).with_context(|| format!("in '{text}'"));
     let steps = steps.iter().map(step).collect::<Result<_>>()?;
     let client = arguments.gateways.client();
     let network = client.call(api::GetNetwork {}).await?.network;
     let expires_at = (SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as u32).saturating_add(*expires_s);
-    let bundle = Bundle { network: network.name, steps, expires_at, salt: Salt(rand::random()) };
+    let mut bundle = Bundle { network: network.name, steps, expires_at, salt: Salt(rand::random()) };
+    if let Some(reference) = reference {
+        bundle = bundle.with_reference(reference, &network)?;
+    }
+    let order =
+        reference.clone().map(|reference| api::GetReference { account: bundle.steps[0].from, reference });
     if arguments.simulate {
         return simulate(&client, bundle, *format).await;
     }
@@ -99,13 +109,35 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         format.print(&json!({ "id": id }), id.to_string()).map(|()| ExitCode::SUCCESS)
     } else {
         match client.wait_on(report).await {
-            Ok(report) => format.print_report(&report),
+            Ok(report) => print_outcome(&client, &report, order, *format).await,
             Err(_) => Ok(warn_of_repeating(&name, "is saved, but its outcome is not known")),
         }
     };
     // The usual exit status of an error would tell a script that nothing was sent.
     Ok(printed
         .unwrap_or_else(|error| warn_of_repeating(&name, &format!("is saved, but this command {error:#}"))))
+}
+
+/// One that has failed because its `order` has landed already is printed with the id of the bundle that has.
+async fn print_outcome(
+    client: &Client,
+    report: &Report,
+    order: Option<api::GetReference>,
+    format: Format,
+) -> Result<ExitCode> {
+    if let Status::Failed(failure) = report.status
+        && let Some(order) = order.filter(|_| failure.reason == Reason::ReferenceUsed)
+        && let Ok(api::Reading { value: Some(winner), .. }) = client.call(order).await
+    {
+        let (mut value, reason) = (serde_json::to_value(report)?, failure_in_words(&failure));
+        value["usedBy"] = json!(winner);
+        format.print(
+            &value,
+            format!("{} failed: {reason}\nthis order has landed already, as {winner}", report.id),
+        )?;
+        return Ok(ExitCode::FAILURE);
+    }
+    format.print_report(report)
 }
 
 /// A single's id has its ledger's place in the network, and a gateway may have missed a new ledger.

@@ -9,8 +9,8 @@ use sb_execution::kinds::Ticketing;
 use sb_protocol::{MAX_AMOUNT, Name, action::kind};
 
 use crate::api::{
-    Alarm, AsOf, DEFAULT_LIMIT, Entry, GetAlarms, GetHistory, GetHoldings, GetSales, Holding, Holdings,
-    MAX_LIMIT, Page, Sales, Takings,
+    Alarm, AsOf, DEFAULT_LIMIT, Entry, GetAlarms, GetHistory, GetHoldings, GetOrders, GetSales, Holding,
+    Holdings, MAX_LIMIT, Page, Sales, Takings,
 };
 use crate::database::{self, name, rows};
 use crate::holdings::is_covered;
@@ -82,6 +82,16 @@ impl<'a> Snapshot<'a> {
         let sql = "SELECT bundles.* FROM history JOIN bundles USING (position)
             WHERE account = ? AND history.position < ? ORDER BY history.position DESC LIMIT ?";
         self.bundles(sql, params![account.0], Paging { before, limit })
+    }
+
+    pub(crate) fn orders(
+        &self,
+        GetOrders { reference, account, before, limit }: GetOrders,
+    ) -> Result<Page<Entry>> {
+        let sql = "SELECT bundles.* FROM orders JOIN bundles USING (position)
+            WHERE reference = ? AND account BETWEEN ? AND ? AND orders.position < ? ORDER BY orders.position DESC LIMIT ?";
+        let [first, last] = account.map_or([[0; 20], [0xff; 20]], |account| [account.0; 2]);
+        self.bundles(sql, params![reference.as_str().as_bytes(), first, last], Paging { before, limit })
     }
 
     pub(crate) fn sales(&self, GetSales { ledger, event, before, limit }: GetSales) -> Result<Sales> {

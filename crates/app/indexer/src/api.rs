@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use jsonrpsee::core::client::{ClientT, Error};
 use jsonrpsee::ws_client::WsClientBuilder;
-use sb_protocol::{Address, BundleId, Certificate, Hash, Name, SignedHeader, Step, text};
+use sb_protocol::{Address, BundleId, Certificate, Hash, Name, Reference, SignedHeader, Step, text};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The entries of a page, unless it is given a `limit`.
@@ -113,6 +113,28 @@ pub struct GetHistory {
 
 impl Question for GetHistory {
     const NAME: &'static str = "sb_getHistory";
+    type Value = Page<Entry>;
+}
+
+/// The applied bundles with an order's reference. One account can have several only if they are over a day apart.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetOrders {
+    /// The reference, as text.
+    pub reference: Reference,
+    /// Whose reference it is. Without this, anyone's counts.
+    #[serde(default)]
+    pub account: Option<Address>,
+    /// The [`Page::next`] of the page before.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub before: Option<u64>,
+    /// The most entries.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub limit: Option<u64>,
+}
+
+impl Question for GetOrders {
+    const NAME: &'static str = "sb_getOrders";
     type Value = Page<Entry>;
 }
 

@@ -12,8 +12,8 @@ use crate::api::{Alarm, Tip};
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 1;
 /// The tables that are made from the chains.
-const DERIVED: [&str; 8] =
-    ["ledgers", "holdings", "seats", "state", "bundles", "history", "sales", "takings"];
+const DERIVED: [&str; 9] =
+    ["ledgers", "holdings", "seats", "state", "bundles", "history", "orders", "sales", "takings"];
 
 /// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
 /// the log is folded into the file at about that size, so that a page which changes often is copied once.

@@ -1,4 +1,4 @@
-//! Stores a cut's bundles, and lists each under its accounts and its events.
+//! Stores a cut's bundles, and lists each under its accounts, its events and its reference.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +33,13 @@ pub(crate) fn store(
             let (steps, time_ms) = (&part.bundle.steps, header.start_ms(network.slot_ms));
             let row = params![position, part.id.0, time_ms, wire::encode(&heights), wire::encode(steps)];
             execute(database, "INSERT INTO bundles VALUES (?, ?, ?, ?, ?)", row)?;
+            if let Some(step) = part.bundle.reference() {
+                execute(
+                    database,
+                    "INSERT INTO orders VALUES (?, ?, ?)",
+                    params![&*step.data, step.from.0, position],
+                )?;
+            }
             store_sales(database, network, &part.bundle, position)?;
             parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
             position += 1;

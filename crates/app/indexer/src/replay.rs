@@ -4,7 +4,9 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use rusqlite::{Connection, params};
-use sb_execution::{CellView, Effect, Key, Keys, Range, Rulebook, State, Verdict, kinds::Ticketing};
+use sb_execution::{
+    CellView, Effect, Key, Keys, Range, References, Rulebook, State, Verdict, kinds::Ticketing,
+};
 use sb_protocol::{Address, Block, Bundle, LedgerInfo, Name, Network, Step, wire};
 
 use crate::database::{self, execute};
@@ -73,7 +75,7 @@ impl Replay<'_> {
         for (_, step) in bundle.part(ledger) {
             let of_step = rules.keys(step, bundle.payment_of(step));
             for key in &of_step {
-                if !self.touched.contains_key(key) {
+                if !self.touched.contains_key(key) && !References::has_counter(key) {
                     self.touched.insert(*key, self.load(key, bundle, step)?);
                 }
             }
@@ -88,6 +90,7 @@ impl Replay<'_> {
         for (key, effect) in effects {
             match (self.touched.get_mut(&key), effect) {
                 (_, Effect::Read) => {}
+                _ if References::has_counter(&key) => {}
                 (Some(Value::Counter { amount, .. }), Effect::Add(more)) => {
                     *amount = amount.strict_add_signed(more)
                 }
@@ -156,6 +159,10 @@ impl Replay<'_> {
 
 impl State for Replay<'_> {
     fn counter(&self, key: &Key) -> Range {
+        // The chain does not say when a reference was forgotten, so each is taken to be free.
+        if References::has_counter(key) {
+            return Range::default();
+        }
         let Value::Counter { amount, .. } = self.touched[key] else { unreachable!("it is a counter's key") };
         Range { low: amount, high: amount }
     }

@@ -36,6 +36,11 @@ CREATE TABLE IF NOT EXISTS history (
     PRIMARY KEY (account, position)
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE IF NOT EXISTS orders (
+    reference BLOB, account BLOB, position INTEGER,
+    PRIMARY KEY (reference, account, position)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS sales (
     ledger TEXT, event TEXT, position INTEGER,
     PRIMARY KEY (ledger, event, position)

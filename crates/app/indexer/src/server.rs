@@ -26,6 +26,7 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     let mut methods = RpcModule::from_arc(shared);
     register(&mut methods, |snapshot, question| snapshot.holdings(question));
     register(&mut methods, |snapshot, question| snapshot.history(question));
+    register(&mut methods, |snapshot, question| snapshot.orders(question));
     register(&mut methods, |snapshot, question| snapshot.sales(question));
     register(&mut methods, |snapshot, question| snapshot.alarms(question));
     let config = ServerConfig::builder()

@@ -81,7 +81,14 @@ function landing(commit, headers, slotStartMs) {
 }
 
 export function step({ ledger, action, amount, asset, from, to, data }) {
+  if (action === 'reference' && data) return reference({ ledger, from, data })
   const details = data ? [to !== NOBODY && brief(to)] : [amount && number(amount), asset]
   const what = [action, ...details].filter(Boolean).join(' ')
   return make('li', { title: `signed by ${from}` }, make('span', what), make('span.quiet', ledger))
+}
+
+function reference({ ledger, from, data }) {
+  const text = data.slice(2).replace(/../g, (byte) => String.fromCharCode(parseInt(byte, 16)))
+  const link = make('a', { href: `#order/${encodeURIComponent(text)}` }, text)
+  return make('li', { title: `signed by ${from}` }, make('span', 'order ', link, ` of ${brief(from)}`), make('span.quiet', ledger))
 }

@@ -1,4 +1,4 @@
-// What an indexer knows: an account's holdings and history, and an event's sales.
+// What an indexer knows: an account's holdings and history, an order, and an event's sales.
 
 import { step } from './bundle-view.js'
 import { findIndexer } from './controls.js'
@@ -24,6 +24,12 @@ export const showAccount = (panel, account) =>
     return { answer: owned, body, page }
   })
 
+export const showOrders = (panel, reference) =>
+  follow(panel, 'Order', async (ask, paging) => {
+    const answer = await ask('sb_getOrders', { reference, ...paging })
+    return { answer, body: [make('code.quiet', reference), make('h3', 'Applied bundles')], page: answer.value }
+  })
+
 export const showSales = (panel, ledger, event) =>
   follow(panel, `${event} on ${ledger}`, async (ask, paging) => {
     const answer = await ask('sb_getSales', { ledger, event, ...paging })
@@ -40,7 +46,7 @@ export const showSales = (panel, ledger, event) =>
 async function follow(panel, title, read) {
   const url = await findIndexer()
   if (!url) {
-    const advice = 'This page has an indexer only under `superbuilder up`. Use the commands holdings, history and sales.'
+    const advice = 'This page has an indexer only under `superbuilder up`. Use the commands holdings, history, order and sales.'
     return panel.show(make('h2', title), make('p.quiet', advice))
   }
   const ask = (method, params) => call(method, params, { name: 'the indexer', url })

@@ -1,10 +1,10 @@
-// The side panel. The address says what it shows: `#0x…` is a bundle or an account, `#payments-0/42` a block, and
-// `#ticketing-0/cup-final` an event.
+// The side panel. The address says what it shows: `#0x…` is a bundle or an account, `#payments-0/42` a block,
+// `#ticketing-0/cup-final` an event, and `#order/A-17` an order.
 
 import { showBlock } from './block-view.js'
 import { showBundle } from './bundle-view.js'
 import { find, make, sleep } from './dom.js'
-import { showAccount, showSales } from './index-view.js'
+import { showAccount, showOrders, showSales } from './index-view.js'
 
 const ASK_AGAIN_AFTER_MS = 500
 /** The API's codes for *unavailable*, *in doubt* and *unknown home*, and the lack of one for no answer at all. */
@@ -28,15 +28,16 @@ export function startInspector(model, lanes) {
   addEventListener('hashchange', inspect)
   find('#search').onsubmit = (event) => {
     event.preventDefault()
-    location.hash = event.target.query.value
-      .trim()
-      .toLowerCase()
-      .replace(/[\s#/]+/, '/')
+    const query = event.target.query.value.trim()
+    const [, reference] = query.match(/^order[\s/]\s*(.+)$/i) ?? []
+    location.hash = reference ? `order/${encodeURIComponent(reference)}` : query.toLowerCase().replace(/[\s#/]+/, '/')
   }
   inspect()
 }
 
 function viewOf(model, query) {
+  const [, reference] = query.match(/^order\/(.+)$/) ?? []
+  if (reference) return (panel) => showOrders(panel, decodeURIComponent(reference))
   for (const { name, blocks } of model.ledgers) {
     const block = blocks.find(({ hash }) => hash === query)
     if (block) return (panel) => showBlock(panel, name, block.height)
@@ -63,7 +64,7 @@ async function persist(panel, view) {
   }
 }
 
-const HOW_TO_ASK = "Search for a bundle's id, an address, a ledger and a height or event, or a recent block's hash."
+const HOW_TO_ASK = "Search for a bundle's id, an address, a ledger and a height or event, “order” and a reference, or a recent block's hash."
 
 const notice = (title, text) => [make('h2', title), make('p.quiet', text)]
 

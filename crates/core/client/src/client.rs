@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use sb_protocol::{BundleId, Network, Refusal, SignedBundle, Status};
+use sb_protocol::{Address, BundleId, Network, Reference, Refusal, SignedBundle, Status};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep, sleep_until},
@@ -18,7 +18,10 @@ use tokio::{
 
 use crate::{
     CallError, Connection, TlsConfig,
-    api::{ApiError, Cancel, Item, Method, Report, SendAndWait, SendBundle, SendBundles, WaitForOutcome},
+    api::{
+        ApiError, Cancel, GetReference, Item, Method, Report, SendAndWait, SendBundle, SendBundles,
+        WaitForOutcome,
+    },
     backoff::Backoff,
 };
 
@@ -158,6 +161,11 @@ impl Client {
             Status::Pending(_) | Status::Unknown => self.wait(report.id).await,
             _ => Ok(report),
         }
+    }
+
+    /// The bundle that has landed [with this `reference`](sb_protocol::Bundle::with_reference) of `account`, if one is remembered.
+    pub async fn order(&self, account: Address, reference: Reference) -> Result<Option<BundleId>, ApiError> {
+        Ok(self.call(GetReference { account, reference }).await?.value)
     }
 
     /// Asks the gateways in turn, each at most once at a time, until one gives a lasting answer.

@@ -8,7 +8,7 @@ use sb_protocol::{
 };
 use smallvec::smallvec;
 
-use crate::{Access, BadStep, Field, Halt, Key, Keys, Opening, Rules};
+use crate::{Access, BadStep, Field, Halt, Key, Keys, Opening, References, Rules};
 
 /// The cells that every ledger has.
 #[derive(Debug, Clone, Copy)]
@@ -56,9 +56,13 @@ impl<R: Rules> Rules for Governed<R> {
             SET_CAP => Field::check(step, &[Field::Amount], &[]),
             NAME_ISSUER => Field::check(step, &[], &[Field::To]),
             BECOME_ISSUER => Field::check(step, &[], &[]),
+            _ if step.is_reference() && self.gives_verdicts() => {
+                Err(BadStep::Invalid("an EVM ledger keeps no references".into()))
+            }
+            _ if step.is_reference() => Ok(()),
             // Rules that were written before steps had data would ignore it.
             _ if !step.data.is_empty() && !self.gives_verdicts() => {
-                Err(BadStep::Invalid("only a step on an EVM ledger takes `data`".into()))
+                Err(BadStep::Invalid("only a reference or a step on an EVM ledger takes `data`".into()))
             }
             _ => self.0.check(step),
         }
@@ -69,7 +73,7 @@ impl<R: Rules> Rules for Governed<R> {
     }
 
     fn needs_grant(&self, step: &Step) -> bool {
-        !governs(step) && self.0.needs_grant(step)
+        !governs(step) && !step.is_reference() && self.0.needs_grant(step)
     }
 
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {
@@ -77,6 +81,7 @@ impl<R: Rules> Rules for Governed<R> {
             GRANT | REVOKE => smallvec![Authority::issuer(), Authority::grant(step.to)],
             SET_CAP => smallvec![Authority::issuer(), Authority::cap()],
             NAME_ISSUER | BECOME_ISSUER => smallvec![Authority::issuer(), Authority::next_issuer()],
+            _ if step.is_reference() => References::keys(step.from, &step.data),
             _ => self.0.keys(step, payment),
         };
         if self.needs_grant(step) {
@@ -92,6 +97,9 @@ impl<R: Rules> Rules for Governed<R> {
         keys: &[Key],
         state: &mut Access,
     ) -> Result<(), Halt> {
+        if step.is_reference() {
+            return References::take(keys, state);
+        }
         if step.action == BECOME_ISSUER {
             if state.read(Authority::next_issuer())? != Some(step.from) {
                 return Err(Reason::NotIssuer.into());

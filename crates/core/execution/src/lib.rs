@@ -8,7 +8,8 @@
 //! A part that depends only on [`Credits`] of its own link may be [`Chained`] after them instead.
 //!
 //! What a step means is up to its ledger's [`Rules`]. The built-in ones are in [`kinds`]. On every
-//! kind the [`Authority`] says who may create things, and caps the state's [`size`].
+//! kind the [`Authority`] says who may create things, and caps the state's [`size`]. Every kind keeps orders'
+//! [`References`] too.
 
 mod access;
 mod authority;
@@ -19,6 +20,7 @@ mod holds;
 mod key;
 pub mod kinds;
 mod reading;
+mod references;
 mod rules;
 mod scratch;
 pub mod size;
@@ -31,6 +33,7 @@ pub use fates::{Fates, Trial};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use reading::Reading;
+pub use references::References;
 pub use rules::{
     BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_on_keys, run_single, run_single_on_keys,
 };

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use sb_protocol::Reason;
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, CellView, Effect, Effects, Halt, Holds, Key, Range, State, kinds::Marketplace};
+use crate::{
+    Authority, CellView, Effect, Effects, Halt, Holds, Key, Range, References, State, kinds::Marketplace,
+};
 
 /// The size of a counter that is not zero: about the memory that it takes.
 pub const COUNTER_BYTES: u64 = 48;
@@ -71,7 +73,7 @@ impl Room {
     pub fn take(&mut self, state: &impl SizedState, effects: &Effects) -> Result<(), Halt> {
         let cap = *self.cap.get_or_insert_with(|| cap_bytes(state));
         if !self.is_near {
-            self.size.high += effects.iter().map(|(_, effect)| most_added(effect)).sum::<u64>();
+            self.size.high += effects.iter().map(|(key, effect)| most_added(key, effect)).sum::<u64>();
             self.is_near = self.size.high > cap.low;
             if self.is_near {
                 let now = size(state);
@@ -93,7 +95,7 @@ impl Room {
     }
 
     fn note_cap(&mut self, effects: &Effects) {
-        if effects.iter().any(|(key, _)| *key == Authority::cap()) {
+        if effects.iter().any(|(key, effect)| *key == Authority::cap() && *effect != Effect::Read) {
             self.cap = None;
         }
     }
@@ -164,9 +166,9 @@ pub(crate) fn bytes_in(state: &impl SizedState, fate: &dyn State, uncertain: &BT
 }
 
 /// What an effect adds if its key is new.
-fn most_added(effect: &Effect) -> u64 {
+fn most_added(key: &Key, effect: &Effect) -> u64 {
     match effect {
-        &Effect::Add(delta) if delta > 0 => COUNTER_BYTES,
+        &Effect::Add(delta) if delta > 0 && !References::has_counter(key) => COUNTER_BYTES,
         Effect::Write(value) => cell_bytes(value),
         _ => 0,
     }
@@ -204,8 +206,9 @@ fn size(state: &impl SizedState) -> Range {
 }
 
 /// A listing goes when its counter reaches zero, so it is measured with that, and not by itself.
+/// References have room of their own.
 fn key_bytes(state: &dyn State, key: &Key) -> Range {
-    if Marketplace::counter_of(key).is_some() {
+    if Marketplace::counter_of(key).is_some() || References::has_counter(key) {
         Range::default()
     } else if key.is_cell() {
         over_cell(state, key, cell_bytes)
@@ -223,7 +226,7 @@ fn growth(state: &impl SizedState, effects: &Effects) -> Growth {
             Effect::Write(value) if Marketplace::counter_of(key).is_none() => {
                 growth.add(key_bytes(state, key), written(value));
             }
-            &Effect::Add(delta) => {
+            &Effect::Add(delta) if !References::has_counter(key) => {
                 let (before, listing) = (state.counter(key), Marketplace::listing_of(key));
                 // More may be held than is there, so the low end does not simply move by `delta`.
                 let settled = state.settled().counter(key).low.saturating_add_signed(delta);

@@ -63,6 +63,8 @@ pub const SET_CAP: Name = Name::new("set-cap");
 pub const NAME_ISSUER: Name = Name::new("name-issuer");
 /// Any kind: `from`, who must have been named as the next issuer, takes the present one's place.
 pub const BECOME_ISSUER: Name = Name::new("become-issuer");
+/// Any kind but EVM: `from` uses up the [order's reference](crate::Reference) whose text is `data`.
+pub const REFERENCE: Name = Name::new("reference");
 
 /// Stands for every account in a [`GRANT`] or [`REVOKE`].
 pub const ANYONE: Address = Address([0xff; 20]);

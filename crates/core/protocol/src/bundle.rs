@@ -84,7 +84,7 @@ pub struct Step {
     /// The money that a seller takes: ledgers (`payments-0`) or families of them (`payments`).
     #[serde(default)]
     pub accepts: Vec<Name>,
-    /// On an EVM ledger, what the contract is called with. If any step has some, each step is signed with this field.
+    /// What a contract is called with, or the text of a reference. If any step has some, each step is signed with this field.
     #[serde(default, skip_serializing_if = "Data::is_empty")]
     pub data: Data,
 }
@@ -190,6 +190,9 @@ impl Bundle {
                 return Err(Refusal::AmountOverflow { step: number });
             }
             self.check_payment(number, step)?;
+            if step.is_reference() {
+                self.check_reference(number, step, network)?;
+            }
             // Its sender has signed for no other step. Another kind's action of this name has no data.
             if !step.data.is_empty() && step.action == action::RAW && self.steps.len() > 1 {
                 return Err(Refusal::InvalidStep {

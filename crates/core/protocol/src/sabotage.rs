@@ -81,6 +81,8 @@ pub enum Bug {
     BelieveAnyVerdict,
     /// A builder fails a bundle whose part, by its ledger's verdict, only depends on another.
     FailWhatDepends,
+    /// A reference can be used any number of times.
+    ReferenceLandsTwice,
     /// A constant minus a slot is given the range of a constant plus it.
     EvmMinusAsPlus,
     /// A part reaches one slot in two ways, and the counter behind either may still move.
@@ -143,7 +145,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 37] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -180,6 +182,7 @@ impl Bug {
         Self::PendingAfterTold,
         Self::BelieveAnyVerdict,
         Self::FailWhatDepends,
+        Self::ReferenceLandsTwice,
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.

@@ -85,6 +85,10 @@ reasons! {
     OverLimit = "over_limit",
     /// A contract reverted, or ran out of gas. `sb_simulate` gives the revert data.
     Reverted = "reverted",
+    /// Another bundle of this signer has landed with the same reference. `sb_getReference` gives its id.
+    ReferenceUsed = "reference_used",
+    /// The ledger remembers as many references as its cap allows.
+    TooManyReferences = "too_many_references",
 }
 
 impl Reason {

@@ -4,7 +4,7 @@
 //! An ordinary step weighs 1. A unit of weight touches at most [`KEYS_PER_WEIGHT`] keys, is encoded in
 //! at most [`BYTES_PER_WEIGHT`], and needs at most one signature checked by any group, and two by all together.
 
-use crate::{Bundle, MAX_STEPS, Name, Step};
+use crate::{Bundle, MAX_STEPS, Name, Reference, Step};
 
 /// The most that one bundle may weigh.
 pub const MAX_WEIGHT: usize = 200;
@@ -19,11 +19,13 @@ pub const MAX_DATA_BYTES: usize = (MAX_WEIGHT - 1) * DATA_BYTES_PER_WEIGHT;
 
 impl Step {
     /// One, and one more for each numbered seat, for every two names that it accepts, and for every
-    /// [`DATA_BYTES_PER_WEIGHT`] of data, rounded up.
+    /// [`DATA_BYTES_PER_WEIGHT`] of data, rounded up. The text of a reference fits in the first.
     pub fn weight(&self) -> usize {
         // A step is weighed before it is checked, so its amount may be anything.
         let seats = if self.seat == 0 { 0 } else { self.amount.min(MAX_WEIGHT as u64) as usize };
-        1 + seats + self.accepts.len() / 2 + self.data.len().div_ceil(DATA_BYTES_PER_WEIGHT)
+        let free_bytes = if self.is_reference() { Reference::MAX_BYTES } else { 0 };
+        let data = self.data.len().saturating_sub(free_bytes).div_ceil(DATA_BYTES_PER_WEIGHT);
+        1 + seats + self.accepts.len() / 2 + data
     }
 }
 

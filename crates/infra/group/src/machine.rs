@@ -200,6 +200,11 @@ impl<'a> Change<'a> {
         self.time_ms.saturating_sub(self.running.doubted_ms)
     }
 
+    /// The leaders' uptime, summed up to the last housekeeping.
+    pub fn running_ms(&self) -> u64 {
+        self.running.now_ms()
+    }
+
     /// To keep with a bundle that is being saved.
     pub fn deadline(&self, id: &BundleId) -> Deadline {
         self.running.deadline(id, self.time_ms)

@@ -118,6 +118,12 @@ impl<V: Value, const KEY_BYTES: usize> Table<V, KEY_BYTES> {
         self.map.entries().iter().map(|(key, value)| (key, value))
     }
 
+    /// The entry at this place of that order, which must be below [`Table::len`].
+    pub fn entry_at(&self, position: usize) -> (&[u8; KEY_BYTES], &V) {
+        let (key, value) = &self.map.entries()[position];
+        (key, value)
+    }
+
     /// Copies as many bytes forward as were journaled since the last call. Call it once a slot.
     pub fn tidy(&mut self, store: &mut Store) {
         let journal = store.stream(self.journal);

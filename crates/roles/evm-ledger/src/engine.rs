@@ -214,6 +214,7 @@ impl Engine for EvmEngine {
             keys_stored: self.state.keys_stored(),
             keys_held: self.evm.keys_held(),
             bytes: self.present().state_bytes(),
+            reference_bytes: 0,
             cap_bytes: self.evm.cap_bytes(&self.present()),
         }
     }

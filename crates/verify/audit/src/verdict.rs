@@ -20,7 +20,7 @@ pub enum Promise {
     ForwardOnly,
     /// A ledger has one chain, signed, with at most one block a slot.
     Sovereignty,
-    /// A bundle lands at most once, and a payment buys at most once.
+    /// A bundle lands at most once, a payment buys at most once, and a signer's reference lands at most once in a day.
     Once,
     /// The reason for a failure or a refusal was true, and neither costs anything.
     HonestFailure,

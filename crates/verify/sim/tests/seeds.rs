@@ -43,13 +43,18 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
-            lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),
+            // Few land enough references to fill their room: see the stories in `references.rs`.
+            lacking(
+                Reason::ALL,
+                &[Reason::TooManyReferences, Reason::RuleBroken, Reason::Overridden, Reason::TooBusy],
+                &tally.failures,
+            ),
             lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]
         .concat()
     });
-    assert_eq!(tally.actions.len(), 24, "every action lands: {:?}", tally.actions);
+    assert_eq!(tally.actions.len(), 25, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
 

@@ -126,3 +126,36 @@ async fn an_indexer_that_is_killed_midway_knows_what_was_bought_given_and_refund
         assert_eq!(indexer.run(mistake).await.0, 2, "{mistake}");
     }
 }
+
+#[tokio::test]
+async fn a_command_that_is_repeated_with_its_reference_pays_once_and_the_order_is_found() {
+    let running = Running::start(1).await;
+    let (indexer, buyer, seller) = (Indexer::start(&running).await, alice().address(), merchant().address());
+    let send = async || {
+        let mut command = Command::new(BINARY);
+        command.args([
+            "send",
+            "--json",
+            "--reference",
+            "A-17",
+            "--key",
+            &sb_protocol::Hash(alice().secret()).to_string(),
+        ]);
+        command.args(["--gateway", &running.local.gateway_urls().join(",")]);
+        command.arg(format!("{MONEY} transfer to={seller} amount={PRICE}"));
+        let output =
+            command.arg(format!("{TICKETS} buy-ticket asset={EVENT} amount=1 seat=1 payment=1")).output();
+        let output = output.await.unwrap();
+        (output.status.code().unwrap(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    };
+    let ((first_code, first), (second_code, second)) = (send().await, send().await);
+    assert_eq!((first_code, second_code), (0, 1));
+    assert_eq!((&second["reason"], &second["usedBy"]), (&json!("reference_used"), &first["id"]));
+    assert_eq!(json!(running.client.order(buyer, "A-17".parse().unwrap()).await.unwrap()), first["id"]);
+
+    indexer.catch_up(&running).await;
+    for question in ["order A-17".into(), format!("order A-17 --account {buyer}")] {
+        assert_eq!(indexer.run(&question).await.1["entries"][0]["id"], first["id"]);
+    }
+    assert_eq!(indexer.run(&format!("order A-17 --account {seller}")).await.0, 1);
+}

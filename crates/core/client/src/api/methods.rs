@@ -2,7 +2,7 @@
 
 use sb_protocol::{
     Address, Block, BlockSummary, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt,
-    SignedHeader, text,
+    Reference, SignedHeader, text,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -239,6 +239,15 @@ methods! {
         /// The seller.
         seller: Address,
     } -> Reading<Option<Listing>>;
+
+    /// The id of the applied bundle in which an account has used an order's reference, while that is remembered: for a day
+    /// at least. A bundle that is pending or has failed does not count. `sb_getReceipt` shows what the bundle did.
+    "sb_getReference": GetReference {
+        /// The `from` of the reference's step.
+        account: Address,
+        /// The reference, as text.
+        reference: Reference,
+    } -> Reading<Option<BundleId>>;
 
     /// Whether an account may create events, items and programmes: it has a grant, or anyone has.
     "sb_mayCreate": MayCreate {

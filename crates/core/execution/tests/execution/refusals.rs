@@ -114,5 +114,8 @@ fn only_a_call_on_an_evm_ledger_has_data() {
         check(with_data(Step::transfer(CONTRACTS, ALICE, BOB, 1))),
         invalid("transfer takes no `data`")
     );
-    assert_eq!(check(with_data(pay(ALICE, BOB, 1))), invalid("only a step on an EVM ledger takes `data`"));
+    assert_eq!(
+        check(with_data(pay(ALICE, BOB, 1))),
+        invalid("only a reference or a step on an EVM ledger takes `data`")
+    );
 }

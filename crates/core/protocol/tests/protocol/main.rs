@@ -4,6 +4,7 @@ mod eip712;
 mod form;
 mod merkle;
 mod receipts;
+mod reference;
 mod sample;
 mod text;
 mod vectors;

@@ -105,6 +105,7 @@ impl Waste {
                 Reason::Expired
                 | Reason::Vetoed
                 | Reason::StateFull
+                | Reason::TooManyReferences
                 | Reason::Cancelled
                 | Reason::Overridden => return,
                 _ => false,

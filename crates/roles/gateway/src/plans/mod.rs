@@ -78,6 +78,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         Call::GetEvent(it) => state::event(network, &it),
         Call::GetItems(it) => state::items(network, &it),
         Call::GetListing(it) => state::listing(network, &it),
+        Call::GetReference(it) => state::reference(network, &it),
         Call::MayCreate(it) => state::may_create(network, &it),
         Call::GetValues(it) => state::values(network, &it),
         Call::GetPart(it) => chain::part(network, &it),

@@ -3,12 +3,12 @@
 use sb_client::{
     ApiError,
     api::{
-        Event, GetBalance, GetEvent, GetItems, GetListing, GetSeatOwner, GetTickets, GetValues, Hex, Listing,
-        MayCreate, Reading, Reply, Value,
+        Event, GetBalance, GetEvent, GetItems, GetListing, GetReference, GetSeatOwner, GetTickets, GetValues,
+        Hex, Listing, MayCreate, Reading, Reply, Value,
     },
 };
 use sb_execution::{
-    Authority, Key, View,
+    Authority, Key, References, View,
     kinds::{self, Marketplace, Money, Terms, Ticketing},
 };
 use sb_group::{Request, Response};
@@ -96,6 +96,14 @@ pub(super) fn listing(network: &Network, call: &GetListing) -> Result<Plan, ApiE
     Ok(look(ledger, keys, read, Reply::GetListing))
 }
 
+/// An open part holds only the counter, so that is read too.
+pub(super) fn reference(network: &Network, call: &GetReference) -> Result<Plan, ApiError> {
+    let keeper = call.reference.keeper(network).map_err(|bad| ApiError::InvalidRequest(bad.to_string()))?;
+    let uses = References::uses(call.account, call.reference.as_str().as_bytes());
+    let keys = vec![References::user(&uses), uses];
+    Ok(look(with_keys(network, keeper)?, keys, |it| cell(&it[0]), Reply::GetReference))
+}
+
 pub(super) fn may_create(network: &Network, call: &MayCreate) -> Result<Plan, ApiError> {
     let keys = [ANYONE, call.account].map(Authority::grant).into();
     let read = |grants: Vec<Value>| Ok(cell::<bool>(&grants[0])?.or(cell(&grants[1])?).is_some());
@@ -106,9 +114,10 @@ pub(super) fn values(network: &Network, call: &GetValues) -> Result<Plan, ApiErr
     let keys: Result<Vec<_>, _> = call.keys.iter().map(|key| key.0.as_slice().try_into().map(Key)).collect();
     let mut keys =
         keys.map_err(|_| ApiError::InvalidRequest(format!("a key has {} bytes", size_of::<Key>())))?;
-    // An open part that may empty a listing holds only its counter.
+    // An open part that may empty a listing, or use a reference, holds only its counter.
     let count = keys.len();
-    keys.extend(keys.iter().filter_map(Marketplace::counter_of).collect::<Vec<_>>());
+    let counter_of = |key| Marketplace::counter_of(key).or(References::used_by(key));
+    keys.extend(keys.iter().filter_map(counter_of).collect::<Vec<_>>());
     let asked_for = move |values: Vec<Value>| Ok(values.into_iter().take(count).collect());
     Ok(look(with_keys(network, call.ledger)?, keys, asked_for, Reply::GetValues))
 }

@@ -77,6 +77,9 @@ pub trait Engine: Send {
     /// Does its housekeeping, about once a second. The chain has dropped the blocks below this height.
     fn tidy(&mut self, store: &mut Store, pruned_below: u64);
 
+    /// Forgets old references, if it keeps any. It is called as often as [`Engine::tidy`], with the group's running time.
+    fn forget_references(&mut self, _store: &mut Store, _running_ms: u64) {}
+
     /// A copy of its state that is not in the store. It is encoded on another thread.
     fn head(&self) -> EngineHead;
 
@@ -229,6 +232,8 @@ pub struct Usage {
     pub keys_held: usize,
     /// The size of the settled state.
     pub bytes: u64,
-    /// The cap on that.
+    /// The room that references take besides.
+    pub reference_bytes: u64,
+    /// The cap on each of those two.
     pub cap_bytes: u64,
 }

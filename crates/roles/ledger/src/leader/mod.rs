@@ -185,22 +185,26 @@ impl Leader for LedgerLeader {
     }
 
     fn gauges(&self, chain: &LedgerState, gauges: &mut Vec<Gauge>) {
-        let Usage { keys_stored, keys_held, bytes, cap_bytes } = chain.usage();
+        let Usage { keys_stored, keys_held, bytes, reference_bytes, cap_bytes } = chain.usage();
         let counts =
             [("keys_stored", keys_stored), ("keys_held", keys_held), ("staged", chain.staged_count())];
         gauges.extend(counts.map(|(name, count)| Gauge::new(name, count as u64)));
         gauges.push(Gauge::new("state_bytes", bytes));
+        gauges.push(Gauge::new("reference_bytes", reference_bytes));
         gauges.push(Gauge::new("state_cap_bytes", cap_bytes));
     }
 
     fn trouble(&self, chain: &LedgerState) -> Option<String> {
-        let Usage { bytes, cap_bytes, .. } = chain.usage();
-        let percent = bytes * 100 / cap_bytes.max(1);
-        let near_cap = (percent >= STATE_ALARM_PERCENT).then(|| {
-            format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
-        });
-        near_cap
+        let Usage { bytes, reference_bytes, cap_bytes, .. } = chain.usage();
+        let near_cap = |subject: &str, bytes: u64| {
+            let percent = bytes * 100 / cap_bytes.max(1);
+            (percent >= STATE_ALARM_PERCENT).then(|| {
+                format!("{subject} at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
+            })
+        };
+        near_cap("its state is", bytes)
             .into_iter()
+            .chain(near_cap("its references are", reference_bytes))
             .chain(chain.owed_trouble())
             .chain(chain.engine().trouble())
             .reduce(|one, other| format!("{one}; {other}"))

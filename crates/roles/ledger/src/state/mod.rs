@@ -270,6 +270,8 @@ impl RoleState for LedgerState {
             }
         }
         self.spent.clear();
+        let running_ms = change.running_ms();
+        self.engine.forget_references(change.store, running_ms);
 
         // A block stays until it is whole.
         let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.height());

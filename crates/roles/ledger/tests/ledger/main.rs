@@ -20,6 +20,7 @@ mod node;
 mod oversized;
 mod policy;
 mod pruning;
+mod references;
 mod revisions;
 mod slot;
 mod staging;

@@ -5,8 +5,8 @@ use sb_protocol::{
     action::{
         BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CALL, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
         CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
-        NAME_ISSUER, OPEN_SALE, RAW, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT, SET_PRICE,
-        TRANSFER,
+        NAME_ISSUER, OPEN_SALE, RAW, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT,
+        SET_PRICE, TRANSFER,
         kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
 };
@@ -34,9 +34,12 @@ pub(crate) fn has_known_form(kind: Name) -> bool {
 
 /// The promise that would be broken if `bundle` were taken, and why. Signatures are not looked at.
 pub(crate) fn defect(bundle: &Bundle, network: &Network) -> Option<(Promise, &'static str)> {
-    // The nodes run `check_form` too, so the rule that matters most is stated again here.
+    // The nodes run `check_form` too, so the rules that matter most are stated again here.
     if uses_a_payment_twice(bundle) {
         return Some((Promise::Once, "uses one payment twice"));
+    }
+    if bundle.steps.iter().any(|step| step.is_reference() && !is_on_its_keeper(step, network)) {
+        return Some((Promise::Once, "has a reference on another ledger than its keeper"));
     }
     if bundle.check_form(network).is_err() {
         return Some((Promise::Validity, "is malformed"));
@@ -59,6 +62,15 @@ fn uses_a_payment_twice(bundle: &Bundle) -> bool {
     paid.any(|(at, step)| bundle.steps[..at].iter().any(|earlier| usage(earlier) == usage(step)))
 }
 
+fn is_on_its_keeper(step: &Step, network: &Network) -> bool {
+    match step.data.strip_prefix(b"@") {
+        Some(rest) => matches!(rest.strip_prefix(step.ledger.as_bytes()), Some([b'/', ..])),
+        None => {
+            network.ledgers.iter().find(|it| is_built_in(it.kind)).is_some_and(|it| it.name == step.ledger)
+        }
+    }
+}
+
 fn fits(step: &Step, kind: Name) -> bool {
     let fields = match (kind, step.action) {
         (EVM, CALL) if step.payment != 0 => TO | DATA | PAYMENT,
@@ -73,6 +85,7 @@ fn fits(step: &Step, kind: Name) -> bool {
         (TICKETING, SET_PRICE) => ASSET | PRICE,
         (TICKETING, SET_LIMIT | CLOSE_SALE | OPEN_SALE) | (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
         (MARKETPLACE, BUY_ITEM) => TO | ASSET | PAYMENT,
+        (_, REFERENCE) if kind != EVM && !step.data.is_empty() => DATA,
         (_, GRANT | REVOKE | NAME_ISSUER) => TO,
         (_, SET_CAP | BECOME_ISSUER) => 0,
         _ => return false,
@@ -86,9 +99,8 @@ fn fits(step: &Step, kind: Name) -> bool {
         && uses(PRICE) == (step.price != 0)
         && uses(ACCEPTS) != step.accepts.is_empty()
         && match step.action {
-            GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE | RAW => {
-                step.amount == 0
-            }
+            GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE | RAW
+            | REFERENCE => step.amount == 0,
             EARN | SET_LIMIT | CALL => true,
             _ => step.amount != 0,
         }

@@ -9,11 +9,12 @@ mod size;
 
 use std::sync::Arc;
 
+use alloy_primitives::keccak256;
 pub(crate) use form::{defect, has_known_form, is_built_in};
 pub(crate) use opening::Opening;
 pub(crate) use rules::{Run, Use, keys, manages_a_sale, sets};
-use sb_protocol::{Address, Name};
-pub(crate) use size::{bytes, most_added};
+use sb_protocol::{Address, Name, Step};
+pub(crate) use size::{bytes, most_added, room_for_references};
 
 use crate::Fact;
 
@@ -35,16 +36,30 @@ pub(crate) enum Key {
     Cap,
     Issuer,
     NextIssuer,
-    /// The size of all the other entries.
+    /// Counts 1 once a signer has used a reference. This is the hash of both.
+    Reference([u8; 32]),
+    /// How many of those there are.
+    References,
+    /// The size of all the other entries, but for references.
     Size,
 }
 
 impl Key {
+    pub(crate) fn of_reference(step: &Step) -> Self {
+        Self::Reference(keccak256([&step.from.0[..], &step.data].concat()).0)
+    }
+
     /// Whether steps add to it and take from it, rather than set it.
     pub(crate) fn is_counter(self) -> bool {
         matches!(
             self,
-            Self::Balance(_) | Self::SeatsLeft(_) | Self::Tickets(..) | Self::Owned(..) | Self::Listed(..)
+            Self::Balance(_)
+                | Self::SeatsLeft(_)
+                | Self::Tickets(..)
+                | Self::Owned(..)
+                | Self::Listed(..)
+                | Self::Reference(_)
+                | Self::References
         )
     }
 }

@@ -110,6 +110,7 @@ impl<'a> Opening<'a> {
                 Value::of(count(ledger.kind == MARKETPLACE && sells(item, who), Genesis::PLENTY))
             }
             Key::Grant(who) => Value::of(self.creators.contains(who).into()),
+            Key::Reference(_) | Key::References => Value::of(0),
             Key::Cap => Value::of(self.genesis.state_cap_bytes),
             Key::Size => Value::of(self.sizes[&ledger.name]),
             Key::Issuer => Value::Owner(self.genesis.issuer.into()),

@@ -7,8 +7,8 @@ use sb_protocol::{
     action::{
         ANYONE, BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
         CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
-        NAME_ISSUER, OPEN_SALE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT, SET_PRICE,
-        TRANSFER,
+        NAME_ISSUER, OPEN_SALE, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT,
+        SET_PRICE, TRANSFER,
     },
 };
 use smallvec::SmallVec;
@@ -50,6 +50,7 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
             vec![(Listing(asset, to), Needs), (Listed(asset, to), Needs), (Owned(asset, from), Fills)]
         }
         GRANT | REVOKE => vec![(Grant(to), Fills)],
+        REFERENCE => vec![(Key::of_reference(step), Needs), (References, Needs), (Cap, Needs)],
         SET_CAP => vec![(Cap, Fills)],
         NAME_ISSUER => vec![(NextIssuer, Fills)],
         BECOME_ISSUER => vec![(NextIssuer, Needs), (Issuer, Fills)],
@@ -132,6 +133,7 @@ impl<S: Fn(&Key) -> Value> Run<S> {
                 self.set(Key::NextIssuer, Value::Nothing);
                 self.set(Key::Issuer, Value::Owner(from.into()));
             }
+            (REFERENCE, _) => self.use_reference(Key::of_reference(step)),
             (RUN_PROGRAMME, _) => self.set(Key::Programme(from), terms_of(step)),
             (EARN, Some(payment)) => self.earn(from, payment),
             (CREATE_EVENT | CREATE_NUMBERED_EVENT, _) => {
@@ -181,6 +183,14 @@ impl<S: Fn(&Key) -> Value> Run<S> {
             size::bytes(key, value) as i64 - size::bytes(key, &(self.state)(key)) as i64
         };
         self.writes.iter().map(change).sum()
+    }
+
+    fn use_reference(&mut self, key: Key) {
+        let room = size::room_for_references(&self.get(&Key::Cap));
+        self.require(self.get(&key).count() == 0, Reason::ReferenceUsed);
+        self.require(self.get(&Key::References).count() < room, Reason::TooManyReferences);
+        self.credit(key, 1);
+        self.credit(Key::References, 1);
     }
 
     fn earn(&mut self, earner: Address, payment: Payment) {

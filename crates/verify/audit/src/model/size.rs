@@ -6,6 +6,7 @@ use super::{Key, Sale, Terms, Value, keys, manages_a_sale};
 
 const COUNTER_BYTES: u64 = 48;
 const CELL_BYTES: u64 = 96;
+const REFERENCE_BYTES: i64 = 72;
 /// The issuer's cell, and one with an owner.
 const ADDRESS_CELL_BYTES: u64 = CELL_BYTES + 21;
 /// No entry is larger: an event with the longest numbers and eight of the longest names.
@@ -16,7 +17,7 @@ const LARGEST_SALE_BYTES: u64 = 2 + 8 + 8;
 /// The size of one entry.
 pub(crate) fn bytes(key: &Key, value: &Value) -> u64 {
     match (key, value) {
-        (Key::Size, _) | (_, Value::Nothing | Value::Count(0)) => 0,
+        (Key::Size | Key::Reference(_) | Key::References, _) | (_, Value::Nothing | Value::Count(0)) => 0,
         (Key::Grant(_), _) => CELL_BYTES + 1,
         (Key::Cap, _) => CELL_BYTES + 8,
         (_, Value::Count(_)) => COUNTER_BYTES,
@@ -27,6 +28,11 @@ pub(crate) fn bytes(key: &Key, value: &Value) -> u64 {
         (Key::Programme(_), Value::Terms(terms)) => terms_bytes(terms) + number_bytes(terms.amount),
         (_, Value::Terms(terms)) => terms_bytes(terms),
     }
+}
+
+/// How many references a ledger with this `cap` remembers at most.
+pub(crate) fn room_for_references(cap: &Value) -> i64 {
+    cap.count() / REFERENCE_BYTES
 }
 
 fn terms_bytes(terms: &Terms) -> u64 {
@@ -47,6 +53,7 @@ fn number_bytes(number: u64) -> u64 {
 /// A bound on what one step of `bundle` adds to any state.
 pub(crate) fn most_added(bundle: &Bundle, step: &Step) -> u64 {
     let largest = |(key, _)| match key {
+        _ if step.is_reference() => 0,
         Key::Issuer => 0,
         Key::Event(_) if manages_a_sale(step) => LARGEST_SALE_BYTES + 8,
         Key::Event(_) | Key::Programme(_) | Key::Listing(..) => LARGEST_BYTES,

@@ -1,5 +1,6 @@
 //! Goes through each chain once, block by block, and runs it on the model.
 
+mod references;
 mod sales;
 mod seal;
 mod trace;
@@ -7,6 +8,7 @@ mod trace;
 use std::io;
 
 use alloy_primitives::keccak256;
+use references::References;
 use sales::Sales;
 use sb_protocol::{
     AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason, SealedLink,
@@ -61,6 +63,7 @@ struct Replay<'a> {
     /// that one of them does not make all that follow look wrong.
     unbacked: Map<Key, i128>,
     position: u64,
+    references: References,
     sales: Sales,
     trace: Trace,
 }
@@ -76,6 +79,7 @@ impl<'a> Replay<'a> {
             state: Map::default(),
             unbacked: Map::default(),
             position: 0,
+            references: References::default(),
             sales: Sales::default(),
             trace: Trace {
                 ledger: ledger.name,
@@ -133,6 +137,7 @@ impl<'a> Replay<'a> {
         let is_as_sent = self.note_landing(part, (header.slot, at), whole_block_ms);
         self.check_place(part, header, group);
         let is_sound = is_as_sent || self.check_stranger(part);
+        self.note_reference(part, header.sealed_at_ms);
         self.position += 1;
         let point = AsOf { height: header.height, sealed: group.is_some() };
         let succeeded = !self.trace.is_replayed || is_sound && self.execute(part, point);

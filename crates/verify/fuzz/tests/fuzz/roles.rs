@@ -129,6 +129,7 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
         ("sb_getEvent", json!({ "ledger": TICKETING, "event": GIG })),
         ("sb_getItems", json!({ "ledger": MARKETPLACE, "item": item, "account": account })),
         ("sb_getListing", json!({ "ledger": MARKETPLACE, "item": item, "seller": genesis().merchants[0] })),
+        ("sb_getReference", json!({ "account": account, "reference": "@ticketing-0/17" })),
         ("sb_mayCreate", json!({ "ledger": TICKETING, "account": account })),
         ("sb_getValues", json!({ "ledger": PAYMENTS, "keys": [format!("0x{}", "01".repeat(24))] })),
         ("sb_getPart", json!({ "ledger": PAYMENTS, "id": id })),

@@ -84,8 +84,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     let summaries = directory.join(SHARES_FOLDER);
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
     let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
-    let deployments =
-        workload::deploy_loops(scenario, seed, network.name, &Entrances::at(&gateway_urls)).await?;
+    let deployments = workload::set_up(scenario, seed, network.name, &Entrances::at(&gateway_urls)).await?;
     let workload = Workload::new(scenario, seed, share, network.name, genesis.clone());
     let signature_check = SignatureCheck::time(&network, scenario);
     let signed_us = driver::earliest_start_us(&workload, &network);

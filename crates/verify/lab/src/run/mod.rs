@@ -158,7 +158,7 @@ impl Run<'_> {
         let (network, share) = (Arc::new(local.network().clone()), Share::WHOLE);
         let attacks = Attacks::prepare(self.scenario, self.seed, &network, &local.gateway_urls()).await?;
         let deployments =
-            workload::deploy_loops(self.scenario, self.seed, network.name, &self.entrances(local)).await?;
+            workload::set_up(self.scenario, self.seed, network.name, &self.entrances(local)).await?;
         let workload = Workload::new(self.scenario, self.seed, share, network.name, genesis);
         let schedule = Schedule::not_before(driver::earliest_start_us(&workload, &network), self.scenario);
         let spill_to = Needs::of(self.scenario).record_spills().then(|| self.workspace.record());

@@ -241,6 +241,8 @@ pub struct Event {
     pub numbered: bool,
     /// The price of one, on any payments ledger.
     pub price: u64,
+    /// The most tickets that one account may hold.
+    pub limit: Option<std::num::NonZeroU32>,
 }
 
 impl Event {
@@ -255,6 +257,11 @@ impl Event {
             !(self.numbered && shape.evm.contains(&self.ledger)),
             "numbered",
             "an EVM ledger mints its seats in sequence",
+        )?;
+        require(
+            self.limit.is_none() || !shape.evm.contains(&self.ledger),
+            "limit",
+            "an EVM ledger has none",
         )?;
         let most = if self.numbered { u32::MAX.into() } else { MAX_AMOUNT };
         require((1..=most).contains(&self.seats), "seats", format!("must be from 1 to {most}"))?;

@@ -119,6 +119,9 @@ pub struct Traffic {
     /// The share that is sent a second time, through another gateway.
     #[serde(default)]
     pub resend: f64,
+    /// The share that carries an order's reference, which the ledger of its first step keeps.
+    #[serde(default)]
+    pub references: f64,
     /// An extra share that must be turned down.
     #[serde(default)]
     pub invalid: f64,
@@ -228,6 +231,8 @@ impl Traffic {
         self.check_steps(&scenario.network)?;
         self.check_purchases(scenario)?;
         self.check_ledgers(scenario)?;
+        let has_keeper = self.steps.len() < MAX_STEPS && !self.uses_evm(scenario);
+        require(self.references == 0.0 || has_keeper, "references", "need a spare step, and no EVM ledger")?;
         require(!(self.uses_https() && self.uses_evm(scenario)), key, "cannot be combined with an EVM ledger")
     }
 
@@ -240,6 +245,7 @@ impl Traffic {
         up_to("target_skew", self.target_skew, MAX_SKEW)?;
         up_to("ledger_skew", self.ledger_skew, MAX_SKEW)?;
         up_to("resend", self.resend, 1.0)?;
+        up_to("references", self.references, 1.0)?;
         up_to("watch", self.watch, 1.0)?;
         up_to("reads", self.reads.into(), MAX_READS)?;
         up_to("invalid", self.invalid * self.rate.max(1.0), MAX_RATE)?;

@@ -13,6 +13,11 @@ pub fn user(seed: u64, number: u32) -> Wallet {
     Wallet::derive(seed, "user", number.into())
 }
 
+/// The wallet of the merchant with this number. They take turns to organize the events.
+pub(super) fn merchant(seed: u64, number: u32) -> Wallet {
+    Wallet::derive(seed, "merchant", number.into())
+}
+
 /// The wallet that may issue money and points.
 pub fn issuer(seed: u64) -> Wallet {
     Wallet::derive(seed, "issuer", 0)
@@ -27,11 +32,11 @@ pub(super) fn forger(seed: u64) -> Wallet {
 pub fn genesis(scenario: &Scenario, seed: u64) -> Genesis {
     let shape = &scenario.network;
     let users = (0..shape.users).into_par_iter().map(|number| user(seed, number).address()).collect();
-    let merchant = |number: u32| Wallet::derive(seed, "merchant", number.into()).address();
-    let merchants: Vec<Address> = (0..shape.merchants).into_par_iter().map(merchant).collect();
+    let merchants: Vec<Address> =
+        (0..shape.merchants).into_par_iter().map(|number| merchant(seed, number).address()).collect();
     // Merchants organize the events, so that paying for a seat can earn points too.
     let scarce = |(event, &organizer): (&Event, &Address)| {
-        let Event { name, ledger, seats, numbered, price } = *event;
+        let Event { name, ledger, seats, numbered, price, .. } = *event;
         ScarceEvent { name, ledger, organizer, seats, numbered, price }
     };
     let ample_bytes = Genesis::STATE_CAP_BYTES.max(ROOM_PER_ACCOUNT_BYTES * shape.accounts_per_ledger());

@@ -6,6 +6,7 @@
 mod cast;
 mod contracts;
 mod flaw;
+mod limits;
 mod ranks;
 mod stream;
 
@@ -13,16 +14,17 @@ use std::{ops::Range, str::FromStr, sync::Arc};
 
 pub use cast::{genesis, issuer, user};
 pub use contracts::raw_transaction;
-pub(crate) use contracts::{deploy_loops, shop_settings};
+pub(crate) use contracts::shop_settings;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
-use sb_audit::Flaw;
+use sb_audit::{Flaw, Record};
 use sb_protocol::{
     Address, Bundle, BundleId, Genesis, Hasher, Name, Network, Salt, SignedBundle, Wallet, eip712,
 };
 use stream::Stream;
 
+use crate::Entrances;
 use crate::clock::microseconds;
 use crate::scenario::{Scenario, Traffic, Via};
 
@@ -205,9 +207,27 @@ impl Workload {
         let mut bundle = Bundle { network: self.network, steps, expires_at, salt: Salt(rng.random()) };
         let invalid = rng.random_bool(traffic.invalid / (1.0 + traffic.invalid));
         let flaw = invalid.then(|| flaw::plant(&mut bundle, due_ms, rng));
+        if traffic.references > 0.0 && rng.random_bool(traffic.references) {
+            let keeper = bundle.steps[0].ledger;
+            let reference = format!("@{keeper}/{:032x}", rng.random::<u128>());
+            bundle =
+                bundle.with_reference_on(keeper, &reference.parse().expect("it is short, and has no spaces"));
+        }
         let resend_after_us = rng.random_bool(traffic.resend).then(|| rng.random_range(0..=MAX_RESEND_US));
         let watched = rng.random_bool(traffic.watch);
         let is_raw = stream.sends_raw && flaw.is_none() && stream.evm.contains(&bundle.steps[0].ledger);
         Order { due_us, stream: place, signer, bundle, flaw, resend_after_us, watched, is_raw }
     }
+}
+
+/// Sends what must have landed before the traffic. Doing so again changes nothing.
+pub(crate) async fn set_up(
+    scenario: &Scenario,
+    seed: u64,
+    network: Name,
+    entrances: &Entrances,
+) -> anyhow::Result<Record> {
+    let mut record = contracts::deploy_loops(scenario, seed, network, entrances).await?;
+    record.merge(limits::set_limits(scenario, seed, network, entrances).await?);
+    Ok(record)
 }

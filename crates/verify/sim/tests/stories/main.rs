@@ -44,6 +44,7 @@ mod random_lost_parts;
 mod random_overrides;
 mod random_pruning;
 mod random_restarts;
+mod references;
 mod replacements;
 mod restarted_builder;
 mod restores;

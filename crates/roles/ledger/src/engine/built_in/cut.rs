@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sb_execution::{
     Effect, Effects, Fates, Halt, Key, Keys, State, Trial, Verdict, run_single_on_keys, size::Room,
 };
-use sb_protocol::{Bundle, CheckedBundle, Decision, Failure, Reason, sabotage::Bug};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Decision, Failure, Reason, sabotage::Bug};
 use sb_store::Store;
 
 use super::{HeldLink, RulesEngine, WARM_BATCH};
@@ -45,7 +45,7 @@ impl RulesEngine {
         let (mut cutting, prepared) = (self.take_cutting(), self.prepare([part].into_iter()));
         let verdict = prepared.parts().next().and_then(|keys| self.judge(&part.bundle, keys, &mut cutting));
         if may_land && let Some(Verdict::Yes(effects)) = &verdict {
-            self.apply(store, &mut cutting, effects);
+            self.apply(store, &mut cutting, &part.id, effects);
         }
         self.cutting = Some(cutting);
         matches!(verdict, Some(Verdict::Yes(_)))
@@ -75,7 +75,7 @@ impl RulesEngine {
         let too_busy = Failure::at(1, self.ledger, Reason::TooBusy);
         match self.judge(bundle, keys, cutting) {
             Some(Verdict::Yes(effects)) => {
-                self.apply(store, cutting, &effects);
+                self.apply(store, cutting, &single.bundle.id, &effects);
                 Landing::Landed
             }
             Some(Verdict::No(failure)) => Landing::Failed(failure),
@@ -93,8 +93,8 @@ impl RulesEngine {
         }
     }
 
-    fn apply(&mut self, store: &mut Store, cutting: &mut Cutting, effects: &Effects) {
-        self.state.values.apply(store, effects);
+    fn apply(&mut self, store: &mut Store, cutting: &mut Cutting, id: &BundleId, effects: &Effects) {
+        self.state.values.apply(store, id, effects);
         for (key, effect) in effects {
             if let Effect::Write(value) = effect
                 && self.state.holds.overwrite(key, value)

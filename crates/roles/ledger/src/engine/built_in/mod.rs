@@ -3,13 +3,14 @@
 
 mod cut;
 mod hold;
+mod references;
 mod settle;
 mod values;
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use sb_execution::{
-    Credits, Effects, Holds, Key, Keys, Loan, Opening, Rules, State, View,
+    Credits, Effects, Holds, Key, Keys, Loan, Opening, References, Rules, State, View,
     size::{Room, SizedState, cap_bytes},
 };
 use sb_group::Change;
@@ -17,7 +18,10 @@ use sb_protocol::{CheckedBundle, Decision, Genesis, Hash, LinkAt, Name, sabotage
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use self::values::{HeldState, Values};
+use self::{
+    references::Sweep,
+    values::{HeldState, Values},
+};
 use super::{
     Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, Settling, Single, Usage,
 };
@@ -57,14 +61,14 @@ impl EngineKind for BuiltIn {
         let Opening { counters, cells } = self.rules.opening(genesis, ledger);
         let others = counters.filter(|(key, _)| !imported.contains_key(key));
         let counters = Box::new(others.chain(imported.iter().map(|(&key, &value)| (key, value))));
-        let mut values = Values::open(store)?;
+        let mut values = Values::open(store, Sweep::default())?;
         values.load(store, Opening { counters, cells });
         Ok(Box::new(RulesEngine::new(ledger, self.rules.clone(), values, Head::default())))
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
-        let head = wire::decode(head).expect("a checked head");
-        Ok(Box::new(RulesEngine::new(ledger, self.rules.clone(), Values::open(store)?, head)))
+        let head: Head = wire::decode(head).expect("a checked head");
+        Ok(Box::new(RulesEngine::new(ledger, self.rules.clone(), Values::open(store, head.sweep)?, head)))
     }
 }
 
@@ -107,6 +111,8 @@ pub(crate) struct Head {
     unsealed: Vec<HeldLink>,
     /// What that block has left under the state's cap, from its first batch on.
     room: Option<Room>,
+    /// As of the checkpoint. The references have the present one.
+    sweep: Sweep,
 }
 
 impl Head {
@@ -232,8 +238,12 @@ impl Engine for RulesEngine {
         self.state.values.tidy(store);
     }
 
+    fn forget_references(&mut self, store: &mut Store, running_ms: u64) {
+        self.state.values.references.forget_old(store, running_ms);
+    }
+
     fn head(&self) -> EngineHead {
-        let head = self.head.clone();
+        let head = Head { sweep: self.state.values.references.sweep, ..self.head.clone() };
         Box::new(move || wire::encode(&head))
     }
 
@@ -250,6 +260,7 @@ impl Engine for RulesEngine {
             keys_stored: self.state.values.keys_stored(),
             keys_held: self.state.holds.keys_held(),
             bytes: self.state.settled_bytes(),
+            reference_bytes: self.state.values.references.count() * References::BYTES_EACH,
             cap_bytes: cap_bytes(&self.state.values).low,
         }
     }

@@ -24,12 +24,12 @@ impl RulesEngine {
         for batch in decided.chunks(WARM_BATCH) {
             let effects = batch.iter().flat_map(|it| &held.parts[it.number as usize].effects);
             self.state.values.warm(effects.map(|(key, _)| key));
-            for &Settling { number, is_committed, .. } in batch {
+            for &Settling { number, bundle, is_committed } in batch {
                 let part = &mut held.parts[number as usize];
                 assert_eq!(part.decision, Decision::Open, "a part is settled once");
                 part.decision = if is_committed { Decision::Committed } else { Decision::Void };
                 if is_committed {
-                    self.state.values.apply(store, &part.effects);
+                    self.state.values.apply(store, &bundle.id, &part.effects);
                 }
             }
         }

@@ -2,18 +2,21 @@
 
 use bytes::Bytes;
 use sb_execution::{
-    CellView, Effect, Effects, Holds, Key, Opening, Range, State,
+    CellView, Effect, Effects, Holds, Key, Opening, Range, References, State,
     kinds::Marketplace,
     size::{COUNTER_BYTES, SizedState, cell_bytes},
 };
 use sb_group::FIRST_FREE_STREAM;
-use sb_protocol::{Hash, Hasher, sabotage::Bug};
+use sb_protocol::{BundleId, Hash, Hasher, sabotage::Bug, wire};
 use sb_store::{Store, StoreError, StreamId, Table};
+
+use super::references::{Remembered, Sweep};
 
 /// The settled values, as [`State`] without any holds. What is empty is not stored.
 pub(super) struct Values {
     counters: Table<u64>,
     cells: Table<Bytes>,
+    pub(super) references: Remembered,
     /// The size of all the cells.
     cells_bytes: u64,
     /// Each key written since [`Values::fold_writes`], followed by its new value.
@@ -21,10 +24,11 @@ pub(super) struct Values {
 }
 
 impl Values {
-    pub(super) fn open(store: &mut Store) -> Result<Self, StoreError> {
+    pub(super) fn open(store: &mut Store, sweep: Sweep) -> Result<Self, StoreError> {
         let counters = Table::open(store, StreamId(FIRST_FREE_STREAM))?;
         let cells = Table::open(store, StreamId(FIRST_FREE_STREAM + 4))?;
-        Ok(Self { counters, cells_bytes: size_of_all(&cells), cells, writes: Vec::new() })
+        let references = Remembered::open(store, StreamId(FIRST_FREE_STREAM + 1), sweep)?;
+        Ok(Self { counters, references, cells_bytes: size_of_all(&cells), cells, writes: Vec::new() })
     }
 
     pub(super) fn load(&mut self, store: &mut Store, Opening { counters, cells }: Opening) {
@@ -39,12 +43,18 @@ impl Values {
         self.counters.warm(keys.filter(|key| !key.is_cell()).map(|key| &key.0));
     }
 
-    /// Lands effects that were admitted under the holds.
-    pub(super) fn apply(&mut self, store: &mut Store, effects: &Effects) {
+    /// Lands the effects of the bundle `id`, which were admitted under the holds.
+    pub(super) fn apply(&mut self, store: &mut Store, id: &BundleId, effects: &Effects) {
         let mut empty_listings = Vec::new();
         for (key, effect) in effects {
             match effect {
                 Effect::Read => {}
+                Effect::Add(_) if References::has_counter(key) => {
+                    if *key != References::count() {
+                        self.references.insert(store, key, *id);
+                        self.note_write(key, 1, &[]);
+                    }
+                }
                 &Effect::Add(delta) => {
                     let value = self.counter(key).low.checked_add_signed(delta).unwrap_or_else(|| {
                         assert!(Bug::any_planted(Bug::ALL), "an admitted debit is covered");
@@ -103,12 +113,19 @@ fn size_of_all(cells: &Table<Bytes>) -> u64 {
 
 impl State for Values {
     fn counter(&self, key: &Key) -> Range {
-        let value = self.counters.get(&key.0).copied().unwrap_or(0);
+        let value = match References::has_counter(key) {
+            true => self.references.counter(key),
+            false => self.counters.get(&key.0).copied().unwrap_or(0),
+        };
         Range { low: value, high: value }
     }
 
     fn cell(&self, key: &Key) -> CellView {
-        CellView { value: self.cells.get(&key.0).cloned().unwrap_or_default(), ..CellView::default() }
+        let value = match References::used_by(key) {
+            Some(uses) => self.references.user(&uses).map(|id| wire::encode(&id).into()),
+            None => self.cells.get(&key.0).cloned(),
+        };
+        CellView { value: value.unwrap_or_default(), ..CellView::default() }
     }
 }
 

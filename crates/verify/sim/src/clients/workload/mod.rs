@@ -92,6 +92,9 @@ impl Workload {
         }
         let lifetime_s = self.lifetime_s(network);
         let mut bundle = self.bundle(network, steps, wall_ms / 1000 + lifetime_s);
+        if self.dice.percent(12) {
+            bundle = self.add_reference(network, bundle);
+        }
         let flaw = self.dice.percent(4).then(|| self.spoil(&mut bundle)).flatten();
         let mut signed = self.sign(bundle);
         if flaw == Some(Flaw::BadSignature) {
@@ -161,6 +164,19 @@ impl Workload {
         }
         let bundle = self.bundle(network, steps, wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1);
         self.sign(bundle)
+    }
+
+    /// Half of the references are among so few that they repeat. A single stays one, since it names its own ledger as keeper.
+    fn add_reference(&mut self, network: &Network, bundle: Bundle) -> Bundle {
+        let number = if self.dice.percent(50) { self.dice.below(3) } else { self.dice.roll() };
+        let any = self.dice.percent(25).then(|| self.dice.pick(&network.ledgers).name);
+        let text = match bundle.only_ledger().or(any).and_then(|keeper| network.ledger(keeper)) {
+            Some(keeper) if keeper.kind == kind::EVM => return bundle,
+            Some(keeper) => format!("@{}/{number}", keeper.name),
+            None => format!("order-{number}"),
+        };
+        let reference = text.parse().expect("it is short, and has no spaces");
+        bundle.clone().with_reference(&reference, network).unwrap_or(bundle)
     }
 
     fn lifetime_s(&mut self, network: &Network) -> u64 {
