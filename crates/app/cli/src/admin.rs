@@ -131,6 +131,12 @@ enum Change {
         /// The node, such as payments-0/2.
         node: NodeId,
     },
+    /// End an upgrade: have the network use this program's newest format. Older releases cannot run it afterwards.
+    SwitchFormat {
+        /// Hosts that are down. Their nodes come back only with a program that has the format.
+        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+        without: Vec<Name>,
+    },
     /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
     Finish,
 }
@@ -152,6 +158,9 @@ enum Upkeep {
     Restart {
         /// Only the nodes of these groups.
         groups: Vec<Name>,
+        /// Only the nodes on these hosts.
+        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+        on: Vec<Name>,
     },
     /// Even out how many groups each host leads.
     SpreadLeaders,
@@ -255,6 +264,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::AddArchives { sets, on } => deployment.add_archives(sets, &on)?,
         Change::Override(arguments) => return overriding::run(arguments, deployment, patience).await,
         Change::WriteNode { node } => return deployment.write_node(node),
+        Change::SwitchFormat { without } => deployment.switch_format(&without).map(|()| Vec::new())?,
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());
@@ -295,7 +305,14 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
         check_is_newest(&admin, &file).await?;
     }
     match upkeep {
-        Upkeep::Restart { groups } => return restart(&admin, &file, &groups, patience).await,
+        Upkeep::Restart { groups, on } => {
+            let mut nodes = Vec::from_iter(chosen(&file, &groups)?.into_iter().flat_map(|it| file.group(it)));
+            if !on.is_empty() {
+                let there = Deployment::nodes_on_hosts(operator.clone(), &on)?;
+                nodes.retain(|id| there.contains(id));
+            }
+            return restart(&admin, &file, &nodes, patience).await;
+        }
         Upkeep::Reload { groups } => return reload(&admin, &file, &groups).await,
         Upkeep::SpreadLeaders => {
             for id in deploy::spread_leaders(&admin, &file, patience).await? {
@@ -340,8 +357,8 @@ async fn check_is_newest(admin: &Admin, file: &NetworkFile) -> Result<()> {
     Ok(())
 }
 
-async fn restart(admin: &Admin, file: &NetworkFile, groups: &[Name], patience: Duration) -> Result<bool> {
-    let held_up = deploy::restart_in_turn(admin, file, &chosen(file, groups)?, patience).await?;
+async fn restart(admin: &Admin, file: &NetworkFile, nodes: &[NodeId], patience: Duration) -> Result<bool> {
+    let held_up = deploy::restart_in_turn(admin, file, nodes, patience).await?;
     let is_closed = |status: &Result<_, AdminError>| status.as_ref().is_err_and(AdminError::is_closed);
     let mut is_done = true;
     for (group, unready) in held_up {

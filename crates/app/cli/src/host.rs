@@ -38,6 +38,8 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let (folder, binary) = (HostFolder::at(&arguments.folder), installed_program()?);
     let _lock = folder.lock()?;
+    // Once it runs, it bears with a later format, since its nodes may then be a later program.
+    NetworkFile::load(&folder.network_file())?;
     let nodes = nodes_to_run(&folder)?;
     nodes.iter().try_for_each(|&id| Node::check_upgrade(&folder.config_file(id)))?;
     make_genesis(&folder)?;
@@ -67,8 +69,8 @@ fn installed_program() -> Result<PathBuf> {
 
 /// Those that have a config here and have not been revoked.
 fn nodes_to_run(folder: &HostFolder) -> Result<Vec<NodeId>> {
-    let file = NetworkFile::load(&folder.network_file())?;
-    Ok(folder.nodes()?.into_iter().filter(|id| file.nodes.contains_key(id)).collect())
+    let let_in = NetworkFile::nodes_at(&folder.network_file())?;
+    Ok(folder.nodes()?.into_iter().filter(|id| let_in.contains(id)).collect())
 }
 
 fn make_genesis(folder: &HostFolder) -> Result<()> {

@@ -82,7 +82,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     } else {
         say!("network {}, revision {}", file.network.name, file.network.revision)?;
         sites.summary().iter().try_for_each(|line| say!("{line}"))?;
-        say!("{}\n{}\n", signatures(&statuses), versions(&statuses))?;
+        say!("{}\n{}\n", signatures(&statuses), versions(&statuses, &file))?;
         print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
         file.network
             .groups()
@@ -98,14 +98,29 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn versions(statuses: &Statuses) -> String {
+fn versions(statuses: &Statuses, file: &NetworkFile) -> String {
     let mut counts = BTreeMap::<&str, usize>::new();
     statuses.values().flatten().for_each(|status| *counts.entry(&status.version).or_default() += 1);
     let on_nodes: String = counts
         .iter()
         .map(|(version, count)| format!(", {version} on {count} of {} nodes", statuses.len()))
         .collect();
-    format!("version {} here{on_nodes}", env!("CARGO_PKG_VERSION"))
+    format!("version {} here{on_nodes}\n{}", env!("CARGO_PKG_VERSION"), formats(statuses, file))
+}
+
+/// Where an upgrade stands. One that is half done is no trouble: it may be left so for as long as is wanted.
+fn formats(statuses: &Statuses, file: &NetworkFile) -> String {
+    let (used, all, answers) = (file.format_number(), statuses.len(), || statuses.values().flatten());
+    let newest = answers().map(|status| status.newest_format).fold(used, u16::max);
+    let upgraded = answers().filter(|status| status.newest_format == newest).count();
+    let switched = answers().filter(|status| status.format >= used).count();
+    let next = match answers().find(|status| status.newest_format < newest) {
+        _ if newest == used => return format!("format {used} is in use on {switched} of {all} nodes"),
+        Some(old) => format!("upgrade {} on {}", old.id, file.nodes[&old.id].address),
+        None if upgraded < all => "start the others".into(),
+        None => "run `superbuilder admin switch-format`".into(),
+    };
+    format!("format {used} is in use, and {upgraded} of {all} nodes have format {newest}: {next}, or go back")
 }
 
 fn signatures(statuses: &Statuses) -> String {

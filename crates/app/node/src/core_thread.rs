@@ -8,7 +8,7 @@ use sb_archive::export::{ExportAnswer, ExportRequest};
 use sb_group::{Configuration, MemberHint};
 use sb_host::{Fatal, Host, Process};
 use sb_ledger::Policy;
-use sb_protocol::{Batched, Name, NodeId};
+use sb_protocol::{Batched, Name, NodeId, format::Format};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
@@ -146,6 +146,7 @@ impl<P: Hosted> Core<P> {
         let mut woke_ms = self.host.uptime_ms();
         loop {
             self.follow_veto_switch();
+            self.host.note_format()?;
             let wake_at_ms = self.process.advance(&mut self.host)?;
             self.follow_newest();
             if self.disk_trend.is_due(woke_ms) {
@@ -162,6 +163,7 @@ impl<P: Hosted> Core<P> {
                 self.process.complete(&mut self.host, done)?;
             }
             while let Some(Envelope { peer, channel, message }) = self.host.next_message() {
+                self.host.note_format()?;
                 self.process.receive(&mut self.host, peer, channel, message);
             }
             while let Some(peer) = self.host.next_hang_up() {
@@ -202,6 +204,8 @@ impl<P: Hosted> Core<P> {
         NodeStatus {
             id: self.id,
             version: env!("CARGO_PKG_VERSION").into(),
+            format: self.host.format(),
+            newest_format: Format::newest().number,
             run: self.run,
             time_ms,
             revision: self.file.network.revision,
@@ -222,6 +226,7 @@ impl<P: Hosted> Core<P> {
         let policy = PolicySource { table, ..self.policy.clone() };
         self.process.set_policy(policy.make(&file.network)?);
         self.policy = policy;
+        self.host.transport.follow(file.format);
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");
             self.process.configure(file.configuration_for(self.id.group));
@@ -237,6 +242,7 @@ impl<P: Hosted> Core<P> {
         self.process.newest().ok_or("this node is not a replica")?;
         self.file.allows(&file.with_endpoints_of(&self.file))?;
         file.check_seal()?;
+        self.host.transport.follow(file.format);
         self.process.configure(file.configuration_for(self.id.group));
         Ok(())
     }

@@ -22,8 +22,8 @@
 //!
 //! # What it persists
 //!
-//! Nothing of its own but the network file, when the operator publishes a new one. The data directory
-//! is the role's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
+//! Nothing of its own but the network file, when the operator publishes a new one, and the last [`FormatSwitch`].
+//! The rest of the data directory is the role's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
 
 pub mod admin;
 mod archive;
@@ -36,6 +36,7 @@ mod dialer;
 mod disk_trend;
 mod evm_genesis;
 mod files;
+mod format;
 mod host;
 mod listener;
 mod mailbox;
@@ -58,6 +59,7 @@ pub use config::{Listen, NodeConfig};
 pub use core_thread::{Hosted, Remote};
 pub use evm_genesis::{EvmGenesis, EvmOpening};
 pub use files::{SetupError, read_text};
+pub use format::FormatSwitch;
 pub use host::{FileDisk, ReadOnlyDisk};
 pub use network_file::{Announcement, Endpoint, NetworkFile, Revision, Seal};
 pub use node::{Node, Stop, raise_open_files_limit};

@@ -8,14 +8,14 @@ use sb_archive::restore::Known;
 use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_protocol::{
     ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network,
-    NodeId, PublicKey, action::kind, wire,
+    NodeId, PublicKey, action::kind, format::Format, wire,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use crate::deploy::Role;
 use crate::files::{self, InFile, SetupError};
 use crate::opening_file::OpeningFile;
-use crate::{Balances, EvmGenesis, Identity};
+use crate::{Balances, EvmGenesis, FormatSwitch, Identity};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
 const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
@@ -29,6 +29,9 @@ pub struct NetworkFile {
     /// Shows that an operator's command saved this revision. No node runs on a file that it does not fit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seal: Option<Seal>,
+    /// The format of all that nodes send and store, unless it is [`Format::FIRST`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format: Option<FormatSwitch>,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -53,6 +56,13 @@ pub struct NetworkFile {
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
     pub nodes: BTreeMap<NodeId, Endpoint>,
+}
+
+/// What a network file says in every format, whatever else it has.
+#[derive(Deserialize)]
+struct Outline {
+    format: Option<FormatSwitch>,
+    nodes: BTreeMap<NodeId, IgnoredAny>,
 }
 
 /// The first half of adding a builder group. The other builder groups leave its share alone, but
@@ -130,6 +140,7 @@ impl NetworkFile {
         Self {
             genesis: genesis_hash(&wire::encode(genesis)),
             seal: None,
+            format: None,
             founding: BTreeSet::new(),
             starting: BTreeSet::new(),
             announcement: None,
@@ -158,9 +169,31 @@ impl NetworkFile {
 
     /// Reads and checks the file.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
-        let file: Self = files::read_toml(path)?;
-        file.check().in_file(path)?;
-        Ok(file)
+        Self::parse(&files::read_text(path)?).in_file(path)
+    }
+
+    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+        let file: Self = toml::from_str(text).map_err(|error| {
+            // A later format may have keys that this program does not know.
+            let missing = toml::from_str::<Outline>(text).ok().and_then(|it| it.format?.check().err());
+            missing.map_or(error.to_string(), |missing| missing.to_string())
+        })?;
+        file.check().map(|()| file)
+    }
+
+    /// The nodes that the file at `path` lets in, even if it is of a later format. A supervisor outlives upgrades.
+    pub fn nodes_at(path: &Path) -> Result<BTreeSet<NodeId>, SetupError> {
+        match files::read_toml(path) {
+            Ok(Outline { format: Some(switch), nodes }) if switch.check().is_err() => {
+                Ok(nodes.into_keys().collect())
+            }
+            _ => Ok(Self::load(path)?.nodes.into_keys().collect()),
+        }
+    }
+
+    /// The number of the format that it names.
+    pub fn format_number(&self) -> u16 {
+        FormatSwitch::number_after(self.format)
     }
 
     /// Checks the contents, and replaces the file in one step.
@@ -240,7 +273,7 @@ impl NetworkFile {
         Known { network: &self.network, founding: &self.founding, seal_check }
     }
 
-    fn sealing_key(&self) -> Option<PublicKey> {
+    pub(crate) fn sealing_key(&self) -> Option<PublicKey> {
         self.seal.map(|seal| seal.key)
     }
 
@@ -352,6 +385,9 @@ impl NetworkFile {
         if !self.balances.is_empty() {
             meaning.extend(wire::encode(&("balances", &self.balances)));
         }
+        if let Some(switch) = self.format {
+            meaning.extend(wire::encode(&("format", switch)));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
@@ -380,6 +416,7 @@ impl NetworkFile {
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
+        Format::numbered(self.format_number()).map_err(|missing| missing.to_string())?;
         let network = &self.network;
         if !(1..=MAX_TIME_MS).contains(&network.slot_ms) {
             return Err(format!("`network.slotMs` must be from 1 to {MAX_TIME_MS}"));
@@ -481,6 +518,8 @@ impl NetworkFile {
             Err("`seal.key` never changes".into())
         } else if new.revision <= old.revision && next != self {
             Err(format!("`network.revision` must be above {}", old.revision))
+        } else if next.format_number() < self.format_number() {
+            Err("`format` never goes back".into())
         } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if self.founded_ledgers().iter().any(|it| self.evm.get(&it.name) != next.evm.get(&it.name)) {

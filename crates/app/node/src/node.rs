@@ -19,7 +19,8 @@ use crate::listener::bind;
 use crate::policy::{PolicySource, standard_policy};
 use crate::transport::Transport;
 use crate::{
-    Credentials, Endpoint, FileDisk, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, monitor,
+    Credentials, Endpoint, FileDisk, FormatSwitch, Hosted, Identity, NetworkFile, NodeConfig, Remote,
+    SetupError, monitor,
 };
 
 /// Why a node has stopped, or could not start.
@@ -106,6 +107,7 @@ impl Node {
         start: impl FnOnce(&mut dyn Host, &Remote<P>) -> Result<P, Stop>,
     ) -> Result<Infallible, Stop> {
         let NodeConfig { id, listen, .. } = self.config;
+        let noted = self.noted_switch()?;
         let peer_port = bind(listen.peer, self.endpoint().peer_port)?;
         let admin_port = bind(listen.admin, self.endpoint().admin_port)?;
         let monitor_port = bind(listen.monitor, self.endpoint().monitor_port)?;
@@ -119,10 +121,13 @@ impl Node {
             .thread_name("side")
             .enable_all()
             .build()?;
-        let transport =
+        let mut transport =
             Transport::new(self.credentials.clone(), self.file.clone(), peer_port, side.handle())?;
+        transport.follow(noted);
         let remote = Remote(transport.mailbox());
         let mut host = RealHost::new(transport, self.disk.clone(), &self.config);
+        host.transport.follow(self.file.format);
+        host.note_format()?;
         if let Some(switches) = self.config.lab.clone() {
             host.switch(switches).expect("a lab node has switches");
         }
@@ -142,6 +147,11 @@ impl Node {
                 .run(&remote);
         side.shutdown_background();
         Ok(stopped?)
+    }
+
+    /// Fails if its data may be in a format that this program lacks.
+    pub(crate) fn noted_switch(&self) -> Result<Option<FormatSwitch>, SetupError> {
+        FormatSwitch::noted_on(&*self.disk).in_file(&self.config.data)
     }
 
     pub(crate) fn configuration(&self) -> Configuration {

@@ -21,7 +21,7 @@ use sb_protocol::{Genesis, GroupKey, Hasher, Name, NodeId, PublicKey, wire};
 use crate::admin::Admin;
 use crate::files::{self, InFile, SetupError};
 use crate::rpc::RpcConfig;
-use crate::{Credentials, Identity, Listen, NetworkFile, NodeConfig};
+use crate::{Credentials, FormatSwitch, Identity, Listen, NetworkFile, NodeConfig};
 
 pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
@@ -106,10 +106,17 @@ impl OperatorFolder {
 
     /// Signs `file`, with a key that follows from the authority's. Every copy of this folder has it, and no host does.
     pub fn seal(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
+        file.seal_with(&self.sealer()?).in_file(&self.path.join(AUTHORITY_KEY))
+    }
+
+    /// The `format` of a network file that is to use this program's newest.
+    pub fn switch_to_newest_format(&self) -> Result<Option<FormatSwitch>, SetupError> {
+        Ok(FormatSwitch::to_newest(&self.sealer()?))
+    }
+
+    pub(crate) fn sealer(&self) -> Result<GroupKey, SetupError> {
         let kept = self.path.join(SEALER_KEY);
-        let key =
-            if kept.exists() { read_group_key(&kept)? } else { GroupKey::from_secret(self.first_sealer()?) };
-        file.seal_with(&key).in_file(&self.path.join(AUTHORITY_KEY))
+        if kept.exists() { read_group_key(&kept) } else { self.first_sealer().map(GroupKey::from_secret) }
     }
 
     fn first_sealer(&self) -> Result<[u8; 32], SetupError> {

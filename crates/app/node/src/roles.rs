@@ -57,9 +57,15 @@ impl Node {
 
     /// Fails if the replica of `config_file` has work that only the previous release can finish. That takes the other
     /// groups too, whose data it cannot read once they have started. So ask this before starting any node.
+    /// It also fails if the node's data needs a later release.
     pub fn check_upgrade(config_file: &Path) -> Result<(), SetupError> {
-        let unfinished = Self::open(config_file).ok().and_then(|node| {
-            let (disk, config) = (node.disk(), node.replica_config().ok()?);
+        let Ok(node) = Self::open(config_file) else { return Ok(()) };
+        // A disk that fails is its own node's trouble.
+        if node.is_blank().is_ok() {
+            node.noted_switch()?;
+        }
+        let unfinished = node.replica_config().ok().and_then(|config| {
+            let disk = node.disk();
             match node.file.network.ledger(config.id.group) {
                 Some(_) => unfinished_work::<GroupMachine<LedgerState>>(&*disk, &config),
                 None => unfinished_work::<GroupMachine<BuilderState>>(&*disk, &config),

@@ -1,8 +1,8 @@
 //! Who is speaking: mutual TLS 1.3 under one authority for each network.
 //!
 //! A certificate names its holder and its network in a DNS name that is never looked up, such as
-//! `2.payments-0.tidewell.superbuilder`. The version and purpose of a connection are its ALPN
-//! protocol, such as `superbuilder/2/service`, so checking them costs no round trip.
+//! `2.payments-0.tidewell.superbuilder`. A caller offers an ALPN protocol for each format that its
+//! program has, such as `superbuilder/9/service`, so agreeing on a format and a purpose costs no round trip.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObjec
 use rustls::server::{Acceptor, WebPkiClientVerifier};
 use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use sb_host::Channel;
-use sb_protocol::wire::WIRE_VERSION;
+use sb_protocol::format::Format;
 use sb_protocol::{Name, NodeId};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
@@ -70,14 +70,24 @@ pub(crate) enum Purpose {
 impl Purpose {
     const ALL: [Self; 3] = [Self::Peer(Channel::Replication), Self::Peer(Channel::Service), Self::Admin];
 
-    fn protocol(self) -> Vec<u8> {
+    /// Newest first.
+    fn protocols(self) -> Vec<Vec<u8>> {
         let word = match self {
             Self::Peer(Channel::Replication) => "replication",
             Self::Peer(Channel::Service) => "service",
             Self::Admin => "admin",
         };
-        format!("superbuilder/{WIRE_VERSION}/{word}").into_bytes()
+        Format::all()
+            .iter()
+            .rev()
+            .map(|it| format!("superbuilder/{}/{word}", it.number).into_bytes())
+            .collect()
     }
+}
+
+fn own_versions() -> String {
+    let numbers = Vec::from_iter(Format::all().iter().map(|format| format.number.to_string()));
+    format!("version {} of the wire format", numbers.join(" or "))
 }
 
 /// A certificate with its secret key, and the authority whose other certificates it trusts.
@@ -123,14 +133,13 @@ impl Credentials {
         socket.set_nodelay(true)?;
         let name = Identity::Node(node).certified_name(self.network)?;
         let connector = TlsConnector::from(self.client.clone());
-        connector.with_alpn(vec![purpose.protocol()]).connect(name, socket).await.map_err(|error| match error
-            .get_ref()
-            .and_then(|cause| cause.downcast_ref())
-        {
-            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-                refusal(format!("{node} does not speak version {WIRE_VERSION} of the wire format"))
+        connector.with_alpn(purpose.protocols()).connect(name, socket).await.map_err(|error| {
+            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                    refusal(format!("{node} does not speak {}", own_versions()))
+                }
+                _ => error,
             }
-            _ => error,
         })
     }
 
@@ -141,15 +150,13 @@ impl Credentials {
     ) -> io::Result<(server::TlsStream<TcpStream>, Identity, Purpose)> {
         socket.set_nodelay(true)?;
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        let asked = start.client_hello().alpn().and_then(|mut all| all.next()).unwrap_or_default().to_vec();
+        let asked = Vec::from_iter(start.client_hello().alpn().into_iter().flatten().map(<[u8]>::to_vec));
         let handshake = start.into_stream(self.server.clone()).await;
-        let purpose =
-            Purpose::ALL.into_iter().find(|purpose| purpose.protocol() == asked).ok_or_else(|| {
-                let asked = asked.escape_ascii();
-                refusal(format!(
-                    "it speaks \"{asked}\", and this node version {WIRE_VERSION} of the wire format"
-                ))
-            })?;
+        let is_asked = |purpose: &Purpose| purpose.protocols().iter().any(|own| asked.contains(own));
+        let purpose = Purpose::ALL.into_iter().find(is_asked).ok_or_else(|| {
+            let newest = asked.first().map_or(&[][..], Vec::as_slice).escape_ascii();
+            refusal(format!("it speaks \"{newest}\", and this node {}", own_versions()))
+        })?;
         let stream = handshake?;
         let caller = self.caller(stream.get_ref().1).ok_or_else(|| refusal("it is of another network"))?;
         Ok((stream, caller, purpose))
@@ -193,7 +200,7 @@ fn configure(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
         .with_single_cert(vec![certificate], key)?;
-    server.alpn_protocols = Purpose::ALL.map(Purpose::protocol).into();
+    server.alpn_protocols = Purpose::ALL.map(Purpose::protocols).concat();
     server.send_tls13_tickets = 0;
     Ok((client, server))
 }

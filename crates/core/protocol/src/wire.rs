@@ -3,9 +3,6 @@
 use postcard::de_flavors::{Flavor, Slice};
 use serde::{Deserialize, Serialize};
 
-/// The version of every message between nodes. Connections between different versions are refused.
-pub const WIRE_VERSION: u16 = 9;
-
 /// The bytes are not an encoding of the type asked for.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("undecodable bytes: {0}")]
@@ -52,7 +49,9 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
     }
 }
 
-/// Ten bytes that are no valid number, so that nothing of format 8 begins with them, and then the format.
+/// Ten bytes that are no valid number, so that no plain encoding of ours begins with them.
+pub(crate) const NO_NUMBER: [u8; 10] = [0xff; 10];
+/// Those, and then the format.
 const FORMAT_TAG: [u8; 11] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 9];
 
 /// A value to store, with the format that it is in.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_protocol::{ArchiveSets, Network, sabotage::Bug};
+use sb_protocol::{ArchiveSets, Network, format::Format, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -27,6 +27,16 @@ struct ArchivesInFile {
     archives: ArchiveSets,
 }
 
+#[derive(Deserialize)]
+struct FormatInFile {
+    format: Numbered,
+}
+
+#[derive(Deserialize)]
+struct Numbered {
+    number: u16,
+}
+
 impl Configuration {
     /// For a host that needs no addresses.
     pub fn with_archives(network: Arc<Network>, archives: ArchiveSets) -> Self {
@@ -37,6 +47,13 @@ impl Configuration {
     /// The archives that its file lists. This parses the file, so keep the result.
     pub fn archives(&self) -> ArchiveSets {
         serde_json::from_slice::<ArchivesInFile>(&self.file).unwrap_or_default().archives
+    }
+
+    /// The format of a group whose log has come to the revision `logged`.
+    pub(crate) fn format_by(logged: Option<&Self>) -> Format {
+        let named = logged.and_then(|it| serde_json::from_slice::<FormatInFile>(&it.file).ok());
+        Format::numbered(named.map_or(Format::FIRST, |it| it.format.number))
+            .expect("a node stops before it takes in a format that it lacks")
     }
 
     /// Whether it is the same revision as `logged`, or a later one in which every id and vote means the same.

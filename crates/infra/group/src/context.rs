@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use sb_host::{Host, Point};
+use sb_protocol::format::Medium;
 use sb_protocol::{
     BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor,
 };
@@ -204,7 +205,7 @@ impl<L: Leader> Context<'_, L> {
         &mut self,
         command: &Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
-        let proposal_id = self.replica.propose(command.entry(self.time_ms()));
+        let proposal_id = self.replica.propose(self.pack(command.entry(self.time_ms())));
         if command.own().is_some() {
             self.replica.hurry_archives();
         }
@@ -214,7 +215,7 @@ impl<L: Leader> Context<'_, L> {
     pub(crate) fn propose_save(&mut self, bundles: Vec<Arc<CheckedBundle>>) -> Option<ProposalId> {
         let (time_ms, command) =
             (self.time_ms(), Command::<<L::RoleState as RoleState>::Command>::Save(bundles));
-        let entry = command.entry(time_ms);
+        let entry = self.pack(command.entry(time_ms));
         let Command::Save(bundles) = command else { unreachable!("it was just made") };
         self.machine().0.proposed.borrow_mut().push_back(ProposedSave {
             entry: entry.clone(),
@@ -222,6 +223,10 @@ impl<L: Leader> Context<'_, L> {
             bundles,
         });
         self.replica.propose(entry)
+    }
+
+    fn pack(&self, entry: Vec<u8>) -> Vec<u8> {
+        self.machine().0.format.pack(Medium::Stored, entry)
     }
 
     /// The index of the last entry that the core has applied.

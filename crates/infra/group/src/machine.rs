@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
+use sb_protocol::format::{Format, Medium};
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine};
 use sb_store::{Store, StoreError};
@@ -141,6 +142,8 @@ impl<C> Command<C> {
 pub struct Change<'a> {
     /// The group's time. It may go back.
     pub time_ms: u64,
+    /// The number of the [`Format`] that the group's log has come to. Rules that a format changes go by this.
+    pub format: u16,
     /// The replica's store.
     pub store: &'a mut Store,
     network: Option<&'a Network>,
@@ -259,6 +262,8 @@ pub struct GroupMachine<C> {
     pub(crate) running: RunningTime,
     /// What the group decides by. Its first leader commits one before anything else.
     pub(crate) configuration: Option<Arc<Configuration>>,
+    /// The one that this names.
+    pub(crate) format: Format,
     /// What it has witnessed of other groups.
     pub(crate) witness: Witness,
     /// The latest expiry of any bundle that it has ever saved.
@@ -305,6 +310,7 @@ impl<C: RoleState> GroupMachine<C> {
             statuses,
             time_ms,
             running,
+            format: Configuration::format_by(configuration.as_deref()),
             configuration,
             witness,
             latest_saved_s,
@@ -336,10 +342,10 @@ impl<C: RoleState> GroupMachine<C> {
         }
         let Self { core, statuses, running, digest, .. } = self;
         let (bounds, outcomes, told) = Default::default();
-        let configuration = self.configuration.clone();
+        let (configuration, format) = (self.configuration.clone(), self.format.number);
         let network = configuration.as_ref().map(|it| &*it.network);
         let mut change =
-            Change { time_ms, store, network, statuses, running, digest, bounds, outcomes, told };
+            Change { time_ms, format, store, network, statuses, running, digest, bounds, outcomes, told };
         let (mut event, mut tidied) = (None, false);
         match command {
             Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),
@@ -391,6 +397,7 @@ impl<C: RoleState> GroupMachine<C> {
                     ledgers
                         .filter(|&ledger| network.is_some_and(|last| last.ledger(ledger).is_none()))
                         .for_each(|ledger| core.add_ledger(ledger));
+                    self.format = Configuration::format_by(Some(&next));
                     self.configuration = Some(next);
                 }
             }
@@ -441,6 +448,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     }
 
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
+        let head = &Format::unpack(Medium::Stored, head).expect("a head that passed its checksum");
         let head = wire::decode(head).or_else(|_| migrate::head(head));
         Self::open(setup, store, head.expect("a head that passed its checksum"))
     }
@@ -453,7 +461,8 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         if let Some(own) = self.proposed.get_mut().pop_front_if(|it| it.entry == command) {
             return self.run(store, own.time_ms, Command::Save(own.bundles));
         }
-        let (time_ms, mut command) = wire::decode(command).expect("a command that a leader wrote");
+        let command = Format::unpack(Medium::Stored, command).expect("a command that a leader packed");
+        let (time_ms, mut command) = wire::decode(&command).expect("a command that a leader wrote");
         if let Command::Compressed(bytes) = &command {
             let plain = lz4_flex::block::decompress_size_prepended(bytes).expect("a leader compressed it");
             command = wire::decode(&plain).expect("a command that a leader wrote");
@@ -471,11 +480,11 @@ impl<C: RoleState> Machine for GroupMachine<C> {
             (self.running.clone(), self.configuration.clone(), self.witness.clone());
         let (ledgers, late, core) =
             (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
-        let given_up = self.given_up.clone();
+        let (given_up, format) = (self.given_up.clone(), self.format);
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));
-            wire::encode(&(
+            let plain = wire::encode(&(
                 time_ms,
                 running,
                 configuration,
@@ -486,7 +495,8 @@ impl<C: RoleState> Machine for GroupMachine<C> {
                 late,
                 core,
                 given_up,
-            ))
+            ));
+            format.pack(Medium::Stored, plain)
         })
     }
 

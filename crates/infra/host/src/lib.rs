@@ -15,7 +15,7 @@ pub use bytes::Bytes;
 pub use disk::{Disk, SECTOR_BYTES};
 pub use memory::MemoryDisk;
 pub use point::Point;
-use sb_protocol::{NodeId, SignatureCode};
+use sb_protocol::{NodeId, SignatureCode, format::Format};
 
 /// The largest message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 192 << 20;
@@ -83,6 +83,11 @@ pub trait Host {
 
     /// Adds one sample to the named distribution, such as `seal_ms`.
     fn observe(&mut self, measure: &'static str, value: u64);
+
+    /// The number of the network's [`Format`]. Nothing of a later one may be sent or stored.
+    fn format(&self) -> u16 {
+        Format::FIRST
+    }
 
     /// The code with which this node checks users' signatures.
     fn signature_code(&self) -> SignatureCode {

@@ -116,6 +116,10 @@ pub struct NodeStatus {
     /// The version of its program.
     #[serde(default)]
     pub version: String,
+    /// The format that it sends and stores in.
+    pub format: u16,
+    /// The newest that its program has.
+    pub newest_format: u16,
     /// Drawn when its process started.
     pub run: u64,
     /// The revision of its host's network file, when the node last read that.

@@ -132,23 +132,24 @@ async fn hand_over(
     .await
 }
 
-/// Restarts the nodes of `groups`, one group after another. A group with a node that is not ready
+/// Restarts the `chosen` nodes, one group after another. A group with a node that is not ready
 /// could not spare another, and is passed over. Returns those, each with the node that held it up.
 ///
 /// A node that does not come back is an error, since the next might not either.
 pub async fn restart_in_turn(
     admin: &Admin,
     file: &NetworkFile,
-    groups: &[Name],
+    chosen: &[NodeId],
     patience: Duration,
 ) -> Result<BTreeMap<Name, NodeId>> {
-    let (mut waiting, mut give_up_at) = (groups.to_vec(), None);
+    let (mut waiting, mut give_up_at) = (Vec::from_iter(chosen.iter().map(|id| id.group)), None);
+    waiting.dedup();
     loop {
         let mut held_up = BTreeMap::new();
         for &group in &waiting {
             match first_unready(admin, &file.group(group), None).await {
                 Some(id) => drop(held_up.insert(group, id)),
-                None => restart_group(admin, file, group, patience).await?,
+                None => restart_group(admin, file, group, chosen, patience).await?,
             }
         }
         let give_up_at = *give_up_at.get_or_insert(Instant::now() + patience.min(UNREADY_PATIENCE));
@@ -162,12 +163,18 @@ pub async fn restart_in_turn(
 
 /// One node at a time, each only when the whole group is ready and another replica leads. A node
 /// exits when asked, and whatever supervises it starts it again.
-async fn restart_group(admin: &Admin, file: &NetworkFile, group: Name, patience: Duration) -> Result<()> {
+async fn restart_group(
+    admin: &Admin,
+    file: &NetworkFile,
+    group: Name,
+    chosen: &[NodeId],
+    patience: Duration,
+) -> Result<()> {
     // The leader comes last, so that the lead moves only once.
     let mut nodes = file.group(group);
     let statuses = admin.statuses(nodes.clone()).await;
     nodes.sort_by_key(|id| statuses[id].as_ref().is_ok_and(|status| status.role.leading));
-    for &id in &nodes {
+    for &id in nodes.iter().filter(|id| chosen.contains(id)) {
         relieve(admin, file, id, patience).await?;
         let old_run = admin.status(id).await?.run;
         tracing::info!("restarting {id}");

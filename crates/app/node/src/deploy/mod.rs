@@ -21,6 +21,7 @@ mod description;
 mod edits;
 mod finish;
 mod folders;
+mod formats;
 mod leaders;
 mod migrate;
 mod milestones;
@@ -310,6 +311,13 @@ impl Deployment {
             .filter(|&(&id, endpoint)| endpoint.address == host.address && !self.is_leaving(id))
             .map(|(&id, _)| id)
             .collect()
+    }
+
+    /// The nodes that the named `hosts` are to run. Unlike [`Deployment::open`], this asks no node and changes nothing.
+    pub fn nodes_on_hosts(operator: OperatorFolder, hosts: &[Name]) -> Result<Vec<NodeId>> {
+        let turn = Self::take_turn(operator)?;
+        let nodes: Result<Vec<_>> = hosts.iter().map(|&name| Ok(turn.nodes_on(turn.host(name)?))).collect();
+        Ok(nodes?.concat())
     }
 
     /// The folder that is to be copied to `host`.

@@ -95,7 +95,9 @@ impl Setup {
     /// The newest network file that a command has saved.
     pub fn file(&self) -> Result<NetworkFile> {
         let [saved, edited] = [SAVED_NETWORK, NETWORK].map(|name| Path::new(OPERATOR).join(name));
-        self.parse(if self.files.contains_key(&saved) { &saved } else { &edited })
+        let path = if self.files.contains_key(&saved) { &saved } else { &edited };
+        let text = sb_protocol::text::decode(self.bytes(path)?).in_file(path)?;
+        Ok(NetworkFile::parse(&text).in_file(path)?)
     }
 
     /// Refuses `addresses` unless they are possible ones, for hosts that the network has.

@@ -19,13 +19,13 @@ pub(crate) use lanes::engine_workers;
 pub use read_only::ReadOnlyDisk;
 use rustix::time::{ClockId, clock_gettime};
 use sb_group::SLOT_LOG;
-use sb_host::{Bytes, Channel, Done, Encode, Host, Job, Lane, Point};
+use sb_host::{Bytes, Channel, Done, Encode, Fatal, Host, Job, Lane, Point};
 use sb_protocol::{NodeId, SignatureCode};
 
-use crate::NodeConfig;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::transport::{Envelope, Transport};
+use crate::{FormatSwitch, NodeConfig};
 
 /// Shorter times are only counted. Most fsyncs are, and a node makes hundreds in a second.
 const LEAST_LOGGED_MS: u64 = 10;
@@ -36,6 +36,8 @@ pub(crate) struct RealHost {
     disk: Arc<FileDisk>,
     lanes: Lanes,
     done: Mailbox<Done>,
+    /// The number of the format that the data directory has noted.
+    format: u16,
     signature_code: SignatureCode,
     client_hints: bool,
     /// Only a lab node has any.
@@ -43,12 +45,14 @@ pub(crate) struct RealHost {
 }
 
 impl RealHost {
+    /// The `transport` must know of no switch of format but the one that `disk` has noted.
     pub(crate) fn new(transport: Transport, disk: Arc<FileDisk>, config: &NodeConfig) -> Self {
         disk.keep_probing();
         let done = transport.mailbox();
         let faults = config.lab.is_some().then(Faults::default);
         let signature_code = SignatureCode::new(config.vector_signatures);
         Self {
+            format: FormatSwitch::number_after(transport.format_switch()),
             transport,
             metrics: Metrics::new(),
             disk,
@@ -58,6 +62,18 @@ impl RealHost {
             client_hints: config.client_hints,
             faults,
         }
+    }
+
+    /// Notes on disk any switch of format that the transport has come to know of, and fails if this program lacks that
+    /// format. The process must not run in between. This blocks for two fsyncs, once in an upgrade.
+    pub(crate) fn note_format(&mut self) -> Result<(), Fatal> {
+        if let Some(switch) = self.transport.format_switch().filter(|it| it.number > self.format) {
+            switch.note_on(&*self.disk)?;
+            switch.check().map_err(|missing| Fatal::Mismatch(missing.to_string()))?;
+            tracing::info!(format = switch.number, "the network has been switched");
+            self.format = switch.number;
+        }
+        Ok(())
     }
 
     /// Sleeps until something arrives, or until `uptime_ms`.
@@ -146,6 +162,10 @@ impl Host for RealHost {
         if value >= LEAST_LOGGED_MS && measure.ends_with("_ms") {
             tracing::debug!(target: SLOT_LOG, "{measure}={value}");
         }
+    }
+
+    fn format(&self) -> u16 {
+        self.format
     }
 
     fn signature_code(&self) -> SignatureCode {

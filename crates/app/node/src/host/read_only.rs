@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use sb_host::Disk;
 
 use super::disk::{list_files, name_unreadable};
-use crate::SetupError;
 use crate::files::InFile;
+use crate::{FormatSwitch, SetupError};
 
 /// A [`Disk`] that refuses every change, and so also works on a volume that is mounted read-only.
 pub struct ReadOnlyDisk {
@@ -19,12 +19,13 @@ pub struct ReadOnlyDisk {
 }
 
 impl ReadOnlyDisk {
-    /// The directory at `path`, unless a node is running on it.
+    /// The directory at `path`, unless a node is running on it, or it is in a format that this program lacks.
     pub fn open(path: &Path) -> Result<Self, SetupError> {
         let lock = File::open(path).in_file(path)?;
         lock.try_lock_shared()
             .map_err(|_| SetupError::new(path, "a node is running on it: stop that first"))?;
-        Ok(Self { path: path.to_owned(), _lock: lock })
+        let disk = Self { path: path.to_owned(), _lock: lock };
+        FormatSwitch::noted_on(&disk).in_file(path).map(|_| disk)
     }
 }
 

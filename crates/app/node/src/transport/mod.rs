@@ -8,6 +8,7 @@
 //! Nothing is ever sent twice: what a lost connection or a full queue drops, the protocol retries.
 
 mod deputy;
+mod dialect;
 mod failures;
 mod handshake;
 mod inbound;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy::Deputy;
+use dialect::Dialect;
 use failures::Reach;
 use handshake::{Handshakes, Shaken};
 use inbound::Inbound;
@@ -35,7 +37,7 @@ use sending::Sending;
 use strain::Strain;
 
 use crate::mailbox::Mailbox;
-use crate::{Credentials, NetworkFile};
+use crate::{Credentials, FormatSwitch, NetworkFile};
 
 const HEADER_BYTES: usize = 4;
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -76,6 +78,7 @@ pub(crate) struct Transport {
     handshakes: Arc<Handshakes>,
     shaken: Mailbox<Shaken>,
     sending: Deputy<Sending>,
+    dialect: Dialect,
     /// `None` on a small machine.
     strain: Option<Strain>,
     sources: Vec<Source>,
@@ -99,10 +102,12 @@ impl Transport {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
         let shaken = Mailbox::new(waker.clone());
+        let dialect = Dialect::new(file.sealing_key());
         let handshakes = Arc::new(Handshakes::start(credentials, file, listener, shaken.clone(), side));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
-            sending: Deputy::new(Sending::new(poll.registry().try_clone()?, handshakes.clone())),
+            sending: Deputy::new(Sending::new(poll.registry().try_clone()?, handshakes.clone(), dialect)),
+            dialect,
             strain: (cores >= LEAST_CORES_FOR_DEPUTY).then(|| Strain::new(Instant::now())),
             poll,
             events: Events::with_capacity(MAX_EVENTS),
@@ -139,6 +144,25 @@ impl Transport {
         }
         self.sending.caught_up().keep_only(&file);
         self.handshakes.set_network(file);
+    }
+
+    /// The latest switch of format that it has been given, or has heard of from a peer.
+    pub(crate) fn format_switch(&self) -> Option<FormatSwitch> {
+        self.dialect.switch
+    }
+
+    /// Sends in the format of `switch` from now on, unless it knows of a later one.
+    pub(crate) fn follow(&mut self, switch: Option<FormatSwitch>) {
+        let before = self.dialect.number();
+        switch.into_iter().for_each(|switch| self.dialect.follow(switch));
+        self.tell_any_switch(before);
+    }
+
+    fn tell_any_switch(&mut self, format_before: u16) {
+        if self.dialect.number() != format_before {
+            let dialect = self.dialect;
+            self.sending.ask(move |sending| sending.switch_to(dialect));
+        }
     }
 
     pub(crate) fn send(&mut self, envelope: Envelope) {
@@ -234,11 +258,12 @@ impl Transport {
     fn read(&mut self) {
         self.readable.sort_unstable();
         self.readable.dedup();
+        let format_before = self.dialect.number();
         self.readable.retain(|&place| {
             let Source { peer, channel, inbound: slot } = &mut self.sources[place];
             let Some(inbound) = slot else { return false };
-            let mut deliver =
-                |message| self.arrived.push_back(Envelope { peer: *peer, channel: *channel, message });
+            let envelope = |message| Envelope { peer: *peer, channel: *channel, message };
+            let mut deliver = |frame| self.arrived.extend(self.dialect.read(frame).map(envelope));
             inbound.read(&mut self.read_buffer, &mut deliver).unwrap_or_else(|error| {
                 tracing::debug!(%peer, ?channel, "a connection from a peer ended: {error}");
                 self.hung_up.extend((*channel == Channel::Replication).then_some(*peer));
@@ -246,5 +271,6 @@ impl Transport {
                 false
             })
         });
+        self.tell_any_switch(format_before);
     }
 }

@@ -8,7 +8,9 @@ use bytes::Buf;
 use mio::net::TcpStream;
 use rustls::ClientConnection;
 use sb_host::{Bytes, MAX_MESSAGE_BYTES};
+use sb_protocol::format::Format;
 
+use super::dialect::Dialect;
 use super::{HEADER_BYTES, Reach};
 use crate::tls::refusal;
 
@@ -28,12 +30,20 @@ pub(super) struct Outbound {
     queued_bytes: usize,
     /// The first message's header, and some of the rest, has been written.
     is_mid_message: bool,
+    /// The format that the peer will know of, once it has read all that is queued.
+    told_format: u16,
 }
 
 impl Outbound {
     pub(super) fn new() -> Self {
         let state = State::Closed { redial_at: Instant::now() };
-        Self { state, queue: VecDeque::new(), queued_bytes: 0, is_mid_message: false }
+        Self {
+            state,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            is_mid_message: false,
+            told_format: Format::FIRST,
+        }
     }
 
     pub(super) fn reach(&self) -> Reach {
@@ -44,12 +54,15 @@ impl Outbound {
         }
     }
 
-    /// Queues the message, unless the queue is full.
-    pub(super) fn push(&mut self, message: Bytes) -> bool {
+    /// Queues the message, after any notice that it needs, unless the queue is full.
+    pub(super) fn push(&mut self, message: Bytes, dialect: &Dialect) -> bool {
         let fits = self.queued_bytes + message.len() <= MAX_QUEUED_BYTES;
         if fits {
-            self.queued_bytes += message.len();
-            self.queue.push_back(message);
+            let is_news = std::mem::replace(&mut self.told_format, dialect.number()) != dialect.number();
+            for frame in is_news.then(|| dialect.notice()).flatten().into_iter().chain([message]) {
+                self.queued_bytes += frame.len();
+                self.queue.push_back(frame);
+            }
         }
         fits
     }

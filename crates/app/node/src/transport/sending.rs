@@ -11,6 +11,7 @@ use rustls::ClientConnection;
 use sb_host::{Channel, MAX_MESSAGE_BYTES};
 use sb_protocol::NodeId;
 
+use super::dialect::Dialect;
 use super::failures::{Failures, Reach};
 use super::handshake::Handshakes;
 use super::outbound::Outbound;
@@ -53,16 +54,18 @@ impl Route {
 pub(super) struct Sending {
     registry: Registry,
     handshakes: Arc<Handshakes>,
+    dialect: Dialect,
     routes: Vec<Route>,
     places: BTreeMap<(NodeId, Channel), usize>,
     pub(super) traffic: Traffic,
 }
 
 impl Sending {
-    pub(super) fn new(registry: Registry, handshakes: Arc<Handshakes>) -> Self {
+    pub(super) fn new(registry: Registry, handshakes: Arc<Handshakes>, dialect: Dialect) -> Self {
         Self {
             registry,
             handshakes,
+            dialect,
             routes: Vec::new(),
             places: BTreeMap::new(),
             traffic: Traffic::default(),
@@ -89,7 +92,13 @@ impl Sending {
         }
     }
 
+    /// Each peer is told so before its next message.
+    pub(super) fn switch_to(&mut self, dialect: Dialect) {
+        self.dialect = dialect;
+    }
+
     pub(super) fn send(&mut self, Envelope { peer, channel, message }: Envelope) {
+        let message = self.dialect.pack(message);
         if message.len() > MAX_MESSAGE_BYTES {
             // The roles' bounds rule this out. If they were wrong, a panic would stop each new leader in turn.
             tracing::error!(%peer, bytes = message.len(), "dropped a message that is too long to send");
@@ -100,7 +109,7 @@ impl Sending {
         self.traffic.sent_bytes += message.len() as u64;
         let place = self.place(peer, channel);
         let outbound = &mut self.routes[place].outbound;
-        if !outbound.push(message) {
+        if !outbound.push(message, &self.dialect) {
             self.traffic.dropped_messages += 1;
         } else if let Some(not_before) = outbound.start_dialing() {
             self.handshakes.dial(peer, channel, not_before);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sb_host::MAX_MESSAGE_BYTES;
-use sb_protocol::{Genesis, Name};
+use sb_protocol::{Genesis, GroupKey, Name};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -242,6 +242,38 @@ fn another_version_of_the_wire_format_is_refused_in_so_many_words() {
         credentials.accept(port.accept().await.unwrap().0).await.unwrap_err()
     });
     assert!(is_refusal(&error) && error.to_string().contains("superbuilder/999/service"), "{error}");
+}
+
+#[test]
+fn a_switch_of_format_is_heard_before_the_next_message_on_old_and_new_connections() {
+    let mut bench = Bench::new();
+    bench.issuer.1.seal(&mut bench.file).unwrap();
+    let switch = Some(FormatSwitch::sign(999, &bench.issuer.1.sealer().unwrap()));
+    let [mut first, mut second, mut third] =
+        ["gateway/0", "payments-0/0", "payments-0/1"].map(|it| bench.start(it));
+    deliver(&mut first, &mut second, letter("payments-0/0", Channel::Service, "before"));
+    assert_eq!(second.format_switch(), None);
+
+    first.follow(switch);
+
+    let after = deliver(&mut first, &mut second, letter("payments-0/0", Channel::Service, "after"));
+    assert_eq!((after.message, second.format_switch()), ("after".into(), switch));
+    deliver(&mut second, &mut third, letter("payments-0/1", Channel::Replication, "passed on"));
+    assert_eq!(third.format_switch(), switch);
+}
+
+#[test]
+fn no_node_can_make_up_a_switch_of_format() {
+    let mut bench = Bench::new();
+    bench.issuer.1.seal(&mut bench.file).unwrap();
+    let (mut sender, mut receiver) = (bench.start("gateway/0"), bench.start("payments-0/0"));
+    let renumbered =
+        FormatSwitch { number: 1000, ..FormatSwitch::sign(999, &bench.issuer.1.sealer().unwrap()) };
+    for forged in [FormatSwitch::sign(999, &GroupKey::from_secret([7; 32])), renumbered] {
+        sender.send(letter("payments-0/0", Channel::Service, dialect::notice_of(forged)));
+        let next = deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "next"));
+        assert_eq!((next.message, receiver.format_switch()), ("next".into(), None));
+    }
 }
 
 #[test]

@@ -14,7 +14,8 @@ use crate::{
     migrate::FORMAT_8,
 };
 
-/// The version of a data directory: of the marker, the log, and all that the machines keep in it and in the store.
+/// The layout of a data directory's files. A later [format](sb_protocol::format) leaves it as it is, since the previous
+/// release must open the directory until the network is switched.
 pub const FORMAT_VERSION: u16 = 9;
 
 const MARKER_FILE: &str = "marker";

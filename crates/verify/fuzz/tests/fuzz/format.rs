@@ -89,7 +89,7 @@ fn what_this_version_of_the_format_once_wrote_is_still_read() {
     };
     let specimen: Specimen = wire::decode(&bytes).unwrap();
     // Shown only on a failure, which is most likely a panic in a decoder.
-    println!("if anything on disk has a new encoding or meaning, raise `FORMAT_VERSION` and `WIRE_VERSION`");
+    println!("if anything on disk has a new encoding or meaning, it needs a new `Format`");
     assert_eq!(history(&mut specimen.start()), specimen.history);
 }
 

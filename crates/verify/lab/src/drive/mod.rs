@@ -71,6 +71,11 @@ pub struct Summary {
 
 /// Sends one share of the scenario's traffic, and waits for its outcomes.
 pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
+    drive_until(scenario, options, std::future::pending::<()>()).await
+}
+
+/// The same, but no more is sent once `stop` is ready.
+pub async fn drive_until(scenario: &Scenario, options: &Options, stop: impl Future) -> Result<()> {
     let Options { gateway_urls, share, start_at_s, directory } = options.clone();
     ensure!(share.count == 1 || start_at_s.is_some(), "--start-at: several shares must start together");
     ensure!(
@@ -110,7 +115,10 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     });
     let counters = driver.counters();
     let traffic = async {
-        sleep_until(schedule.end_us).await;
+        tokio::select! {
+            () = sleep_until(schedule.end_us) => {}
+            _ = stop => driver.cut_short(),
+        }
         driver.drain().await
     };
     let Observations { mut record, samples, effort, .. } =

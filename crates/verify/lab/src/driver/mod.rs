@@ -122,6 +122,8 @@ struct Shared {
     nonces: raw::Nonces,
     roster: Roster,
     counters: Arc<Counters>,
+    /// Tells the lanes to send no more.
+    is_cut_short: AtomicBool,
     /// Tells the lanes to wait no longer.
     give_up: AtomicBool,
 }
@@ -148,6 +150,7 @@ impl Driver {
             gateways: Gateways::new(gateway_count),
             roster,
             counters: Arc::default(),
+            is_cut_short: false.into(),
             give_up: false.into(),
         });
         let (watched, to_watch) = mpsc::channel(watcher::MAX_WATCHED);
@@ -171,6 +174,11 @@ impl Driver {
 
     pub(crate) fn counters(&self) -> Arc<Counters> {
         self.shared.counters.clone()
+    }
+
+    /// Ends the traffic before its time.
+    pub(crate) fn cut_short(&self) {
+        self.shared.is_cut_short.store(true, Relaxed);
     }
 
     /// Waits until every transaction has ended, or for [`DRAIN_LIMIT`]. Call it when traffic has ended.

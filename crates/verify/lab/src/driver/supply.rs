@@ -75,6 +75,7 @@ impl Ready<'_> {
 
 /// One lane's orders, earliest first.
 pub(super) struct Supply {
+    shared: Arc<Shared>,
     windows: mpsc::Receiver<Bytes>,
     /// What is left of the current window: encoded [`Ready`]s, end to end.
     rest: Bytes,
@@ -83,7 +84,7 @@ pub(super) struct Supply {
 impl Supply {
     /// Passes each order that is due to `take`, with the buffer that it lies in.
     pub(super) fn take_due(&mut self, now_us: u64, mut take: impl FnMut(Ready<'_>, &Bytes)) {
-        loop {
+        while !self.shared.is_cut_short.load(Relaxed) {
             while self.rest.is_empty() {
                 let Ok(window) = self.windows.try_recv() else { return };
                 self.rest = window;
@@ -98,7 +99,8 @@ impl Supply {
     }
 
     pub(super) fn has_ended(&self) -> bool {
-        self.rest.is_empty() && self.windows.is_closed() && self.windows.is_empty()
+        self.shared.is_cut_short.load(Relaxed)
+            || self.rest.is_empty() && self.windows.is_closed() && self.windows.is_empty()
     }
 }
 
@@ -106,8 +108,10 @@ impl Supply {
 pub(super) fn start(shared: Arc<Shared>) -> Vec<Supply> {
     let channel = |_| mpsc::channel(MAX_AHEAD_WINDOWS as usize);
     let (lanes, supplies): (Vec<_>, Vec<_>) = shared.roster.jobs.iter().map(channel).unzip();
+    let supply = |windows| Supply { shared: shared.clone(), windows, rest: Bytes::new() };
+    let supplies = supplies.into_iter().map(supply).collect();
     thread::spawn(move || sign_all(&shared, &lanes));
-    supplies.into_iter().map(|windows| Supply { windows, rest: Bytes::new() }).collect()
+    supplies
 }
 
 fn sign_all(shared: &Shared, lanes: &[mpsc::Sender<Bytes>]) -> Option<()> {

@@ -177,7 +177,11 @@ impl LocalNetwork {
         let lock = site.lock()?;
         let mut file = site.file()?;
         file.nodes.keys().try_for_each(|&id| sb_node::Node::check_upgrade(&site.host().config_file(id)))?;
-        let ports = site.give_addresses(&OperatorFolder::open(&site.operator())?, &mut file)?;
+        let operator = OperatorFolder::open(&site.operator())?;
+        // All its nodes are this program, and `admin` cannot change a local network.
+        let newest = operator.switch_to_newest_format()?;
+        file.network.revision += u64::from(std::mem::replace(&mut file.format, newest) != newest);
+        let ports = site.give_addresses(&operator, &mut file)?;
         Self::start(vec![site.host()], site, file, ports, lock)
     }
 

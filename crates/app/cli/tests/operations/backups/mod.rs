@@ -8,11 +8,10 @@ mod interruptions;
 mod liars;
 mod s3;
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::SystemTime;
+
+pub(crate) use sb_testkit::{assert_refused, copy, files_in};
 
 use crate::fleet::Fleet;
 
@@ -43,23 +42,4 @@ async fn start_restored(fleet: &mut Fleet) {
 fn cut_in(said: &str) -> SystemTime {
     let time = said.lines().find_map(|line| line.strip_prefix("cut: ")).unwrap_or_else(|| panic!("{said}"));
     chrono::DateTime::parse_from_rfc3339(time).unwrap().into()
-}
-
-/// Files of a running node may vanish meanwhile, so its exit status means nothing.
-fn copy(from: &Path, to: &Path) {
-    Command::new("cp").arg("-a").args([from, to]).output().unwrap();
-}
-
-/// Every file under `folder`, with its contents.
-fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let read = |path: PathBuf| {
-        if path.is_dir() { files_in(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
-    };
-    paths.flat_map(read).collect()
-}
-
-#[track_caller]
-pub(crate) fn assert_refused(outcome: Result<String, String>, words: &str) {
-    assert!(outcome.as_ref().is_err_and(|said| said.contains(words)), "expected `{words}`: {outcome:?}");
 }

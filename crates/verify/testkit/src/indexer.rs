@@ -8,19 +8,18 @@ use sb_protocol::Address;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::BINARY;
 use crate::fleet::Fleet;
 
-pub(crate) struct Indexer {
+pub struct Indexer {
     process: Child,
     url: String,
 }
 
 impl Indexer {
     /// Starts one on the network's files in `folder`. All those of a fleet have the same database.
-    pub(crate) async fn start(fleet: &Fleet, folder: &str) -> Self {
+    pub async fn start(fleet: &Fleet, folder: &str) -> Self {
         let gateways = NetworkFile::load(&fleet.path(folder).join("network.toml")).unwrap().gateway_urls();
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(&fleet.binary);
         command.args(["indexer", folder, "--listen", "127.0.0.1:0", "--gateway", &gateways.join(",")]);
         let mut process =
             command.current_dir(fleet.path("")).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
@@ -28,11 +27,11 @@ impl Indexer {
         Self { url: line.unwrap().unwrap().rsplit(' ').next().unwrap().into(), process }
     }
 
-    pub(crate) async fn holdings(&self, account: Address) -> Answer<Holdings> {
+    pub async fn holdings(&self, account: Address) -> Answer<Holdings> {
         ask(&self.url, GetHoldings { account }).await.unwrap()
     }
 
-    pub(crate) async fn kill(mut self) {
+    pub async fn kill(mut self) {
         self.process.kill().await.unwrap();
     }
 }

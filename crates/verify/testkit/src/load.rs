@@ -13,21 +13,21 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use crate::{PAYMENTS, TICKETING, eventually};
 
-pub(crate) const SEED: u64 = 7;
-pub(crate) const USERS: u32 = 50;
-pub(crate) const LIFETIME_S: u32 = 10;
+pub const SEED: u64 = 7;
+pub const USERS: u32 = 50;
+pub const LIFETIME_S: u32 = 10;
 const GAP: Duration = Duration::from_millis(5);
 
 /// A transaction whose client has heard the last of it.
 #[derive(Clone)]
-pub(crate) struct Ended {
-    pub(crate) id: BundleId,
+pub struct Ended {
+    pub id: BundleId,
     bundle: SignedBundle,
     status: Status,
 }
 
 /// 200 transactions a second: singles that pay a merchant, and bundles that buy one of its tickets.
-pub(crate) struct Load {
+pub struct Load {
     client: Client,
     money: Name,
     ended: Arc<Mutex<Vec<Ended>>>,
@@ -36,12 +36,12 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub(crate) async fn start(client: Client) -> Self {
+    pub async fn start(client: Client) -> Self {
         Self::paying_on(PAYMENTS, client).await
     }
 
     /// Returns once the traffic is flowing. No other load may pay on `money`.
-    pub(crate) async fn paying_on(money: Name, client: Client) -> Self {
+    pub async fn paying_on(money: Name, client: Client) -> Self {
         let (stop, stopped) = watch::channel(false);
         let ended = Arc::new(Mutex::new(Vec::new()));
         let sending = tokio::spawn(send(client.clone(), money, ended.clone(), stopped));
@@ -51,14 +51,14 @@ impl Load {
     }
 
     /// Waits until a single and a bundle that are signed after this call have been applied.
-    pub(crate) async fn flows(&self) {
+    pub async fn flows(&self) {
         let fresh_from_s = now_s() + LIFETIME_S + 1;
         self.applies(|id| id.expiry_s() >= fresh_from_s && id.single_on().is_some()).await;
         self.applies(|id| id.expiry_s() >= fresh_from_s && id.single_on().is_none()).await;
     }
 
     /// Waits until a transaction with such an id has been applied.
-    pub(crate) async fn applies(&self, such: impl Fn(&BundleId) -> bool) {
+    pub async fn applies(&self, such: impl Fn(&BundleId) -> bool) {
         let is_found = |ended: &Ended| matches!(ended.status, Status::Applied { .. }) && such(&ended.id);
         eventually("traffic is applied", async || {
             (self.sending.is_finished() || self.ended.lock().unwrap().iter().any(is_found)).then_some(())
@@ -68,7 +68,7 @@ impl Load {
 
     /// Stops sending, sends everything once more, and checks that every outcome still stands and
     /// that the ledgers show each success exactly once.
-    pub(crate) async fn check(self) -> Vec<Ended> {
+    pub async fn check(self) -> Vec<Ended> {
         self.stop.send_replace(true);
         self.sending.await.unwrap();
         let ended = self.ended.lock().unwrap().clone();
@@ -77,7 +77,7 @@ impl Load {
     }
 
     /// The check, of all the traffic that has paid on `money`.
-    pub(crate) async fn still_stands(client: &Client, money: Name, ended: &[Ended]) {
+    pub async fn still_stands(client: &Client, money: Name, ended: &[Ended]) {
         for chunk in ended.chunks(100) {
             let mut checks = JoinSet::new();
             for Ended { id, bundle, status, .. } in chunk.iter().cloned() {
@@ -130,7 +130,7 @@ fn has_failed_as(status: Status, reason: Reason) -> bool {
     matches!(status, Status::Failed(failure) if failure.reason == reason)
 }
 
-pub(crate) fn transaction(network: Name, money: Name, buys: bool) -> SignedBundle {
+pub fn transaction(network: Name, money: Name, buys: bool) -> SignedBundle {
     let (payer, (event, payee)) = (user(SEED, rand::random_range(0..USERS)), merchant(money));
     let mut steps = vec![Step::transfer(money, payer.address(), payee, Genesis::MERCHANT_PRICE)];
     steps.extend(buys.then(|| Step::buy_ticket(TICKETING, payer.address(), event, 1, 1)));
@@ -138,7 +138,7 @@ pub(crate) fn transaction(network: Name, money: Name, buys: bool) -> SignedBundl
 }
 
 /// The event and address of the merchant who is paid on `money`.
-pub(crate) fn merchant(money: Name) -> (Name, Address) {
+pub fn merchant(money: Name) -> (Name, Address) {
     let number = usize::from(money != PAYMENTS);
     (Genesis::merchant_asset(number), Wallet::derive(SEED, "merchant", number as u64).address())
 }

@@ -14,32 +14,32 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use crate::load::{LIFETIME_S, SEED, USERS, transaction};
-use crate::{BINARY, GIVE_UP, PAYMENTS, eventually};
+use crate::{GIVE_UP, PAYMENTS, eventually, program};
 
 /// The hosts that only run archives, in a fleet that has such.
-pub(crate) const ARCHIVE_HOSTS: [u8; 3] = [50, 51, 52];
+pub const ARCHIVE_HOSTS: [u8; 3] = [50, 51, 52];
 
-pub(crate) struct Fleet {
+pub struct Fleet {
     /// By host number. Killing one kills its nodes, as if the machine had died.
     running: BTreeMap<u8, Child>,
     /// Drawn, so that fleets do not meet although they use the same ports.
     subnet: [u8; 2],
     directory: TempDir,
     /// The program that every command runs.
-    pub(crate) binary: PathBuf,
+    pub binary: PathBuf,
     /// For every command, and so for every node.
-    pub(crate) environment: &'static [(&'static str, &'static str)],
+    pub environment: &'static [(&'static str, &'static str)],
 }
 
 impl Fleet {
     /// A fleet of `hosts` hosts, described in `hosts.toml` after these `settings`, and not yet laid out.
-    pub(crate) fn describe(hosts: u8, settings: &str) -> Self {
+    pub fn describe(hosts: u8, settings: &str) -> Self {
         let subnet = [rand::random_range(1..255), rand::random()];
         let fleet = Self {
             running: BTreeMap::new(),
             subnet,
             directory: tempfile::tempdir().unwrap(),
-            binary: BINARY.into(),
+            binary: program(),
             environment: &[],
         };
         let mut description = format!(
@@ -55,7 +55,7 @@ impl Fleet {
     }
 
     /// Describes hosts for the archives alone, so that they outlast what is done to the others.
-    pub(crate) fn with_archives_apart(self) -> Self {
+    pub fn with_archives_apart(self) -> Self {
         let mut description = fs::read_to_string(self.path("hosts.toml")).unwrap();
         description.extend(ARCHIVE_HOSTS.map(|host| {
             format!("[[host]]\nname = 'h{host}'\naddress = '{}'\nruns = ['archive']\n", self.address(host))
@@ -65,19 +65,19 @@ impl Fleet {
     }
 
     /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
-    pub(crate) async fn init(hosts: u8) -> Self {
+    pub async fn init(hosts: u8) -> Self {
         Self::init_with(hosts, "").await
     }
 
     /// The same, with these `settings` in its description.
-    pub(crate) async fn init_with(hosts: u8, settings: &str) -> Self {
+    pub async fn init_with(hosts: u8, settings: &str) -> Self {
         let fleet = Self::describe(hosts, settings);
         fleet.lay_out().await;
         fleet
     }
 
     /// Lays that out on the hosts that are described, and returns what `init` has printed.
-    pub(crate) async fn lay_out(&self) -> String {
+    pub async fn lay_out(&self) -> String {
         let network = format!("payments = 1, ticketing = 1, gateways = 2, accounts = 20000, users = {USERS}");
         fs::write(
             self.path("scenario.toml"),
@@ -88,42 +88,42 @@ impl Fleet {
     }
 
     /// The same, founded and ready.
-    pub(crate) async fn found(hosts: u8) -> Self {
+    pub async fn found(hosts: u8) -> Self {
         let mut fleet = Self::init(hosts).await;
         (0..hosts).for_each(|host| fleet.start(host, "--found"));
         fleet.all_is_well().await;
         fleet
     }
 
-    pub(crate) fn address(&self, host: u8) -> String {
+    pub fn address(&self, host: u8) -> String {
         format!("127.{}.{}.{}", self.subnet[0], self.subnet[1], host + 1)
     }
 
-    pub(crate) fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
     /// Copies the host's folder over what the machine has.
-    pub(crate) fn ship(&self, host: u8) {
+    pub fn ship(&self, host: u8) {
         let mut copy = std::process::Command::new("cp");
         copy.args(["-an", &format!("hosts/h{host}/."), &format!("machine-{host}")])
             .current_dir(self.path(""));
         copy.status().unwrap();
     }
 
-    pub(crate) fn start(&mut self, host: u8, flags: &str) {
+    pub fn start(&mut self, host: u8, flags: &str) {
         self.ship(host);
         self.boot(host, flags);
     }
 
     /// Starts the host on what its machine has.
-    pub(crate) fn boot(&mut self, host: u8, flags: &str) {
+    pub fn boot(&mut self, host: u8, flags: &str) {
         let mut command =
             self.command(&format!("host machine-{host} {flags} --parent {}", std::process::id()));
         self.running.insert(host, command.stderr(Stdio::null()).spawn().unwrap());
     }
 
-    pub(crate) async fn stop(&mut self, host: u8) {
+    pub async fn stop(&mut self, host: u8) {
         self.running.remove(&host).unwrap().kill().await.unwrap();
         let (admin, nodes) = (self.admin(), self.nodes_on(host));
         let all_gone =
@@ -131,13 +131,13 @@ impl Fleet {
         eventually("a host's nodes have died with it", all_gone).await;
     }
 
-    pub(crate) async fn destroy(&mut self, host: u8) {
+    pub async fn destroy(&mut self, host: u8) {
         self.stop(host).await;
         fs::remove_dir_all(self.path(&format!("machine-{host}"))).unwrap();
     }
 
     /// Runs `superbuilder`, and returns all that it printed, as an error if it failed.
-    pub(crate) fn run(&self, arguments: &str) -> impl Future<Output = Result<String, String>> + use<> {
+    pub fn run(&self, arguments: &str) -> impl Future<Output = Result<String, String>> + use<> {
         let running = self.command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         async {
             let output = running.wait_with_output().await.unwrap();
@@ -146,17 +146,17 @@ impl Fleet {
         }
     }
 
-    pub(crate) fn run_admin(&self, arguments: &str) -> impl Future<Output = Result<String, String>> + use<> {
+    pub fn run_admin(&self, arguments: &str) -> impl Future<Output = Result<String, String>> + use<> {
         self.run(&format!("admin {arguments} --patience-s {}", GIVE_UP.as_secs()))
     }
 
     /// Makes a change that adds nodes, playing the operator who brings them to their hosts meanwhile.
-    pub(crate) async fn change(&mut self, arguments: &str) {
+    pub async fn change(&mut self, arguments: &str) {
         self.try_change(arguments).await.unwrap_or_else(|output| panic!("{arguments}: {output}"));
     }
 
     /// The same for a `replace-host` that must leave replicas on the old machine, and fail for that alone.
-    pub(crate) async fn change_but_leave_behind(&mut self, arguments: &str) {
+    pub async fn change_but_leave_behind(&mut self, arguments: &str) {
         let output = self.try_change(arguments).await.unwrap_err();
         assert!(output.contains("was left behind, and is not revoked"), "{arguments}: {output}");
     }
@@ -175,7 +175,7 @@ impl Fleet {
     }
 
     /// Runs `admin finish`, and brings each new replica to its host once the command has written it.
-    pub(crate) async fn finish(&mut self) -> Result<String, String> {
+    pub async fn finish(&mut self) -> Result<String, String> {
         let mut awaited = self.file().starting;
         let finishing = tokio::spawn(self.run_admin("finish"));
         while !finishing.is_finished() {
@@ -187,7 +187,7 @@ impl Fleet {
     }
 
     /// Runs an `admin` command until it has `come_so_far`, and kills it there.
-    pub(crate) async fn run_until(&self, arguments: &str, mut come_so_far: impl AsyncFnMut() -> bool) {
+    pub async fn run_until(&self, arguments: &str, mut come_so_far: impl AsyncFnMut() -> bool) {
         let output = tokio::select! {
             () = eventually(arguments, async || come_so_far().await.then_some(())) => return,
             output = self.run_admin(arguments) => output,
@@ -196,7 +196,7 @@ impl Fleet {
     }
 
     /// Whether the node's files are in its host's folder.
-    pub(crate) fn is_written(&self, id: NodeId) -> bool {
+    pub fn is_written(&self, id: NodeId) -> bool {
         let config = |host| format!("hosts/h{host}/nodes/{}.{}/node.toml", id.group, id.number);
         self.file().nodes.contains_key(&id) && self.path(&config(self.host_of(id))).exists()
     }
@@ -208,7 +208,7 @@ impl Fleet {
     }
 
     /// Waits until `superbuilder status` finds nothing amiss, bringing latecomers up to date.
-    pub(crate) async fn all_is_well(&self) {
+    pub async fn all_is_well(&self) {
         let revision = self.file().network.revision;
         eventually("all is well", async || {
             if self.statuses().await.iter().any(|status| status.revision < revision) {
@@ -219,24 +219,24 @@ impl Fleet {
         .await;
     }
 
-    pub(crate) fn file(&self) -> NetworkFile {
+    pub fn file(&self) -> NetworkFile {
         NetworkFile::load(&self.path("operator/network.toml")).unwrap()
     }
 
-    pub(crate) fn admin(&self) -> Admin {
+    pub fn admin(&self) -> Admin {
         OperatorFolder::open(&self.path("operator")).unwrap().admin().unwrap()
     }
 
-    pub(crate) fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         Client::new(self.file().gateway_urls()).with_patience(GIVE_UP)
     }
 
     /// Those of the nodes that answer.
-    pub(crate) async fn statuses(&self) -> Vec<NodeStatus> {
+    pub async fn statuses(&self) -> Vec<NodeStatus> {
         self.admin().statuses(self.file().members()).await.into_values().flatten().collect()
     }
 
-    pub(crate) async fn leader(&self, group: Name) -> NodeStatus {
+    pub async fn leader(&self, group: Name) -> NodeStatus {
         let leader = async || {
             let statuses = self.statuses().await;
             NodeStatus::leader(statuses.iter().filter(|status| status.id.group == group)).cloned()
@@ -245,41 +245,41 @@ impl Fleet {
     }
 
     /// Waits until a replica has read its disk.
-    pub(crate) async fn until_loaded(&self, id: NodeId) {
+    pub async fn until_loaded(&self, id: NodeId) {
         let standing = async || Some(self.admin().status(id).await.ok()?.role.replica?.standing);
         eventually("it has read its disk", async || standing().await.filter(|&it| it != Standing::Loading))
             .await;
     }
 
     /// Sends a single, or a bundle that `buys` a ticket, and sees it applied.
-    pub(crate) async fn pay(&self, buys: bool) -> BundleId {
+    pub async fn pay(&self, buys: bool) -> BundleId {
         let report =
             self.client().send_and_wait(transaction(self.file().network.name, PAYMENTS, buys)).await.unwrap();
         assert!(matches!(report.status, Status::Applied { .. }), "{report:?}");
         report.id
     }
 
-    pub(crate) async fn assert_applied(&self, id: BundleId) {
+    pub async fn assert_applied(&self, id: BundleId) {
         let status = self.client().call(api::GetStatus { id }).await.unwrap().status;
         assert!(matches!(status, Status::Applied { .. }), "{id} was applied, and is now {status:?}");
     }
 
     /// The voters, as the group's own log has them.
-    pub(crate) async fn voters(&self, group: Name) -> Vec<u16> {
+    pub async fn voters(&self, group: Name) -> Vec<u16> {
         let members = self.leader(group).await.role.replica.unwrap().members;
         members.iter().filter(|member| member.voter).map(|member| member.number).collect()
     }
 
     /// A host's number is the end of its address, modulo 100.
-    pub(crate) fn host_of(&self, id: NodeId) -> u8 {
+    pub fn host_of(&self, id: NodeId) -> u8 {
         (self.file().nodes[&id].address.rsplit('.').next().unwrap().parse::<u8>().unwrap() - 1) % 100
     }
 
-    pub(crate) fn nodes_on(&self, host: u8) -> Vec<NodeId> {
+    pub fn nodes_on(&self, host: u8) -> Vec<NodeId> {
         self.file().members().into_iter().filter(|&id| self.host_of(id) == host).collect()
     }
 
-    pub(crate) fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments.split_whitespace()).env("SUPERBUILDER_OPERATOR", "operator");
         command.envs(self.environment.iter().copied()).current_dir(self.directory.path()).kill_on_drop(true);

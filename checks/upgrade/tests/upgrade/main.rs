@@ -1,0 +1,166 @@
+//! Upgrades across a change of format, by the steps of `docs/operating/upgrade.md`.
+
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
+mod hosts;
+mod traffic;
+
+use std::fs;
+
+use hosts::{
+    NEW, OLD, boot, files_in_next_format, found, install, machine, roll, until_all, until_logged,
+    until_status_says,
+};
+use sb_node::NetworkFile;
+use sb_protocol::Address;
+use sb_testkit::{ARCHIVES, GIVE_UP, PAYMENTS, assert_refused, copy, eventually, files_in};
+use sb_testkit::{fleet::Fleet, indexer::Indexer, load::Load};
+use sb_upgrade_check::{FIRST_MESSAGE, NEXT};
+use traffic::Traffic;
+
+const NO_WAY_BACK: &str = "has been switched to format 10, and this program's newest is 9";
+
+async fn lead_all_from(fleet: &Fleet, host: u8) {
+    for id in fleet.nodes_on(host).into_iter().filter(|&id| fleet.file().is_replica(id)) {
+        fleet.run_admin(&format!("lead {id}")).await.unwrap();
+    }
+}
+
+async fn keeps_up(indexer: &Indexer, fleet: &Fleet) {
+    let height = fleet.leader(PAYMENTS).await.role.gauges["height"] as u64;
+    let caught_up = async || {
+        Some(indexer.holdings(Address::default()).await).filter(|it| it.as_of.heights[&PAYMENTS] >= height)
+    };
+    assert_eq!(eventually("the indexer has caught up", caught_up).await.alarms, 0);
+}
+
+/// Runs a command of the old release, which must refuse it.
+async fn assert_too_old(fleet: &mut Fleet, command: &str) {
+    let operators = std::mem::replace(&mut fleet.binary, OLD.into());
+    assert_refused(tokio::time::timeout(GIVE_UP, fleet.run(command)).await.expect(command), NO_WAY_BACK);
+    fleet.binary = operators;
+}
+
+/// The old release must neither run the stopped `host` or any of its nodes, nor touch their files.
+async fn assert_no_way_back(fleet: &mut Fleet, host: u8) {
+    let folder = machine(fleet, host);
+    let before = files_in(folder.path());
+    assert_too_old(fleet, &format!("host machine-{host}")).await;
+    for id in fleet.nodes_on(host) {
+        assert_too_old(fleet, &format!("node --config {}", folder.config_file(id).display())).await;
+    }
+    assert!(files_in(folder.path()) == before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the_switch() {
+    let mut fleet = found(OLD).await;
+    let (indexer, traffic) = (Indexer::start(&fleet, "machine-1").await, Traffic::start(&fleet).await);
+    let (nodes, on_first) = (fleet.file().members(), fleet.nodes_on(0).len());
+
+    roll(&fleet, 0, NEW).await;
+    lead_all_from(&fleet, 0).await;
+    traffic.flows(&fleet).await;
+    until_status_says(&fleet, &format!("format 9 is in use, and {on_first} of 14 nodes have format 10"))
+        .await;
+    fleet.binary = NEW.into();
+    assert_refused(fleet.run_admin("switch-format").await, "run a program that lacks format 10");
+
+    roll(&fleet, 0, OLD).await;
+    traffic.flows(&fleet).await;
+    until_status_says(&fleet, "format 9 is in use on 14 of 14 nodes").await;
+
+    for host in 0..3 {
+        roll(&fleet, host, NEW).await;
+        traffic.flows(&fleet).await;
+    }
+    until_status_says(&fleet, "14 of 14 nodes have format 10: run `superbuilder admin switch-format`").await;
+    keeps_up(&indexer, &fleet).await;
+    fleet.run("backup backups").await.unwrap();
+    assert!(nodes.iter().all(|&id| files_in_next_format(&fleet, id).is_empty()));
+
+    fleet.run_admin("switch-format").await.unwrap();
+    traffic.flows(&fleet).await;
+    until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
+    for &id in &nodes {
+        until_logged(&fleet, id, FIRST_MESSAGE).await;
+    }
+    for &id in nodes.iter().filter(|&&id| fleet.file().is_replica(id)) {
+        for kind in ["log", "store-manifest"] {
+            let find = async || files_in_next_format(&fleet, id).into_iter().find(|it| it.starts_with(kind));
+            eventually(&format!("{id} has a {kind} in the next format"), find).await;
+        }
+    }
+
+    assert_too_old(&mut fleet, "status").await;
+    fleet.stop(0).await;
+    assert_no_way_back(&mut fleet, 0).await;
+    let archive = fleet.nodes_on(0).into_iter().find(|id| id.group == ARCHIVES).unwrap();
+    let data = machine(&fleet, 0).node_folder(archive).join("data");
+    assert_too_old(&mut fleet, &format!("restore {} --out restored", data.display())).await;
+    // One replica starts from its peers' checkpoint, and the others from their own.
+    let emptied = fleet.nodes_on(0).into_iter().find(|id| id.group == PAYMENTS).unwrap();
+    fs::remove_dir_all(machine(&fleet, 0).node_folder(emptied).join("data")).unwrap();
+    boot(&mut fleet, 0, NEW, "");
+    lead_all_from(&fleet, 0).await;
+    traffic.flows(&fleet).await;
+
+    fleet.run("backup backups").await.unwrap();
+    assert_too_old(&mut fleet, "restore backups --out restored").await;
+    for number in [1, 2] {
+        let restore = format!("restore backups --number {number} --out restored-{number} --accept-data-loss");
+        fleet.run(&restore).await.unwrap();
+    }
+
+    traffic.audit(&fleet).await;
+    indexer.kill().await;
+    keeps_up(&Indexer::start(&fleet, "machine-1").await, &fleet).await;
+}
+
+#[tokio::test]
+async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_release() {
+    let mut fleet = found(OLD).await;
+    let load = Load::start(fleet.client()).await;
+    fleet.binary = NEW.into();
+    roll(&fleet, 0, NEW).await;
+    roll(&fleet, 1, NEW).await;
+    assert_refused(fleet.run_admin("switch-format --without h2").await, "run a program that lacks format 10");
+    fleet.stop(2).await;
+    copy(&fleet.path("machine-2"), &fleet.path("as-it-was"));
+    assert_refused(fleet.run_admin("switch-format").await, "start it, or give `--without h2`");
+    fleet.run_admin("switch-format --without h2").await.unwrap();
+    load.flows().await;
+
+    // Only their peers tell its nodes of the switch.
+    boot(&mut fleet, 2, NEW, "");
+    until_all(&fleet, "all are ready in the next format", |it| it.role.ready && it.format == NEXT.number)
+        .await;
+    fleet.stop(2).await;
+    assert_eq!(NetworkFile::load(&machine(&fleet, 2).network_file()).unwrap().format, None);
+    assert_no_way_back(&mut fleet, 2).await;
+
+    // Had it come back with the old release, that would have stopped as soon as it heard.
+    fs::remove_dir_all(fleet.path("machine-2")).unwrap();
+    fs::rename(fleet.path("as-it-was"), fleet.path("machine-2")).unwrap();
+    boot(&mut fleet, 2, OLD, "");
+    for id in fleet.nodes_on(2) {
+        until_logged(&fleet, id, NO_WAY_BACK).await;
+        assert!(files_in_next_format(&fleet, id).is_empty());
+    }
+    load.flows().await;
+    install(&fleet, 2, NEW);
+    fleet.all_is_well().await;
+
+    // Every supervisor is still of the old release.
+    fleet.change("add-ledger payments-1 --kind payments").await;
+    fleet.stop(0).await;
+    load.flows().await;
+    load.check().await;
+}
+
+#[tokio::test]
+async fn a_new_network_begins_in_the_newest_format() {
+    let fleet = found(NEW).await;
+    fleet.pay(true).await;
+    until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
+}

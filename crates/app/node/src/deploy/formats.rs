@@ -1,0 +1,50 @@
+//! Switching a network to a later format, which is the one step of an upgrade that cannot be taken back.
+
+use anyhow::{Result, bail, ensure};
+use sb_protocol::format::Format;
+use sb_protocol::{Name, NodeId};
+
+use super::Deployment;
+
+impl Deployment {
+    /// Names this program's newest format in the next revision, for [`Deployment::finish`]. Every node must run a
+    /// program that has it, except those on the hosts `without` that do not answer.
+    ///
+    /// A node may yet be started with an older program before it hears of the switch. It stops when it does.
+    pub fn switch_format(&mut self, without: &[Name]) -> Result<()> {
+        let number = Format::newest().number;
+        without.iter().try_for_each(|&name| self.host(name).map(drop))?;
+        if self.file.format_number() == number {
+            tracing::info!("the network file names format {number} already, which is this program's newest");
+            return Ok(());
+        }
+        ensure!(
+            self.estate.leaving.is_empty() && !self.estate.is_held_back,
+            "another change is under way: run `superbuilder admin finish` first"
+        );
+        let mut old = self.answers.iter().filter(|status| status.newest_format < number);
+        if let Some(first) = old.next() {
+            bail!(
+                "{} of {} nodes, such as {}, run a program that lacks format {number}: upgrade them first",
+                1 + old.count(),
+                self.file.nodes.len(),
+                first.id
+            );
+        }
+        let is_excused = |id| self.host_of(id).is_some_and(|host| without.contains(&host.name));
+        if let Some(&id) = self.silent.iter().find(|&&id| !is_excused(id)) {
+            let way_round = self.host_of(id).map(|host| format!(", or give `--without {}`", host.name));
+            bail!(
+                "{id} does not answer, so its program may lack format {number}: start it{}",
+                way_round.unwrap_or_default()
+            );
+        }
+        // Nodes that only the operator cannot reach may be part of a majority, and would stop.
+        let is_frail = |&group: &Name| group != NodeId::GATEWAYS && !self.has_majority(group, None);
+        if let Some(group) = self.file.groups().find(is_frail) {
+            bail!("most nodes of {group} must be ready for a switch");
+        }
+        self.file.format = self.operator.switch_to_newest_format()?;
+        self.save_revision()
+    }
+}
