@@ -136,6 +136,12 @@ impl FrameRange {
         part == Self { end: part.end, ..self }
     }
 
+    /// All of it from where `part` begins.
+    #[must_use]
+    pub fn skip_to(self, part: Self) -> Self {
+        Self { first: part.first.clamp(self.first, self.end - 1), ..self }
+    }
+
     /// Whether these are exactly its `frames`, with right checksums.
     pub fn is_whole(self, frames: &[u8]) -> bool {
         frames.len() == self.bytes() && self.damage_in(frames).is_empty()

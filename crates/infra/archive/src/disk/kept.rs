@@ -1,7 +1,7 @@
 //! All that is durable of one group.
 
 use sb_replica::archive::{Holding, Run};
-use sb_store::FrameRange;
+use sb_store::{FrameRange, Manifest};
 
 use super::{Change, CheckpointFile, Grant, Hole, Span, Stored, heard::HeardLog, journal::Placed, log::Log};
 
@@ -124,6 +124,12 @@ impl Kept {
     /// The place of the newest checkpoint that needs some of `range`, and that part.
     pub(crate) fn needs(&self, range: FrameRange) -> Option<(usize, FrameRange)> {
         self.parts_of(range).next()
+    }
+
+    /// The intact manifests whose frames are in `store`, from the newest back.
+    pub(crate) fn manifests_in(&self, store: u64) -> impl Iterator<Item = &Manifest> {
+        let stored = self.next_first.iter().chain(self.checkpoints.iter().rev());
+        stored.filter(move |it| it.file.store == store).filter_map(|it| Some(&it.checkpoint.as_ref()?.manifest))
     }
 
     /// Notes that someone reads `range`. Returns its store, and as much from its start as a checkpoint vouches for.

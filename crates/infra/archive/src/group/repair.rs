@@ -118,16 +118,19 @@ impl Group {
         }
         let (group, store, sources) = (context.group, self.repair.store, self.sources_of_frames(context));
         let Repair { frames, is_writing, .. } = &mut self.repair;
+        // One archive's word for a frame with no hash will do only once the group and the other archives all lack it.
+        if self.intake.shipper.is_some() {
+            let archives = context.shared.peers.numbers().map(|number| context.peer(number));
+            frames.take_last_copies(&Vec::from_iter(archives.chain(sources.iter().copied())));
+        }
         frames.ask(context.now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
         frames.retain(|range| {
-            (self.kept.next_first.is_some() || self.kept.needs(range).is_some()).then_some(range)
+            let earliest = self.kept.manifests_in(store).filter_map(|it| it.needs(range)).min()?;
+            Some(range.skip_to(earliest))
         });
         if !*is_writing && let Some(arrived) = frames.take_arrived(group) {
             *is_writing = true;
-            let stored = self.kept.checkpoints.iter().rev().chain(&self.kept.next_first);
-            let checkpoints =
-                stored.filter(|it| it.file.store == store).filter_map(|it| it.checkpoint.as_ref());
-            let manifests = Vec::from_iter(checkpoints.map(|it| it.manifest.clone()));
+            let manifests = Vec::from_iter(self.kept.manifests_in(store).cloned());
             context.spawn(Lane::Store, move |disk| {
                 arrived.write(&StoreDisk::new(disk, group, store), &manifests).map(News::Repaired)
             });
@@ -140,8 +143,9 @@ impl Group {
         let peers = context.shared.peers.holdings(context.now_ms, context.group);
         let peers = peers.filter(|(_, it)| it.end().map(|end| end.generation) == generation);
         let shipper = self.intake.shipper.map(|number| NodeId { group: context.group, number });
-        let follower =
-            self.fetcher.last_source.filter(|it| it.group == context.group && Some(*it) != shipper);
+        let members = context.shared.file.network.members(context.group).unwrap_or_default();
+        let is_member = |it: &NodeId| it.group == context.group && members.contains(&it.number);
+        let follower = self.fetcher.last_source.filter(|it| is_member(it) && Some(*it) != shipper);
         follower.into_iter().chain(shipper).chain(peers.map(|(number, _)| context.peer(number))).collect()
     }
 

@@ -216,3 +216,27 @@ fn a_first_log_that_only_one_archive_took_and_then_lost_holds_up_no_founding() {
     world.seed(&[B, C], &history);
     world.assert_holds(&[B, C], &history);
 }
+
+/// Damages one frame of the group's history, and has the archive find that.
+fn damage_frame(world: &mut World, id: sb_protocol::NodeId, frame: u64) {
+    let (file, _) = files(world, id, "store-000").remove(0);
+    world.machine(id).disk.flip_byte(&file, frame * 128);
+    world.boot(id);
+    world.wait_ms(500);
+}
+
+#[test]
+fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_the_hashes() {
+    let (mut world, mut history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
+    history.hashed_from = 25;
+    world.seed(&ALL, &history);
+    let pruned = history.offer();
+    pruned.disk.remove("store-000-00000000").unwrap();
+    world.offer(CASH, pruned);
+    [(A, 0), (B, 1), (C, 0), (C, 1)].into_iter().for_each(|(id, frame)| damage_frame(&mut world, id, frame));
+    let longer = history.with('b', 1);
+    world.ship(&ALL, &longer, history.index());
+    world.wait_ms(4000);
+    ALL.into_iter().for_each(|id| assert_eq!(world.status(id).troubles, [""; 0], "{id}"));
+    world.assert_holds(&ALL, &longer);
+}

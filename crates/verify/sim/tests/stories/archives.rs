@@ -5,10 +5,10 @@ use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 use sb_archive::{GroupStatus, message::PeerMessage};
 use sb_client::api::{GetBlock, GetPart, SendBundle, WaitForOutcome};
 use sb_host::Bytes;
-use sb_protocol::{ArchiveSet, BundleId, Hash, Name, Network, NodeId, PartStatus, Status, Step, wire};
+use sb_protocol::{ArchiveSet, Block, BundleId, Hash, Name, Network, NodeId, PartStatus, Status, Step, wire};
 use sb_replica::{
     Operation, Protection, Transfer,
-    archive::{FromArchive, Holding, Report},
+    archive::{FromArchive, Holding, Report, ToArchive},
 };
 use sb_sim::Story;
 
@@ -522,10 +522,7 @@ fn a_recovered_ledger_takes_no_false_history_from_an_archive() {
         shop.story.wait_ms(5000);
         (0..20).for_each(|_| shop.buy_within(RETURN_MS));
         let (mut story, survivor) = (shop.story, NodeId { group: CASH, number: 0 });
-        let blocks = |story: &mut Story| {
-            Vec::from_iter((1..20).map(|height| story.ask(0, GetBlock { ledger: CASH, height }).unwrap()))
-        };
-        let before = blocks(&mut story);
+        let before = first_blocks(&mut story);
         kill(&mut story, &[CASH]);
         story.wipe(survivor);
         story.boot(survivor);
@@ -545,7 +542,54 @@ fn a_recovered_ledger_takes_no_false_history_from_an_archive() {
         story.finish_recovery(survivor);
         story.wait_for("its history", |story| story.replica(survivor).is_some_and(|it| !it.lacks_history));
         story.wait_ms(1000);
-        assert_eq!(blocks(&mut story), before);
+        assert_eq!(first_blocks(&mut story), before);
     }
     assert!(forgeries.get() > 0);
+}
+
+/// The others keep an older checkpoint and all the log since, because no replica's offer reaches them.
+#[test]
+fn a_recovered_ledger_gets_its_history_though_the_only_archive_with_the_newest_checkpoint_is_emptied() {
+    for ahead in (0..3).map(archive) {
+        let story = Story::found_with_tiny_files(0, Story::network(&CASH_AND_TICKETS), genesis(2, BALANCE));
+        let mut shop = Shop { story, landed: Vec::new(), seats: 0 };
+        shop.story.wait_ms(5000);
+        shop.story.lie(move |from, to, bytes| match wire::decode(&bytes) {
+            Ok(ToArchive::Transfer(_)) if from.group == CASH && to.group == ARCHIVES && to != ahead => Bytes::new(),
+            _ => bytes,
+        });
+        (0..20).for_each(|_| shop.buy_within(RETURN_MS));
+        let behind = archive((ahead.number + 1) % 3);
+        assert!(shop.kept(ahead, CASH).first > shop.kept(behind, CASH).checkpoint);
+        let (story, survivor) = (&mut shop.story, NodeId { group: CASH, number: 0 });
+        let before = first_blocks(story);
+        kill(story, &[CASH]);
+        story.heal();
+        story.wipe(survivor);
+        story.boot(survivor);
+        story.wait_ms(1000);
+        story.begin_recovery(survivor);
+        story.wait_for("its state", |story| story.replica(survivor).is_some_and(|it| it.lacks_history));
+        story.lie(|from, _, bytes| match wire::decode(&bytes) {
+            Ok(FromArchive::Transfer(Transfer::Range(..))) if from.group == ARCHIVES => Bytes::new(),
+            _ => bytes,
+        });
+        story.finish_recovery(survivor);
+
+        story.kill(ahead);
+        story.wipe(ahead);
+        story.boot(ahead);
+        story.heal();
+
+        story.wait_for("its history", |story| story.replica(survivor).is_some_and(|it| !it.lacks_history));
+        story.wait_ms(1000);
+        assert_eq!(first_blocks(story), before);
+        (0..3).for_each(|number| shop.await_full(archive(number)));
+        shop.assert_nothing_is_lost();
+    }
+}
+
+#[track_caller]
+fn first_blocks(story: &mut Story) -> Vec<Block> {
+    (1..20).map(|height| story.ask(0, GetBlock { ledger: CASH, height }).unwrap()).collect()
 }

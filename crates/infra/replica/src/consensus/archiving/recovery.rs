@@ -44,6 +44,8 @@ pub(super) struct Attempt {
     has_parted: bool,
     /// The archive whose log is taken, and what it holds.
     source: Option<(NodeId, Holding)>,
+    /// Another archive, whose older checkpoint is taken, and whose log leads from there to the source's checkpoint.
+    base: Option<NodeId>,
     passed_over: Option<NodeId>,
     /// Whether a state that it fetched was not what the group had signed.
     has_met_forgery: bool,
@@ -70,14 +72,17 @@ impl Consensus {
     /// The archive from which to take a checkpoint.
     pub(crate) fn recovery_source(&self) -> Option<NodeId> {
         let attempt = self.archiving.attempt.as_ref()?;
-        (self.writer.durable() >= attempt.started_over_in?).then_some(attempt.source?.0)
+        (self.writer.durable() >= attempt.started_over_in?).then_some(attempt.base.unwrap_or(attempt.source?.0))
     }
 
     /// Turns to another archive, and takes the state from that one alone.
     pub(crate) fn distrust_source(&mut self) {
         tracing::error!(node = %self.config.id, "an archive has given a state that the group did not sign");
         if let Some(attempt) = &mut self.archiving.attempt {
-            (attempt.passed_over, attempt.has_met_forgery) = (attempt.source.take().map(|(id, _)| id), true);
+            attempt.has_met_forgery = true;
+            if attempt.base.take().is_none() {
+                attempt.passed_over = attempt.source.take().map(|(id, _)| id);
+            }
         }
     }
 
@@ -318,10 +323,14 @@ impl Consensus {
         if attempt.moved.0 != progress {
             attempt.moved = (progress, now_ms);
         } else if now_ms >= attempt.moved.1 + STALLED_AFTER_MS {
+            attempt.moved.1 = now_ms;
+            if attempt.base.take().is_some() {
+                return;
+            }
             let next = nodes.into_iter().find(|&id| Some(id) > attempt.passed_over);
             let source =
                 attempt.source.take().map(|(id, _)| id).filter(|&id| Some(id) != attempt.passed_over);
-            (attempt.passed_over, attempt.moved.1) = (source.or(next), now_ms);
+            attempt.passed_over = source.or(next);
             attempt.ends.clear();
         }
     }
@@ -373,6 +382,21 @@ impl Consensus {
         }
     }
 
+    /// The archive with the next newest checkpoint, and the index of that, if the source's is newer than all others.
+    ///
+    /// History is fetched after the recovery, and the source alone has the frames between those two checkpoints. A replica
+    /// that begins at the older one makes them again, so that it can do without any one archive.
+    fn older_checkpoint(&self, source: NodeId, holding: Holding, now_ms: u64) -> Option<(NodeId, u64)> {
+        let leads_there = |end: End| {
+            holding.end().is_some_and(|it| it.generation == end.generation) && end.index() >= holding.checkpoint
+        };
+        let others = self.answers(now_ms).into_iter().filter(|(id, it)| {
+            *id != source && it.holding.checkpoint > 0 && it.holding.end().is_some_and(leads_there)
+        });
+        let newest = others.map(|(id, it)| (id, it.holding.checkpoint)).max_by_key(|&(_, index)| index);
+        newest.filter(|&(_, index)| index < holding.checkpoint)
+    }
+
     /// Brings the log up to the source's end. Returns whether the state must be erased for that.
     fn fetch_log(&mut self, host: &mut dyn Host) -> bool {
         let Some((source, holding)) = self.attempt().source else {
@@ -385,14 +409,17 @@ impl Consensus {
         if commit == 0 && started_over_in.is_some() {
             return false;
         }
+        self.attempt().base.take_if(|_| commit >= holding.checkpoint);
+        let (base, older) = (self.attempt().base, self.older_checkpoint(source, holding, host.uptime_ms()));
+        let checkpoint = older.map_or(holding.checkpoint, |(_, index)| index);
         let has_parted = has_parted || relation == Relation::Parted;
         // Fetching a checkpoint is quicker than applying much more log than lies between two.
-        let is_far_behind = commit < holding.checkpoint
+        let is_far_behind = commit < checkpoint
             && started_over_in.is_none()
             && fetched_bytes > self.config.checkpoint_after_bytes;
-        // Frames that are newer than the archive's checkpoint can only be made again from its log.
+        // Frames that are newer than that checkpoint must be made again from the log.
         let must_remake_frames = self.local.lacks_frames
-            && self.local.checkpoint.index() > holding.checkpoint
+            && self.local.checkpoint.index() > checkpoint
             && started_over_in.is_none()
             && relation != Relation::Empty;
         let has_gap = holding.end().is_some_and(|end| end.index() < self.log().base().index);
@@ -409,7 +436,7 @@ impl Consensus {
             || lacks_state
             || is_far_behind
             || must_remake_frames
-            || relation == Relation::Ahead && commit < holding.first
+            || relation == Relation::Ahead && commit < holding.first && base.is_none()
         {
             let may_extend =
                 !has_parted && Some(self.claimed_last().index) > holding.end().map(|end| end.index());
@@ -417,14 +444,16 @@ impl Consensus {
             let (batch, attempt) = (self.writer.latest(), self.attempt());
             (attempt.started_over_in, attempt.has_parted, attempt.is_state_doubted) =
                 (Some(batch), false, false);
+            attempt.base = older.map(|(id, _)| id).filter(|_| started_over_in.is_none());
             return true;
         } else if relation != Relation::Ahead {
             self.keep_own_tail();
             self.set_step(RecoveryStep::Applying);
             self.become_ready();
         } else if self.log().bytes_after(self.local.applied.min(self.durable_index())) < MAX_BACKLOG_BYTES {
-            let up_to = holding.end().map_or(commit, |end| end.index());
-            self.want_entries(host, [(source, Wanted { after: commit, up_to })]);
+            let last = holding.end().map_or(commit, |end| end.index());
+            let (from, up_to) = base.map_or((source, last), |base| (base, holding.checkpoint));
+            self.want_entries(host, [(from, Wanted { after: commit, up_to })]);
         }
         false
     }
@@ -444,12 +473,17 @@ impl Consensus {
                 attempt.ends.insert((from, wanted.after), end);
                 attempt.ask_at_ms = host.uptime_ms();
             }
-        } else if attempt.source.is_some_and(|(source, _)| source == from) && wanted.after == commit {
+        } else if let Some((source, holding)) = attempt.source
+            && attempt.base.unwrap_or(source) == from
+            && wanted.after == commit
+        {
+            // Only the source's log was chosen, and its entries after its checkpoint bear these out.
+            let taken = commit + 1..=if from == source { u64::MAX } else { holding.checkpoint };
             let Some(theirs) = end_at(commit).filter(|_| run.end.end.index() > commit) else { return };
             (attempt.has_parted, attempt.ask_at_ms) = (theirs != own_end, host.uptime_ms());
             attempt.fetched_bytes += run.entries.iter().map(Entry::bytes).sum::<u64>();
             if theirs == own_end {
-                self.take_as_committed(run.entries.iter().filter(|entry| entry.position.index > commit));
+                self.take_as_committed(run.entries.iter().filter(|entry| taken.contains(&entry.position.index)));
             }
         }
     }
