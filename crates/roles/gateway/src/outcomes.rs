@@ -188,10 +188,10 @@ impl Gateway {
     pub(crate) fn tell(&mut self, id: BundleId, status: Status) {
         let Some(home) = self.config.network.home(&id) else { return };
         let Some(watch) = self.group(home).watches.remove(&id) else { return };
-        if let Some(Sent { origin, arrived_ms, weight }) = watch.sender {
+        if let Some(sent @ Sent { arrived_ms, .. }) = watch.sender {
             self.counts.end(&status);
             self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
-            self.waste.note_outcome(origin, weight, &status);
+            self.waste.note_outcome(sent, &status);
         }
         for watcher in watch.watchers() {
             match watcher {

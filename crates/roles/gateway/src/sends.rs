@@ -9,7 +9,10 @@ use crate::{
     CallId, FeedId, Gateway, Origin,
     gateway::Purpose,
     group::Group,
-    overload::intake::{Departure, Queued},
+    overload::{
+        intake::{Departure, Queued},
+        waste::Purchase,
+    },
     watches::{Sent, Watcher},
 };
 
@@ -80,6 +83,7 @@ pub(crate) struct SendTag {
     pub(crate) is_bypassing: bool,
     queued_ms: u64,
     pub(crate) weight: usize,
+    purchase: Option<Purchase>,
 }
 
 /// A batch that a leader has been sent.
@@ -139,6 +143,7 @@ impl Gateway {
                 arrived_ms,
                 queued_ms,
                 weight: 0,
+                purchase: None,
                 led_ms: 0,
                 is_bypassing: false,
             };
@@ -180,6 +185,7 @@ impl Gateway {
             return Err(ApiError::Unavailable);
         }
         (send_tag.weight, send_tag.led_ms) = (signed.bundle.weight(), group.intake.led_ms());
+        send_tag.purchase = self.waste.purchase_in(&signed.bundle);
         let SendTag { origin, weight, .. } = send_tag;
         if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
             return Err(self.overloaded(host, Rule::Space).into());
@@ -363,8 +369,8 @@ impl Gateway {
         self.counts.saved += 1;
         if let Status::Pending(_) = report.status {
             let watches = &mut self.groups.get_mut(&home).expect("a group of the network").watches;
-            let sent =
-                Sent { origin: send_tag.origin, arrived_ms: send_tag.arrived_ms, weight: send_tag.weight };
+            let SendTag { origin, arrived_ms, weight, purchase, .. } = *send_tag;
+            let sent = Sent { origin, arrived_ms, weight, purchase };
             let is_new = watches.add_saved(report.id, sent, send_tag.feed.map(Watcher::Feed));
             send_tag.feed.filter(|_| is_new).inspect(|&feed| self.feeds.expect(feed));
         } else if let Some(feed) = send_tag.feed {

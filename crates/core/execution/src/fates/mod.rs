@@ -5,53 +5,43 @@
 //! the heaviest sets of parts that include their lenders, which a maximum flow finds. That is too slow for the seal,
 //! so it is done only for a single that would otherwise depend on the open parts.
 
+mod flow;
 mod trial;
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::{BTreeMap, VecDeque},
-};
+use std::cell::{Cell, RefCell};
 
-use hashbrown::{HashMap, HashSet, hash_map::Entry};
+use hashbrown::HashMap;
 use smallvec::SmallVec;
 pub use trial::Trial;
 
+use self::flow::{Direction, Flows};
 use crate::{CellView, Effect, Effects, Key, Range, State};
 
-/// The most steps of all searches together, and of all trials. A search that is cut short gives a range that is too wide, which is safe.
+/// The most steps of a cut's trials, and of its searches for how far counters can rise.
 const MAX_STEPS: usize = 1 << 18;
-
-/// The search from each part has so many steps of its own first, which reach its nearest lenders. So others' searches
-/// cannot fail a payment that plainly is covered. They cost about as much as listing that part does.
-const OWN_STEPS: usize = 8;
 
 /// The ways in which some open parts can go.
 #[derive(Debug, Default)]
 pub struct Fates {
-    /// For each part, the open ones that it comes after.
-    lenders: Vec<SmallVec<[u32; 2]>>,
+    flows: Flows,
     /// For each counter, the parts that change it and by how much.
     changes: HashMap<Key, SmallVec<[(u32, i64); 1]>>,
     /// For each cell, the parts that write it.
     writers: HashMap<Key, SmallVec<[u32; 1]>>,
-    /// How far each counter that was asked about can fall, and rise.
-    swings: RefCell<HashMap<Key, (u64, u64)>>,
-    steps: Cell<usize>,
+    /// For each counter that was asked about.
+    swings: RefCell<HashMap<Key, Swing>>,
     trial_steps: Cell<usize>,
-    /// Format 8 had no [`OWN_STEPS`].
-    is_of_format_8: bool,
 }
 
 impl Fates {
     /// With no parts yet. A cut that `is_of_format_8` must come out as it did then.
     pub fn new(is_of_format_8: bool) -> Self {
-        Self { is_of_format_8, ..Self::default() }
+        Self { flows: Flows::new(is_of_format_8), ..Self::default() }
     }
 
     /// Adds an open part that lands only if its `lenders` do, and returns its number.
     pub fn add(&mut self, effects: &Effects, lenders: impl IntoIterator<Item = u32>) -> u32 {
-        let part = self.lenders.len() as u32;
-        self.lenders.push(lenders.into_iter().collect());
+        let part = self.flows.add(lenders);
         for (key, effect) in effects {
             match *effect {
                 Effect::Add(delta) => self.changes.entry(*key).or_default().push((part, delta)),
@@ -67,97 +57,28 @@ impl Fates {
         Narrowed { fates: self, settled, held }
     }
 
-    fn swing(&self, key: &Key) -> (u64, u64) {
+    fn swing(&self, key: &Key) -> Swing {
         let changes = self.changes.get(key).map_or(&[][..], SmallVec::as_slice);
-        let find = || (self.most_gained(changes, -1), self.most_gained(changes, 1));
+        let find = || {
+            let [fall, rise] = [Direction::Down, Direction::Up].map(|it| self.flows.furthest(changes, it));
+            Swing { fall: fall.amount, rise: rise.amount, is_exact: fall.is_exact && rise.is_exact }
+        };
         *self.swings.borrow_mut().entry(*key).or_insert_with(find)
     }
 
-    /// The most that `changes`, each times `sign`, add up to in any fate: the gains, less as much of them as can
-    /// be matched with the losses of parts that must land too. Each unit of a loss is matched once.
-    fn most_gained(&self, changes: &[(u32, i64)], sign: i64) -> u64 {
-        let with_sign = |sign: i64| {
-            changes
-                .iter()
-                .filter(move |(_, delta)| delta.signum() == sign)
-                .map(|&(part, delta)| (part, delta.unsigned_abs()))
-        };
-        let mut flow = Flow { losses: with_sign(-sign).collect(), ..Flow::default() };
-        let unmatched = |(part, mut gain): (u32, u64)| {
-            flow.own_steps = if self.is_of_format_8 { 0 } else { OWN_STEPS };
-            while gain > 0
-                && let Some(path) = self.path_to_a_loss(&mut flow, part)
-            {
-                gain -= flow.push(&path, gain);
-            }
-            gain
-        };
-        with_sign(sign).map(unmatched).fold(0, u64::saturating_add)
-    }
-
-    /// The shortest way from `start` to a loss that is not wholly matched. It goes from a part to its lender, or
-    /// back against what already flows, which matches that elsewhere.
-    fn path_to_a_loss(&self, flow: &mut Flow, start: u32) -> Option<Vec<u32>> {
-        if self.lenders[start as usize].is_empty() {
-            return None;
-        }
-        let (mut came_from, mut queue) = (HashMap::<u32, u32>::new(), VecDeque::from([start]));
-        came_from.insert(start, start);
-        while let Some(part) = queue.pop_front() {
-            let borrowers =
-                flow.amounts.range((part, 0)..=(part, u32::MAX)).map(|(&(_, borrower), _)| borrower);
-            for next in self.lenders[part as usize].iter().copied().chain(borrowers) {
-                match flow.own_steps.checked_sub(1) {
-                    Some(left) => flow.own_steps = left,
-                    None => self.steps.set(Some(self.steps.get() + 1).filter(|&steps| steps <= MAX_STEPS)?),
-                }
-                if !flow.exhausted.contains(&next)
-                    && let Entry::Vacant(entry) = came_from.entry(next)
-                {
-                    entry.insert(part);
-                    if flow.losses.get(&next).is_some_and(|&left| left > 0) {
-                        let back = |&part: &u32| (part != start).then(|| came_from[&part]);
-                        return Some(std::iter::successors(Some(next), back).collect());
-                    }
-                    queue.push_back(next);
-                }
-            }
-        }
-        flow.exhausted.extend(came_from.into_keys());
-        None
+    /// Whether each end of the narrowed ranges of `keys` is some fate's value.
+    fn are_exact(&self, keys: &[Key]) -> bool {
+        self.flows.has_steps_left()
+            || !self.flows.is_of_format_8 && keys.iter().all(|key| self.swing(key).is_exact)
     }
 }
 
-/// Gains that have been matched with losses.
-#[derive(Default)]
-struct Flow {
-    /// What is left of each part's loss.
-    losses: HashMap<u32, u64>,
-    /// What flows to a lender from a borrower, in that order. A lender's number is the lower.
-    amounts: BTreeMap<(u32, u32), u64>,
-    /// The parts from which no loss can be reached any more.
-    exhausted: HashSet<u32>,
-    /// What is left of the [`OWN_STEPS`] of the part whose gain is being matched.
-    own_steps: usize,
-}
-
-impl Flow {
-    /// Matches up to `gain` along `path`, which begins at the loss. Returns how much.
-    fn push(&mut self, path: &[u32], gain: u64) -> u64 {
-        let hops = || path.windows(2).map(|pair| (pair[1], pair[0]));
-        let loss = self.losses.get_mut(&path[0]).expect("a path ends at a loss");
-        let taken_back = hops().filter(|(from, to)| from < to).map(|hop| self.amounts[&hop]);
-        let amount = taken_back.fold(gain.min(*loss), u64::min);
-        *loss -= amount;
-        for (from, to) in hops() {
-            let flowing = self.amounts.entry((from.min(to), from.max(to))).or_default();
-            *flowing = if from < to { *flowing - amount } else { *flowing + amount };
-            if *flowing == 0 {
-                self.amounts.remove(&(from, to));
-            }
-        }
-        amount
-    }
+/// How far a counter can fall, and rise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Swing {
+    fall: u64,
+    rise: u64,
+    is_exact: bool,
 }
 
 struct Narrowed<'a> {
@@ -169,7 +90,7 @@ struct Narrowed<'a> {
 impl State for Narrowed<'_> {
     fn counter(&self, key: &Key) -> Range {
         let (value, held) = (self.settled.counter(key).low, self.held.counter(key));
-        let (fall, rise) = self.fates.swing(key);
+        let Swing { fall, rise, .. } = self.fates.swing(key);
         Range {
             low: held.low.max(value.saturating_sub(fall)),
             high: held.high.min(value.saturating_add(rise)),
@@ -183,6 +104,11 @@ impl State for Narrowed<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     const KEY: Key = Key([0; 24]);
@@ -209,7 +135,11 @@ mod tests {
             let sums: Vec<i64> =
                 possible.map(|set| (0..5).map(|part| deltas[part] * (set >> part & 1)).sum()).collect();
             let [least, most] = [sums.iter().min(), sums.iter().max()].map(|it| it.unwrap().unsigned_abs());
-            assert_eq!(fates.swing(&KEY), (least, most), "{deltas:?} in graph {graph}");
+            assert_eq!(
+                fates.swing(&KEY),
+                Swing { fall: least, rise: most, is_exact: true },
+                "{deltas:?} in graph {graph}"
+            );
         }
     }
 
@@ -219,7 +149,77 @@ mod tests {
         for part in 0..4000u32 {
             fates.add(&adds(if part < 2000 { 1 } else { -1 }), part.checked_sub(1));
         }
-        let (fall, rise) = fates.swing(&KEY);
-        assert_eq!((fall > 0, rise, fates.steps.get()), (true, 2000, MAX_STEPS));
+        let Swing { fall, rise, is_exact } = fates.swing(&KEY);
+        assert_eq!((fall > 0, rise, is_exact), (true, 2000, false));
     }
+
+    fn key_of(wallet: usize) -> Key {
+        Key(std::array::from_fn(
+            |at| if (8..12).contains(&at) { (wallet >> (8 * (at - 8))) as u8 } else { 0 },
+        ))
+    }
+
+    /// Wallets that have 1,000 each pay each other up to 600. Each spends its own money first, and then its credits in turn.
+    fn trades(is_of_format_8: bool, wallets: usize, parts: u32) -> Fates {
+        let (mut fates, mut random) = (Fates::new(is_of_format_8), ChaCha8Rng::seed_from_u64(0));
+        let mut purses = vec![VecDeque::from([(None, 1000)]); wallets];
+        loop {
+            let [from, to] = [(); 2].map(|()| random.random_range(0..wallets));
+            let amount = random.random_range(1..=600);
+            if from == to || amount > purses[from].iter().map(|it| it.1).sum() {
+                continue;
+            }
+            let (mut lenders, mut due) = (Vec::new(), amount);
+            while due > 0 {
+                let (lender, held) = purses[from].pop_front().unwrap();
+                lenders.extend(lender);
+                due -= held;
+                if due < 0 {
+                    purses[from].push_front((lender, -due));
+                }
+            }
+            let effects = [(key_of(from), Effect::Add(-amount)), (key_of(to), Effect::Add(amount))];
+            let part = fates.add(&effects.into_iter().collect(), lenders);
+            if part + 1 == parts {
+                return fates;
+            }
+            purses[to].push_back((Some(part), amount));
+        }
+    }
+
+    /// So each payment that is covered whichever way the link goes can land, even if every wallet sends one.
+    #[test]
+    fn every_wallet_is_known_to_keep_all_that_a_large_link_of_trades_must_leave_it() {
+        let (all, alone) = (trades(false, 5000, 65_000), trades(false, 5000, 65_000));
+        let falls = Vec::from_iter((0..5000).map(|wallet| all.swing(&key_of(wallet)).fall));
+        let last = Vec::from_iter((4950..5000).map(|wallet| alone.swing(&key_of(wallet))));
+        assert!(last.iter().all(|swing| swing.is_exact));
+        assert_eq!(falls[4950..], Vec::from_iter(last.iter().map(|swing| swing.fall)));
+    }
+
+    #[test]
+    fn zz() {
+        for (w, n) in [
+            (5000, 14000),
+            (5000, 41611),
+            (5000, 65000),
+            (5000, 130000),
+            (1000, 41611),
+            (100, 14000),
+            (100, 41611),
+        ] {
+            for old in [true, false] {
+                let f = trades(old, w, n);
+                let t = std::time::Instant::now();
+                let c = (0..w)
+                    .filter(|&k| {
+                        f.flows
+                            .furthest(f.changes.get(&key_of(k)).map_or(&[][..], |it| it), Direction::Down)
+                            .is_exact
+                    })
+                    .count();
+                println!("{w} {n} {old} exact {c} {:?} {:?}", f.flows.steps, t.elapsed());
+            }
+        }
+    } // zz
 }

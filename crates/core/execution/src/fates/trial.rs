@@ -95,9 +95,7 @@ impl Fates {
     ) -> Trial<Effects> {
         let keys = keys_of(rules, single, ledger);
         // Each end of an exact range is some fate's value.
-        if self.steps.get() < MAX_STEPS
-            && keys.iter().all(|key| !key.is_cell() || state.view(key).is_certain())
-        {
+        if self.are_exact(&keys) && keys.iter().all(|key| !key.is_cell() || state.view(key).is_certain()) {
             return Trial::Depends;
         }
         self.try_each(state, &keys, |fate| match run_in(rules, single, ledger, fate) {
@@ -127,7 +125,7 @@ impl Fates {
                     Verdict::Depends(step) => Some(step) > failure.step,
                 };
                 let uncertain = keys.iter().find(|key| !key.is_cell() && !state.view(key).is_certain());
-                if uncertain.is_some_and(gets_further) && self.steps.get() < MAX_STEPS {
+                if uncertain.is_some_and(gets_further) && self.are_exact(&keys) {
                     return Trial::Depends;
                 }
                 (is_alike(), failure)
@@ -265,7 +263,7 @@ impl Fates {
         while let Some(part) = next.pop() {
             self.spend(1);
             if found.insert(part) {
-                next.extend(&self.lenders[part as usize]);
+                next.extend(self.flows.lenders_of(part));
             }
         }
         found
@@ -276,7 +274,7 @@ impl Fates {
         let mut fates = vec![BTreeSet::new()];
         for &part in parts {
             let covered =
-                fates.iter().filter(|it| self.lenders[part as usize].iter().all(|at| it.contains(at)));
+                fates.iter().filter(|it| self.flows.lenders_of(part).iter().all(|at| it.contains(at)));
             fates.extend(Vec::from_iter(covered.map(|landed| landed | &[part].into())));
         }
         self.spend(fates.len());

@@ -129,7 +129,9 @@ impl Kept {
     /// The intact manifests whose frames are in `store`, from the newest back.
     pub(crate) fn manifests_in(&self, store: u64) -> impl Iterator<Item = &Manifest> {
         let stored = self.next_first.iter().chain(self.checkpoints.iter().rev());
-        stored.filter(move |it| it.file.store == store).filter_map(|it| Some(&it.checkpoint.as_ref()?.manifest))
+        stored
+            .filter(move |it| it.file.store == store)
+            .filter_map(|it| Some(&it.checkpoint.as_ref()?.manifest))
     }
 
     /// Notes that someone reads `range`. Returns its store, and as much from its start as a checkpoint vouches for.

@@ -6,7 +6,7 @@ use sb_replica::archive::{Holding, Request};
 use crate::{
     appends::fence,
     checkpoints::offer_and_wait,
-    history::{CASH, History},
+    history::{CASH, History, Offer},
     starts::vouch,
     world::{A, ALL, B, C, World, one_set},
 };
@@ -217,12 +217,16 @@ fn a_first_log_that_only_one_archive_took_and_then_lost_holds_up_no_founding() {
     world.assert_holds(&[B, C], &history);
 }
 
-/// Damages one frame of the group's history, and has the archive find that.
+/// Damages one frame of the group's history.
 fn damage_frame(world: &mut World, id: sb_protocol::NodeId, frame: u64) {
     let (file, _) = files(world, id, "store-000").remove(0);
     world.machine(id).disk.flip_byte(&file, frame * 128);
-    world.boot(id);
-    world.wait_ms(500);
+}
+
+fn without_first_frames(history: &History) -> Offer {
+    let offer = history.offer();
+    offer.disk.remove("store-000-00000000").unwrap();
+    offer
 }
 
 #[test]
@@ -230,13 +234,31 @@ fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_t
     let (mut world, mut history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
     history.hashed_from = 25;
     world.seed(&ALL, &history);
-    let pruned = history.offer();
-    pruned.disk.remove("store-000-00000000").unwrap();
-    world.offer(CASH, pruned);
+    world.offer(CASH, without_first_frames(&history));
     [(A, 0), (B, 1), (C, 0), (C, 1)].into_iter().for_each(|(id, frame)| damage_frame(&mut world, id, frame));
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(500);
     let longer = history.with('b', 1);
     world.ship(&ALL, &longer, history.index());
     world.wait_ms(4000);
     ALL.into_iter().for_each(|id| assert_eq!(world.status(id).troubles, [""; 0], "{id}"));
     world.assert_holds(&ALL, &longer);
+}
+
+#[test]
+fn a_damaged_range_is_mended_once_its_lost_beginning_is_pruned() {
+    let (mut world, start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
+    world.seed(&ALL, &start);
+    world.offers.clear();
+    [(A, 0), (B, 0), (C, 0)].into_iter().for_each(|(id, frame)| damage_frame(&mut world, id, frame));
+    (1..8).for_each(|frame| damage_frame(&mut world, A, frame));
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(500);
+    let mut history = start.with('b', 5);
+    history.pruned_below = 5;
+    world.ship(&ALL, &history, start.index());
+    world.offer(CASH, without_first_frames(&history));
+    world.wait_ms(15_000);
+    ALL.into_iter().for_each(|id| assert_eq!(world.status(id).troubles, [""; 0], "{id}"));
+    world.assert_holds(&ALL, &history);
 }

@@ -33,6 +33,8 @@ pub(crate) struct History {
     ends: Vec<End>,
     /// The frames before this entry were written by format 8.
     pub(crate) hashed_from: u64,
+    /// Its checkpoints have dropped the records before this entry.
+    pub(crate) pruned_below: u64,
 }
 
 /// A signed checkpoint, and the disk that has its frames.
@@ -44,7 +46,8 @@ pub(crate) struct Offer {
 impl History {
     /// It has a lead, has named its archives, and has some commands: ten entries in all.
     pub(crate) fn new(group: Name) -> Self {
-        let mut history = Self { group, entries: Vec::new(), ends: vec![End::default()], hashed_from: 1 };
+        let mut history =
+            Self { group, entries: Vec::new(), ends: vec![End::default()], hashed_from: 1, pruned_below: 0 };
         history.push(Payload::Lead(1));
         history.push(Payload::Archives { set: Name::new("archive-0"), is_binding: true });
         history.with('a', 8)
@@ -111,6 +114,7 @@ impl History {
         Self {
             group: self.group,
             hashed_from: self.hashed_from,
+            pruned_below: self.pruned_below,
             entries: self.entries[..index].to_vec(),
             ends: self.ends[..=index].to_vec(),
         }
@@ -165,6 +169,7 @@ impl History {
             leads.extend((end.lead != 0).then_some((end.lead, end.position)));
             heard.extend(entry.payload.heard().iter().map(|it| (it.group, *it)));
         }
+        records.prune_below(&mut store, self.pruned_below);
         // The fields of a replica's own metadata, in order.
         let archival = (
             self.end(),

@@ -9,11 +9,11 @@
 //! An unfunded flood shows only a slot after it starts. Until then it has its fair share of the queue, like
 //! anyone else. All amounts are weights.
 
-use std::net::IpAddr;
+use std::{hash::BuildHasher, net::IpAddr};
 
-use sb_protocol::{Reason, Status};
+use sb_protocol::{Bundle, Reason, Status, action};
 
-use crate::{Map, Origin, Seed};
+use crate::{Map, Origin, Seed, watches::Sent};
 
 /// What all suspects together may send in a second.
 const SUSPECTS_PER_S: usize = 4_000;
@@ -25,10 +25,23 @@ const OPENING_CREDIT: usize = 16;
 const MAX_CREDIT: usize = 1 << 18;
 /// Records lose an eighth of their weight this often.
 const FADE_EVERY_MS: u64 = 1_000;
+/// A contract counts as a seller for this long after its last sale, and so many do at most.
+const SELLS_FOR_MS: u64 = 3_600_000;
+const MAX_SELLERS: usize = 4_096;
+
+/// The step of a bundle that buys from a contract: its first call that names a payment.
+#[derive(Clone, Copy)]
+pub(crate) struct Purchase {
+    step: u8,
+    /// A hash of the ledger, the contract and the function.
+    seller: u32,
+}
 
 pub(crate) struct Waste {
     connections: Map<u64, Connection>,
     addresses: Map<IpAddr, Record>,
+    /// When each contract last sold something. One that has sold out can only revert, as an endless loop does.
+    sold_ms: Map<u32, u64>,
     /// What suspects may still send.
     allowance: usize,
     refilled_ms: u64,
@@ -56,7 +69,14 @@ struct Tally {
 impl Waste {
     pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
         let (connections, addresses) = (Map::with_hasher(seed.clone()), Map::with_hasher(seed.clone()));
-        Self { connections, addresses, allowance: SUSPECTS_PER_S, refilled_ms: now_ms, faded_ms: now_ms }
+        Self {
+            connections,
+            addresses,
+            sold_ms: Map::with_hasher(seed.clone()),
+            allowance: SUSPECTS_PER_S,
+            refilled_ms: now_ms,
+            faded_ms: now_ms,
+        }
     }
 
     /// Whether one more bundle from `origin` may go to a leader.
@@ -95,12 +115,27 @@ impl Waste {
         self.update(origin, |record| record.verdicts.add(weight, is_useful));
     }
 
+    pub(crate) fn purchase_in(&self, bundle: &Bundle) -> Option<Purchase> {
+        let (step, call) =
+            (1..).zip(&bundle.steps).find(|(_, it)| it.payment != 0 && it.action == action::CALL)?;
+        let seller = self.sold_ms.hasher().hash_one((call.ledger, call.to, call.data.first_chunk::<4>()));
+        Some(Purchase { step, seller: seller as u32 })
+    }
+
     /// Notes how a bundle ended.
-    pub(crate) fn note_outcome(&mut self, origin: Origin, weight: usize, status: &Status) {
+    pub(crate) fn note_outcome(&mut self, Sent { origin, weight, purchase, .. }: Sent, status: &Status) {
+        if let (Some(Purchase { seller, .. }), Status::Applied { .. }) = (purchase, status)
+            && (self.sold_ms.len() < MAX_SELLERS || self.sold_ms.contains_key(&seller))
+        {
+            self.sold_ms.insert(seller, self.refilled_ms);
+        }
+        let is_at_a_seller =
+            |step| purchase.is_some_and(|it| Some(it.step) == step && self.sold_ms.contains_key(&it.seller));
         let is_useful = match status {
             Status::Failed(failure) => match failure.reason {
                 // Losing a race for a seat is what honest buyers do.
                 Reason::SoldOut | Reason::SeatTaken => true,
+                Reason::Reverted => is_at_a_seller(failure.step),
                 // A ledger's outage, policy or cap says nothing of the sender, and nor does a change of mind.
                 Reason::Expired
                 | Reason::Vetoed
@@ -138,6 +173,7 @@ impl Waste {
         (self.allowance, self.refilled_ms) = ((self.allowance + earned).min(SUSPECTS_PER_S), now_ms);
         if now_ms >= self.faded_ms + FADE_EVERY_MS {
             self.faded_ms = now_ms;
+            self.sold_ms.retain(|_, sold_ms| now_ms < *sold_ms + SELLS_FOR_MS);
             self.connections.values_mut().for_each(|connection| connection.record.fade());
             self.addresses.retain(|_, record| {
                 record.fade();

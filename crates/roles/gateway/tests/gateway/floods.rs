@@ -1,7 +1,7 @@
 use sb_client::ApiError;
 use sb_gateway::Origin;
 use sb_group::Response;
-use sb_protocol::{BundleId, Failure, Reason, Refusal, SignedBundle, Status};
+use sb_protocol::{Address, BundleId, Failure, Reason, Refusal, SignedBundle, Status, Step, action::kind};
 
 use crate::stage::*;
 
@@ -157,4 +157,33 @@ fn a_bundle_for_which_a_live_leader_has_no_time_is_refused_for_overload() {
     let calls: Vec<_> = (0..3).map(|_| stage.send((0..2000).map(payment), None)).collect();
     stage.pass(2100);
     assert!(matches!(stage.items(&calls[2])[0], Err(ApiError::Refused(Refusal::Overloaded { .. }))));
+}
+
+#[test]
+fn a_revert_is_waste_unless_it_turns_down_a_purchase_from_a_contract_that_has_been_selling() {
+    let mut network = network(1);
+    network.ledgers[1].kind = kind::EVM;
+    let (builder, [box_office, other]) = (network.builders[0].name, [7, 8].map(|byte| Address([byte; 20])));
+    for (contract, step, is_waste) in [(box_office, 2, false), (box_office, 1, true), (other, 2, true)] {
+        let (mut stage, mut salts) = (Stage::of(network.clone()), 0..);
+        let mut buy = |count, contract, status| {
+            let call = Step { payment: 1, ..Step::call(TICKETS, ALICE, contract, vec![1; 4]) };
+            let steps = vec![Step::transfer(MONEY, ALICE, contract, 1), call];
+            stage.send(salts.by_ref().take(count).map(|salt| signed(salt, steps.clone())), None);
+            stage.pass(100);
+            let mut outcomes = Vec::new();
+            for asked in stage.all_asked(builder) {
+                let ids = Vec::from_iter(asked.bundles().iter().map(|it| it.bundle.id(&network).unwrap()));
+                stage.respond(&asked, Response::Saved(ids.iter().map(|&id| Ok((id, PENDING))).collect()));
+                outcomes.extend(ids.into_iter().map(|id| (id, status)));
+            }
+            let admitted = outcomes.len();
+            stage.notify(builder, outcomes);
+            admitted
+        };
+        assert_eq!(buy(1, box_office, APPLIED), 1);
+        let reverted = Status::Failed(Failure::at(step, TICKETS, Reason::Reverted));
+        let admitted: usize = (0..10).map(|_| buy(500, contract, reverted)).sum();
+        assert_eq!(admitted < 5000, is_waste, "{admitted} were admitted");
+    }
 }

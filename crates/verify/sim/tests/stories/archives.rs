@@ -554,8 +554,11 @@ fn a_recovered_ledger_gets_its_history_though_the_only_archive_with_the_newest_c
         let story = Story::found_with_tiny_files(0, Story::network(&CASH_AND_TICKETS), genesis(2, BALANCE));
         let mut shop = Shop { story, landed: Vec::new(), seats: 0 };
         shop.story.wait_ms(5000);
+        (0..8).for_each(|_| shop.buy_within(RETURN_MS));
         shop.story.lie(move |from, to, bytes| match wire::decode(&bytes) {
-            Ok(ToArchive::Transfer(_)) if from.group == CASH && to.group == ARCHIVES && to != ahead => Bytes::new(),
+            Ok(ToArchive::Transfer(_)) if from.group == CASH && to.group == ARCHIVES && to != ahead => {
+                Bytes::new()
+            }
             _ => bytes,
         });
         (0..20).for_each(|_| shop.buy_within(RETURN_MS));

@@ -72,7 +72,8 @@ impl Consensus {
     /// The archive from which to take a checkpoint.
     pub(crate) fn recovery_source(&self) -> Option<NodeId> {
         let attempt = self.archiving.attempt.as_ref()?;
-        (self.writer.durable() >= attempt.started_over_in?).then_some(attempt.base.unwrap_or(attempt.source?.0))
+        (self.writer.durable() >= attempt.started_over_in?)
+            .then_some(attempt.base.unwrap_or(attempt.source?.0))
     }
 
     /// Turns to another archive, and takes the state from that one alone.
@@ -388,7 +389,8 @@ impl Consensus {
     /// that begins at the older one makes them again, so that it can do without any one archive.
     fn older_checkpoint(&self, source: NodeId, holding: Holding, now_ms: u64) -> Option<(NodeId, u64)> {
         let leads_there = |end: End| {
-            holding.end().is_some_and(|it| it.generation == end.generation) && end.index() >= holding.checkpoint
+            holding.end().is_some_and(|it| it.generation == end.generation)
+                && end.index() >= holding.checkpoint
         };
         let others = self.answers(now_ms).into_iter().filter(|(id, it)| {
             *id != source && it.holding.checkpoint > 0 && it.holding.end().is_some_and(leads_there)
@@ -483,7 +485,9 @@ impl Consensus {
             (attempt.has_parted, attempt.ask_at_ms) = (theirs != own_end, host.uptime_ms());
             attempt.fetched_bytes += run.entries.iter().map(Entry::bytes).sum::<u64>();
             if theirs == own_end {
-                self.take_as_committed(run.entries.iter().filter(|entry| taken.contains(&entry.position.index)));
+                self.take_as_committed(
+                    run.entries.iter().filter(|entry| taken.contains(&entry.position.index)),
+                );
             }
         }
     }
