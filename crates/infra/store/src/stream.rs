@@ -110,7 +110,10 @@ impl Stream {
 
     /// The size of the whole frames that wait to be written.
     pub(crate) fn unwritten_bytes(&self) -> u64 {
-        (self.layout.frame_at(self.end()) - self.written_frames) * self.layout.payload_bytes()
+        let frame_bytes = self.layout.payload_bytes();
+        let bytes = self.end() - self.written_frames * frame_bytes;
+        // Each turn asks this of every stream, and few have a whole frame, so most are spared the division.
+        if bytes < frame_bytes { 0 } else { bytes - bytes % frame_bytes }
     }
 
     /// Appends whatever `encode` adds to the buffer.

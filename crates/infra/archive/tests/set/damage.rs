@@ -2,6 +2,7 @@
 
 use sb_host::Disk;
 use sb_replica::archive::{Holding, Request};
+use sb_store::StreamId;
 
 use crate::{
     appends::fence,
@@ -219,13 +220,17 @@ fn a_first_log_that_only_one_archive_took_and_then_lost_holds_up_no_founding() {
 
 /// Damages one frame of the group's history.
 fn damage_frame(world: &mut World, id: sb_protocol::NodeId, frame: u64) {
-    let (file, _) = files(world, id, "store-000").remove(0);
-    world.machine(id).disk.flip_byte(&file, frame * 128);
+    let (file, _) = files(world, id, &segment_of(frame)).remove(0);
+    world.machine(id).disk.flip_byte(&file, frame % 8 * 128);
 }
 
-fn without_first_frames(history: &History) -> Offer {
+fn segment_of(frame: u64) -> String {
+    format!("store-000-{:08}", frame / 8)
+}
+
+fn offer_without(history: &History, frame: u64) -> Offer {
     let offer = history.offer();
-    offer.disk.remove("store-000-00000000").unwrap();
+    offer.disk.remove(&segment_of(frame)).unwrap();
     offer
 }
 
@@ -234,7 +239,7 @@ fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_t
     let (mut world, mut history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
     history.hashed_from = 25;
     world.seed(&ALL, &history);
-    world.offer(CASH, without_first_frames(&history));
+    world.offer(CASH, offer_without(&history, 0));
     [(A, 0), (B, 1), (C, 0), (C, 1)].into_iter().for_each(|(id, frame)| damage_frame(&mut world, id, frame));
     ALL.into_iter().for_each(|id| world.boot(id));
     world.wait_ms(500);
@@ -250,14 +255,16 @@ fn a_damaged_range_is_mended_once_its_lost_beginning_is_pruned() {
     let (mut world, start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
     world.seed(&ALL, &start);
     world.offers.clear();
-    [(A, 0), (B, 0), (C, 0)].into_iter().for_each(|(id, frame)| damage_frame(&mut world, id, frame));
-    (1..8).for_each(|frame| damage_frame(&mut world, A, frame));
+    let mut history = start.with('b', 5);
+    history.pruned_below = 20;
+    let kept = history.offer().checkpoint.manifest.frames(StreamId(0)).start;
+    assert_eq!(segment_of(kept - 1), segment_of(kept), "one range has both");
+    ALL.into_iter().for_each(|id| damage_frame(&mut world, id, kept - 1));
+    damage_frame(&mut world, A, kept);
     ALL.into_iter().for_each(|id| world.boot(id));
     world.wait_ms(500);
-    let mut history = start.with('b', 5);
-    history.pruned_below = 5;
     world.ship(&ALL, &history, start.index());
-    world.offer(CASH, without_first_frames(&history));
+    world.offer(CASH, offer_without(&history, kept));
     world.wait_ms(15_000);
     ALL.into_iter().for_each(|id| assert_eq!(world.status(id).troubles, [""; 0], "{id}"));
     world.assert_holds(&ALL, &history);

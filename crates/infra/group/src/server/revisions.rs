@@ -33,7 +33,9 @@ impl<L: Leader> Server<L> {
         let (network, check) = (&self.newest.network, &mut self.revision_check);
         let is_checked = self.lead.is_some() && network.builder(self.group).is_some();
         // Until its archives have answered, nothing is confirmed that it could tell.
-        let Some(claimed) = self.replica.archives_revision().filter(|_| is_checked) else { return true };
+        let Some(claimed) = is_checked.then(|| self.replica.archives_revision()).flatten() else {
+            return true;
+        };
         if claimed <= network.revision.max(check.harmless) {
             check.has_passed = true;
         } else if check.ask_at_ms <= host.uptime_ms() {

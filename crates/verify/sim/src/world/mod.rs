@@ -136,6 +136,7 @@ impl World {
 
     /// The same, on a program with these rules.
     pub(crate) fn with_rules(plan: Arc<Plan>, rulebook: sb_execution::Rulebook) -> Self {
+        sb_protocol::GroupKey::remember_signatures();
         let mut world = Self {
             now_ms: 0,
             network: plan.network.clone(),

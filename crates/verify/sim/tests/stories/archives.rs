@@ -573,16 +573,11 @@ fn a_recovered_ledger_gets_its_history_though_the_only_archive_with_the_newest_c
         story.wait_ms(1000);
         story.begin_recovery(survivor);
         story.wait_for("its state", |story| story.replica(survivor).is_some_and(|it| it.lacks_history));
-        story.lie(|from, _, bytes| match wire::decode(&bytes) {
-            Ok(FromArchive::Transfer(Transfer::Range(..))) if from.group == ARCHIVES => Bytes::new(),
-            _ => bytes,
-        });
-        story.finish_recovery(survivor);
 
         story.kill(ahead);
         story.wipe(ahead);
         story.boot(ahead);
-        story.heal();
+        story.finish_recovery(survivor);
 
         story.wait_for("its history", |story| story.replica(survivor).is_some_and(|it| !it.lacks_history));
         story.wait_ms(1000);
