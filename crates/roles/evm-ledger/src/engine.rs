@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
+use alloy_consensus::Transaction;
 use alloy_primitives::B256;
-use sb_eth::{BlockTime, chain_id};
+use sb_eth::{BlockTime, RawTransaction, chain_id, to_eth};
 use sb_evm::{Config, Decided, Evm, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World};
 use sb_execution::{CellView, Key, Range, View};
 use sb_group::Change;
 use sb_ledger::engine::{
     Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, PartVerdict, Queried,
-    Settling, Single, Usage,
+    Settling, Single, Turn, Usage,
 };
-use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, wire};
+use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, action, wire};
 use sb_store::{Store, StoreError};
 
 use crate::{
@@ -203,6 +204,13 @@ impl Engine for EvmEngine {
 
     fn query(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
         self.answer(store, question, max_work_us)
+    }
+
+    fn turn_of(&self, single: &CheckedBundle) -> Option<Turn> {
+        let raw = single.bundle.steps.first().filter(|step| step.action == action::RAW)?;
+        let nonce = RawTransaction::check_form(&raw.data, self.evm.config().chain_id).ok()?.nonce();
+        let next_nonce = self.present().account(to_eth(raw.from)).map_or(0, |account| account.nonce);
+        Some(Turn { sender: raw.from, nonce, next_nonce })
     }
 
     fn max_weight(&self) -> usize {

@@ -260,6 +260,10 @@ impl Gateway {
             CallEvent::CallsLost(name) => self.let_go_of(&[name], host.uptime_ms()),
             CallEvent::Pulse(name) => {
                 self.group(name).heard_ms = self.groups[&name].heard_ms.max(self.caller.reached_ms(name));
+                if self.config.rulebook.gives_verdicts(&self.config.network, name) {
+                    let singles = self.caller.pulse(name).map_or(0, |pulse| pulse.pending);
+                    self.group(name).expect_cut(singles);
+                }
                 self.answer_height_waits(host, name);
             }
         }
@@ -305,7 +309,10 @@ impl Gateway {
         let (network, now_ms) = (&self.config.network, host.uptime_ms());
         let lost = self.groups.iter_mut().filter_map(|(&name, group)| {
             let searching_since_ms = self.caller.searching_since_ms(name, now_ms);
-            group.reach.review(network, name, (group.heard_ms, searching_since_ms), now_ms).then_some(name)
+            group
+                .reach
+                .review(network, name, (group.silent_from_ms(), searching_since_ms), now_ms)
+                .then_some(name)
         });
         let lost: Vec<Name> = lost.collect();
         if !lost.is_empty() {

@@ -22,6 +22,9 @@ const PATIENCE_MS: u64 = 2_000;
 const PATIENCE_WHILE_DOWN_MS: u64 = 250;
 /// A leader that has answered no ping for this long, plus the round trip, is not being heard.
 const UNHEARD_MS: u64 = 350;
+/// About the longest that a cut takes over a single which runs a contract, and over a whole block of them.
+const CUT_US_PER_SINGLE: u64 = 40;
+const MAX_CUT_MS: u64 = 1_000;
 /// The calls that wait for one ledger's next block, which clients share.
 const MAX_HEIGHT_WAITS: usize = 65_536;
 
@@ -29,6 +32,8 @@ const MAX_HEIGHT_WAITS: usize = 65_536;
 pub(crate) struct Group {
     /// When a leader that hears its majority last answered a ping.
     pub(crate) heard_ms: u64,
+    /// For how much longer it may be silent, since all its replicas run its next cut at once.
+    cut_ms: u64,
     pub(crate) reach: Reach,
     /// The bundles not yet handed to the caller.
     pub(crate) batch: Batch,
@@ -44,6 +49,7 @@ impl Group {
     pub(crate) fn new(seed: &Seed, intake: Intake, now_ms: u64) -> Self {
         Self {
             heard_ms: now_ms,
+            cut_ms: 0,
             reach: Reach::default(),
             batch: Batch::default(),
             intake,
@@ -52,6 +58,17 @@ impl Group {
             height_waits: BTreeMap::new(),
             height_shares: Space::new(MAX_HEIGHT_WAITS, RESERVED_WAITS),
         }
+    }
+
+    /// Notes that a ledger which runs contracts has so many `singles` waiting. If it were given up during their cut,
+    /// all those would be sent again, and their copies would fill the next block.
+    pub(crate) fn expect_cut(&mut self, singles: u64) {
+        self.cut_ms = (singles.saturating_mul(CUT_US_PER_SINGLE) / 1000).min(MAX_CUT_MS);
+    }
+
+    /// From when on its silence counts.
+    pub(crate) fn silent_from_ms(&self) -> u64 {
+        self.heard_ms + self.cut_ms
     }
 
     /// When to give up on something that begins now.
@@ -67,7 +84,7 @@ impl Group {
 
     /// Whether it is lost, or its leader has missed several pings. Its replicas may answer all the same.
     pub(crate) fn is_unheard(&self, now_ms: u64, network: &Network) -> bool {
-        self.reach.is_lost() || now_ms > self.heard_ms + UNHEARD_MS + 2 * network.delay_ms
+        self.reach.is_lost() || now_ms > self.silent_from_ms() + UNHEARD_MS + 2 * network.delay_ms
     }
 
     /// Whether no leader has been heard for longer than an election takes, though the replicas may answer.

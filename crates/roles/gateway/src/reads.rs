@@ -123,6 +123,11 @@ impl Reads {
         shared.places.push(place);
     }
 
+    /// Whether reads that can wait elsewhere should, so that the queue keeps room for the others.
+    pub(crate) fn is_backed_up(&self) -> bool {
+        self.queued.len() >= MAX_QUEUED / 4
+    }
+
     /// Takes the reads whose turn it is, as far as the window has room. Returns what to ask the leader now.
     pub(crate) fn start(&mut self, now_ms: u64, time_ms: u64) -> Vec<(Request, Purpose)> {
         let mut asked = Vec::new();

@@ -37,7 +37,7 @@ pub(super) struct Flows {
     lenders: Vec<SmallVec<[u32; 2]>>,
     marks: RefCell<Marks>,
     /// Those taken so far, by [`Direction`].
-    pub(super) steps: [Cell<usize>; 2],
+    steps: [Cell<usize>; 2],
     /// Format 8 counted both directions together, had no [`OWN_STEPS`], and left out no part from a search.
     pub(super) is_of_format_8: bool,
 }

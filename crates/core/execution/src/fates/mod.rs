@@ -31,6 +31,8 @@ pub struct Fates {
     /// For each counter that was asked about.
     swings: RefCell<HashMap<Key, Swing>>,
     trial_steps: Cell<usize>,
+    /// Trials for a failure's reason have steps of their own, so that they keep no single from landing.
+    steps_for_reasons: Cell<usize>,
 }
 
 impl Fates {
@@ -154,14 +156,12 @@ mod tests {
     }
 
     fn key_of(wallet: usize) -> Key {
-        Key(std::array::from_fn(
-            |at| if (8..12).contains(&at) { (wallet >> (8 * (at - 8))) as u8 } else { 0 },
-        ))
+        Key([wallet as u64; 3].map(u64::to_le_bytes).as_flattened().try_into().unwrap())
     }
 
     /// Wallets that have 1,000 each pay each other up to 600. Each spends its own money first, and then its credits in turn.
-    fn trades(is_of_format_8: bool, wallets: usize, parts: u32) -> Fates {
-        let (mut fates, mut random) = (Fates::new(is_of_format_8), ChaCha8Rng::seed_from_u64(0));
+    fn trades(wallets: usize, parts: u32) -> Fates {
+        let (mut fates, mut random) = (Fates::default(), ChaCha8Rng::seed_from_u64(0));
         let mut purses = vec![VecDeque::from([(None, 1000)]); wallets];
         loop {
             let [from, to] = [(); 2].map(|()| random.random_range(0..wallets));
@@ -190,36 +190,10 @@ mod tests {
     /// So each payment that is covered whichever way the link goes can land, even if every wallet sends one.
     #[test]
     fn every_wallet_is_known_to_keep_all_that_a_large_link_of_trades_must_leave_it() {
-        let (all, alone) = (trades(false, 5000, 65_000), trades(false, 5000, 65_000));
+        let (all, alone) = (trades(5000, 80_000), trades(5000, 80_000));
         let falls = Vec::from_iter((0..5000).map(|wallet| all.swing(&key_of(wallet)).fall));
         let last = Vec::from_iter((4950..5000).map(|wallet| alone.swing(&key_of(wallet))));
         assert!(last.iter().all(|swing| swing.is_exact));
         assert_eq!(falls[4950..], Vec::from_iter(last.iter().map(|swing| swing.fall)));
     }
-
-    #[test]
-    fn zz() {
-        for (w, n) in [
-            (5000, 14000),
-            (5000, 41611),
-            (5000, 65000),
-            (5000, 130000),
-            (1000, 41611),
-            (100, 14000),
-            (100, 41611),
-        ] {
-            for old in [true, false] {
-                let f = trades(old, w, n);
-                let t = std::time::Instant::now();
-                let c = (0..w)
-                    .filter(|&k| {
-                        f.flows
-                            .furthest(f.changes.get(&key_of(k)).map_or(&[][..], |it| it), Direction::Down)
-                            .is_exact
-                    })
-                    .count();
-                println!("{w} {n} {old} exact {c} {:?} {:?}", f.flows.steps, t.elapsed());
-            }
-        }
-    } // zz
 }

@@ -112,6 +112,19 @@ impl Fates {
         ledger: Name,
         state: &impl SizedState,
     ) -> Trial<Failure> {
+        self.trial_steps.swap(&self.steps_for_reasons);
+        let trial = self.find_failure(rules, single, ledger, state);
+        self.trial_steps.swap(&self.steps_for_reasons);
+        trial
+    }
+
+    fn find_failure(
+        &self,
+        rules: &dyn Rules,
+        single: &Bundle,
+        ledger: Name,
+        state: &impl SizedState,
+    ) -> Trial<Failure> {
         let run = |state: &dyn State| run_in(rules, single, ledger, state);
         let (keys, first) = (keys_of(rules, single, ledger), run(state.settled()));
         let is_alike = || self.try_each(state, &keys, |fate| (run(fate) == first).then_some(()));

@@ -13,6 +13,9 @@ pub(crate) struct Kept {
     pub(crate) log: Log,
     /// Oldest first. The log begins at the first.
     pub(crate) checkpoints: Vec<Stored>,
+    /// No restore needs anything before the checkpoint at this index. What is older stays only while it is being read,
+    /// and is not repaired, or two archives that lack the same would keep asking each other for it.
+    pub(crate) needed_from: u64,
     /// The checkpoint of a series whose first record is on its way to the disk.
     pub(crate) next_first: Option<Stored>,
     pub(crate) heard: HeardLog,
@@ -126,9 +129,10 @@ impl Kept {
         self.parts_of(range).next()
     }
 
-    /// The intact manifests whose frames are in `store`, from the newest back.
+    /// The intact manifests that are needed, and whose frames are in `store`, from the newest back.
     pub(crate) fn manifests_in(&self, store: u64) -> impl Iterator<Item = &Manifest> {
-        let stored = self.next_first.iter().chain(self.checkpoints.iter().rev());
+        let needed = self.checkpoints.iter().rev().filter(|it| it.file.index >= self.needed_from);
+        let stored = self.next_first.iter().chain(needed);
         stored
             .filter(move |it| it.file.store == store)
             .filter_map(|it| Some(&it.checkpoint.as_ref()?.manifest))

@@ -39,6 +39,7 @@ impl Group {
         }
         let checkpoints = &self.kept.checkpoints;
         let needed = checkpoints.iter().rposition(|it| it.checkpoint.is_some() && it.file.index <= cut);
+        self.kept.needed_from = needed.map_or(0, |place| checkpoints[place].file.index);
         let older = checkpoints[..needed.unwrap_or(0)].iter();
         let unused = older.take_while(|it| now_ms >= it.used_at_ms + context.shared.sizes.linger_ms).count();
         self.kept.drop_checkpoints(unused);

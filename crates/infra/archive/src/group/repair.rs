@@ -79,8 +79,10 @@ impl Group {
         ranges: impl IntoIterator<Item = FrameRange>,
     ) {
         for (stored, range) in ranges.into_iter().filter_map(|range| self.kept.needs(range)) {
-            let before = self.repair.frames.ranges_left();
-            self.repair.want_frames(self.kept.checkpoints[stored].file.store, [range]);
+            let (before, file) = (self.repair.frames.ranges_left(), self.kept.checkpoints[stored].file);
+            if file.index >= self.kept.needed_from {
+                self.repair.want_frames(file.store, [range]);
+            }
             if self.repair.frames.ranges_left() > before {
                 report_damage(context, &range.to_string());
             }
@@ -155,8 +157,8 @@ impl Group {
         if context.now_ms < repair.fill_at_ms || !context.shared.journal.is_durable(repair.patch_batch) {
             return;
         }
-        let (holes, peers) =
-            (Vec::from_iter(self.kept.holes()), Vec::from_iter(context.shared.peers.numbers()));
+        let holes = Vec::from_iter(self.kept.holes().filter(|it| it.up_to.index() > self.kept.needed_from));
+        let peers = Vec::from_iter(context.shared.peers.numbers());
         if holes.is_empty() || peers.is_empty() {
             (repair.filling, repair.fill_at_ms) = (None, context.now_ms + REST_MS);
             return;

@@ -1,7 +1,10 @@
 //! Failed writes, power losses and damaged files.
 
 use sb_host::Disk;
-use sb_replica::archive::{Holding, Request};
+use sb_replica::{
+    Payload,
+    archive::{Holding, Request},
+};
 use sb_store::StreamId;
 
 use crate::{
@@ -252,7 +255,10 @@ fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_t
 
 #[test]
 fn a_damaged_range_is_mended_once_its_lost_beginning_is_pruned() {
-    let (mut world, start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
+    let (mut world, mut start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH));
+    // So that no record begins in the first frame of a segment.
+    start.push(Payload::Command(vec![0; 150].into()));
+    let start = start.with('a', 20);
     world.seed(&ALL, &start);
     world.offers.clear();
     let mut history = start.with('b', 5);
@@ -268,4 +274,27 @@ fn a_damaged_range_is_mended_once_its_lost_beginning_is_pruned() {
     world.wait_ms(15_000);
     ALL.into_iter().for_each(|id| assert_eq!(world.status(id).troubles, [""; 0], "{id}"));
     world.assert_holds(&ALL, &history);
+}
+
+#[test]
+fn archives_that_lack_the_same_part_of_an_old_checkpoint_or_its_log_do_not_keep_it_for_each_other() {
+    for part in ["journal", "store-004"] {
+        let (mut world, start) = World::seeded(0);
+        let history = start.with('b', 300);
+        world.ship(&ALL, &history, 10);
+        for id in ALL {
+            let (file, length) = files(&mut world, id, part).remove(0);
+            (length / 2..length).step_by(100).for_each(|at| world.machine(id).disk.flip_byte(&file, at));
+            world.boot(id);
+        }
+        world.offers.clear();
+        ALL.into_iter().for_each(|id| vouch(&mut world, id));
+        let offer = history.offer();
+        offer.disk.remove("store-004-00000000").unwrap();
+        world.offer(CASH, offer);
+        world.wait_ms(15_000);
+        for id in ALL {
+            assert_eq!((world.kept(id, CASH).first, world.status(id).troubles), (310, Vec::new()), "{part}");
+        }
+    }
 }

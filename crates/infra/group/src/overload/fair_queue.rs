@@ -77,6 +77,11 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
         self.items.is_empty()
     }
 
+    /// How many wait.
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
     /// Whether anything of this flow is waiting.
     pub fn has_flow(&self, party: P, flow: u64) -> bool {
         self.flows.get(&party).is_some_and(|flows| flows.contains_key(&flow))

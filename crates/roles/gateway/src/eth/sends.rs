@@ -4,6 +4,8 @@
 //! wrapper of a transaction land. So a wrapper's failure is not yet the transaction's: the ledger is first asked
 //! whether another has landed.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use alloy_consensus::Transaction;
 use sb_client::{
     ApiError, Report,
@@ -30,6 +32,9 @@ const LIFE_MS: u64 = 4_000;
 /// It may miss one cut, and wait through another.
 const LIFE_SLOTS: u64 = 3;
 
+/// A question about a wrapper's transaction waits for room among the reads for so long at most.
+const MAX_HELD_BACK_MS: u64 = 2_000;
+
 /// What a call returns if its transaction lands.
 #[derive(Clone, Copy)]
 pub(super) enum Wanted {
@@ -55,11 +60,14 @@ struct Sequel {
 pub(crate) struct RawSends {
     waiting: Map<CallId, RawSend>,
     ended: Vec<Sequel>,
+    /// Those with a question, by ledger, each with the uptime by which it is asked in any case. One cut can end more
+    /// wrappers than the queue of reads holds, and each call that got no answer would be sent again.
+    held_back: BTreeMap<Name, VecDeque<(u64, Sequel)>>,
 }
 
 impl RawSends {
     pub(crate) fn new(seed: &Seed) -> Self {
-        Self { waiting: Map::with_hasher(seed.clone()), ended: Vec::new() }
+        Self { waiting: Map::with_hasher(seed.clone()), ended: Vec::new(), held_back: BTreeMap::new() }
     }
 
     /// Takes `answer` if it is about a wrapper, and else gives it back.
@@ -77,7 +85,7 @@ impl RawSends {
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        !self.ended.is_empty()
+        !(self.ended.is_empty() && self.held_back.is_empty())
     }
 }
 
@@ -111,9 +119,23 @@ impl Gateway {
     }
 
     pub(crate) fn conclude_raw_sends(&mut self, host: &mut dyn Host) {
-        for Sequel { call, origin, plan } in std::mem::take(&mut self.raw_sends.ended) {
-            self.pursue(host, call, origin, plan);
+        let (now_ms, mut held_back) = (self.advanced_ms, std::mem::take(&mut self.raw_sends.held_back));
+        for sequel in std::mem::take(&mut self.raw_sends.ended) {
+            if let Ok(Plan::Ask(questions, _)) = &sequel.plan {
+                held_back.entry(questions[0].0).or_default().push_back((now_ms + MAX_HELD_BACK_MS, sequel));
+            } else {
+                self.pursue(host, sequel.call, sequel.origin, sequel.plan);
+            }
         }
+        held_back.retain(|ledger, line| {
+            while let Some((_, Sequel { call, origin, plan })) =
+                line.pop_front_if(|(by_ms, _)| *by_ms <= now_ms || !self.groups[ledger].reads.is_backed_up())
+            {
+                self.pursue(host, call, origin, plan);
+            }
+            !line.is_empty()
+        });
+        self.raw_sends.held_back = held_back;
     }
 }
 

@@ -23,8 +23,12 @@ fn sender() -> Wallet {
 }
 
 fn transaction() -> SignedTransaction {
+    transaction_with(NONCE)
+}
+
+fn transaction_with(nonce: u64) -> SignedTransaction {
     let chain_id = chain_id(Name::new("test"), MONEY);
-    let fields = TxEip1559 { chain_id, nonce: NONCE, to: TARGET.into(), ..TxEip1559::default() };
+    let fields = TxEip1559 { chain_id, nonce, to: TARGET.into(), ..TxEip1559::default() };
     let signature = Signature::from_raw(&sender().sign_digest(&Hash(fields.signature_hash().0)).0).unwrap();
     SignedTransaction::new(TxEnvelope::from(fields.into_signed(signature)).encoded_2718()).unwrap()
 }
@@ -210,4 +214,39 @@ fn a_receipt_is_null_only_if_the_ledger_says_that_there_is_none() {
         (0..10).for_each(|_| scene.respond(|_| Some(response.clone())));
         assert_eq!(scene.answer(), Some(expected));
     }
+}
+
+#[test]
+fn a_ledger_may_be_silent_for_as_long_as_its_cut_takes_and_no_longer() {
+    for (singles, silent_ms, is_given_up) in [(24_000, 900, false), (24_000, 1_300, true), (1, 900, true)] {
+        let (mut scene, save) = Scene::sending();
+        scene.stage.judge(&save, &Ok(PENDING));
+        *scene.stage.pending(MONEY) = singles;
+        scene.stage.pass(500);
+        scene.stage.cut_off(MONEY, &[0, 1, 2]);
+        scene.stage.pass(silent_ms);
+        assert_eq!(scene.answer(), is_given_up.then_some(Err(ApiError::OutcomeUnknown)));
+    }
+}
+
+#[test]
+fn each_repeat_gets_its_hash_though_one_cut_ends_more_than_the_queue_of_reads_holds() {
+    let (mut scene, first) = Scene::sending();
+    scene.stage.judge(&first, &Ok(PENDING));
+    let (mut calls, mut ids) = (Vec::new(), Vec::new());
+    for wave in 0..24 {
+        calls.extend((0..500).map(|place| {
+            let method = EthMethod::Send(transaction_with(500 * wave + place).into());
+            scene.stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }))
+        }));
+        scene.stage.pass(100);
+        for save in scene.stage.all_asked(MONEY) {
+            ids.extend(save.bundles().iter().map(id_of));
+            scene.stage.judge(&save, &Ok(PENDING));
+        }
+    }
+    let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
+    scene.stage.notify(MONEY, ids.into_iter().map(|id| (id, too_low)).collect());
+    (0..20).for_each(|_| scene.respond(|_| Some(said(&Answer::Landed(true)))));
+    assert!(calls.into_iter().all(|call| matches!(scene.stage.reply(call), Some(Ok(Reply::Eth(Ok(_)))))));
 }

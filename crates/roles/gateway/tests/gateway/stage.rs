@@ -112,6 +112,7 @@ struct Leader {
     /// The replicas that the gateway cannot reach.
     cut_off: &'static [u16],
     height: u64,
+    pending: u64,
     /// The revision of the network that its pulses name.
     revision: u64,
     inbox: Vec<Asked>,
@@ -173,6 +174,7 @@ impl Stage {
             is_held_up: false,
             cut_off: &[],
             height: 0,
+            pending: 0,
             revision: network.revision,
             inbox: Vec::new(),
         };
@@ -221,6 +223,11 @@ impl Stage {
     /// What the group's leader stamps its messages with.
     pub(crate) fn stamp(&mut self, group: Name) -> &mut Stamp {
         &mut self.leader(group).stamp
+    }
+
+    /// How many transactions the group's pulses say that it has waiting.
+    pub(crate) fn pending(&mut self, group: Name) -> &mut u64 {
+        &mut self.leader(group).pending
     }
 
     /// Moves the clock, waking the gateway only when it asked to be woken.
@@ -364,6 +371,7 @@ impl Stage {
         let old = self.leader(group);
         let stamp = Stamp { session: old.stamp.session + 1, ..Stamp::default() };
         *old = Leader {
+            pending: 0,
             revision: old.revision,
             number: (old.number + 1) % 3,
             stamp,
@@ -453,7 +461,12 @@ impl Stage {
             Message::Ping { .. } => {
                 let (stamp, pulse) = (
                     leader.stamp,
-                    Pulse { height: leader.height, revision: leader.revision, ..Pulse::default() },
+                    Pulse {
+                        pending: leader.pending,
+                        height: leader.height,
+                        revision: leader.revision,
+                        ..Pulse::default()
+                    },
                 );
                 self.deliver(
                     group,

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_group::Change;
 pub use sb_group::PartVerdict;
-use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, LinkAt, Name};
+use sb_protocol::{Address, CheckedBundle, Failure, Genesis, Hash, LinkAt, Name};
 use sb_store::{Store, StoreError};
 
 pub use self::workers::{Task, Workers};
@@ -103,6 +103,11 @@ pub trait Engine: Send {
         Queried { reply: Reply::Rejected, work_us: 0 }
     }
 
+    /// The place of `single` among its sender's, if those can land only in order. Only the leader asks.
+    fn turn_of(&self, _single: &CheckedBundle) -> Option<Turn> {
+        None
+    }
+
     /// The most weight that it has time to run in one cut. The same holds for one check, and for one block's parts.
     fn max_weight(&self) -> usize {
         usize::MAX
@@ -167,6 +172,17 @@ pub struct Single<'a> {
     pub bundle: &'a CheckedBundle,
     /// Whether it has time to wait for the next cut. If not, and the block has room, it must land or fail.
     pub may_wait: bool,
+}
+
+/// A single's place among its sender's.
+#[derive(Debug, Clone, Copy)]
+pub struct Turn {
+    /// The sender.
+    pub sender: Address,
+    /// The single's nonce.
+    pub nonce: u64,
+    /// The nonce that the sender can land next.
+    pub next_nonce: u64,
 }
 
 /// What became of a single.

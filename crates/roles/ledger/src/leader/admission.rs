@@ -6,12 +6,14 @@ use std::{mem, ops::Add};
 use hashbrown::HashSet;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
 
-use super::Context;
+use super::{Context, nonces::Nonces};
 
 /// A cut that runs contracts should end within this much of its slot. Fuel bounds its work, but not the machine's speed.
 const CUT_PERCENT: u64 = 50;
 /// Slow cuts never limit a block to less weight than this. With so little, the cause is not the work.
 const MIN_PACED_WEIGHT: usize = 2000;
+/// In a crowded block, one single in this many may wait for an earlier nonce.
+const EARLY_ONE_IN: usize = 4;
 
 /// How much weight a ledger's cuts have shown that they can run in time.
 #[derive(Default)]
@@ -80,6 +82,8 @@ pub(super) struct Admission {
     /// If so, its steps ordinarily have data, and may take long.
     runs_contracts: bool,
     pace: Pace,
+    /// Only while blocks are crowded.
+    nonces: Option<Nonces>,
 }
 
 impl Admission {
@@ -100,6 +104,21 @@ impl Admission {
             }
     }
 
+    /// Whether the block has room for this nonce. If so, it counts as taken in.
+    pub(super) fn takes_turn(&mut self, cx: &Context, single: &CheckedBundle) -> bool {
+        let turn = self.nonces.as_ref().and_then(|_| cx.core().engine().turn_of(single));
+        turn.is_none_or(|turn| {
+            let max_early = self.max_transfers(cx) / EARLY_ONE_IN;
+            self.nonces.get_or_insert_default().take(turn, max_early)
+        })
+    }
+
+    /// How many raw transfers a block holds. Each weighs 2.
+    fn max_transfers(&self, cx: &Context) -> usize {
+        let weight = cx.core().max_own_weight().min(self.pace.limit.unwrap_or(usize::MAX));
+        (weight / 2).min(cx.settings.policy.block_size().singles as usize)
+    }
+
     pub(super) fn has(&self, id: &BundleId) -> bool {
         self.ids.contains(id)
     }
@@ -118,6 +137,9 @@ impl Admission {
 
     pub(super) fn was_cut(&mut self, cx: &Context) {
         if let Some(base) = cx.core().base().filter(|_| self.runs_contracts) {
+            let is_crowded = self.logged.load.total() / 2 >= self.max_transfers(cx) * 9 / 10
+                || self.nonces.as_ref().is_some_and(|nonces| nonces.has_refused);
+            self.nonces = is_crowded.then(Nonces::default);
             // A short slot's cut takes most of it to reach the followers.
             let percent = cx.since_ms(base.slot) * 100 / cx.network.slot_ms.max(1000);
             self.pace.note_cut(self.logged.load.total(), percent);

@@ -1,6 +1,7 @@
 //! What a ledger's leader does.
 
 mod admission;
+mod nonces;
 mod queries;
 mod readers;
 mod slot;
@@ -80,7 +81,7 @@ impl Leader for LedgerLeader {
         if !cx.is_new(&single.id) || self.admission.has(&single.id) {
             return Ok(());
         }
-        if !self.admission.fits(cx, &single.bundle) {
+        if !(self.admission.fits(cx, &single.bundle) && self.admission.takes_turn(cx, single)) {
             return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
         }
         self.admission.take(single);

@@ -17,7 +17,7 @@ use sb_contracts::{MONEY, Money, Tickets, box_office_address, buy_data, tickets_
 use sb_eth::{At, Call, from_eth, to_eth};
 use sb_group::{Message, PartVerdict, Request, Response};
 use sb_host::Point;
-use sb_ledger::StandardPolicy;
+use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
     Address, BundleId, Genesis, Name, Network, NodeId, ScarceEvent, SignedBundle, Status, Step,
     action::kind::EVM,
@@ -393,4 +393,25 @@ fn an_ordinary_call_passes_the_endless_ones_that_came_before_it() {
     let began_ms = story.now_ms();
     assert_eq!(sold(&mut story), Ok(0));
     assert!(story.now_ms() - began_ms < 300, "{} ms", story.now_ms() - began_ms);
+}
+
+/// Each slot, whatever has not landed is sent again, with the highest nonces first.
+#[test]
+fn nonces_that_wait_for_refused_ones_do_not_fill_block_after_block() {
+    let policy = StandardPolicy {
+        block_size: BlockSize { singles: 24, ..BlockSize::default() },
+        ..StandardPolicy::default()
+    };
+    let mut story = Story::start(0, network(), genesis(11, 1));
+    story.members(CASH).into_iter().for_each(|id| story.change_policy(id, policy.clone()));
+    let mut left = Vec::from_iter((0..4).rev().flat_map(|nonce| (1..=10).map(move |user| (user, nonce))));
+    for _ in 0..5 {
+        story.wait_until_slot_age(100);
+        let calls = Vec::from_iter(left.iter().map(|&(user, nonce)| {
+            story.begin_eth(CASH, raw(user, CASH, RawCall { nonce, to: Some(SHOP), input: Vec::new() }))
+        }));
+        let mut answers = calls.into_iter().map(|call| story.eth_answer(call));
+        left.retain(|_| !matches!(answers.next(), Some(Ok(Ok(_)))));
+    }
+    assert_eq!(left, []);
 }

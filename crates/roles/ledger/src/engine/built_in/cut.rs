@@ -16,7 +16,7 @@ use crate::engine::{Cut, Landing, Single};
 pub(super) struct Cutting {
     room: Room,
     fates: OnceCell<Fates>,
-    /// These have steps of their own, so that the search for a failure's reason keeps no single from landing.
+    /// Format 8 searched for all ranges again before it gave a failure's reason.
     fates_for_reasons: OnceCell<Fates>,
     /// The cells of open parts that singles have written.
     overwritten: BTreeMap<Key, Bytes>,
@@ -83,7 +83,8 @@ impl RulesEngine {
             // If undecided ones waited for the link, anyone could fill the blocks with them while its builder is down.
             None => Landing::Failed(too_busy),
             Some(Verdict::Depends(step)) => {
-                let fates = cutting.fates_for_reasons.get_or_init(|| self.fates(cutting.is_of_format_8));
+                let fates = if cutting.is_of_format_8 { &cutting.fates_for_reasons } else { &cutting.fates };
+                let fates = fates.get_or_init(|| self.fates(cutting.is_of_format_8));
                 Landing::Failed(match fates.try_failure(&*self.rules, bundle, self.ledger, &self.state) {
                     Trial::Always(failure) => failure,
                     Trial::Depends => Failure::at(step, self.ledger, Reason::Held),

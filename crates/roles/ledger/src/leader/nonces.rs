@@ -1,0 +1,43 @@
+//! Keeps a crowded block for the singles that can land in it.
+//!
+//! A full block refuses some nonces, and their successors are then *early*: they wait for one that has not come. Sent again in
+//! any order, those would fill block after block. So they get only a share of each. Journal: journal/evm-under-load.md.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::Address;
+
+use crate::engine::Turn;
+
+/// The nonces that have been taken in since the last cut.
+#[derive(Default)]
+pub(super) struct Nonces {
+    /// For each sender, the first that has not.
+    gaps: BTreeMap<Address, u64>,
+    /// How many singles have each early one, and their sum.
+    early: BTreeMap<(Address, u64), usize>,
+    early_singles: usize,
+    pub(super) has_refused: bool,
+}
+
+impl Nonces {
+    /// Takes a single in, unless it is early and `max_early` others are.
+    pub(super) fn take(&mut self, Turn { sender, nonce, next_nonce }: Turn, max_early: usize) -> bool {
+        let mut gap = self.gaps.get(&sender).map_or(next_nonce, |&gap| gap.max(next_nonce));
+        if nonce == gap {
+            gap += 1;
+            while let Some(singles) = self.early.remove(&(sender, gap)) {
+                (gap, self.early_singles) = (gap + 1, self.early_singles - singles);
+            }
+            self.gaps.insert(sender, gap);
+        } else if nonce > gap {
+            if self.early_singles >= max_early {
+                self.has_refused = true;
+                return false;
+            }
+            *self.early.entry((sender, nonce)).or_default() += 1;
+            self.early_singles += 1;
+        }
+        true
+    }
+}
