@@ -47,7 +47,7 @@ Each has a story in `crates/verify/sim/tests/stories/evm.rs`, which was also run
 
 In the nodes, one thing: a `transfer` on a ledger without money was blamed even if an earlier step reverted. The rest was in the checks: the audit did not expect a raw transaction in both a client's
 and a gateway's wrapper, the simulator did not count gateways' wrappers towards a full block, and it stopped copying `eth_` blocks during a disaster.
-Two seeds of about 1,000 show [open matters of the archives](open.md#archives-that-need-their-operator).
+Two seeds of about 1,000 showed [faults of the archives](bugs/archives-that-needed-their-operator.md).
 
 ## What is left
 

@@ -121,3 +121,29 @@ One paid 10 from a balance of 628, beside open changes of -443, +502 and -370, t
 `a_single_that_its_own_short_chain_leaves_enough_for_lands_though_others_have_used_up_the_steps` fails without it.
 
 **What is left.** A part with more than about three lenders, or whose credit lies further back, can still need the shared steps.
+
+## More and cheaper steps
+
+Under the defaults, busy wallets could still fail a covered payment. The shared steps went on searches that cannot help one.
+
+- A payment hangs only on how far its payer's balance can *fall*. Those searches now have steps of their own, 16 times as many.
+- A search ends at once if its counter has no unmatched credit, and leaves out all parts before the first. By itself, that cut the shared steps of the first row below from 125,786 to 22,588.
+- Searches mark parts in one array, and not in a new hash map each. This was not timed by itself.
+- A range is known to be exact or not by itself, so one long search no longer makes every other single undecided.
+- The search for a failure's reason uses the same ranges, and does not find them again.
+
+The table is for one link of random trades (`trades` in `fates/mod.rs`), in which every wallet's lower end is asked for. Each was run once, on a busy machine.
+The former code is the new one with the rules of format 8, so it lacks the 8 steps of each part, and no upper end was asked for.
+
+| wallets | parts | exact before | exact now | steps now | ms now |
+| --- | --- | --- | --- | --- | --- |
+| 5,000 | 41,611 | 5,000 | all | 22,588 | 17 |
+| 5,000 | 65,000 | 4,367 | all | 91,212 | 26 |
+| 5,000 | 130,000 | 550 | all | 1,474,678 | 168 |
+| 1,000 | 41,611 | 84 | all | 2,907,071 | 74 |
+| 100 | 41,611 | 12 | all | 2,156,638 | 88 |
+
+**Cost.** Such a cut takes up to about 120 ms longer than one that gave up. Cuts from a log of format 8 count their steps as before.
+
+**What is left.** Someone can still build chains that use up the steps: 2,000 credits followed by 2,000 debits, each after the last, do. Then only a part's own 8 steps remain for others.
+Deciding by reachability in bit sets would cost the square of the parts in every such cut, and was not built. The cases near the cap are as before.

@@ -19,4 +19,4 @@ It wanted frames 17 to 19 of a stream, and had meanwhile pruned all but the last
 Peers lacked its beginning, and an archive's answer could not be judged, since the hashes of the first frames had been pruned too.
 
 A range is now cut down to the part that is still needed (`a_range_whose_beginning_is_pruned_is_asked_for_without_it`).
-Archives repair themselves with the same code, and still keep ranges whole, since they hold several checkpoints. Whether they can stick in this way was not examined.
+Archives repair themselves with the same code, and [could stick in the same way](archives-that-needed-their-operator.md).

@@ -26,7 +26,7 @@ This is the fine print of [the known issues](../../docs/reference/limits.md), as
 **Waits and refusals**
 
 - **12. While a link stays open, a single that would succeed can fail as `too_busy`.** Its ledger had no time to find out whether the link matters to it. That happens only near the state's cap,
-  beside over a thousand chained parts, or if it reads what an open part writes, and then only if over ten open parts bear on it or many such singles come at once. It can then hit a payment that is covered whichever way the link goes. Nothing is charged: sign a new one.
+  beside over a thousand chained parts, or if it reads what an open part writes, and then only if over ten open parts bear on it or many such singles come at once. A payment that is covered whichever way the link goes is hit only beside [chains far denser than any run has had](../bugs/20-false-held.md#more-and-cheaper-steps). Nothing is charged: sign a new one.
 - **13. In the first second of a sudden overload, a few acknowledged singles can take just over 2 s**, mostly those that were sent again to another gateway. Keep waiting, and add capacity.
 - **14. A machine whose link flaps, jitters by hundreds of milliseconds, drops large packets or loses most of what it carries** can take a single just past 2 s, until the lead has moved. Mend the link, or stop that machine.
 - **15. With nodes 50 ms or more apart, a leader that is cut off from the gateways** can take the first singles past 2 s (2.6 s at 80 ms), until its lead has moved. Mend the link.
@@ -61,8 +61,5 @@ This is the fine print of [the known issues](../../docs/reference/limits.md), as
 - **40. Failure is free on an EVM ledger, so a stranger's flood of endless loops delays others.** Checkouts can then wait over 5 s, and heavier ones, such as three seats from the example's box office, can fail as `too_busy`.
   On a busy machine the ledger can also change its leader, and singles get errors. Nothing is lost or charged. Limit strangers' rates in front of the gateways.
 - **41. Some contracts sell only one a slot**, and while such a part is in doubt, singles that touch what it holds fail as `held`. `sb_simulate` says why, and [the guide](../../docs/guides/evm.md) says which contracts sell many.
-- **42. A gateway counts `reverted` as a sender's waste, even if the contract has only sold out.** So a shop's connection can be treated as a suspect's once its event is gone. Read the seats that are left before you send.
-- **43. Archives can need their operator.** If the only one with a checkpoint is wiped while a recovered replica fetches history from it, some old blocks cannot be read until that group is overridden again.
-  Two archives with different damage to a group's first checkpoint do not mend each other, and keep reporting it.
 - **44. An EVM ledger that was frozen under load can go on refusing transactions for 3.5 s after it wakes**, and some reads of receipts fail. Send or ask again.
 - **45. Senders that keep many nonces open can stall**, once together they have more than a block's 24,000 transactions waiting on one EVM ledger. Keep fewer open: 20 each for 1,000 senders works, and 40 does not.

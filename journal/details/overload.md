@@ -39,7 +39,7 @@ Five rules decide what is taken, queued or refused. The metrics `overloaded_by_â
 | **Space** | Whatever is held has a total, and nobody holds more than they leave free. | a client's waits and pending bundles; a gateway's unacknowledged bundles at a leader; a block; the backlog of a ledger that is down |
 | **Delay** | What would miss its deadline is refused: the weight ahead of it, over the measured rate. Time with no leader does not count. While more than an eighth is being refused, deadlines shrink to a quarter or less. | a gateway's queue: 0.4 s for a single, 3 s for a bundle. A single's cut, before and after its check. A builder's line, and each ledger that leaves bundles over: three slots |
 | **Fair queue** | Work is served by weight: by address, then by connection, then ordinary or heavy. Those with the most queued are dropped first. A leader has only what it answers in 0.3 s, so the queue forms where the sender is known. | a gateway's sends, reads and waits; a leader's disk |
-| **Waste** | Senders of whose work under a quarter is of use share 4,000 of weight a second at each gateway. A connection earns credit beyond that with each bundle that lands. | sends and cancellations |
+| **Waste** | Senders of whose work under a quarter is of use share 4,000 of weight a second at each gateway. A connection earns credit beyond that with each bundle that lands. A purchase that a contract reverts is of use if that function has sold through this gateway within the hour. | sends and cancellations |
 | **Link size** | A link, and each ledger's candidate, holds what earlier slots have done in 85% of a slot. A builder takes in busy senders' bundles at that rate, so intake never makes a slot late. | the builder's slot |
 
 **A burst is queued, and light senders go past it.** A sender is *light* while its connection has under 8,192 of weight pending. Its bundles go past a full window, and have their own queue of

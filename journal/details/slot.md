@@ -102,7 +102,7 @@ Groups share no numbers, so none can renumber or stall another.
 3. **A ledger waits for nobody beyond its grace, and never guesses an outcome.** A single that *depends* waits for
    the next cut if it can then still end within 2 s, with 700 ms to spare for an election, and otherwise fails as `held`.
    So does one that was saved before its leader's election or just after, since its age is not known.
-   Ranges can leave a false doubt: near the cap, about a cell that an open part writes, or once the search for [exact ones](../../docs/internals/protocol.md#chains) has used up its steps: 8 for each open part that changes the counter, and then 262,144 that the whole cut shares. The single is then run on each **fate** of the open parts that
+   Ranges can leave a false doubt: near the cap, about a cell that an open part writes, or once the search for [exact ones](../../docs/internals/protocol.md#chains) has used up its steps: 8 for each open part that changes the counter, and then those that the whole cut shares, 4,194,304 for lower ends and 262,144 for upper ones. The single is then run on each **fate** of the open parts that
    bear on it, which is each set of them that can land. It lands if it does the same in all, and *depends* if it fails or differs in one. Near the cap, groups of parts that share no key are tried apart. Of over ten parts only four fates are tried, and a cut has 262,144 steps for trials.
    A single that this leaves undecided waits as one that depends does, and then fails as `too_busy`, never as `held`.
    Before a single fails as `held`, its fates are tried once more, with steps of their own. If it fails at the same step and for the same reason in all, it gets that reason, and if that stays undecided, `too_busy`.

@@ -1,7 +1,7 @@
 //! Keeps a crowded block for the singles that can land in it.
 //!
 //! A full block refuses some nonces, and their successors are then *early*: they wait for one that has not come. Sent again in
-//! any order, those would fill block after block. So they get only a share of each. Journal: journal/evm-under-load.md.
+//! any order, those would fill block after block. So they get only a share of each. Journal: journal/bugs/raw-sends.md.
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,34 @@
+# Raw transactions that came back, and buyers who were taken for a flood
+
+## Refusals after an EVM ledger woke
+
+`evm-checkout` refused healthy singles in two runs of five, and [three guesses](../runs/evm-under-load.md) were untested. So the gateways were made to count, for each half second,
+how their raw sendings ended. This is one pause of 3 s under 8,000 transfers a second, on 32 idle cores:
+
+| seconds after waking | came | what became of them |
+| --- | --- | --- |
+| 0 | 26,461 | The backlog fills the block, and 8,924 are refused. |
+| 0.5 | 17,189 | **Both gateways take the ledger for lost.** 28,183 calls end with no outcome. |
+| 1 | 36,118 | Those come back, and fill the next block. 28,954 are refused. |
+| 1.5 | 22,776 | 16,766 copies fail, since their transactions had landed. 7,276 questions whether they had find the queue of reads full. |
+| 2.5, 3.5, 4.5 | | Those come back again: 18,594, 11,202 and 7,033 copies. |
+
+All replicas run a full block's cut at once, and are silent for about as long as a gateway waits before it gives a group up. In the good runs the cut was just short enough.
+Neither the driver's retries nor the gateway's window began it.
+
+- A gateway now allows an EVM ledger 40 µs of silence more for each single that it has waiting, and 1 s at most. A gateway that really is cut off says so that much later.
+- The questions about failed copies wait for room among the reads, for up to 2 s. So a copy is answered once, and others' reads of receipts keep their room.
+
+Refusing a used nonce before it is saved would also keep copies out of the block. That needs a new refusal in the API, and was not built.
+
+## Many open nonces
+
+A full block refuses some nonces. Their successors are saved, wait for them in vain, and fail as `held`, which counts as waste. Sent again, they take the next block's room.
+While blocks are crowded, a leader now gives a quarter of each at most to nonces whose predecessors it lacks (`leader/nonces.rs`). It costs nothing otherwise.
+
+## A contract that has sold out
+
+A gateway sees `reverted` both for an endless loop and for a seat that is gone. It now counts a revert as useful if it is of a call that names a payment, to a function at which
+such a call has landed within the hour. A gateway that has seen no sale, as after a restart, still counts it as waste.
+
+To count no revert as waste would have let loops through unthrottled. A reason of its own for a revert with `SoldOut()` would help only contracts that use that name.
