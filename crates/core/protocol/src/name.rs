@@ -63,6 +63,15 @@ impl Name {
         (u128::from_be_bytes(first), u64::from_be_bytes(*self.bytes.last_chunk().expect("it is longer")))
     }
 
+    /// One of 65,536 numbers, which few names share.
+    #[inline]
+    pub(crate) fn bucket(&self) -> u16 {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let (first, last) = self.words();
+        let mix = |sum: u64, word: u64| (sum.rotate_left(32) ^ word ^ word >> 32).wrapping_mul(ODD);
+        ([(first >> 64) as u64, first as u64, last].into_iter().fold(0, mix) >> 48) as u16
+    }
+
     /// The name's characters.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {

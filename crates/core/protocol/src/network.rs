@@ -1,11 +1,18 @@
 //! The public description of a network, which every node and client shares.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicU16, Ordering::Relaxed},
+};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, Name, NodeId, PublicKey, action::kind};
+
+/// Where a ledger whose name has each bucket was last found. It is only a guess, which spares every step of every
+/// transaction a search through all ledgers. A [`Network`] can hold no index, since anyone may change its lists.
+static LAST_PLACES: [AtomicU16; 1 << u16::BITS] = [const { AtomicU16::new(0) }; _];
 
 /// One ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -71,7 +78,14 @@ impl Network {
 
     /// The named ledger's place in [`Network::ledgers`].
     pub fn ledger_place(&self, name: Name) -> Option<usize> {
-        self.ledgers.iter().position(|ledger| ledger.name == name)
+        let last_place = &LAST_PLACES[usize::from(name.bucket())];
+        let guess = usize::from(last_place.load(Relaxed));
+        if self.ledgers.get(guess).is_some_and(|ledger| ledger.name == name) {
+            return Some(guess);
+        }
+        let place = self.ledgers.iter().position(|ledger| ledger.name == name)?;
+        last_place.store(place as u16, Relaxed);
+        Some(place)
     }
 
     /// The builder group with this name.
@@ -81,9 +95,9 @@ impl Network {
 
     /// The replicas of the named ledger or builder group.
     pub fn members(&self, group: Name) -> Option<&[u16]> {
-        match self.ledger(group) {
-            Some(ledger) => Some(&ledger.members),
-            None => Some(&self.builder(group)?.members),
+        match self.builder(group) {
+            Some(builder) => Some(&builder.members),
+            None => Some(&self.ledger(group)?.members),
         }
     }
 
@@ -103,7 +117,7 @@ impl Network {
 
     /// The key of a ledger or builder group.
     pub fn key(&self, group: Name) -> Option<PublicKey> {
-        self.ledger(group).map(|it| it.key).or(self.builder(group).map(|it| it.key))
+        self.builder(group).map(|it| it.key).or_else(|| self.ledger(group).map(|it| it.key))
     }
 
     /// The names of all ledgers, then of all builder groups.

@@ -171,10 +171,15 @@ impl Archive {
         self.shared.file.network.revision
     }
 
-    /// The furthest mark of `group` in any log.
+    /// The furthest mark of `group` in any log. Ledgers act on nothing that they hear from each other.
     fn heard_of(&self, group: Name) -> Option<Heard> {
-        let marks = self.groups.values().filter_map(|hearer| hearer.kept.heard.furthest.get(&group));
-        marks.max_by_key(|heard| heard.mark.progress).copied()
+        let (network, progress) = (&self.shared.file.network, |heard: &Heard| heard.mark.progress);
+        let mark = |hearer: &Group| hearer.kept.heard.furthest.get(&group).copied();
+        if network.builder(group).is_some() {
+            self.groups.values().filter_map(mark).max_by_key(progress)
+        } else {
+            network.builders.iter().filter_map(|it| mark(self.groups.get(&it.name)?)).max_by_key(progress)
+        }
     }
 
     /// Comes before each input.

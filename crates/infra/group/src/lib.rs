@@ -47,6 +47,7 @@ mod server;
 mod signed_mark;
 mod silences;
 mod statuses;
+mod sweeps;
 mod time;
 mod witness;
 
@@ -86,6 +87,7 @@ pub use sb_protocol::Pulse;
 pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig};
 pub use signed_mark::{SignedMark, Signer};
 pub use statuses::{StatusReader, Statuses};
+pub use sweeps::{Recount, Sweeps};
 pub use time::{
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},

@@ -495,14 +495,15 @@ impl<L: Leader> Server<L> {
                 return newer.into_iter().for_each(|it| Message::Newer(it.clone()).send(host, from));
             }
             Message::Newer(told) if route.relays() == 0 => return self.hear_newer(from, &told),
-            Message::Time(reading) => {
-                self.readings.hear(from, reading, host.uptime_ms());
+            Message::Time { reading, pass_on } => {
                 let (network, now_ms) = (&self.newest.network, host.uptime_ms());
-                let outside = self.readings.outside_time(network, self.group, now_ms);
-                let groups_ms = self.readings.groups_time_ms(network, self.group, now_ms);
-                self.replica.set_outside_time(host, outside.agreed_ms(), groups_ms);
+                if self.readings.hear(from, reading, now_ms) {
+                    let outside = self.readings.outside_time(network, self.group, now_ms);
+                    let groups_ms = self.readings.groups_time_ms(network, self.group, now_ms);
+                    self.replica.set_outside_time(host, outside.agreed_ms(), groups_ms);
+                }
                 let leader = self.replica.leader().map(|number| NodeId { group: self.group, number });
-                let other = leader.filter(|&leader| leader != self.replica.id());
+                let other = leader.filter(|&leader| pass_on && leader != self.replica.id());
                 return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
             }
             Message::WitnessMessage(witness_message) => {
@@ -535,7 +536,9 @@ impl<L: Leader> Server<L> {
     fn hear_witness(&mut self, host: &mut dyn Host, route: &Route, witness_message: &WitnessMessage) {
         let (me, from) = (self.replica.id(), route.peer);
         let followed = self.replica.leader().map(|number| NodeId { number, ..me }).filter(|&it| it != me);
-        if let (WitnessMessage::Keep { .. }, Some(leader)) = (witness_message, followed) {
+        if let (WitnessMessage::Keep { .. } | WitnessMessage::PassOn { .. }, Some(leader)) =
+            (witness_message, followed)
+        {
             return witness::relay(host, &self.newest.network, leader, route, witness_message);
         }
         match (witness_message, &mut self.lead, self.replica.machine()) {
@@ -575,7 +578,9 @@ impl<L: Leader> Server<L> {
                     acquaintance == Acquaintance::Founder && self.marking.is_in_first_round(&self.replica);
                 let nonce = nonce.filter(|_| would_know && !is_early && self.replica.is_current(now_ms));
                 if nonce.is_some() {
-                    self.reading(host).into_iter().for_each(|it| Message::Time(it).send(host, from));
+                    self.reading(host)
+                        .into_iter()
+                        .for_each(|reading| Message::Time { reading, pass_on: true }.send(host, from));
                 }
                 witness::answer(host, held, from, nonce, self.replica.has_been_led())
             }
@@ -601,7 +606,9 @@ impl<L: Leader> Server<L> {
     fn tell_time(&mut self, host: &mut dyn Host) {
         if let Some(reading) = self.lead.as_ref().and_then(|_| self.reading(host)) {
             let groups = witness::witness_groups(&self.newest.network, self.group).map(|(name, _)| name);
-            self.teller.advance(host, &self.newest.network, groups, reading);
+            let (contacts, now_ms) = (&self.marking.contacts, host.uptime_ms());
+            let reaches_leader = |group| contacts.reaches_leader_of(group, now_ms);
+            self.teller.advance(host, &self.newest.network, groups, reaches_leader, reading);
         }
     }
 
@@ -655,6 +662,7 @@ impl<L: Leader> Server<L> {
 
     fn serve_as_leader(&mut self, host: &mut dyn Host, route: Route, message: Message) {
         let from = route.peer;
+        self.marking.contacts.hear(&route, &message, host.uptime_ms());
         // If the group has lost what one of those marks covers, it stops before it has confirmed this call.
         if let Message::Call { shown, .. } = &message {
             for &mark in shown.iter().take(1 + witness::MAX_SHOWN_LEADS) {

@@ -161,7 +161,7 @@ pub(crate) struct Tellable {
 impl Tellable {
     pub(crate) fn of<M: Machine>(network: &Network, replica: &Replica<M>) -> Self {
         let (to_groups, is_ledger) =
-            (replica.confirmed_index(), network.ledger(replica.id().group).is_some());
+            (replica.confirmed_index(), network.builder(replica.id().group).is_none());
         Self { to_groups, to_gateways: if is_ledger { replica.confirmed_for_singles() } else { to_groups } }
     }
 

@@ -17,7 +17,8 @@
 //! A network that is founded again looks like a new one, but to a group that has kept its disks. So the founders of a
 //! network hear every witness group, in two rounds: in the second, each has heard all of its own witnesses.
 //!
-//! A leader may be cut off from all but its followers, so those pass marks on, in the group and in its witnesses.
+//! A leader may be cut off from all but its followers, so those pass marks on, in the group and in its witnesses,
+//! unless the leader is [in touch](crate::rpc::contacts) with that witness.
 //!
 //! A witness lets go of a mark only for a later one of the same lead, or when a leader says that it
 //! has checked that very mark. So a group that has gone back cannot talk over the evidence.
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     GroupMachine, Message, RoleState, Route, SignedMark, Stamp,
     format::StoredWitness,
+    rpc::contacts::{Contacts, witness_of},
     signed_mark::{OwnMarks, Tellable},
 };
 
@@ -117,6 +119,13 @@ pub enum WitnessMessage {
     /// A ledger's leader to the replicas of other groups: it tells its gateways this much, which the archives lack.
     /// They keep that in memory, and act on none of it.
     Unprotected(SignedMark),
+    /// A leader to its followers, for the witnesses that it may not reach itself, or not even know of.
+    PassOn {
+        /// Its newest mark.
+        signed: SignedMark,
+        /// The gateways that need not be told, and the groups, each as its replica 0.
+        in_touch: BTreeSet<NodeId>,
+    },
 }
 
 impl WitnessMessage {
@@ -329,6 +338,7 @@ impl Hearing {
 pub(crate) struct Marking {
     /// The last marks that it sent as leader.
     sent: OwnMarks,
+    pub(crate) contacts: Contacts,
     marked_at_ms: u64,
     ask_at_ms: u64,
     questions: usize,
@@ -373,7 +383,7 @@ impl Marking {
             }
         }
         if !replica.is_leading() {
-            return self.sent = OwnMarks::default();
+            return (self.sent, self.contacts) = Default::default();
         }
         let lead_of = |mark: Option<Mark>| mark.map(|it| it.lead);
         let is_unprotected = Tellable::of(network, replica).is_unprotected();
@@ -383,15 +393,10 @@ impl Marking {
         if has_new_lead || now_ms >= self.marked_at_ms + MARK_EVERY_MS {
             self.sent.renew(key, network, replica);
             self.marked_at_ms = now_ms;
-            let followers = replica.healthy_peers().into_iter().map(|number| NodeId { number, ..me });
-            let both = [self.sent.archived, self.sent.unprotected].map(|it| of_present_lead(it, replica));
-            let direct =
-                witnesses(network, me.group).map(|witness| (witness, self.sent_to(witness, replica)));
-            for (to, signed) in direct.chain(followers.flat_map(|to| both.map(|it| (to, it)))) {
-                signed
-                    .into_iter()
-                    .for_each(|signed| WitnessMessage::Keep { signed, replaces: None }.send(host, to));
+            if has_new_lead {
+                self.contacts = Contacts::default();
             }
+            self.send_marks(host, network, replica);
             // Other groups show their marks in answer to a new one, and without the archives it has none for them.
             if is_unprotected {
                 let ask =
@@ -404,6 +409,27 @@ impl Marking {
                         .for_each(|it| WitnessMessage::Unprotected(it).send(host, replica));
                 }
             }
+        }
+    }
+
+    /// Sends its newest marks to every witness: straight to those that are in touch, and by all ways to the others.
+    fn send_marks<M: Machine>(&self, host: &mut dyn Host, network: &Network, replica: &Replica<M>) {
+        let (me, now_ms, mut in_touch) = (replica.id(), host.uptime_ms(), BTreeSet::new());
+        for witness in witnesses(network, me.group) {
+            match self.contacts.stands_for(witness, now_ms) {
+                Some(leader) if leader != witness => continue,
+                Some(_) => _ = in_touch.insert(witness_of(witness)),
+                None => {}
+            }
+            if let Some(signed) = self.sent_to(witness, replica) {
+                WitnessMessage::Keep { signed, replaces: None }.send(host, witness);
+            }
+        }
+        let both = [self.sent.archived, self.sent.unprotected].map(|it| of_present_lead(it, replica));
+        for signed in both.into_iter().flatten() {
+            let errand =
+                Message::WitnessMessage(WitnessMessage::PassOn { signed, in_touch: in_touch.clone() });
+            replica.healthy_peers().into_iter().for_each(|number| errand.send(host, NodeId { number, ..me }));
         }
     }
 
@@ -511,15 +537,21 @@ pub(crate) fn relay(
     network: &Network,
     leader: NodeId,
     route: &Route,
-    keep: &WitnessMessage,
+    witness_message: &WitnessMessage,
 ) {
-    if route.peer == leader {
-        let is_archived =
-            matches!(keep, WitnessMessage::Keep { signed, .. } if signed.unprotected_in.is_none());
-        let told = witnesses(network, leader.group).filter(|it| is_archived || it.is_gateway());
-        told.for_each(|witness| keep.clone().send(host, witness));
-    } else {
-        route.refer(host, leader, &Message::WitnessMessage(keep.clone()));
+    match *witness_message {
+        WitnessMessage::PassOn { signed, ref in_touch } if route.peer == leader => {
+            let is_told = |it: &NodeId| {
+                !in_touch.contains(&witness_of(*it)) && (signed.unprotected_in.is_none() || it.is_gateway())
+            };
+            for witness in witnesses(network, leader.group).filter(is_told) {
+                WitnessMessage::Keep { signed, replaces: None }.send(host, witness);
+            }
+        }
+        WitnessMessage::Keep { .. } => {
+            route.refer(host, leader, &Message::WitnessMessage(witness_message.clone()))
+        }
+        _ => {}
     }
 }
 

@@ -1,6 +1,6 @@
 //! The gateway's state, and the sorting of all that reaches it.
 
-use std::{cmp::Reverse, collections::BTreeMap, collections::BinaryHeap, io, sync::Arc};
+use std::{cmp::Reverse, collections::BinaryHeap, io, sync::Arc};
 
 use sb_client::{
     ApiError,
@@ -9,7 +9,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_group::{
     CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, NoStatus, Response, Route, Rule,
-    TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
+    Sweeps, TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, Status, eip712};
@@ -19,6 +19,7 @@ use crate::{
     eth::RawSends,
     feeds::Feeds,
     group::Group,
+    groups::Groups,
     merged_reads::Merged,
     notes::{Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
@@ -65,7 +66,8 @@ pub struct Gateway {
     pub(crate) caller: Caller<Purpose>,
     /// When to give up each call to a leader, and its group. Entries outlive their calls' answers.
     deadlines: BinaryHeap<Reverse<(u64, Name, sb_group::CallId)>>,
-    pub(crate) groups: BTreeMap<Name, Group>,
+    pub(crate) groups: Groups,
+    sweeps: Sweeps,
     pub(crate) sendings: Map<CallId, Sending>,
     pub(crate) raw_sends: RawSends,
     pub(crate) queries: Map<CallId, Query>,
@@ -95,7 +97,8 @@ impl Gateway {
             config,
             measured: MeasuredNetwork::new(network.clone()),
             deadlines: BinaryHeap::new(),
-            groups: BTreeMap::new(),
+            groups: Groups::default(),
+            sweeps: Sweeps::default(),
             sendings: Map::with_hasher(seed.clone()),
             raw_sends: RawSends::new(&seed),
             queries: Map::with_hasher(seed.clone()),
@@ -119,7 +122,7 @@ impl Gateway {
     pub fn set_network(&mut self, network: Arc<Network>) {
         for name in network.groups() {
             let intake = || Intake::new(network.ledger(name).is_some());
-            self.groups.entry(name).or_insert_with(|| Group::new(&self.seed, intake(), self.advanced_ms));
+            self.groups.add(name, || Group::new(&self.seed, intake(), self.advanced_ms));
         }
         self.measured.restate(network);
         self.follow_measured();
@@ -307,7 +310,7 @@ impl Gateway {
 
     fn let_go_of_lost_groups(&mut self, host: &mut dyn Host) {
         let (network, now_ms) = (&self.config.network, host.uptime_ms());
-        let lost = self.groups.iter_mut().filter_map(|(&name, group)| {
+        let lost = self.groups.stirred().filter_map(|(name, group)| {
             let searching_since_ms = self.caller.searching_since_ms(name, now_ms);
             group
                 .reach
@@ -362,7 +365,7 @@ impl Process for Gateway {
                 (Message::WitnessMessage(witness_message), _) => {
                     // A replica that has just started must hear the time before it leads.
                     if matches!(witness_message, WitnessMessage::Ask { .. }) {
-                        Message::Time(reading(host)).send(host, route.peer);
+                        Message::Time { reading: reading(host), pass_on: true }.send(host, route.peer);
                     }
                     self.latest_marks.hear(host, &route, &witness_message);
                     self.witness.receive(host, &self.config.network, &route, &witness_message)
@@ -405,7 +408,10 @@ impl Process for Gateway {
         if self.measured.review(self.advanced_ms, || self.caller.measured_delay_ms().unwrap_or(0)) {
             self.follow_measured();
         }
-        for (&name, group) in &mut self.groups {
+        if self.sweeps.begin(&self.config.network, self.advanced_ms) {
+            self.groups.sweep();
+        }
+        for (name, group) in self.groups.stirred() {
             group.intake.advance(self.caller.leader(host, name), self.advanced_ms);
         }
         for released in self.notes.release(self.advanced_ms) {
@@ -434,9 +440,17 @@ impl Process for Gateway {
         let batch_due_ms = self.send_due_batches(host);
         self.give_up_overdue_calls(host);
         let (network, reading) = (&self.config.network, reading(host));
-        self.teller.advance(host, network, network.groups(), reading);
+        self.teller.advance(
+            host,
+            network,
+            network.groups(),
+            |it| self.caller.is_served_directly(it),
+            reading,
+        );
         let sequels_due_ms = if self.raw_sends.has_ended() { self.advanced_ms + 1 } else { u64::MAX };
-        Ok(batch_due_ms.min(reads_due_ms).min(sequels_due_ms).min(self.caller.advance(host)))
+        self.groups.end_turn();
+        let pings_due_ms = self.caller.advance(host);
+        Ok(self.sweeps.wake_by(batch_due_ms.min(reads_due_ms).min(pings_due_ms)).min(sequels_due_ms))
     }
 }
 

@@ -26,6 +26,7 @@ mod eth;
 mod feeds;
 mod gateway;
 mod group;
+mod groups;
 mod merged_reads;
 mod notes;
 mod outcomes;

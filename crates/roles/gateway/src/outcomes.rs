@@ -145,9 +145,9 @@ impl Gateway {
                 self.waits.by_deadline.insert((0, call));
             }
             None => {
-                let mut groups = self.groups.iter_mut();
-                if let Some((ledger, wait)) =
-                    groups.find_map(|(&name, it)| Some((name, it.height_waits.remove(&call)?)))
+                let has_call = |name: &&Name| self.groups[name].height_waits.contains_key(&call);
+                if let Some(&ledger) = self.groups.names().iter().find(has_call)
+                    && let Some(wait) = self.group(ledger).height_waits.remove(&call)
                 {
                     self.group(ledger).height_shares.give_back(wait.connection, 1);
                     self.answer(call, Ok(Reply::WaitForHeight(self.sealed_height(ledger))));
@@ -208,7 +208,10 @@ impl Gateway {
     pub(crate) fn renew_watches(&mut self, host: &mut dyn Host) {
         let (now_ms, network) = (host.uptime_ms(), &self.config.network);
         let sweep = self.feeds.take_sweep(now_ms);
-        for (&name, group) in &mut self.groups {
+        if sweep {
+            self.groups.sweep();
+        }
+        for (name, group) in self.groups.stirred() {
             if sweep {
                 let is_there = |watcher| !matches!(watcher, Watcher::Feed(id) if !self.feeds.is_open(id));
                 group.watches.keep_watchers(is_there);
@@ -263,14 +266,14 @@ impl Gateway {
         }
         // The chain may be going on under a leader that this gateway has never heard of.
         let is_in_vain = |it: &Group| !it.height_waits.is_empty() && it.is_down(now_ms, &self.config.network);
-        let down = self.groups.iter().filter(|(_, group)| is_in_vain(group));
-        for ledger in down.map(|(&name, _)| name).collect::<Vec<_>>() {
+        let down = self.groups.stirred().filter(|(_, group)| is_in_vain(group));
+        for ledger in down.map(|(name, _)| name).collect::<Vec<_>>() {
             self.end_height_waits(ledger, |_| true, &Err(ApiError::Unavailable));
         }
         let is_overdue =
             |it: &Group| it.height_waits.values().next().is_some_and(|wait| wait.deadline_ms <= now_ms);
-        let overdue = self.groups.iter().filter(|(_, group)| is_overdue(group));
-        for ledger in overdue.map(|(&name, _)| name).collect::<Vec<_>>() {
+        let overdue = self.groups.stirred().filter(|(_, group)| is_overdue(group));
+        for ledger in overdue.map(|(name, _)| name).collect::<Vec<_>>() {
             self.answer_height_waits(host, ledger);
         }
     }

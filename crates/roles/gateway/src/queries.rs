@@ -68,7 +68,7 @@ impl Gateway {
     pub(crate) fn send_reads(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
         let time_ms = host.wall_ms();
-        for (&name, Group { reads, reach, .. }) in &mut self.groups {
+        for (name, Group { reads, reach, .. }) in self.groups.stirred() {
             let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
             sent.extend(reads.start(now_ms, time_ms).into_iter().map(|started| (name, started)));
             failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
@@ -77,7 +77,7 @@ impl Gateway {
             self.ask(host, name, request, purpose);
         }
         failed.into_iter().for_each(|(name, place)| self.take_answer(host, name, &place, None));
-        self.groups.values().map(|group| group.reads.flush_at_ms()).min().unwrap_or(u64::MAX)
+        self.groups.stirred().map(|(_, group)| group.reads.flush_at_ms()).min().unwrap_or(u64::MAX)
     }
 
     pub(crate) fn split_answer(

@@ -215,7 +215,7 @@ impl Gateway {
 
     /// Passes on as many as each leader has room for, and turns back those that would wait too long.
     pub(crate) fn serve_queues(&mut self, host: &mut dyn Host) {
-        let busy = self.groups.iter().filter(|(_, group)| group.intake.has_queue()).map(|(&name, _)| name);
+        let busy = self.groups.stirred().filter(|(_, group)| group.intake.has_queue()).map(|(name, _)| name);
         for home in busy.collect::<Vec<_>>() {
             while let Some(queued) = self.group(home).intake.pop() {
                 let Queued { signed, send_tag, .. } = *queued;
@@ -265,7 +265,7 @@ impl Gateway {
     pub(crate) fn send_due_batches(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut next_due_ms, mut due) = (host.uptime_ms(), u64::MAX, Vec::new());
         let (network, wall_ms) = (&self.config.network, host.wall_ms());
-        for (&name, group) in self.groups.iter().filter(|(_, group)| !group.batch.bundles.is_empty()) {
+        for (name, group) in self.groups.stirred().filter(|(_, group)| !group.batch.bundles.is_empty()) {
             let gap_ms = match self.caller.leader(host, name) {
                 None if group.reach.is_lost() => 0,
                 None => LEADERLESS_BATCH_GAP_MS,

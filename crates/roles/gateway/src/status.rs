@@ -83,7 +83,7 @@ impl Gateway {
             .filter_map(|it| Some((it.name, self.caller.pulse(it.name)?.revision)));
         GatewayStatus {
             behind: revisions.find(|&(_, revision)| revision > self.config.network.revision),
-            groups: self.groups.len(),
+            groups: self.groups.names().len(),
             leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
             counts: self.counts,
             saving: self.groups.values().map(|group| group.intake.weight()).sum(),
@@ -105,7 +105,7 @@ impl Gateway {
 
     /// Whether it can be of any use to a client.
     pub(crate) fn hears_a_leader(&self, host: &dyn Host) -> bool {
-        self.groups.keys().any(|&name| self.serving_leader(host, name).is_some())
+        self.groups.names().iter().any(|&name| self.serving_leader(host, name).is_some())
     }
 
     pub(crate) fn traffic(&self) -> Traffic {

@@ -1,7 +1,7 @@
 //! Calls to groups whose leaders come and go, over links that lose messages.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
 };
@@ -10,7 +10,7 @@ use sb_host::Host;
 use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
 use crate::{
-    Complaint, Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble,
+    Complaint, Message, Pulse, Request, Response, Route, SignedMark, Stamp, Sweeps, Trouble,
     distance::{self, LeastDelay},
     rpc::{
         answers,
@@ -115,6 +115,8 @@ struct Group<T> {
     /// Each call's last, by serial: the call's number, and when the attempt was sent.
     attempts: BTreeMap<u64, (u64, u64)>,
     pinged_ms: u64,
+    /// Whether its leader was then answering promptly, and by the direct way.
+    is_served_directly: bool,
     /// When a leader last showed that it can serve this caller. Merely hearing one does not show that: it may
     /// have lost its majority, or be announcing itself to a caller that it cannot hear.
     reached_ms: u64,
@@ -145,6 +147,9 @@ pub struct Caller<T> {
     /// Goes with every call.
     mark: Option<SignedMark>,
     events: VecDeque<CallEvent<T>>,
+    /// The groups that may have `watches_lost`.
+    stirred: BTreeSet<Name>,
+    sweeps: Sweeps,
 }
 
 impl<T> Caller<T> {
@@ -158,6 +163,8 @@ impl<T> Caller<T> {
             confirmed: 0,
             mark: None,
             events: VecDeque::new(),
+            stirred: BTreeSet::new(),
+            sweeps: Sweeps::default(),
         };
         caller.set_network(network);
         caller
@@ -176,6 +183,7 @@ impl<T> Caller<T> {
                 calls: BTreeMap::new(),
                 attempts: BTreeMap::new(),
                 pinged_ms: 0,
+                is_served_directly: false,
                 reached_ms: 0,
                 search_ms: 0..0,
                 may_resend_all_ms: 0,
@@ -254,6 +262,11 @@ impl<T> Caller<T> {
             .then_some(leader.route.peer)
     }
 
+    /// Whether the group's leader was answering promptly, and by the direct way, at the last ping.
+    pub fn is_served_directly(&self, group: Name) -> bool {
+        self.groups.get(&group).is_some_and(|it| it.is_served_directly)
+    }
+
     /// When a leader of the group last showed that it can serve this caller, or 0 if none has.
     pub fn reached_ms(&self, group: Name) -> u64 {
         self.groups.get(&group).map_or(0, |group| group.reached_ms)
@@ -289,14 +302,16 @@ impl<T> Caller<T> {
     /// Has [`CallEvent::WatchesLost`] follow the events so far.
     pub fn lose_watches(&mut self, group: Name) {
         self.groups.entry(group).and_modify(|it| it.watches_lost = true);
+        self.stirred.insert(group);
     }
 
     /// The next thing heard.
     pub fn next_event(&mut self) -> Option<CallEvent<T>> {
         self.events.pop_front().or_else(|| {
-            let (&name, group) = self.groups.iter_mut().find(|(_, group)| group.watches_lost)?;
-            group.watches_lost = false;
-            Some(CallEvent::WatchesLost(name))
+            let has_lost = |name: &Name| {
+                self.groups.get_mut(name).is_some_and(|it| std::mem::take(&mut it.watches_lost))
+            };
+            std::iter::from_fn(|| self.stirred.pop_first()).find(has_lost).map(CallEvent::WatchesLost)
         })
     }
 
@@ -307,6 +322,7 @@ impl<T> Caller<T> {
         let Some(group) = self.groups.get_mut(&from.group) else { return };
         let now_ms = host.uptime_ms();
         let mut again = Vec::new();
+        self.stirred.insert(from.group);
         match message {
             Message::Answer { serial, stamp, response } => {
                 // Any attempt's answer will do. If only the last counted, pongs that overtook the
@@ -475,9 +491,12 @@ impl<T> Caller<T> {
     /// Sends the pings that are due, and returns when to be called again.
     pub fn advance(&mut self, host: &mut dyn Host) -> u64 {
         let now_ms = host.uptime_ms();
+        if !self.sweeps.begin(&self.network, now_ms) {
+            // A call may have been made since the last sweep.
+            return self.sweeps.wake_by((now_ms + 1).next_multiple_of(URGENT_PING_MS));
+        }
         let (overdue_ms, search_after_ms, helper) =
             (self.overdue_ms(), self.search_after_ms(), self.helper(now_ms));
-        let mut wake_ms = u64::MAX;
         for (&name, group) in &mut self.groups {
             let served_ms = group.leader.as_ref().map_or(0, |it| it.prompt_ms.min(group.reached_ms));
             if self.id.is_gateway() && now_ms > served_ms + PING_MS + overdue_ms {
@@ -488,14 +507,19 @@ impl<T> Caller<T> {
             let period_ms =
                 if leader.is_none() || !group.attempts.is_empty() { URGENT_PING_MS } else { PING_MS };
             // Pings fall on multiples of their period, so that all groups share one wakeup.
-            wake_ms = wake_ms.min((now_ms / period_ms + 1) * period_ms);
+            self.sweeps.wake_by((now_ms + 1).next_multiple_of(period_ms));
             if now_ms / period_ms == group.pinged_ms / period_ms {
                 continue;
             }
             group.pinged_ms = now_ms;
             let overdue = group.attempts.iter().filter(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
             let awaited = overdue.map(|(&serial, _)| serial).chain([TIME_SERIAL + now_ms]).collect();
-            let ping = Message::Ping { awaited, delay_ms: self.network.delay_ms };
+            group.is_served_directly = leader.is_some_and(|it| it.route.relays() == 0);
+            let ping = Message::Ping {
+                awaited,
+                delay_ms: self.network.delay_ms,
+                is_served: group.is_served_directly,
+            };
             if let Some(Leader { route, .. }) = leader {
                 route.send(host, &ping);
                 if route.relays() > 0 {
@@ -509,7 +533,7 @@ impl<T> Caller<T> {
                 helper.into_iter().for_each(|helper| Route::through(helper, member).send(host, &ping));
             }
         }
-        wake_ms
+        self.sweeps.wake_by(u64::MAX)
     }
 }
 

@@ -26,7 +26,8 @@ pub enum Message {
     Answer { serial: u64, stamp: Stamp, response: Response },
     /// Looks for the leader, and asks after the attempts that are still `awaited`.
     /// The caller's deadlines leave room for `delay_ms`.
-    Ping { awaited: Vec<u64>, delay_ms: u64 },
+    /// It `is_served` if the receiver has been answering it promptly, and by the direct way.
+    Ping { awaited: Vec<u64>, delay_ms: u64, is_served: bool },
     /// A leader's answer to a ping, or its announcement. It is not working on the attempts `forgotten`.
     /// It `can_serve` the caller if this answers a ping, and it still hears a majority of its group.
     /// That majority, or that of its archives, is `span_ms` away.
@@ -54,8 +55,8 @@ pub enum Message {
     Knows { revision: u64 },
     /// The answer of a peer whose log has a newer one.
     Newer(Arc<Configuration>),
-    /// A witness tells a replica its time.
-    Time(TimeReading),
+    /// A witness tells a replica its time. A follower is to `pass_on` the `reading` if the witness may not reach its leader.
+    Time { reading: TimeReading, pass_on: bool },
     /// Between a replica that recovers its group and the witnesses.
     Recovery(RecoveryMessage),
     /// A caller tells the leader of this `session` that it is not served well.

@@ -62,7 +62,12 @@ impl<L: Leader> Context<'_, L> {
         self.readings.outside_time(self.network, self.group, self.host.uptime_ms())
     }
 
-    /// The time that has passed by that, even if the group's own has not.
+    /// What the gateways alone say of it.
+    pub fn gateways_time(&self) -> OutsideTime {
+        self.readings.gateways_time(self.network, self.host.uptime_ms())
+    }
+
+    /// The time that has passed by its witnesses, even if the group's own has not.
     pub fn earliest_ms(&self) -> u64 {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
@@ -89,14 +94,14 @@ impl<L: Leader> Context<'_, L> {
     /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
     pub(crate) fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
-        foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)
+        foreseen_ms.and_then(|it| Some(it.min(self.gateways_time().gateways_from_ms?))).unwrap_or(0)
     }
 
     /// A second before the time that most gateways and most archives have reached, or 0. Neither can tell an outage
     /// from a wrong step, so this only refuses new transactions, and fails none that is saved.
     pub(crate) fn archives_time_ms(&self) -> u64 {
         let archives_ms = self.replica.archives_time_ms(self.host.uptime_ms());
-        archives_ms.min(self.outside_time().gateways_from_ms).map_or(0, |it| it.saturating_sub(AGREEMENT_MS))
+        archives_ms.min(self.gateways_time().gateways_from_ms).map_or(0, |it| it.saturating_sub(AGREEMENT_MS))
     }
 
     /// The latest expiry that a bundle may have now.

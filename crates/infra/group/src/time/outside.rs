@@ -4,13 +4,13 @@
 //! groups, tell all its replicas their time. Only what a majority of all gateways says counts, or a majority of
 //! all witness groups. That bears on expiry, and on which of two clocks in the middle the group keeps to.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 
 use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, witness::witness_groups};
+use crate::{Message, Recount, witness::witness_groups};
 
 /// Between a witness's readings.
 const TELL_EVERY_MS: u64 = 500;
@@ -63,6 +63,7 @@ impl TimeTeller {
         host: &mut dyn Host,
         network: &Network,
         groups: impl Iterator<Item = Name>,
+        reaches_leader: impl Fn(Name) -> bool,
         reading: TimeReading,
     ) {
         if host.uptime_ms() < self.due_ms {
@@ -70,8 +71,9 @@ impl TimeTeller {
         }
         self.due_ms = host.uptime_ms() + TELL_EVERY_MS;
         for group in groups {
+            let message = Message::Time { reading, pass_on: !reaches_leader(group) };
             for &number in network.members(group).unwrap_or_default() {
-                Message::Time(reading).send(host, NodeId { group, number });
+                message.send(host, NodeId { group, number });
             }
         }
     }
@@ -80,46 +82,112 @@ impl TimeTeller {
 /// A reading, and the uptime at which it came.
 type Heard = (TimeReading, u64);
 
+/// What most witness groups say of the time.
+#[derive(Clone, Copy)]
+struct GroupsWord {
+    reached_ms: Option<u64>,
+    /// The same without the steps that they doubt.
+    believed_ms: Option<u64>,
+    /// The same again, if those that are silent count too.
+    last_believed_ms: Option<u64>,
+    unpassed_ms: Option<u64>,
+}
+
+impl GroupsWord {
+    fn after(self, elapsed_ms: u64) -> Self {
+        let later = |time_ms: Option<u64>| Some(time_ms?.saturating_add(elapsed_ms));
+        Self {
+            reached_ms: later(self.reached_ms),
+            believed_ms: later(self.believed_ms),
+            last_believed_ms: later(self.last_believed_ms),
+            unpassed_ms: later(self.unpassed_ms),
+        }
+    }
+}
+
+/// Their word as it was worked out at one uptime, by one revision of the network.
+#[derive(Clone, Copy)]
+struct Tally {
+    word: GroupsWord,
+    at_ms: u64,
+    /// The uptime at which the next of them falls silent.
+    stale_ms: u64,
+    revision: u64,
+}
+
 /// The last reading of each gateway and each witness group.
 #[derive(Default)]
 pub(crate) struct Readings {
     gateways: BTreeMap<u16, Heard>,
     groups: BTreeMap<Name, Heard>,
+    recount: Recount,
+    /// A builder has a witness group for each ledger, and asks what they say for each call that it saves.
+    tally: Cell<Option<Tally>>,
 }
 
 impl Readings {
-    pub(crate) fn hear(&mut self, from: NodeId, reading: TimeReading, now_ms: u64) {
+    /// Says whether it is worth working out anew what most witnesses say.
+    pub(crate) fn hear(&mut self, from: NodeId, reading: TimeReading, now_ms: u64) -> bool {
         if from.is_gateway() {
             self.gateways.insert(from.number, (reading, now_ms));
-        } else {
-            self.groups.insert(from.group, (reading, now_ms));
+            return true;
         }
+        self.groups.insert(from.group, (reading, now_ms));
+        let is_due = self.recount.is_due(self.groups.len());
+        self.tally.get_mut().take_if(|_| is_due);
+        is_due
+    }
+
+    fn groups_word(&self, network: &Network, group: Name, now_ms: u64) -> GroupsWord {
+        if let Some(Tally { word, at_ms, stale_ms, revision }) = self.tally.get()
+            && (at_ms..stale_ms).contains(&now_ms)
+            && revision == network.revision
+        {
+            return word.after(now_ms - at_ms);
+        }
+        let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
+        let heard = || groups.iter().flatten().copied();
+        let word = GroupsWord {
+            reached_ms: reached_by_most(&groups, now_ms, |reading| reading.time_ms),
+            believed_ms: reached_by_most(&groups, now_ms, |reading| reading.believed_ms),
+            last_believed_ms: reached_by(heard(), groups.len(), now_ms, |reading| reading.believed_ms),
+            unpassed_ms: unpassed_by_most(&groups, now_ms),
+        };
+        let stale_ms =
+            heard().map(|(_, at_ms)| at_ms + STALE_MS).filter(|&it| it > now_ms).min().unwrap_or(u64::MAX);
+        self.tally.set(Some(Tally { word, at_ms: now_ms, stale_ms, revision: network.revision }));
+        word
     }
 
     /// What the witnesses of `group` say at the uptime `now_ms`.
     pub(crate) fn outside_time(&self, network: &Network, group: Name, now_ms: u64) -> OutsideTime {
-        let gateways: Vec<_> = network.gateways.iter().map(|number| self.gateways.get(number)).collect();
-        let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
+        let GroupsWord { believed_ms, unpassed_ms, .. } = self.groups_word(network, group, now_ms);
         OutsideTime {
-            gateways_from_ms: reached_by_most(&gateways, now_ms, |reading| reading.time_ms),
-            gateways_until_ms: unpassed_by_most(&gateways, now_ms),
-            groups_from_ms: reached_by_most(&groups, now_ms, |reading| reading.believed_ms),
-            groups_until_ms: unpassed_by_most(&groups, now_ms),
+            groups_from_ms: believed_ms,
+            groups_until_ms: unpassed_ms,
+            ..self.gateways_time(network, now_ms)
         }
     }
 
-    /// What they would say if the witness groups that have fallen silent were heard again, and had not changed.
+    /// The same for the gateways alone.
+    pub(crate) fn gateways_time(&self, network: &Network, now_ms: u64) -> OutsideTime {
+        let gateways: Vec<_> = network.gateways.iter().map(|number| self.gateways.get(number)).collect();
+        OutsideTime {
+            gateways_from_ms: reached_by_most(&gateways, now_ms, |reading| reading.time_ms),
+            gateways_until_ms: unpassed_by_most(&gateways, now_ms),
+            ..OutsideTime::default()
+        }
+    }
+
+    /// What all would say if the witness groups that have fallen silent were heard again, and had not changed.
     pub(crate) fn by_last_words(&self, network: &Network, group: Name, now_ms: u64) -> OutsideTime {
-        let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
-        let heard = groups.iter().flatten().copied();
-        let groups_from_ms = reached_by(heard, groups.len(), now_ms, |reading| reading.believed_ms);
+        let groups_from_ms = self.groups_word(network, group, now_ms).last_believed_ms;
         OutsideTime { groups_from_ms, ..self.outside_time(network, group, now_ms) }
     }
 
     /// The time that most witness groups of `group` have reached. It can take `group` ahead, so half are too few.
     pub(crate) fn groups_time_ms(&self, network: &Network, group: Name, now_ms: u64) -> Option<u64> {
-        let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
-        reached_by_most(&groups, now_ms, |reading| reading.time_ms)
+        self.groups_word(network, group, now_ms).reached_ms
     }
 }
 

@@ -185,7 +185,7 @@ impl Leader for BuilderLeader {
         self.staging.sweep(cx);
         self.advance_admission(cx);
         self.certificates.advance(cx, &mut self.ledgers);
-        let staging_ms = self.staging.send(cx, &mut self.ledgers, self.slot.links_in_ms(cx));
+        let staging_ms = self.staging.advance(cx, &mut self.ledgers, self.slot.links_in_ms(cx));
         slot_ms.min(staging_ms).min(self.ledgers.advance(cx.host))
     }
 

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, hint::black_box, mem, sync::Arc};
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet, hash_map::Entry};
 use indexmap::IndexMap;
-use sb_group::{Admitted, Holding, Request, Response, RoleState, Shipped, leaves_enough};
+use sb_group::{Admitted, Holding, Request, Response, RoleState, Shipped, Sweeps, leaves_enough};
 use sb_protocol::{BundleId, CheckedBundle, Load, Name, Network, Reason, Status};
 use smallvec::SmallVec;
 
@@ -101,6 +101,7 @@ pub(crate) struct Staging {
     /// While bundles are screened: the accounts that those in line credit, and those admitted since.
     credited: Option<HashSet<Account>>,
     swept_second: u64,
+    sweeps: Sweeps,
 }
 
 impl Staging {
@@ -333,6 +334,15 @@ impl Staging {
         }
     }
 
+    /// As [`Self::send`], but a large network's outboxes are not all looked at in every turn.
+    pub(crate) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers, needed_in_ms: u64) -> u64 {
+        if self.sweeps.begin(cx.network, cx.host.uptime_ms()) {
+            self.send(cx, ledgers, needed_in_ms)
+        } else {
+            self.sweeps.next_ms()
+        }
+    }
+
     /// Sends what is due, given that bundles are next linked in `needed_in_ms`. Returns when to be called again.
     pub(crate) fn send(&mut self, cx: &mut Context, ledgers: &mut Ledgers, needed_in_ms: u64) -> u64 {
         let now_ms = cx.host.uptime_ms();
@@ -366,7 +376,7 @@ impl Staging {
                 ledgers.call(cx.host, ledger, Request::Stage { bundles, forget }, Asked::Stage(shipment));
             }
         }
-        wake_ms
+        self.sweeps.wake_by(wake_ms)
     }
 
     pub(crate) fn answered(&mut self, ledger: Name, shipment: &Shipment, response: Response, now_ms: u64) {

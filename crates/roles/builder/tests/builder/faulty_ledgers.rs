@@ -198,8 +198,10 @@ fn a_receipt_does_not_hang_on_the_vote_of_a_third_ledger() {
 #[test]
 fn nothing_is_relayed_to_or_for_a_node_that_is_made_up() {
     let mut stage = Stage::start();
-    let (liar, ping) =
-        (stage.ledger(LEDGERS[0]).id, wire::encode(&Message::Ping { awaited: Vec::new(), delay_ms: 0 }));
+    let (liar, ping) = (
+        stage.ledger(LEDGERS[0]).id,
+        wire::encode(&Message::Ping { awaited: Vec::new(), delay_ms: 0, is_served: false }),
+    );
     let mut is_answered = |behind, ahead| {
         let sent = stage.sends_upon(liar, &Message::Relayed { behind, ahead, message: ping.clone().into() });
         sent.iter().any(|(_, message)| matches!(message, Message::Relayed { .. }))

@@ -440,7 +440,7 @@ impl Stage {
     fn arrive(&mut self, NodeId { group, number }: NodeId, bytes: &[u8]) {
         let leader = self.leader(group);
         match wire::decode(bytes).unwrap() {
-            Message::Time(_) => {}
+            Message::Time { .. } => {}
             message @ (Message::WitnessMessage(_) | Message::Recovery(_)) => self.testimony.push(message),
             Message::Poll { ids, .. } => self.polled.push((NodeId { group, number }, ids)),
             _ if leader.cut_off.contains(&number) => {}

@@ -80,7 +80,10 @@ impl Net {
             for node in self.nodes.values_mut() {
                 node.run_at(self.uptime_ms);
                 if self.builder_pings && self.uptime_ms.is_multiple_of(PING_MS) {
-                    node.receive(BUILDER, &Message::Ping { awaited: Vec::new(), delay_ms: 0 });
+                    node.receive(
+                        BUILDER,
+                        &Message::Ping { awaited: Vec::new(), delay_ms: 0, is_served: false },
+                    );
                 }
             }
         }

@@ -164,7 +164,7 @@ impl Liar {
             self.passed_on.push((now_ms, letter.bytes.clone()));
         }
         if letter.bytes.len() <= MAX_STUDIED_BYTES
-            && let Ok(Message::Time(reading)) = wire::decode(&letter.bytes)
+            && let Ok(Message::Time { reading, .. }) = wire::decode(&letter.bytes)
             && reading.believed_ms > EPOCH_MS + now_ms
         {
             let ahead_ms = i64::try_from(reading.believed_ms - EPOCH_MS - now_ms).unwrap_or(i64::MAX);

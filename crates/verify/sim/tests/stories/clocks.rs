@@ -386,7 +386,11 @@ fn a_ledger_takes_good_singles_though_the_builder_group_lies_that_the_gateways_a
     let (liar, leader) = (story.leader(BUILDER), story.leader(CASH));
     story.members(BUILDER).into_iter().filter(|&id| id != liar).for_each(|id| story.kill(id));
     story.wait_ms(3000);
-    story.forge(liar, leader, &Message::Time(TimeReading { time_ms: u64::MAX, believed_ms: u64::MAX }));
+    story.forge(
+        liar,
+        leader,
+        &Message::Time { reading: TimeReading { time_ms: u64::MAX, believed_ms: u64::MAX }, pass_on: true },
+    );
     story.wait_ms(10);
     let single = pay_on(&mut story, &[CASH], 60);
     assert!(story.send(&single).is_ok(), "a good single is refused");

@@ -118,7 +118,7 @@ fn one_wrong_clock_of_two_does_not_stop_a_ledger_that_hears_the_builders_time_an
     for (wrong, error_ms) in [(0, -20_000), (1, -20_000), (0, 20_000), (1, 20_000)] {
         let (mut story, replicas) = leave_two_voters();
         story.lose(|_, from, to, message| {
-            from.is_gateway() && to.group == CASH && matches!(message, Some(Message::Time(_)))
+            from.is_gateway() && to.group == CASH && matches!(message, Some(Message::Time { .. }))
         });
         replicas.iter().for_each(|&id| story.kill(id));
         story.wait_ms(40_000);
@@ -171,7 +171,7 @@ fn one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_f
 #[should_panic(expected = "it keeps to the slow clock")]
 fn one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness() {
     let (mut story, replicas) = leave_two_voters();
-    story.lose(|_, _, to, message| to.group == CASH && matches!(message, Some(Message::Time(_))));
+    story.lose(|_, _, to, message| to.group == CASH && matches!(message, Some(Message::Time { .. })));
     replicas.iter().for_each(|&id| story.kill(id));
     story.wait_ms(40_000);
     story.move_clock(replicas[1], -20_000);

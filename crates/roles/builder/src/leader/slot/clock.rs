@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use sb_group::Recount;
 use sb_protocol::Name;
 
 use crate::leader::Context;
@@ -28,19 +29,25 @@ pub(crate) struct SlotClock {
     bounds_ms: (i64, i64),
     /// The middle ledger's, if their number is odd. With the group's own it is then even, and there can be a tie.
     middle_ms: Option<i64>,
+    recount: Recount,
 }
 
 impl SlotClock {
     pub(crate) fn new() -> Self {
-        Self { offsets_ms: BTreeMap::new(), bounds_ms: (i64::MIN, i64::MAX), middle_ms: None }
+        Self {
+            offsets_ms: BTreeMap::new(),
+            bounds_ms: (i64::MIN, i64::MAX),
+            middle_ms: None,
+            recount: Recount::default(),
+        }
     }
 
     /// Takes the time in a ledger's pulse, which has been on its way for `delay_ms` at least.
     pub(crate) fn hear(&mut self, cx: &Context, ledger: Name, time_ms: u64, delay_ms: u64) {
         let now_ms = cx.host.uptime_ms();
-        self.offsets_ms.retain(|_, (.., borne_out_ms)| now_ms < *borne_out_ms + STALE_MS);
+        let is_fresh = |&(.., borne_out_ms): &(i64, u64, u64)| now_ms < borne_out_ms + STALE_MS;
         // A pulse that was held up shows its ledger as behind, so only a drift is believed of that.
-        let before = self.offsets_ms.get(&ledger).copied();
+        let before = self.offsets_ms.get(&ledger).copied().filter(is_fresh);
         let least_ms = before.map_or(i64::MIN, |(offset_ms, heard_ms, _)| {
             offset_ms.saturating_sub_unsigned(now_ms / DRIFT_PERIOD_MS - heard_ms / DRIFT_PERIOD_MS)
         });
@@ -48,7 +55,11 @@ impl SlotClock {
         let held_up = before.filter(|_| offset_ms < least_ms.saturating_sub(HELD_UP_MS));
         let borne_out_ms = held_up.map_or(now_ms, |(.., borne_out_ms)| borne_out_ms);
         self.offsets_ms.insert(ledger, (offset_ms.max(least_ms), now_ms, borne_out_ms));
+        if !self.recount.is_due(self.offsets_ms.len()) {
+            return;
+        }
 
+        self.offsets_ms.retain(|_, it| is_fresh(it));
         let mut sorted_ms: Vec<_> = self.offsets_ms.values().map(|&(offset_ms, ..)| offset_ms).collect();
         sorted_ms.extend([i64::MIN, i64::MAX]);
         sorted_ms.sort_unstable();
@@ -74,7 +85,7 @@ impl SlotClock {
 
     /// Beyond these, the group's own time is outvoted by the middle ledger together with most gateways.
     fn tie_bounds_ms(&self, cx: &Context) -> Option<(i64, i64)> {
-        let (middle_ms, outside_time) = (self.middle_ms?, cx.outside_time());
+        let (middle_ms, outside_time) = (self.middle_ms?, cx.gateways_time());
         let offset_ms = |time_ms: u64| time_ms.wrapping_sub(cx.host.uptime_ms()) as i64;
         let tolerance_ms = tolerance_ms(cx);
         Some((

@@ -8,7 +8,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::Range,
 };
@@ -63,6 +63,8 @@ pub(crate) struct Offers {
     /// The chained tail of each batch that has one.
     tails: Vec<Range<u32>>,
     is_closed: bool,
+    /// The ledgers for which an offer may have become due.
+    stirred: BTreeSet<Name>,
     recipients: BTreeMap<Name, Recipient>,
     /// Those that are not yet in the log.
     answers: Vec<Answer>,
@@ -78,6 +80,7 @@ impl Offers {
             bulk: link.size() as u32,
             tails: Vec::new(),
             is_closed: false,
+            stirred: BTreeSet::new(),
             recipients: BTreeMap::new(),
             answers: Vec::new(),
         };
@@ -104,6 +107,7 @@ impl Offers {
     /// There will be no more batches.
     pub(crate) fn close(&mut self) {
         self.is_closed = true;
+        self.stirred.extend(self.recipients.keys());
     }
 
     /// Whether the ledgers have been asked for their votes.
@@ -144,10 +148,13 @@ impl Offers {
         let confirmed_index = cx.confirmed_index();
         while let Some((_, end)) = self.unconfirmed.pop_front_if(|(index, _)| *index <= confirmed_index) {
             self.confirmed = end;
+            self.stirred.extend(self.recipients.keys());
         }
         let (Some(link), last) = (cx.core().recent(self.number), self.are_all_out()) else { return };
         let mut due = Vec::new();
-        for (&ledger, recipient) in self.recipients.iter().filter(|(_, it)| !it.has_answered) {
+        let stirred =
+            mem::take(&mut self.stirred).into_iter().map(|ledger| (ledger, &self.recipients[&ledger]));
+        for (ledger, recipient) in stirred.filter(|(_, it)| !it.has_answered) {
             let (parts, first) = (link.parts_of(ledger), recipient.covers);
             let end = parts.partition_point(|&at| at < self.confirmed);
             if recipient.sent.as_ref().map_or(last || first < end, |sent| last && !sent.is_last) {
@@ -188,6 +195,7 @@ impl Offers {
             recipient.covers = end.min(covers as usize);
             recipient.gaps += u8::from(is_last || recipient.covers < end);
             if recipient.gaps < MAX_GAPS {
+                self.stirred.insert(ledger);
                 return false;
             }
         }
