@@ -157,6 +157,20 @@ impl Bundle {
         self.id_from(&eip712::bundle_digest(self), network)
     }
 
+    /// Counts its salt up until the builder group `home` is its home, and returns its digest. That must come before signing.
+    /// It changes nothing if the bundle is a single, or that group takes no bundles of its expiry.
+    pub fn choose_home(&mut self, home: Name, network: &Network) -> Hash {
+        let can_be = self.only_ledger().is_none()
+            && network.builder(home).is_some_and(|it| it.from_expiry_s <= self.expires_at);
+        loop {
+            let digest = crate::eip712::bundle_digest(self);
+            if !can_be || self.id_from(&digest, network).and_then(|id| network.home(&id)) == Some(home) {
+                return digest;
+            }
+            self.salt.0 = u64::from_be_bytes(self.salt.0).wrapping_add(1).to_be_bytes();
+        }
+    }
+
     /// As [`Bundle::id`], for a caller that already has the digest.
     pub fn id_from(&self, digest: &Hash, network: &Network) -> Option<BundleId> {
         let home = match self.only_ledger() {

@@ -19,6 +19,8 @@ pub struct Timing {
     pub read_ms: u64,
     /// Deadline: the same, while it has hope for those that are late, or is newly elected itself.
     pub last_read_ms: u64,
+    /// Deadline: a ledger stops making builder groups take turns to read. If it is 0, there is no time for turns.
+    pub turns_ms: u64,
     /// Deadline: the close of a busy network's links. If it is 0, batches would gain nothing there.
     pub usual_close_ms: u64,
     /// Deadline: the latest close, at which a builder begins its last batch. If it is 0, a link has only one batch.
@@ -102,9 +104,11 @@ impl Network {
         let usual_close_ms = share_ms(40).min(latest_close_ms);
         // A ledger holds the batches of only one builder group at a time, and votes once all have closed.
         let has_batches = self.builders.len() == 1 && usual_close_ms >= 2 * batch_ms;
+        let turns_ms = read_ms.saturating_sub(4 * delay_ms) * 3 / 4;
         Timing {
             read_ms,
             last_read_ms,
+            turns_ms: if turns_ms >= 2 * batch_ms { turns_ms } else { 0 },
             usual_close_ms: if has_batches { usual_close_ms } else { 0 },
             latest_close_ms,
             grace_ms,

@@ -365,6 +365,18 @@ impl LedgerState {
         self.engine.views(keys, HoldsShown::All)
     }
 
+    /// The same for a group that has no batch yet. It can borrow nothing from the others' batches, so their credits are
+    /// left out. Each range still includes that of the base, so what surely fails on it does fail on a state that was.
+    pub(crate) fn views_after_rivals(&self, keys: &[Key]) -> Vec<View> {
+        let mut views = self.views_for_batch(keys);
+        for pair in views.iter_mut().zip(self.views(keys)) {
+            if let (View::Counter(left), View::Counter(at_base)) = pair {
+                left.high = at_base.high;
+            }
+        }
+        views
+    }
+
     /// The vote on the link of `group` with this `number` and `base`, if it is that group's last to be sealed.
     pub fn vote(&self, group: Name, number: u64, base: Base) -> Option<&Vote> {
         self.cast_vote_on(group, number, base).map(|cast| &cast.vote)
@@ -376,7 +388,16 @@ impl LedgerState {
 
     /// The votes of the last seal.
     pub(crate) fn last_votes(&self) -> impl Iterator<Item = &Vote> {
-        self.head.votes.values().filter(|cast| cast.base.height == self.height()).map(|cast| &cast.vote)
+        self.last_casts().map(|cast| &cast.vote)
+    }
+
+    /// How many parts those votes are about.
+    pub(crate) fn last_offered(&self) -> usize {
+        self.last_casts().filter_map(|cast| cast.covers).map(|covers| covers as usize).sum()
+    }
+
+    fn last_casts(&self) -> impl Iterator<Item = &CastVote> {
+        self.head.votes.values().filter(|cast| cast.base.height == self.height())
     }
 
     /// The links with open parts, oldest first.

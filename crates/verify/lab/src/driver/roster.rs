@@ -61,7 +61,7 @@ impl Roster {
             loads.extend(std::iter::repeat_n(load / count as f64, count));
             loads.len() - count..loads.len()
         };
-        let crew = |Rates { valid, invalid, via, reads, sends_raw }| {
+        let crew = |Rates { valid, invalid, via, reads, sends_raw, .. }| {
             let job = if via == Via::Batch { Job::Arrays { home: 0 } } else { Job::Requests(via) };
             // A few invalid orders travel among the valid. A flood is somebody else's.
             let is_flood = invalid >= valid;
@@ -73,8 +73,14 @@ impl Roster {
                 readers: (reads > 0).then(|| hire(Job::Reads(via, reads), valid * f64::from(reads))),
             }
         };
-        let crews = workload.rates().map(crew).collect();
-        for (job, gateway) in jobs.iter_mut().zip(spread(&loads, gateway_count, first_gateway)) {
+        let crews: Vec<_> = workload.rates().map(crew).collect();
+        let mut homes = spread(&loads, gateway_count, first_gateway);
+        for (crew, Rates { gateway, .. }) in crews.iter().zip(workload.rates()) {
+            gateway
+                .into_iter()
+                .for_each(|it| homes[crew.valid.clone()].fill(usize::from(it) % gateway_count));
+        }
+        for (job, gateway) in jobs.iter_mut().zip(homes) {
             if let Job::Arrays { home } | Job::Raw { home } = job {
                 *home = gateway;
             }

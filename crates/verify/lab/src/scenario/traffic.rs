@@ -134,6 +134,10 @@ pub struct Traffic {
     /// How many reads go with each transaction.
     #[serde(default)]
     pub reads: u32,
+    /// The builder group that its clients choose for their bundles.
+    pub home: Option<Name>,
+    /// The gateway that its arrays go through while they can.
+    pub gateway: Option<u16>,
 }
 
 fn usual_amount() -> [u64; 2] {
@@ -227,6 +231,21 @@ impl Traffic {
         let can_run = !self.uses_https() || scenario.attacks.is_empty() && !has_override;
         let key = if self.via == Via::Batch { "reads" } else { "via" };
         require(can_run, key, "cannot be combined with attacks or with an override")?;
+        require(
+            self.home.is_none_or(|it| scenario.network.builders().contains(&it)),
+            "home",
+            "is no builder group",
+        )?;
+        require(
+            self.gateway.is_none_or(|it| it < scenario.network.gateways),
+            "gateway",
+            "is no gateway's number",
+        )?;
+        require(
+            self.gateway.is_none() || self.via == Via::Batch,
+            "gateway",
+            "is only for a stream that sends arrays",
+        )?;
         self.check_numbers()?;
         self.check_steps(&scenario.network)?;
         self.check_purchases(scenario)?;

@@ -95,6 +95,8 @@ pub struct Rates {
     pub reads: u32,
     /// Whether any go as raw transactions.
     pub sends_raw: bool,
+    /// The gateway that they go through, if not any.
+    pub gateway: Option<u16>,
 }
 
 /// A scenario's traffic.
@@ -135,8 +137,8 @@ impl Workload {
     pub fn rates(&self) -> impl Iterator<Item = Rates> {
         self.streams.iter().map(|stream| {
             let valid = stream.traffic.rate / f64::from(self.share.count);
-            let Traffic { invalid, via, reads, .. } = stream.traffic;
-            Rates { valid, invalid: valid * invalid, via, reads, sends_raw: stream.sends_raw }
+            let Traffic { invalid, via, reads, gateway, .. } = stream.traffic;
+            Rates { valid, invalid: valid * invalid, via, reads, sends_raw: stream.sends_raw, gateway }
         })
     }
 
@@ -170,17 +172,21 @@ impl Workload {
 
     /// The order's bundle as its client sends it, and its id. This takes about 40 µs.
     pub fn sign(&self, order: &Order, network: &Network) -> (BundleId, SignedBundle) {
-        let digest = eip712::bundle_digest(&order.bundle);
-        let id = order.bundle.id_from(&digest, network).expect("the network has the scenario's ledgers");
+        let mut bundle = order.bundle.clone();
+        let digest = match self.streams[order.stream].traffic.home {
+            Some(home) => bundle.choose_home(home, network),
+            None => eip712::bundle_digest(&bundle),
+        };
+        let id = bundle.id_from(&digest, network).expect("the network has the scenario's ledgers");
         if order.is_raw {
-            return (id, SignedBundle::new(order.bundle.clone(), Default::default()));
+            return (id, SignedBundle::new(bundle, Default::default()));
         }
         let forged = order.flaw == Some(Flaw::BadSignature);
         let wallet = if forged { cast::forger(self.seed) } else { user(self.seed, order.signer) };
         let signature = wallet.sign_digest(&digest);
         // A forger uses the same software as everybody, so its hint names its own key.
         let hints = Vec::from_iter(self.sends_hints.then(|| wallet.hint(&signature, &digest)).flatten());
-        (id, SignedBundle { bundle: order.bundle.clone(), signatures: [signature].into(), hints })
+        (id, SignedBundle { bundle, signatures: [signature].into(), hints })
     }
 
     /// The wallet and the address of the user with this number.

@@ -183,7 +183,7 @@ fn one_peer_that_is_slow_or_frozen_or_lies_stretches_nobody_elses_deadlines() {
 
     for liar in [gateway, builder] {
         watch(&mut story, &[], &|story| {
-            let lie = Message::Ping { awaited: Vec::new(), delay_ms: u64::MAX };
+            let lie = Message::Ping { awaited: Vec::new(), delay_ms: u64::MAX, is_served: false };
             story
                 .nodes()
                 .into_iter()

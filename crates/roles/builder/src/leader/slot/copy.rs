@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use sb_execution::{Chained, Effects, PartKeys, Reading, Rules, Scratch, Verdict};
 use sb_group::{Request, Response};
-use sb_protocol::{Base, Bundle, CheckedBundle, Name};
+use sb_protocol::{Base, Bundle, CheckedBundle, Failure, Name, Reason};
 
 use super::verdicts::{CheckOrder, Verdicts};
 
@@ -50,7 +50,7 @@ pub(crate) struct LedgerCopy {
     state: Scratch,
     contact: Contact,
     base: Option<Base>,
-    /// The values of its first answer, which have none of this slot's holds.
+    /// The values of its first answer, which have none of this link's holds.
     first: Option<Reading>,
 }
 
@@ -186,6 +186,15 @@ impl LedgerCopy {
             Part::Run(keys) => self.state.hold_chained(keys, chained),
             Part::Checked(part) => self.verdicts.link(part),
         }
+    }
+
+    /// How a part of the first batch fails on what the ledger has shown, if the link's credits cannot save it either.
+    pub(crate) fn failure_alone(&self, bundle: &Bundle, part: Part) -> Option<Failure> {
+        let Part::Run(keys) = part else { return None };
+        if self.run_chained(bundle, part).is_some() {
+            return None;
+        }
+        self.evidence(keys).failure(&*self.rules, bundle, self.ledger).filter(|it| it.reason != Reason::Held)
     }
 
     /// What the ledger has shown of a part of the first batch, by which the group can run that again.

@@ -17,6 +17,7 @@ use super::{
     liveness::Liveness,
     offers::Offers,
     recheck::Moment,
+    region::Region,
     schedule::{Next, Progress, Schedule},
     simulation::{Linked, Permits, Portion, Simulation},
     voting::{Origin, Voting},
@@ -42,6 +43,7 @@ pub(super) struct Growing {
     idle_since_ms: Option<u64>,
     /// Whether verdicts have come since the last round began.
     has_new_verdicts: bool,
+    region: Option<Region>,
 }
 
 /// A round whose reads are out.
@@ -171,7 +173,11 @@ impl Slot {
         let one_batch = Schedule::of_one_batch(cx.network, self.slot, self.size.time_ms(weight, singles));
         self.close.note(cx.core().recent(cx.core().last_number()));
         self.close.note_checks(self.slot, draft.check_weight());
-        let schedule = self.close.schedule(one_batch, cx.network, weight, cx.settings.min_close_ms);
+        let mut schedule = self.close.schedule(one_batch, cx.network, weight, cx.settings.min_close_ms);
+        let region = Region::of(cx, ledgers).filter(|_| schedule.close_ms.is_none());
+        if let Some(Region { close_ms, .. }) = region {
+            (schedule.close_ms, schedule.is_regional) = (Some(close_ms), true);
+        }
         self.timing = schedule.timing;
         let has_batches = schedule.close_ms.is_some();
         if has_batches {
@@ -190,11 +196,14 @@ impl Slot {
             asked: BTreeSet::new(),
             idle_since_ms: None,
             has_new_verdicts: false,
+            region,
         };
         for place in 0..growing.origin.draft.lanes.len() {
             let copy = &mut growing.origin.draft.lanes[place].copy;
             let has_parts = copy.has_parts();
-            if (has_parts || has_batches) && self.liveness.expects(world.cx, world.ledgers, copy.ledger) {
+            let may_get_parts =
+                has_batches && growing.region.as_ref().is_none_or(|it| it.near.contains(&copy.ledger));
+            if (has_parts || may_get_parts) && self.liveness.expects(world.cx, world.ledgers, copy.ledger) {
                 awaited.extend(growing.ask(world, self, place).filter(|_| has_parts));
             } else {
                 copy.end();
@@ -374,11 +383,28 @@ impl Slot {
     }
 
     /// After a batch that is in the log, or has linked nothing.
-    fn go_on(&mut self, world: &mut World, growing: Box<Growing>, then: Then) -> Step {
+    fn go_on(&mut self, world: &mut World, mut growing: Box<Growing>, then: Then) -> Step {
         match then {
             Then::MoreOfRound { is_last } => (Phase::Simulating { growing, is_last_round: is_last }, 0),
-            Then::NextRound => (Phase::Gathering(growing), 0),
+            Then::NextRound => {
+                self.finish_with_far_ledgers(world, &mut growing);
+                (Phase::Gathering(growing), 0)
+            }
             Then::Close => self.close(world, growing),
+        }
+    }
+
+    /// After the bulk of a regional link, has the far ledgers vote, or tells them not to wait.
+    fn finish_with_far_ledgers(
+        &mut self,
+        world: &mut World,
+        Growing { region, origin, offers, asked, .. }: &mut Growing,
+    ) {
+        let Some(Region { near, .. }) = region else { return };
+        for lane in origin.draft.lanes.iter_mut().filter(|it| !near.contains(&it.copy.ledger)) {
+            self.let_go_if_unused(world, lane, asked);
+            offers.iter_mut().for_each(|offers| offers.close_for(lane.copy.ledger));
+            lane.copy.end();
         }
     }
 
@@ -399,6 +425,9 @@ impl Slot {
             awaited_credits.extend(unread.flat_map(|it| credited(&it.bundle.bundle)));
         }
         self.deferrals.grant(&short, &awaited_credits);
+        if world.cx.network.builders.len() > 1 {
+            simulation.give_up_on_spent_credits(draft);
+        }
         let failed = simulation.take_failed(draft, |id| self.deferrals.has(id));
         self.fail_on_base(world, failed);
         for (ledger, ids) in world.staging.take_to_screen(world.cx.core()) {
@@ -439,8 +468,13 @@ impl Slot {
             passed_over = origin.draft.passed_over,
             unready = simulation.unready(),
         );
-        for lane in origin.draft.lanes.iter().filter(|it| !it.is_used && asked.remove(&it.copy.ledger)) {
-            let ledger = lane.copy.ledger;
+        origin.draft.lanes.iter().for_each(|lane| self.let_go_if_unused(world, lane, asked));
+    }
+
+    /// Tells the ledger of `lane` not to wait, if it has been `asked` and has no part.
+    fn let_go_if_unused(&mut self, world: &mut World, lane: &Lane, asked: &mut BTreeSet<Name>) {
+        let ledger = lane.copy.ledger;
+        if !lane.is_used && asked.remove(&ledger) {
             self.pass(world, ledger);
             if let Some(base) = lane.copy.base().filter(|_| lane.copy.is_live()) {
                 // Its cap may be full of bundles that wait for another ledger. That normally grows on a vote, and it gets no offer.
@@ -531,9 +565,7 @@ impl Slot {
         if is_last && origin.draft.weight >= MIN_HUSHED_WEIGHT {
             self.hushed_until_ms = now_ms + schedule.timing.booking_ms;
         }
-        // A batch that is not the last has longer: it holds up no notice.
-        let left_ms = schedule.close_ms.map_or(0, |close_ms| close_ms.saturating_sub(since_ms));
-        let until_ms = now_ms + (left_ms / 2).max(schedule.timing.batch_ms * 3 / 2);
+        let until_ms = now_ms + schedule.later_reads_ms(since_ms);
         let (end, lanes) = (origin.draft.bundles.len(), origin.draft.lanes.len());
         simulation.ask_again(&mut origin.draft);
         let mut awaited: BTreeSet<_> =

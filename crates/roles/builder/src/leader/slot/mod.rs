@@ -23,6 +23,7 @@ mod growing;
 mod liveness;
 mod offers;
 pub(crate) mod recheck;
+mod region;
 mod schedule;
 mod simulation;
 mod size;

@@ -50,6 +50,8 @@ struct Recipient {
     sent: Option<Sent>,
     gaps: u8,
     has_answered: bool,
+    /// Whether its candidate grows no more, though the link may.
+    is_closed: bool,
 }
 
 /// Places are those of the link, unless they are said to be a candidate's.
@@ -110,6 +112,18 @@ impl Offers {
         self.stirred.extend(self.recipients.keys());
     }
 
+    /// No later batch will have a part on `ledger`.
+    pub(crate) fn close_for(&mut self, ledger: Name) {
+        if let Some(recipient) = self.recipients.get_mut(&ledger) {
+            recipient.is_closed = true;
+            self.stirred.insert(ledger);
+        }
+    }
+
+    fn is_last_for(&self, recipient: &Recipient) -> bool {
+        (self.is_closed || recipient.is_closed) && self.unconfirmed.is_empty()
+    }
+
     /// Whether the ledgers have been asked for their votes.
     pub(crate) fn are_all_out(&self) -> bool {
         self.is_closed && self.unconfirmed.is_empty()
@@ -150,12 +164,12 @@ impl Offers {
             self.confirmed = end;
             self.stirred.extend(self.recipients.keys());
         }
-        let (Some(link), last) = (cx.core().recent(self.number), self.are_all_out()) else { return };
+        let Some(link) = cx.core().recent(self.number) else { return };
         let mut due = Vec::new();
         let stirred =
             mem::take(&mut self.stirred).into_iter().map(|ledger| (ledger, &self.recipients[&ledger]));
         for (ledger, recipient) in stirred.filter(|(_, it)| !it.has_answered) {
-            let (parts, first) = (link.parts_of(ledger), recipient.covers);
+            let (parts, first, last) = (link.parts_of(ledger), recipient.covers, self.is_last_for(recipient));
             let end = parts.partition_point(|&at| at < self.confirmed);
             if recipient.sent.as_ref().map_or(last || first < end, |sent| last && !sent.is_last) {
                 let from = parts.get(first).copied().unwrap_or(u32::MAX);
@@ -173,7 +187,7 @@ impl Offers {
             for id in &parts {
                 tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link = number, "offered");
             }
-            let end = first + parts.len();
+            let (end, last) = (first + parts.len(), self.is_last_for(&self.recipients[&ledger]));
             let request = Request::Offer { number, base, first: first as u32, parts, chained, last };
             let call = ledgers.call(cx.host, ledger, request, Asked::Offer { number });
             let recipient = self.recipients.get_mut(&ledger).expect("it was due");

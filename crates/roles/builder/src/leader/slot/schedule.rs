@@ -27,6 +27,8 @@ pub(crate) struct Schedule {
     pub(crate) announced_ms: u64,
     /// The planned close, unless the link is one batch.
     pub(crate) close_ms: Option<u64>,
+    /// Whether the link is its bulk and one batch for its [region](super::region).
+    pub(crate) is_regional: bool,
 }
 
 /// What comes after a batch.
@@ -42,7 +44,13 @@ pub(crate) enum Next {
 impl Schedule {
     /// For a link that needs no more batches, and so much more time than usual.
     pub(crate) fn of_one_batch(network: &Network, slot: u64, announced_ms: u64) -> Self {
-        Self { slot, timing: network.timing_with(announced_ms), announced_ms, close_ms: None }
+        Self {
+            slot,
+            timing: network.timing_with(announced_ms),
+            announced_ms,
+            close_ms: None,
+            is_regional: false,
+        }
     }
 
     /// How much of what has been read to simulate at `now_ms`.
@@ -50,15 +58,29 @@ impl Schedule {
         // A read that has been awaited through an election is still used whole.
         let is_late =
             now_ms >= self.timing.last_read_ms.max(self.close_ms.unwrap_or(0)) + 2 * self.timing.batch_ms;
-        match self.close_ms {
+        match self.close_ms.filter(|_| !self.is_regional) {
             None => Portion::All,
             Some(_) if is_late => Portion::Last,
             Some(_) => Portion::Next,
         }
     }
 
+    /// For how long a later batch that begins at `now_ms` waits for its reads.
+    pub(crate) fn later_reads_ms(&self, now_ms: u64) -> u64 {
+        let close_ms = self.close_ms.unwrap_or(0);
+        if self.is_regional {
+            return close_ms / 4;
+        }
+        // A batch that is not the last has longer: it holds up no notice.
+        (close_ms.saturating_sub(now_ms) / 2).max(self.timing.batch_ms * 3 / 2)
+    }
+
     /// What follows the batch that began at `begun_ms`, as seen at `now_ms`. Each takes half of the time that is left.
     pub(crate) fn next(&self, begun_ms: u64, now_ms: u64, is_bulk_held: bool) -> Next {
+        if self.is_regional {
+            let close_ms = self.close_ms.filter(|&it| now_ms < it + it / 4);
+            return close_ms.map_or(Next::Close, |at_ms| Next::Batch { at_ms, is_last: true });
+        }
         let latest_ms = self.announced_ms.min(self.timing.latest_close_ms);
         // A batch that the ledgers seal without would hold up their votes, and be void.
         let is_in_time = now_ms < (latest_ms + self.timing.grace_ms) / 2;

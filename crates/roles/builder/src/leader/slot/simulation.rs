@@ -220,6 +220,24 @@ impl Simulation {
         turns
     }
 
+    /// Has those count as failing that only credits which have gone to others could have saved. Call it straight after the bulk.
+    ///
+    /// With one group they fail once the link is settled. With several, what the other links have left in the wallet by then
+    /// would pay for any one of them, so all would wait on, slot after slot.
+    pub(crate) fn give_up_on_spent_credits(&mut self, Draft { bundles, lanes, .. }: &Draft) {
+        for waiting in
+            self.waiting.iter_mut().filter(|it| it.first_try.is_ok() && bundles[it.at].is_known(lanes))
+        {
+            let Drafted { bundle, parts, .. } = &bundles[waiting.at];
+            let fails = |&stop: &(u16, Part)| {
+                Some((stop, lanes[usize::from(stop.0)].copy.failure_alone(&bundle.bundle, stop.1)?))
+            };
+            if let Some((stop, failure)) = parts.iter().find_map(fails) {
+                (waiting.first_stop, waiting.first_try) = (stop, Err(failure));
+            }
+        }
+    }
+
     /// Those that are waiting, and that a credit could help.
     pub(crate) fn short<'a>(&self, Draft { bundles, lanes, .. }: &'a Draft) -> Vec<Short<'a>> {
         let lacks = |it: &Failure| matches!(it.reason, Reason::InsufficientFunds | Reason::NotOwned);

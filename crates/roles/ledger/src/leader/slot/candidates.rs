@@ -175,6 +175,24 @@ impl Candidates {
         }
     }
 
+    /// The whole candidates at the front of the line, to be held now because the next group waits to read.
+    pub(super) fn ended(&mut self, cx: &mut Context, expects: impl Fn(Name) -> bool) -> Vec<Batch> {
+        let line = self.line(cx, expects);
+        let ended =
+            line.iter().take_while(|&&group| self.progress(group).is_some_and(|it| it.has_ended)).count();
+        self.review(cx, &line, ended)
+    }
+
+    /// Whether `group` is in line behind some group of which the block does not yet hold all.
+    pub(super) fn is_behind_others(&self, cx: &Context, group: Name, expects: impl Fn(Name) -> bool) -> bool {
+        let is_held = |ahead: &Name| {
+            let whole = self.by_group.get(ahead).filter(|it| it.progress.has_ended).map(|it| it.covers);
+            cx.core().held_candidates().any(|it| it.link.group == *ahead && Some(it.covers) == whole)
+        };
+        let line = self.line(cx, expects);
+        line.iter().position(|&it| it == group).is_some_and(|place| !line[..place].iter().all(is_held))
+    }
+
     /// The batches that go into the log with the seal.
     pub(super) fn rest(&mut self, cx: &mut Context) -> Vec<Batch> {
         self.by_group.values_mut().for_each(|candidate| candidate.progress.has_ended = true);

@@ -9,6 +9,7 @@
 mod cadence;
 mod candidates;
 mod grace;
+mod rivalry;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -26,6 +27,7 @@ use self::{
     cadence::Cadence,
     candidates::{Candidates, Taken},
     grace::Grace,
+    rivalry::Rivalry,
 };
 use super::{Context, verdicts::Trials};
 use crate::{Batch, LedgerCommand};
@@ -77,7 +79,8 @@ pub(super) struct Slot {
     phase: Phase,
     cadence: Cadence,
     grace: Grace,
-    /// The reads of a base that is yet to be cut, and the checks that have yet to run, by builder group.
+    rivalry: Rivalry,
+    /// The reads that wait for the cut or for their turn, and the checks that have yet to run, by builder group.
     early_reads: BTreeMap<Name, VecDeque<Read>>,
     holders: Vec<Holder>,
     voters: Vec<Voter>,
@@ -100,6 +103,7 @@ impl Slot {
             phase: Phase::logged(cx),
             cadence: Cadence::new(cx),
             grace: Grace::new(cx),
+            rivalry: Rivalry::default(),
             early_reads: BTreeMap::new(),
             holders: Vec::new(),
             voters: Vec::new(),
@@ -156,9 +160,26 @@ impl Slot {
         self.show_base(cx, read);
     }
 
+    /// Whether `group` must not make its first read of the open block yet.
+    fn awaits_turn(&self, cx: &Context, group: Name) -> bool {
+        let Phase::Open(candidates) = &self.phase else { return false };
+        let (Base { height, slot, .. }, start_ms) = (candidates.base, self.cadence.start_ms());
+        self.rivalry.turns_until_ms(cx, height, start_ms).is_some()
+            && candidates.progress(group).is_none()
+            && candidates.is_behind_others(cx, group, |it| {
+                self.grace.expects(it, slot, start_ms, &cx.network.timing())
+            })
+    }
+
     fn show_base(&mut self, cx: &mut Context, read: Read) {
-        if let (Some(base), Subject::Keys(keys)) = (self.open_base(read.slot), &read.subject) {
-            let Reading { views, checksums } = Reading::new(keys, cx.core().views_for_batch(keys));
+        let (group, chain) = (read.call.from.group, cx.core());
+        if let (Some(base), Subject::Keys(keys)) = (self.open_base(read.slot), &read.subject)
+            && !self.awaits_turn(cx, group)
+        {
+            let follows_rivals = chain.held_candidates().last().is_some_and(|it| it.link.group != group);
+            let views =
+                if follows_rivals { chain.views_after_rivals(keys) } else { chain.views_for_batch(keys) };
+            let Reading { views, checksums } = Reading::new(keys, views);
             cx.answer(read.call, Response::Base { base, views, checksums });
             cx.reach_once_answered(Point::AfterRead);
         } else if self.counts(cx, read.slot) {
@@ -259,6 +280,7 @@ impl Slot {
     pub(super) fn was_sealed(&mut self, cx: &mut Context) {
         let sealed_ms = cx.since_ms(cx.core().sealed_slot());
         cx.host.observe("sealed_ms", sealed_ms);
+        self.rivalry.was_sealed(cx);
         let vetoed: Vec<_> = cx.core().last_votes().map(|vote| vote.vetoes.len()).collect();
         (0..vetoed.iter().sum()).for_each(|_: usize| cx.host.reach(Point::VetoedPart));
         if !vetoed.is_empty() {
@@ -285,10 +307,19 @@ impl Slot {
                 self.grace.end_ms(cx, start_ms, candidates).map_or(0, |end_ms| start_ms + end_ms as i64);
             if (cx.host.uptime_ms() as i64) < due_ms {
                 let timing = cx.network.timing();
-                let batches =
-                    candidates.ready(cx, |group| self.grace.expects(group, slot, start_ms, &timing));
+                let expects = |group| self.grace.expects(group, slot, start_ms, &timing);
+                let turns_until_ms = self.rivalry.turns_until_ms(cx, height, start_ms);
+                let awaits_turn = |read: &Read| read.slot == slot && matches!(read.subject, Subject::Keys(_));
+                let has_readers = self.early_reads.values().flatten().any(awaits_turn);
+                let mut batches = candidates.ready(cx, expects);
+                if has_readers && turns_until_ms.is_some() {
+                    batches.extend(candidates.ended(cx, expects));
+                }
                 self.hold(cx, height, batches);
-                return due_ms as u64;
+                if has_readers {
+                    self.review_reads(cx);
+                }
+                return turns_until_ms.unwrap_or(u64::MAX).min(due_ms as u64);
             }
             let batches = candidates.rest(cx);
             cx.propose(LedgerCommand::Seal { height, batches });
