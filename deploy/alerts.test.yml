@@ -87,6 +87,18 @@ tests:
           - exp_labels: { severity: page, group: payments-0 }
             exp_annotations: { summary: "The log of payments-0 does not reach a majority of its archives" }
 
+  - name: the history store fails
+    interval: 1m
+    input_series:
+      - { series: 'superbuilder_history_store_fails{group="payments-0",node="payments-0/1"}', values: 0x2 1x10 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: HistoryStoreFails, exp_alerts: [] }
+      - eval_time: 10m
+        alertname: HistoryStoreFails
+        exp_alerts:
+          - exp_labels: { severity: page, group: payments-0 }
+            exp_annotations: { summary: "payments-0 cannot move or serve old history" }
+
   - name: one archive of a set is silent, and another's disk fills
     interval: 1m
     input_series:

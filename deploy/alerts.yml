@@ -97,6 +97,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk of {{ $labels.node }} is full within six hours" }
 
+      - alert: HistoryStoreFails
+        expr: max by (group) (superbuilder_history_store_fails) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} cannot move or serve old history" }
+
       - alert: StateNearItsCap
         expr: superbuilder_state_bytes / superbuilder_state_cap_bytes >= 0.8
         labels: { severity: page }

@@ -40,6 +40,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Compress long entries, and write fewer zeros](bytes-on-disk.md) | 11.2 KB a transaction became 5.7. |
 | [The core thread does its own socket I/O](transport.md) | Reasoned: one thread is woken for a message, against three. |
 | [State is in memory](storage.md) | An update takes 0.6 µs, against 8 in an on-disk store. |
+| [Old history moves as streams, not as blocks](old-history.md) | The disks grew by 2 TB a day. |
 
 ## Failures and clocks
 

@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `manifests/NUMBER-SERIES-HASH` | the versions, and the list of one backup's objects |
 //! | `objects/NUMBER-HASH` | the operator's folder, a checkpoint's manifest, some of its frames, or a signed run of entries |
+//! | `history/` | a copy of the network's history store, unless that is in this very place. See `sb_history` |
 //!
 //! `HASH` is that of the contents, so nothing is ever changed in place. A manifest is written after all its objects,
 //! and removed before them. Later backups refer to the objects of earlier ones.
@@ -16,9 +17,9 @@
 //! Every function blocks, and must not be called from asynchronous code.
 
 mod copy;
+mod folder;
 mod format;
 mod live;
-mod location;
 mod out;
 mod pieces;
 mod repository;
@@ -30,9 +31,10 @@ mod take;
 mod workers;
 mod writer;
 
+pub use folder::other_folder;
 pub use live::LiveArchive;
-pub use location::{Credentials, Location};
 pub use out::OutFolder;
 pub use restore::Restorable;
+pub use sb_history::{Credentials, Location};
 pub use summary::Summary;
 pub use take::{BackupOptions, Taken, take, take_from};

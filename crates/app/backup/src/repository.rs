@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rayon::prelude::*;
+use sb_history::briefly;
 use sb_protocol::Hash;
 use tokio::runtime::Handle;
 
+use crate::folder::remove_drafts;
 use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, checksum};
 use crate::{Credentials, Location};
 
@@ -94,7 +96,7 @@ impl Repository {
         let number = |name: &str| {
             ObjectId::parse(name).map(|id| id.number).or(ManifestId::parse(name).map(|id| id.number))
         };
-        self.location.remove_drafts(|name| number(name).is_some_and(|number| number < newest));
+        remove_drafts(&self.location, |name| number(name).is_some_and(|number| number < newest));
         Ok(())
     }
 
@@ -140,14 +142,6 @@ impl Repository {
             .map_err(briefly)
             .with_context(|| format!("cannot write {path} to {}", self.location))
     }
-}
-
-/// Each of a store's errors repeats its causes, so the whole chain would say the same many times.
-fn briefly(error: object_store::Error) -> anyhow::Error {
-    let error = anyhow::Error::from(error);
-    let (text, cause) =
-        (error.to_string().replace('\n', " "), error.root_cause().to_string().replace('\n', " "));
-    if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use sb_archive::restore::{Cut, Disks, Source, Survivors};
+use sb_history::History;
 use sb_node::deploy::{Renewed, Setup};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::Name;
@@ -25,6 +26,9 @@ pub struct Restorable {
     setup: Setup,
     cut: Cut,
     origin: Origin,
+    /// Where the history is that had left the nodes.
+    history: Option<Location>,
+    credentials: Credentials,
     workers: Workers,
 }
 
@@ -40,7 +44,8 @@ impl Restorable {
         let workers = Workers::start()?;
         let repository = Repository::open(location, credentials, workers.runtime.handle())?;
         let (stored, setup, cut) = workers.pool.install(|| Stored::open(repository, number))?;
-        Ok(Self { setup, cut, origin: Origin::Backup(stored), workers })
+        let history = Some(location.clone());
+        Ok(Self { setup, cut, origin: Origin::Backup(stored), history, credentials, workers })
     }
 
     /// The network of `operator`, from the data directory of at least one archive of each set. Those are only read.
@@ -49,7 +54,9 @@ impl Restorable {
         operator: impl FnOnce() -> Result<OperatorFolder>,
     ) -> Result<Self> {
         let archives: Vec<_> = folders.iter().map(|path| ArchiveFolder::open(path)).collect::<Result<_>>()?;
-        let setup = Setup::read(&operator()?)?;
+        let operator = operator()?;
+        let setup = Setup::read(&operator)?;
+        let history = setup.history_store(operator.path().parent().unwrap_or(operator.path()))?;
         let file = setup.file()?;
         let read = Survivors::read(&archives, &file.known());
         let Survivors { cut, sources, damage } = read.with_context(|| {
@@ -61,7 +68,14 @@ impl Restorable {
         })?;
         damage.iter().for_each(|damage| tracing::warn!("{damage}. The cut is before that"));
         let origin = Origin::Archives(sources.into_iter().map(|(group, it)| (group, it.clone())).collect());
-        Ok(Self { setup, cut, origin, workers: Workers::start()? })
+        Ok(Self {
+            setup,
+            cut,
+            origin,
+            history,
+            credentials: Credentials::Environment,
+            workers: Workers::start()?,
+        })
     }
 
     /// The backup's number, if it is one.
@@ -109,7 +123,19 @@ impl Restorable {
             cut: &self.cut,
         };
         self.read_frames(&|group, frames| Ok(disks.write_frames(group, frames)?))?;
+        // The network can run without it, so a store that is down must not hold up the restore.
+        if let Err(error) = self.fill_history_store(directory) {
+            tracing::warn!("{error:#}. Copy its `history` folder yourself, or old blocks may not be served");
+        }
         self.workers.pool.install(|| file.members().into_par_iter().try_for_each(|id| Ok(disks.finish(id)?)))
+    }
+
+    fn fill_history_store(&self, directory: &Path) -> Result<()> {
+        let Some(both) = self.history.clone().zip(self.setup.history_store(directory)?) else {
+            return Ok(());
+        };
+        let [from, to] = <[Location; 2]>::from(both).map(|it| History::new(it, self.credentials));
+        from.copy_to(&to).map(drop)
     }
 
     fn read_frames(&self, sink: &FrameSink) -> Result<()> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sb_archive::restore::{Cut, Source, Unrestorable};
+use sb_history::History;
 use sb_node::OperatorFolder;
 use sb_node::deploy::Setup;
 use sb_protocol::{Name, NodeId, wire};
@@ -16,7 +17,7 @@ use crate::live::LiveArchive;
 use crate::repository::{Damage, Repository};
 use crate::workers::Workers;
 use crate::writer::Writer;
-use crate::{Credentials, Location, Summary};
+use crate::{Credentials, Location, Summary, folder};
 
 /// Archives move on while they are read, so a try may fail. The next keeps what it has written.
 const MAX_TRIES: u32 = 4;
@@ -81,7 +82,7 @@ pub fn take_from<S: Source>(
         !file.archives.is_empty(),
         "this network has no archives to back up: run `superbuilder admin add-archives`"
     );
-    location.create().with_context(|| format!("cannot create {location}"))?;
+    location.create(&folder::PARTS).with_context(|| format!("cannot create {location}"))?;
     let Workers { runtime, pool } = Workers::start()?;
     let repository = Repository::open(location, options.credentials, runtime.handle())?;
     pool.install(|| {
@@ -96,14 +97,24 @@ pub fn take_from<S: Source>(
                 Writer::new(&repository, number, base.as_ref().map(|it| &it.manifest), options.verify)?;
             let backup = Backup { operator, repository: &repository, writer, number, base };
             if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
+                // Only now, so that it has all that the checkpoints name.
+                let copied = copy_history(operator, location, options.credentials);
                 let pruned = repository.prune(options.keep);
-                return pruned
-                    .map(|()| taken)
-                    .with_context(|| format!("backup {number} is complete, but older ones stay"));
+                let copied = copied
+                    .with_context(|| format!("backup {number} is complete, but may lack old history"))?;
+                pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
+                return Ok(Taken { written_bytes: taken.written_bytes + copied, ..taken });
             }
         }
         bail!("other backups to {location} keep overtaking this one")
     })
+}
+
+/// Returns how much it has written.
+fn copy_history(operator: &OperatorFolder, location: &Location, credentials: Credentials) -> Result<u64> {
+    let store = Setup::read(operator)?.history_store(operator.path().parent().unwrap_or(operator.path()))?;
+    let copy = |store| History::new(store, credentials).copy_to(&History::new(location.clone(), credentials));
+    store.map_or(Ok(0), copy)
 }
 
 fn newest_intact(repository: &Repository, manifests: &[ManifestId]) -> Result<Option<Base>> {

@@ -99,6 +99,7 @@ pub(crate) fn run(
     }
     say!("\nnetwork: {}", deployment.file().network.name)?;
     say!("gateways: {}", deployment.file().gateway_urls().join(" "))?;
+    say!("{}", crate::room::forecast(&deployment))?;
     for (ledger, balances) in &deployment.file().balances {
         say!("{ledger} imports {balances}")?;
     }

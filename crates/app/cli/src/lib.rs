@@ -23,6 +23,7 @@ mod overriding;
 mod receipt;
 mod report;
 mod restore;
+mod room;
 mod run;
 mod send;
 mod showcase;

@@ -67,7 +67,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn read(Arguments { sources, number, store, operator, .. }: &Arguments) -> Result<Restorable> {
-    let folders = Vec::from_iter(sources.iter().filter_map(Location::other_folder));
+    let folders = Vec::from_iter(sources.iter().filter_map(sb_backup::other_folder));
     match &sources[..] {
         [backup] if folders.is_empty() => Restorable::from_backup(backup, *number, store.credentials()),
         _ if folders.len() < sources.len() => bail!("give either one backup, or archives' data directories"),

@@ -56,5 +56,10 @@ pub(crate) fn genesis(seats: u64) -> Genesis {
 }
 
 pub(crate) fn usual_shape() -> Shape {
-    Shape { evm: [EVM_MONEY, EVM_TICKETS].map(EvmLedger::shop).into(), archives: Some(1), ..Shape::default() }
+    Shape {
+        evm: [EVM_MONEY, EVM_TICKETS].map(EvmLedger::shop).into(),
+        archives: Some(1),
+        history: Some(sb_protocol::HistorySettings::local()),
+        ..Shape::default()
+    }
 }

@@ -89,10 +89,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             .chain([NodeId::GATEWAYS])
             .chain(file.archives.0.iter().map(|set| set.name))
             .try_for_each(|group| print_group(group, &statuses, &file))?;
-        let rooms: Vec<String> = statuses.values().flatten().filter_map(archive_room).collect();
-        if !rooms.is_empty() {
-            say!("\n{}", rooms.join("\n"))?;
-        }
+        say!("\n{}", crate::room::report(&file, &Vec::from_iter(statuses.values().flatten())).join("\n"))?;
         say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     }
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -136,16 +133,6 @@ fn signatures(statuses: &Statuses) -> String {
         }
         told => told.join(", and "),
     }
-}
-
-fn archive_room(status: &NodeStatus) -> Option<String> {
-    let (kept_gb, gauges) = (status.role.archive.as_ref()?.kept_bytes as f64 / 1e9, &status.role.gauges);
-    let free_gb = gauges.get("disk_free_bytes")? / 1e9;
-    let days = match gauges.get("disk_days_left") {
-        Some(days) => format!("{days:.1} days left at the present rate"),
-        None => "no growth yet by which to count the days left".into(),
-    };
-    Some(format!("{} keeps {kept_gb:.1} GB. Its disk has {free_gb:.1} GB free, and {days}", status.id))
 }
 
 /// A node that does not answer the operator either has a line of its own.

@@ -50,6 +50,9 @@ pub struct NodeConfig {
     /// Lets a replica check the signatures that clients send with hints in batches, without recovering their keys.
     #[serde(default)]
     pub client_hints: bool,
+    /// With less room than this on its disk, a replica counts as nearly full. The default is 512 MiB, or 5% of a small volume.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserve_bytes: Option<u64>,
     /// The interfaces on which it listens. The ports are in the network file.
     #[serde(default)]
     pub listen: Listen,

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::NetworkFile;
 use crate::admin::{ExportJob, Health, ListedSingle, NodeStatus, Operation, RoleStatus};
-use crate::disk_trend::{DiskTrend, Room};
+use crate::disk_trend::{DiskTrend, MAX_DAYS_LEFT, Room};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
 use crate::policy::PolicySource;
@@ -178,7 +178,8 @@ impl<P: Hosted> Core<P> {
         if let Some(free_bytes) = self.host.disk_free_bytes() {
             role.gauges.insert("disk_free_bytes".into(), free_bytes as f64);
             let days_left = self.disk_trend.days_left(Room { uptime_ms: self.host.uptime_ms(), free_bytes });
-            role.gauges.extend(days_left.map(|days| ("disk_days_left".into(), days)));
+            role.gauges
+                .insert("disk_days_left".into(), days_left.map_or(MAX_DAYS_LEFT, |it| it.min(MAX_DAYS_LEFT)));
             if free_bytes < LOW_DISK_BYTES && role.health == Health::Good {
                 role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
             }

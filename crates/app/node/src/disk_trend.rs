@@ -7,6 +7,8 @@ const SAMPLE_GAP_MS: u64 = 600_000;
 const MAX_SAMPLES: usize = 144;
 /// A shorter time says nothing about a rate.
 const MIN_SPAN_MS: u64 = 5_000;
+/// The gauge `disk_days_left` of a volume that is not filling. JSON has no infinity.
+pub const MAX_DAYS_LEFT: f64 = 36_500.0;
 const DAY_MS: f64 = 86_400_000.0;
 
 /// The free room of a volume at one time.

@@ -57,6 +57,7 @@ pub use balances::Balances;
 pub use child::{NodeProcess, die_with};
 pub use config::{Listen, NodeConfig};
 pub use core_thread::{Hosted, Remote};
+pub use disk_trend::MAX_DAYS_LEFT;
 pub use evm_genesis::{EvmGenesis, EvmOpening};
 pub use files::{SetupError, read_text};
 pub use format::FormatSwitch;

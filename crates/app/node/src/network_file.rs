@@ -7,8 +7,8 @@ use std::sync::Arc;
 use sb_archive::restore::Known;
 use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_protocol::{
-    ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network,
-    NodeId, PublicKey, action::kind, format::Format, wire,
+    ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, HistorySettings, LedgerInfo,
+    Name, Network, NodeId, PublicKey, action::kind, format::Format, wire,
 };
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
@@ -52,6 +52,9 @@ pub struct NetworkFile {
     /// The opening balances of each ledger that has imported some.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub balances: BTreeMap<Name, Balances>,
+    /// Where old history goes. Without it, all stays on the nodes' disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<HistorySettings>,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -147,6 +150,7 @@ impl NetworkFile {
             archives: ArchiveSets::default(),
             evm: BTreeMap::new(),
             balances: BTreeMap::new(),
+            history: None,
             network,
             nodes: BTreeMap::new(),
         }
@@ -388,6 +392,9 @@ impl NetworkFile {
         if let Some(switch) = self.format {
             meaning.extend(wire::encode(&("format", switch)));
         }
+        if let Some(history) = &self.history {
+            meaning.extend(wire::encode(&("history", history)));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
@@ -429,6 +436,9 @@ impl NetworkFile {
         }
         if network.retention_s == Some(0) {
             return Err("`network.retentionS` of 0 would erase all history: leave it out to keep all".into());
+        }
+        if let Some(history) = &self.history {
+            history.store.parse::<sb_history::Location>().map_err(|why| format!("`history.store`: {why}"))?;
         }
         if self.confirmed_builders().first().is_none_or(|first| first.from_expiry_s != 0) {
             return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
@@ -491,10 +501,10 @@ impl NetworkFile {
         self.allows(edited)?;
         let Network { revision, retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
         let network = Network { revision, retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
-        if *edited == (Self { network, ..self.clone() }) {
+        if *edited == (Self { network, history: edited.history.clone(), ..self.clone() }) {
             Ok(())
         } else {
-            Err("only `retentionS`, `delayMs` and `maxLifetimeS` can be changed by hand".into())
+            Err("only `[history]`, `retentionS`, `delayMs` and `maxLifetimeS` can be changed by hand".into())
         }
     }
 
@@ -502,8 +512,8 @@ impl NetworkFile {
     pub(crate) fn with_edit_of(&self, edited: &Self) -> Self {
         let Network { retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
         let mut network = Network { retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
-        network.revision += u64::from(network != self.network);
-        Self { network, ..self.clone() }
+        network.revision += u64::from(network != self.network || edited.history != self.history);
+        Self { network, history: edited.history.clone(), ..self.clone() }
     }
 
     /// Whether a node that runs on this file may change to `next`: ids and votes that have been

@@ -173,6 +173,7 @@ impl OperatorFolder {
             vector_signatures: false,
             min_close_ms: 0,
             client_hints: false,
+            reserve_bytes: None,
             listen: Listen::default(),
             policy: toml::Table::new(),
             rpc: RpcConfig::default(),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_protocol::{ArchiveSets, Network, format::Format, sabotage::Bug};
+use sb_protocol::{ArchiveSets, HistorySettings, Network, format::Format, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -25,6 +25,8 @@ pub struct Configuration {
 struct ArchivesInFile {
     #[serde(default)]
     archives: ArchiveSets,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    history: Option<HistorySettings>,
 }
 
 #[derive(Deserialize)]
@@ -40,13 +42,30 @@ struct Numbered {
 impl Configuration {
     /// For a host that needs no addresses.
     pub fn with_archives(network: Arc<Network>, archives: ArchiveSets) -> Self {
-        let file = serde_json::to_vec(&ArchivesInFile { archives }).expect("its keys are strings").into();
+        let file = serde_json::to_vec(&ArchivesInFile { archives, history: None })
+            .expect("its keys are strings")
+            .into();
         Self { network, has_announcement: false, file }
     }
 
     /// The archives that its file lists. This parses the file, so keep the result.
     pub fn archives(&self) -> ArchiveSets {
-        serde_json::from_slice::<ArchivesInFile>(&self.file).unwrap_or_default().archives
+        self.parts().archives
+    }
+
+    /// The same host's, with a history store.
+    pub fn with_history(self, history: HistorySettings) -> Self {
+        let parts = ArchivesInFile { history: Some(history), ..self.parts() };
+        Self { file: serde_json::to_vec(&parts).expect("its keys are strings").into(), ..self }
+    }
+
+    /// The history store that its file names. This parses the file, so keep the result.
+    pub(crate) fn history(&self) -> Option<HistorySettings> {
+        self.parts().history
+    }
+
+    fn parts(&self) -> ArchivesInFile {
+        serde_json::from_slice(&self.file).unwrap_or_default()
     }
 
     /// The format of a group whose log has come to the revision `logged`.

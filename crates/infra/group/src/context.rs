@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use sb_host::{Host, Point};
+use sb_host::{HistoryUse, Host, Lane, Point};
 use sb_protocol::format::Medium;
 use sb_protocol::{
     BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor,
 };
 use sb_replica::{Machine, ProposalId, Replica};
-use sb_store::{Store, StoreError};
+use sb_store::{Store, StoreError, reaching};
 
 use crate::{
     Admitted, Applicant, Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState,
-    Route, Rule, SignedMark, Statuses, Verdicts,
+    Route, Rule, SignedMark, Statuses, Trouble, Verdicts,
     checker::Checkers,
+    history::jobs::HistoryDone,
     leadership::Checking,
     machine::ProposedSave,
     overload::reads::DiskReads,
@@ -115,7 +116,12 @@ pub trait Leader: Sized {
 pub(crate) struct ReadDone {
     pub(crate) call: Call,
     pub(crate) result: Result<Response, StoreError>,
+    pub(crate) lane: Lane,
+    /// The read itself, if it needs the history store.
+    pub(crate) again: Option<Read>,
 }
+
+type Read = Box<dyn Fn() -> Result<Response, StoreError> + Send>;
 
 /// The parts of a lead that the role may reach.
 pub(crate) struct Resources {
@@ -280,14 +286,49 @@ impl<L: Leader> Context<'_, L> {
         self.resources.responder.marks.archived
     }
 
-    /// Answers a call with what `read` finds, on another thread.
+    /// Answers a call with what `read` finds, on another thread. If it meets history that has moved, it is run again
+    /// on a thread that may wait for the history store.
     pub fn answer_from_disk(
         &mut self,
         call: Call,
-        read: impl FnOnce() -> Result<Response, StoreError> + Send + 'static,
+        read: impl Fn() -> Result<Response, StoreError> + Send + 'static,
     ) {
-        let job = Box::new(move || Box::new(ReadDone { call, result: read() }) as _);
-        self.resources.reads.add(self.host, call.from, self.resources.responder.cost_of(call), job);
+        let job = Box::new(move || {
+            let result = read();
+            let again = matches!(result, Err(StoreError::Moved)).then(|| Box::new(read) as Read);
+            Box::new(ReadDone { call, result, lane: Lane::Read, again }) as _
+        });
+        self.resources.reads.on(Lane::Read).add(
+            self.host,
+            call.from,
+            self.resources.responder.cost_of(call),
+            job,
+        );
+    }
+
+    /// Runs a read `again`, with the history store in reach.
+    pub(crate) fn answer_from_history(&mut self, call: Call, again: Read) {
+        let (machine, _) = self.replica.machine().expect("a leader's state is loaded");
+        let Some(history) = machine.history_store(self.host, HistoryUse::Answer) else {
+            return self.answer(call, Response::Trouble(Trouble::Unavailable));
+        };
+        let lane = Lane::History;
+        let job = Box::new(move || {
+            Box::new(ReadDone { call, result: reaching(history, again), lane, again: None }) as _
+        });
+        self.resources.reads.on(lane).add(self.host, call.from, self.resources.responder.cost_of(call), job);
+    }
+
+    /// Runs `read` on a thread that may wait for the history store. Returns false if there is no such store.
+    pub fn read_ahead(&mut self, read: impl FnOnce() + Send + 'static) -> bool {
+        let (machine, _) = self.replica.machine().expect("a leader's state is loaded");
+        let Some(history) = machine.history_store(self.host, HistoryUse::Probe) else { return false };
+        let job = move || {
+            reaching(history, read);
+            Box::new(HistoryDone::ReadAhead) as _
+        };
+        self.host.spawn(Lane::History, Box::new(job));
+        true
     }
 
     /// Has the replica mend what a read found damaged.

@@ -8,6 +8,7 @@ use std::{
 use sb_host::Point;
 use sb_protocol::{BundleId, Cancellation, CheckedBundle, Refusal, SignedBundle, Status, eip712};
 use sb_replica::{Barrier, ProposalId};
+use sb_store::StoreError;
 
 use crate::{
     Admitted, Applicant, BUNDLE_LOG, Call, CancelOutcome, Command, Context, Holding, LatestMarks, Leader,
@@ -84,6 +85,9 @@ enum Awaited {
     Cancel(Call, BundleId),
 }
 
+/// The statuses of some ids, each read as it is asked for.
+type StatusesRead<'a> = &'a mut dyn Iterator<Item = Result<Status, StoreError>>;
+
 /// The core's pulse at `index`.
 struct NextPulse {
     pulse: Pulse,
@@ -97,6 +101,8 @@ pub(crate) struct Leadership<L> {
     pub(crate) latest_marks: LatestMarks,
     pub(crate) silences: Silences,
     pub(crate) overloaded_by: RuleCounts,
+    /// Whether too many of the group's disks are nearly full.
+    pub(crate) lacks_room: bool,
     latecomers: Latecomers,
     /// Busy senders' calls that the role is not ready for, each with its weight, and that by gateway.
     held: VecDeque<(Save, usize)>,
@@ -129,6 +135,7 @@ impl<L: Leader> Leadership<L> {
             latest_marks: LatestMarks::default(),
             silences: Silences::default(),
             overloaded_by: RuleCounts::default(),
+            lacks_room: false,
             latecomers: Latecomers::default(),
             held: VecDeque::new(),
             held_space: Space::new(MAX_SAVING_WEIGHT, 0),
@@ -226,7 +233,8 @@ impl<L: Leader> Leadership<L> {
             cx.host.reach(Point::Overloaded);
             return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
         }
-        let is_full = cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
+        let is_full =
+            self.lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
         let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
         bundles.retain(|SignedBundle { bundle, .. }| {
             let within_ms = within_ms.get(terms.len());
@@ -368,19 +376,24 @@ impl<L: Leader> Leadership<L> {
         let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
         self.tell(cx, call, ids, watch, move |statuses| {
-            let mut statuses = statuses.into_iter();
-            let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
-                (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
-                    let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
-                    Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
-                }
-                (id, Some(status)) => {
-                    tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
-                    Ok((id, status))
-                }
-            });
-            Response::Saved(results.collect())
+            // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
+            let unless_moved =
+                |read| if let Err(StoreError::Moved) = read { Ok(None) } else { read.map(Some) };
+            let mut statuses = statuses.map(unless_moved).collect::<Result<Vec<_>, _>>()?.into_iter();
+            let results =
+                verdicts.iter().cloned().map(|verdict| match (verdict?, statuses.next().flatten()) {
+                    (id, None) => Ok((id, Status::Pruned)),
+                    (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
+                    (id, Some(Status::Unknown | Status::Never | Status::Pruned)) => {
+                        let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
+                        Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
+                    }
+                    (id, Some(status)) => {
+                        tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
+                        Ok((id, status))
+                    }
+                });
+            Ok(Response::Saved(results.collect()))
         });
     }
 
@@ -389,22 +402,24 @@ impl<L: Leader> Leadership<L> {
         ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
-            let mut statuses = statuses.into_iter();
+            let mut statuses = statuses.collect::<Result<Vec<_>, _>>()?.into_iter();
             let told =
                 asked.iter().map(|&(is_home, is_doubted)| match is_home.then(|| statuses.next()).flatten() {
                     Some(Status::Unknown) if is_doubted => Err(NoStatus::InDoubt),
                     status => status.ok_or(NoStatus::NotItsHome),
                 });
-            Response::Statuses(told.collect())
+            Ok(Response::Statuses(told.collect()))
         });
     }
 
     fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
         self.close_soon(cx, &[id]);
         let is_doubted = cx.doubts(&id);
-        self.tell(cx, call, vec![id], false, move |statuses| match statuses[0] {
-            Status::Unknown if is_doubted => Response::Trouble(Trouble::InDoubt),
-            status => Response::Cancelled(CancelOutcome::Status(status)),
+        self.tell(cx, call, vec![id], false, move |statuses| {
+            match statuses.next().expect("one was asked for")? {
+                Status::Unknown if is_doubted => Ok(Response::Trouble(Trouble::InDoubt)),
+                status => Ok(Response::Cancelled(CancelOutcome::Status(status))),
+            }
         });
     }
 
@@ -425,7 +440,7 @@ impl<L: Leader> Leadership<L> {
         call: Call,
         ids: Vec<BundleId>,
         watch: bool,
-        respond: impl FnOnce(Vec<Status>) -> Response + Send + 'static,
+        respond: impl Fn(StatusesRead) -> Result<Response, StoreError> + Send + 'static,
     ) {
         let mut known = Vec::with_capacity(ids.len());
         for id in &ids {
@@ -443,7 +458,8 @@ impl<L: Leader> Leadership<L> {
             }
         }
         if known.iter().all(Option::is_some) {
-            return cx.answer(call, respond(known.into_iter().flatten().collect()));
+            let response = respond(&mut known.into_iter().flatten().map(Ok));
+            return cx.answer(call, response.expect("only a read of the disk can fail"));
         }
         // A save has not been charged as a read yet.
         if cx.resources.responder.cost_of(call) == 0
@@ -459,11 +475,11 @@ impl<L: Leader> Leadership<L> {
         let if_absent: Vec<_> =
             ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { Status::Unknown }).collect();
         cx.answer_from_disk(call, move || {
-            let read = |((id, known), if_absent)| match reader.get(id, known) {
+            let read = |((id, &known), &if_absent)| match reader.get(id, known) {
                 Ok(Status::Unknown) => Ok(if_absent),
                 status => status,
             };
-            ids.iter().zip(known).zip(if_absent).map(read).collect::<Result<_, _>>().map(respond)
+            respond(&mut ids.iter().zip(&known).zip(&if_absent).map(read))
         });
     }
 

@@ -2,14 +2,16 @@
 
 use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
+use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::{Format, Medium};
-use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
+use sb_protocol::{BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Tidy, Unfinished, Witness, migrate,
+    Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Stored, Tidy, Unfinished, Witness,
+    migrate,
     recovery::given_up::GivenUp,
     statuses::Late,
     time::running::{Horizon, RunningTime, TimeBounds},
@@ -109,6 +111,8 @@ pub enum Command<C> {
     Unfenced(Vec<u16>),
     /// A long [`Command::Save`] or [`Command::Own`]: its length, and then its encoding in LZ4's block format.
     Compressed(bytes::Bytes),
+    /// Lets go of some history, which a majority has found in the history store. Its time is not used.
+    Moved(Stored),
 }
 
 /// Shorter commands are not worth compressing.
@@ -264,6 +268,8 @@ pub struct GroupMachine<C> {
     pub(crate) configuration: Option<Arc<Configuration>>,
     /// The one that this names.
     pub(crate) format: Format,
+    /// The history store that it names.
+    pub(crate) history: Option<HistorySettings>,
     /// What it has witnessed of other groups.
     pub(crate) witness: Witness,
     /// The latest expiry of any bundle that it has ever saved.
@@ -311,6 +317,7 @@ impl<C: RoleState> GroupMachine<C> {
             time_ms,
             running,
             format: Configuration::format_by(configuration.as_deref()),
+            history: configuration.as_ref().and_then(|it| it.history()),
             configuration,
             witness,
             latest_saved_s,
@@ -326,6 +333,20 @@ impl<C: RoleState> GroupMachine<C> {
         self.latest_saved_s.max(self.statuses.latest_expiry_s())
     }
 
+    /// How much history stays on the disk. With a retention all does, since nothing ever leaves the history store.
+    pub(crate) fn keep_bytes(&self) -> u64 {
+        self.history.as_ref().filter(|_| !self.running.has_retention()).map_or(u64::MAX, |it| it.keep_bytes)
+    }
+
+    /// The history store, for a read that begins now.
+    pub(crate) fn history_store(
+        &self,
+        host: &mut dyn Host,
+        purpose: HistoryUse,
+    ) -> Option<Arc<dyn HistoryStore>> {
+        host.history_store(self.history.as_ref()?, purpose)
+    }
+
     /// Applies a command that a leader gave at `time_ms`.
     pub fn run(
         &mut self,
@@ -333,12 +354,21 @@ impl<C: RoleState> GroupMachine<C> {
         time_ms: u64,
         mut command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        if !matches!(command, Command::Configure(_) | Command::Lost { .. } | Command::Unfenced(_)) {
+        if !matches!(
+            command,
+            Command::Configure(_) | Command::Lost { .. } | Command::Unfenced(_) | Command::Moved(_)
+        ) {
             self.time_ms = time_ms;
             self.running.begin_at(time_ms);
         }
         if let Command::Witness(marks) | Command::OwnWithMarks(_, marks) = &mut command {
             self.witness.extend(std::mem::take(marks));
+        }
+        // A later revision may name another store.
+        if let Command::Moved(Stored { moved, revision }) = command
+            && self.configuration.as_ref().is_some_and(|it| it.network.revision == revision)
+        {
+            store.note_moved(moved, self.keep_bytes());
         }
         let Self { core, statuses, running, digest, .. } = self;
         let (bounds, outcomes, told) = Default::default();
@@ -385,7 +415,7 @@ impl<C: RoleState> GroupMachine<C> {
             Command::Close(seconds) => {
                 seconds.into_iter().for_each(|second| change.statuses.close(change.store, second));
             }
-            Command::Witness(_) => {}
+            Command::Witness(_) | Command::Moved(_) => {}
             Command::Configure(next) => {
                 if (self.seal_check.0)(&next)
                     && self.configuration.as_ref().is_none_or(|last| next.may_follow(last))
@@ -398,7 +428,7 @@ impl<C: RoleState> GroupMachine<C> {
                         .filter(|&ledger| network.is_some_and(|last| last.ledger(ledger).is_none()))
                         .for_each(|ledger| core.add_ledger(ledger));
                     self.format = Configuration::format_by(Some(&next));
-                    self.configuration = Some(next);
+                    (self.history, self.configuration) = (next.history(), Some(next));
                 }
             }
             Command::Own(command) | Command::OwnWithMarks(command, _) => {

@@ -22,6 +22,7 @@ use crate::{
     context::{ReadDone, Resources},
     distance::Distances,
     health,
+    history::{HistoryMessage, jobs::HistoryDone, mover::Mover, room::Room},
     leadership::Leadership,
     recovery::survey::Survey,
     rpc::{
@@ -89,6 +90,8 @@ pub struct Server<L: Leader> {
     complaints: Complaints,
     distances: Distances,
     connections: connections::Connections,
+    mover: Mover,
+    room: Room,
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
@@ -147,6 +150,8 @@ impl<L: Leader> Server<L> {
             lead: None,
             recent_calls: RecentCalls::default(),
             complaints: Complaints::default(),
+            mover: Mover::default(),
+            room: Room::default(),
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
             marking: Marking::default(),
@@ -332,6 +337,11 @@ impl<L: Leader> Server<L> {
         ];
         let mut troubles = health::troubles(&pulse, slot_ms);
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
+        troubles.extend(self.mover.health(&self.replica, &mut gauges));
+        if self.room.is_lacking {
+            troubles
+                .push("its group refuses new bundles, since too many of its disks are nearly full".into());
+        }
         troubles.extend(self.refused_revision.map(|revision| {
             format!("revision {revision} of its network file contradicts its group's log, and is ignored")
         }));
@@ -509,6 +519,9 @@ impl<L: Leader> Server<L> {
             Message::WitnessMessage(witness_message) => {
                 return self.hear_witness(host, &route, &witness_message);
             }
+            Message::History(message) if from.group == self.group && route.relays() == 0 => {
+                return self.hear_of_history(host, from.number, message);
+            }
             Message::Recovery(message) => return self.hear_recovery(host, from, message),
             Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
@@ -530,6 +543,15 @@ impl<L: Leader> Server<L> {
         match &mut self.early_calls {
             Some(early_calls) => early_calls.keep(route, message),
             None => self.serve_as_leader(host, route, message),
+        }
+    }
+
+    fn hear_of_history(&mut self, host: &mut dyn Host, peer: u16, message: HistoryMessage) {
+        match message {
+            HistoryMessage::Verify(_) if self.replica.leader() != Some(peer) => {}
+            HistoryMessage::Verify(stored) => self.mover.verify(host, &self.replica, stored),
+            HistoryMessage::Verified(stored) => self.mover.hear_verified(peer, stored),
+            HistoryMessage::ShortOfRoom => self.room.hear_short(peer, host.uptime_ms()),
         }
     }
 
@@ -742,15 +764,22 @@ impl<L: Leader> Process for Server<L> {
         let Some(done) = self.complete_for_recovery(host, done) else { return Ok(()) };
         match done.downcast::<CheckedHere>() {
             Ok(checked) => self.checked_here(host, *checked),
+            Err(done) if done.is::<HistoryDone>() => {
+                self.mover.complete(host, &mut self.replica, *done.downcast().expect("that is its type"));
+            }
             Err(done) => {
-                let ReadDone { call, result } = *done.downcast().expect("a job is a check or a read");
+                let ReadDone { call, result, lane, again } =
+                    *done.downcast().expect("a job is a check or a read");
                 let response = result.unwrap_or_else(|error| {
                     self.replica.report(error);
                     Response::Trouble(Trouble::Unavailable)
                 });
                 self.as_leader(host, |_, cx| {
-                    cx.resources.reads.end(cx.host);
-                    cx.answer(call, response);
+                    cx.resources.reads.on(lane).end(cx.host);
+                    match again {
+                        Some(again) => cx.answer_from_history(call, again),
+                        None => cx.answer(call, response),
+                    }
                 });
             }
         }
@@ -764,6 +793,9 @@ impl<L: Leader> Process for Server<L> {
         self.follow_distances(host);
         self.advance_recovery(host);
         self.ask_for_newer(host);
+        let mover_ms = self.mover.advance(host, &mut self.replica);
+        self.room.advance(host, &self.replica);
+        self.lead.iter_mut().for_each(|(lead, _)| lead.lacks_room = self.room.is_lacking);
         loop {
             let wake_ms = self.as_leader(host, |lead, cx| {
                 cx.keep_time();
@@ -777,7 +809,7 @@ impl<L: Leader> Process for Server<L> {
                     self.replica.hurry_archives();
                 }
                 self.replica.end_turn();
-                return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));
+                return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)).min(mover_ms));
             }
         }
     }

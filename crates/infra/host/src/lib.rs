@@ -6,16 +6,18 @@
 //! `sb-sim` hosts the same process on a simulated one.
 
 mod disk;
+mod history;
 mod memory;
 mod point;
 
-use std::any::Any;
+use std::{any::Any, sync::Arc};
 
 pub use bytes::Bytes;
 pub use disk::{Disk, SECTOR_BYTES};
+pub use history::{HistoryObject, HistoryStore, HistoryUse};
 pub use memory::MemoryDisk;
 pub use point::Point;
-use sb_protocol::{NodeId, SignatureCode, format::Format};
+use sb_protocol::{HistorySettings, NodeId, SignatureCode, format::Format};
 
 /// The largest message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 192 << 20;
@@ -42,6 +44,8 @@ pub enum Lane {
     Compute,
     /// The same for singles, or for light senders' bundles, so that no backlog is ahead of them.
     Singles,
+    /// Whatever waits for a [`HistoryStore`]: in any order.
+    History,
 }
 
 /// The two conversations that a node has.
@@ -87,6 +91,20 @@ pub trait Host {
     /// The number of the network's [`Format`]. Nothing of a later one may be sent or stored.
     fn format(&self) -> u16 {
         Format::FIRST
+    }
+
+    /// The store that `settings` name, for one job that is spawned now, if this host can reach any.
+    fn history_store(
+        &mut self,
+        _settings: &HistorySettings,
+        _purpose: HistoryUse,
+    ) -> Option<Arc<dyn HistoryStore>> {
+        None
+    }
+
+    /// Whether its disk is nearly full.
+    fn is_short_of_room(&mut self) -> bool {
+        false
     }
 
     /// The code with which this node checks users' signatures.

@@ -18,6 +18,12 @@ pub enum StoreError {
         /// The first frames found wanting. There may be more.
         range: FrameRange,
     },
+    /// It is in the history store, and the reader does not run within [`crate::reaching`].
+    #[error("it has moved to the history store")]
+    Moved,
+    /// The history store failed. The node goes on, and the read can be tried again.
+    #[error("the history store failed: {0}")]
+    History(io::Error),
     /// A manifest fails its checksum (on disk: both copies do). A peer's can take its place.
     #[error("the store's manifest is damaged")]
     DamagedManifest,

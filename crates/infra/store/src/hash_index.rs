@@ -46,7 +46,8 @@ impl HashIndex {
         let layout = store.layout();
         let mut index = Self {
             journal: stream,
-            pages: RecordLog::open(store, stream.next())?,
+            // A search for a hash that is new reads a page of every round.
+            pages: RecordLog::open_unmovable(store, stream.next())?,
             shards: (0..layout.segment_payload_bytes() / layout.payload_bytes())
                 .map(|_| Map::new())
                 .collect(),
@@ -118,13 +119,16 @@ impl HashIndex {
 }
 
 /// A search in a [`HashIndex`] as it was at one moment.
+#[derive(Clone)]
 pub struct HashSearch(Progress);
 
+#[derive(Clone)]
 enum Progress {
     Found(u64),
     OnDisk(Box<OnDisk>),
 }
 
+#[derive(Clone)]
 struct OnDisk {
     short: Short,
     pages: RecordLogReader,

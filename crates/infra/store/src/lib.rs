@@ -34,6 +34,11 @@
 //! A replica that is empty, behind or damaged mends itself in one way, described in [`fetch`]. A manifest has
 //! the root of a hash tree over its frames, so it can [judge](Manifest::judge) those from a source that may lie.
 //!
+//! # Old history
+//!
+//! The start of a record log's streams can [move](Store::note_moved) to a store outside the nodes. Readers then find it
+//! there, if they run within [`reaching`].
+//!
 //! # Files
 //!
 //! | name | contents |
@@ -55,6 +60,7 @@ mod id_index;
 mod laps;
 mod manifest;
 mod map;
+mod moved;
 mod record_log;
 mod run;
 mod series;
@@ -71,6 +77,7 @@ pub use hash_index::{HashIndex, HashSearch};
 pub use hashes::Verdict;
 pub use id_index::{Id, IdIndex, IdIndexReader, PackedStatus};
 pub use manifest::Manifest;
+pub use moved::{Moved, Span, reaching};
 pub use record_log::{Found, RecordLog, RecordLogReader};
 pub use series::Series;
 pub use store::{Store, StoreConfig};

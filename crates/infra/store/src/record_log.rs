@@ -71,6 +71,12 @@ const LATE: u8 = 1;
 impl RecordLog {
     /// The record log at `stream`, which is empty if the stream is. Blocks.
     pub fn open(store: &mut Store, stream: StreamId) -> Result<Self, StoreError> {
+        [stream, stream.next()].into_iter().for_each(|it| _ = store.stream(it).moved.get_or_insert_default());
+        Self::open_unmovable(store, stream)
+    }
+
+    /// The same, for one that never moves to the history store.
+    pub(crate) fn open_unmovable(store: &mut Store, stream: StreamId) -> Result<Self, StoreError> {
         let (index, directory_stream) = (stream.next(), stream.next().next());
         [stream, index].into_iter().for_each(|history| store.stream(history).is_history = true);
         let bounds: Bounds = store.recall(stream)?;

@@ -75,7 +75,8 @@ impl Store {
         let used = owned.iter().rposition(|it| *it != StreamSummary::default()).map_or(0, |last| last + 1);
         let summaries = manifest.stream_ids().zip(&owned[..used]);
         let streams = summaries.map(|(id, summary)| Stream::open(id, layout, summary)).collect();
-        let store = Self::new(disk, StoreConfig { layout, ..config }, streams, Hashes::open(manifest));
+        let mut store = Self::new(disk, StoreConfig { layout, ..config }, streams, Hashes::open(manifest));
+        store.read_catalog()?;
         Ok(Self { hash_frames: hash_frames(manifest), ..store })
     }
 
@@ -153,6 +154,10 @@ impl Store {
 
     pub(crate) fn layout(&self) -> Layout {
         self.config.layout
+    }
+
+    pub(crate) fn streams(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
+        StreamId::all().zip(&self.streams)
     }
 
     #[inline]

@@ -10,6 +10,7 @@ use sb_host::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::StreamSummary;
+use crate::moved::MovedSpans;
 use crate::{FrameRange, Layout, StoreError};
 
 /// Small appends are gathered into chunks of this many frames. A new reader copies at most one.
@@ -18,7 +19,7 @@ const CHUNK_FRAMES: u64 = 4;
 /// How much a scan reads at a time.
 const SCAN_BYTES: u64 = 256 << 10;
 
-/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given, all below 64.
+/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given, all below 63.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u8);
 
@@ -65,6 +66,8 @@ pub(crate) struct Stream {
     pub(crate) note: Bytes,
     /// Whether that structure can be opened without reading it.
     pub(crate) is_history: bool,
+    /// `None` unless its start may move to the history store.
+    pub(crate) moved: Option<MovedSpans>,
 }
 
 impl Stream {
@@ -85,6 +88,7 @@ impl Stream {
             unchecked_from: summary.tail.len(),
             note: summary.note.clone(),
             is_history: summary.is_history,
+            moved: None,
         }
     }
 
@@ -162,6 +166,7 @@ impl Stream {
             id: self.id,
             layout: self.layout,
             start: self.start,
+            moved: self.moved.clone(),
             chunks: Arc::clone(&self.chunks),
             newest: Chunk { offset: self.newest_offset, bytes: Bytes::copy_from_slice(&self.newest) },
         }
@@ -216,6 +221,7 @@ pub(crate) struct StreamReader {
     id: StreamId,
     layout: Layout,
     start: u64,
+    moved: Option<MovedSpans>,
     chunks: Arc<VecDeque<Chunk>>,
     newest: Chunk,
 }
@@ -270,7 +276,14 @@ impl StreamReader {
         }
     }
 
-    fn read_onto(&self, offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+    fn read_onto(&self, mut offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+        if let Some(moved) = self.moved.as_ref().filter(|_| offsets.start < self.start) {
+            moved.read(offsets.start..offsets.end.min(self.start), bytes)?;
+            if offsets.end <= self.start {
+                return Ok(());
+            }
+            offsets.start = self.start;
+        }
         if offsets.start < self.start || offsets.start > offsets.end || offsets.end > self.end() {
             return Err(StoreError::Malformed("index"));
         }

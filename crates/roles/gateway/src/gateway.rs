@@ -27,7 +27,7 @@ use crate::{
     plans,
     queries::Query,
     reads::Read,
-    sends::{Save, Sending},
+    sends::{Resends, Save, Sending},
     wait_counts::WaitCounts,
     watches::Question,
 };
@@ -46,6 +46,7 @@ pub struct GatewayConfig {
 /// What a call to a leader is for.
 pub(crate) enum Purpose {
     Save(Save),
+    Resends(Resends),
     Watch(Question),
     Query(Read),
     Merged(Merged),
@@ -301,7 +302,8 @@ impl Gateway {
         unsure: bool,
     ) {
         match why {
-            Purpose::Save(save) => self.saved(group, save, response, unsure),
+            Purpose::Save(save) => self.saved(host, group, save, response, unsure),
+            Purpose::Resends(resends) => self.found_resends(group, resends, response),
             Purpose::Watch(question) => self.watched(host, group, &question, response),
             Purpose::Query(read) => self.inquired(host, group, read, response),
             Purpose::Merged(merged) => self.split_answer(host, group, merged, response),

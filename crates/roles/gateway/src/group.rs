@@ -39,6 +39,8 @@ pub(crate) struct Group {
     pub(crate) batch: Batch,
     /// The bundles that queue, are in the batch, or were handed on and are not yet answered.
     pub(crate) intake: Intake,
+    /// How many [resends](crate::sends::Resends) it is looking up.
+    pub(crate) resends: usize,
     pub(crate) reads: Reads,
     pub(crate) watches: Watches,
     pub(crate) height_waits: BTreeMap<CallId, HeightWait>,
@@ -53,6 +55,7 @@ impl Group {
             reach: Reach::default(),
             batch: Batch::default(),
             intake,
+            resends: 0,
             reads: Reads::default(),
             watches: Watches::new(seed),
             height_waits: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! From a client's bundles to their acknowledgements.
 
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
-use sb_group::{Holding, Request, Response, Rule};
+use sb_group::{Holding, NoStatus, Request, Response, Rule};
 use sb_host::{Host, Point};
 use sb_protocol::{BundleId, Name, Network, Refusal, SignedBundle, Status, sabotage::Bug};
 
@@ -27,6 +27,8 @@ const AMPLE_BATCH_SINGLES: usize = 256;
 /// A single may wait this long for its cut, beside its slack, even if slots are shorter. With the cut itself and the
 /// way back, on busy machines, that makes the promised 2 s.
 const LEAST_SLOT_MS: u64 = 1_000;
+/// The most [`Resends`] that one group is asked about at a time.
+const MAX_RESENDS: usize = 1024;
 
 /// A client's call whose bundles are not all answered yet.
 pub(crate) struct Sending {
@@ -101,6 +103,9 @@ impl Save {
             || Bug::BelieveAnyId.is_planted()
     }
 }
+
+/// Bundles that expired so long ago that only the history store knows whether they were saved in time.
+pub(crate) struct Resends(Vec<SendTag>);
 
 /// Bundles on their way to one group.
 #[derive(Default)]
@@ -328,6 +333,7 @@ impl Gateway {
     /// Takes the answer to a batch. `unsure` says that some other attempt may have saved it.
     pub(crate) fn saved(
         &mut self,
+        host: &mut dyn Host,
         home: Name,
         Save { send_tags, departure }: Save,
         response: Option<Response>,
@@ -337,6 +343,7 @@ impl Gateway {
         send_tags.iter().for_each(|it| pending.give_back(it.origin.connection, it.weight));
         match response {
             Some(Response::Saved(verdicts)) => {
+                let mut resends = Vec::new();
                 for (send_tag, verdict) in send_tags.into_iter().zip(verdicts) {
                     self.group(home).intake.count(verdict.as_ref().err());
                     if !matches!(verdict, Err(Refusal::Overloaded { .. })) {
@@ -346,6 +353,10 @@ impl Gateway {
                     }
                     let item = match verdict {
                         Ok((_, Status::Unknown)) => Err(ApiError::InDoubt),
+                        Ok((_, Status::Pruned)) => {
+                            resends.push(send_tag);
+                            continue;
+                        }
                         Ok((id, status)) => Ok(self.follow(home, &send_tag, Report { id, status })),
                         Err(refusal) if unsure && !refusal.is_timeless() => Err(ApiError::OutcomeUnknown),
                         Err(refusal) => {
@@ -355,6 +366,7 @@ impl Gateway {
                     };
                     self.fill(&send_tag, item);
                 }
+                self.look_up_resends(host, home, resends);
             }
             _ => {
                 let never_sent = response.is_none() && !unsure;
@@ -363,6 +375,40 @@ impl Gateway {
             }
         }
         self.group(home).intake.arrive(departure, checked);
+    }
+
+    fn look_up_resends(&mut self, host: &mut dyn Host, home: Name, send_tags: Vec<SendTag>) {
+        if self.groups[&home].resends + send_tags.len() > MAX_RESENDS {
+            send_tags.iter().for_each(|send_tag| self.fill(send_tag, Err(ApiError::OutcomeUnknown)));
+        } else if !send_tags.is_empty() {
+            self.group(home).resends += send_tags.len();
+            let request = Request::Status { ids: send_tags.iter().map(|it| it.id).collect(), watch: false };
+            self.ask(host, home, request, Purpose::Resends(Resends(send_tags)));
+        }
+    }
+
+    pub(crate) fn found_resends(
+        &mut self,
+        home: Name,
+        Resends(send_tags): Resends,
+        response: Option<Response>,
+    ) {
+        self.group(home).resends -= send_tags.len();
+        let statuses = if let Some(Response::Statuses(statuses)) = response { statuses } else { Vec::new() };
+        for (place, send_tag) in send_tags.iter().enumerate() {
+            let item = match statuses.get(place) {
+                Some(Ok(Status::Unknown | Status::Never | Status::Pruned)) => {
+                    self.counts.refuse(&Refusal::Expired);
+                    Err(Refusal::Expired.into())
+                }
+                Some(&Ok(status @ (Status::Applied { .. } | Status::Failed(_)))) => {
+                    Ok(self.follow(home, send_tag, Report { id: send_tag.id, status }))
+                }
+                Some(Err(NoStatus::InDoubt)) => Err(ApiError::InDoubt),
+                _ => Err(ApiError::OutcomeUnknown),
+            };
+            self.fill(send_tag, item);
+        }
     }
 
     fn follow(&mut self, home: Name, send_tag: &SendTag, report: Report) -> Report {

@@ -44,7 +44,7 @@ impl EthChains {
                 continue;
             };
             let blocks = self.0.entry(ledger.name).or_default();
-            let is_taken_back = |last: &mut Block| match block_of(leader, last.head.header.number) {
+            let is_taken_back = |last: &mut Block| match block_of(world, leader, last.head.header.number) {
                 Some(Answer::Block(block)) => block.head.hash != last.head.hash,
                 answer => answer == Some(Answer::Unanswerable(Unanswerable::NotFound)),
             };
@@ -52,7 +52,7 @@ impl EthChains {
             // The leader's disk may be damaged for longer than the retention.
             for id in world.members(ledger.name) {
                 while let Some(Role::Ledger(replica)) = world.node(id).role()
-                    && let Some(Answer::Block(next)) = block_of(replica, blocks.len() as u64)
+                    && let Some(Answer::Block(next)) = block_of(world, replica, blocks.len() as u64)
                     && blocks.last().is_none_or(|last| last.head.hash == next.head.header.parent_hash)
                 {
                     blocks.push(*next);
@@ -63,11 +63,11 @@ impl EthChains {
 }
 
 /// `None` if the replica's disk is damaged.
-fn block_of(replica: &sb_ledger::Ledger, number: u64) -> Option<Answer> {
+fn block_of(world: &World, replica: &sb_ledger::Ledger, number: u64) -> Option<Answer> {
     let question = wire::encode(&Query::Block { at: At::Number(number), detail: Detail::Full });
     let answer = match replica.core()?.engine().query(replica.store()?, &question, u64::MAX).reply {
         Reply::Now(answer) => answer,
-        Reply::FromDisk(read) => read().ok()?,
+        Reply::FromDisk(read) => sb_store::reaching(world.history.all(), read).ok()?,
         Reply::InDoubt | Reply::NotYet | Reply::NeedsLonger | Reply::Rejected => {
             panic!("a block is read by its number at once")
         }

@@ -57,6 +57,9 @@ pub struct Focus {
     /// Give every seed this retention, instead of the one that it draws.
     #[arg(long)]
     pub retention_s: Option<u32>,
+    /// Have every group move all history but so many bytes to a history store.
+    #[arg(long)]
+    pub keep_bytes: Option<u64>,
     /// Draw from only the first so many kinds of fault. A seed then has the plan that it had before
     /// the others were added.
     #[arg(long)]
@@ -114,6 +117,8 @@ pub(crate) struct Plan {
     pub(crate) policies: BTreeMap<Name, StandardPolicy>,
     /// Whether logs, checkpoints and stores are so small that a little traffic reaches all their paths.
     pub(crate) has_tiny_files: bool,
+    /// How much history stays on each disk, if there is a history store.
+    pub(crate) keep_bytes: Option<u64>,
     /// Of every builder. No seed has so much load that a link would grow by batches without it.
     pub(crate) min_close_ms: u64,
     /// The longest that a healthy disk takes over a job.
@@ -184,6 +189,7 @@ impl Plan {
             base_fee: Settings::BASE_FEE,
             wallets,
             has_tiny_files: dice.percent(85),
+            keep_bytes: focus.keep_bytes,
             min_close_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
@@ -215,6 +221,7 @@ impl Plan {
     /// A network in which nothing happens by itself.
     pub(crate) fn calm(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self {
+            keep_bytes: None,
             seed,
             archives: archive_sets(&network, 1, |_| 0),
             archive_faults_percent: 0,

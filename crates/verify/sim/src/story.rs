@@ -433,6 +433,22 @@ impl Story {
         self.roll_out(missed, |network, _| change(network));
     }
 
+    /// Names a history store in a new revision, so that each group keeps only so many bytes.
+    pub fn keep_history(&mut self, keep_bytes: u64) {
+        self.world.keep_bytes = Some(keep_bytes);
+        self.revise(|_| {});
+    }
+
+    /// Makes that store fail for these `nodes`, and for no others.
+    pub fn fail_history_store(&mut self, nodes: &[NodeId]) {
+        self.world.history.is_down_for = nodes.iter().copied().collect();
+    }
+
+    /// One of a running replica's figures.
+    pub fn gauge(&self, id: NodeId, name: &str) -> Option<u64> {
+        Some(self.world.node(id).role()?.status()?.gauges.iter().find(|it| it.name == name)?.value)
+    }
+
     /// The same, for a change of the archives. A new archive starts empty, unless its whole set is new.
     pub fn revise_archives(&mut self, change: impl FnOnce(&mut ArchiveSets)) {
         self.roll_out(&[], |_, archives| change(archives));

@@ -136,6 +136,10 @@ impl Deployment {
     ) -> Result<Self> {
         let Description { network: mut shape, hosts, host, placement, .. } = description;
         description::check_hosts(&host)?;
+        ensure!(
+            shape.history.as_ref().is_none_or(|it| it.store.starts_with('/') || it.store.contains("://")),
+            "`history.store` must be s3://BUCKET/PREFIX, or the whole path of a folder that all hosts share"
+        );
         let is_taken = directory.join("hosts").exists() && !directory.join("operator/network.toml").exists();
         ensure!(!is_taken, "{} holds the hosts of a network already", directory.display());
         let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use sb_history::Location;
 use sb_host::Disk;
 use sb_protocol::{GroupKey, Name, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -98,6 +99,12 @@ impl Setup {
         let path = if self.files.contains_key(&saved) { &saved } else { &edited };
         let text = sb_protocol::text::decode(self.bytes(path)?).in_file(path)?;
         Ok(NetworkFile::parse(&text).in_file(path)?)
+    }
+
+    /// Where the network keeps its old history, if its folders are in `directory`.
+    pub fn history_store(&self, directory: &Path) -> Result<Option<Location>> {
+        let store = self.file()?.history.map(|it| it.store.parse::<Location>()).transpose()?;
+        Ok(store.map(|it| it.within(&directory.join(LOCAL_HOST))))
     }
 
     /// Refuses `addresses` unless they are possible ones, for hosts that the network has.
@@ -264,6 +271,7 @@ fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: b
     }
     (config.policy, config.rpc, config.vector_signatures) = (old.policy, old.rpc, old.vector_signatures);
     config.min_close_ms = old.min_close_ms;
+    config.reserve_bytes = old.reserve_bytes;
     config.client_hints = old.client_hints;
     if has_same_address {
         config.listen = old.listen;

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use sb_protocol::action::kind;
-use sb_protocol::{ArchiveSet, ArchiveSets, BuilderInfo, Genesis, LedgerInfo, Name, Network};
+use sb_protocol::{
+    ArchiveSet, ArchiveSets, BuilderInfo, Genesis, HistorySettings, LedgerInfo, Name, Network,
+};
 use serde::{Deserialize, Deserializer};
 
 use crate::{Balances, EvmGenesis, EvmOpening, NetworkFile, OperatorFolder};
@@ -49,10 +51,12 @@ pub struct Shape {
     pub max_lifetime_s: u32,
     // Gain: old blocks, certificates and statuses are deleted, so history no longer fills the disks. The saving
     // was not measured. Off because what is pruned is gone: it has no receipt, and an overridden ledger cannot get
-    // it back. Turn it on when the disks would otherwise fill, with a time far longer than any outage or override
+    // it back. Turn it on if old history must not be kept, with a time far longer than any outage or override
     // would take. Journal: journal/storage.md, journal/bugs/43-pruning-of-links.md.
     /// For how long history is kept. `None`: for ever.
     pub retention_s: Option<u32>,
+    /// Where old history goes. `None`: it stays on the nodes' disks.
+    pub history: Option<HistorySettings>,
 }
 
 /// An EVM ledger that is yet to be founded.
@@ -105,6 +109,7 @@ impl Default for Shape {
             delay_ms: 0,
             max_lifetime_s: Network::LONGEST_LIFETIME_S,
             retention_s: None,
+            history: None,
         }
     }
 }
@@ -115,6 +120,7 @@ impl Shape {
         let mut file = NetworkFile::new(self.describe(operator)?, genesis);
         file.format = operator.switch_to_newest_format()?;
         file.archives = self.archives_for(&file.network)?;
+        file.history.clone_from(&self.history);
         for LedgerInfo { name, .. } in file.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
             let ledger =
                 self.evm.iter().find(|it| it.name == *name).cloned().unwrap_or(EvmLedger::shop(*name));

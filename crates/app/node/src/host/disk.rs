@@ -21,6 +21,12 @@ const MAX_OPEN_FILES: usize = 256;
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const LOCK_RETRY_GAP: Duration = Duration::from_millis(10);
 
+/// The size of a file system, and how much more it would take.
+pub(super) struct Volume {
+    pub(super) bytes: u64,
+    pub(super) free_bytes: u64,
+}
+
 /// A [`Disk`] that is a directory, which it keeps locked against other processes.
 pub struct FileDisk {
     path: PathBuf,
@@ -71,10 +77,9 @@ impl FileDisk {
         self.is_full.store(switches.full_disk, Relaxed);
     }
 
-    /// How much more the file system would take.
-    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+    pub(super) fn volume(&self) -> io::Result<Volume> {
         let usage = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(usage.f_bavail * usage.f_frsize)
+        Ok(Volume { bytes: usage.f_blocks * usage.f_frsize, free_bytes: usage.f_bavail * usage.f_frsize })
     }
 
     fn handle(&self, file: &str, create: bool) -> io::Result<Arc<File>> {

@@ -10,6 +10,8 @@ use super::pool::{Pool, Priority};
 use crate::mailbox::Mailbox;
 
 const READ_THREADS: usize = 4;
+/// They only wait. There are more than a leader gives to clients' reads, so those cannot hold up its own work.
+const HISTORY_THREADS: usize = 40;
 /// More would outrun the core thread, and each holds memory of its own.
 const MAX_COMPUTE_THREADS: usize = 8;
 
@@ -20,6 +22,7 @@ pub(super) struct Lanes {
     read: Arc<Pool>,
     compute: Arc<Pool>,
     singles: Arc<Pool>,
+    history: Arc<Pool>,
 }
 
 impl Lanes {
@@ -31,6 +34,7 @@ impl Lanes {
             read: Pool::new("read", READ_THREADS, Priority::Normal, done),
             compute: Pool::new("compute", threads, Priority::Low, done),
             singles: Pool::new("singles", threads, Priority::Low, done),
+            history: Pool::new("history", HISTORY_THREADS, Priority::Low, done),
         }
     }
 
@@ -43,6 +47,7 @@ impl Lanes {
             Lane::Read => self.read.spawn(job),
             Lane::Compute => self.compute.spawn(job),
             Lane::Singles => self.singles.spawn(job),
+            Lane::History => self.history.spawn(job),
         }
     }
 }

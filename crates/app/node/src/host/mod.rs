@@ -6,7 +6,9 @@ mod faults;
 mod lanes;
 mod pool;
 mod read_only;
+mod room;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -17,10 +19,12 @@ pub(crate) use faults::Snare;
 use lanes::Lanes;
 pub(crate) use lanes::engine_workers;
 pub use read_only::ReadOnlyDisk;
+use room::Reserve;
 use rustix::time::{ClockId, clock_gettime};
 use sb_group::SLOT_LOG;
-use sb_host::{Bytes, Channel, Done, Encode, Fatal, Host, Job, Lane, Point};
-use sb_protocol::{NodeId, SignatureCode};
+use sb_history::{Credentials, History, Location};
+use sb_host::{Bytes, Channel, Done, Encode, Fatal, HistoryStore, HistoryUse, Host, Job, Lane, Point};
+use sb_protocol::{HistorySettings, NodeId, SignatureCode};
 
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -34,6 +38,11 @@ pub(crate) struct RealHost {
     pub(crate) transport: Transport,
     pub(crate) metrics: Metrics,
     disk: Arc<FileDisk>,
+    reserve: Reserve,
+    /// The folder of its network file, from which a history store's relative path counts.
+    folder: PathBuf,
+    /// The history store that was last asked for.
+    history: Option<(HistorySettings, Arc<History>)>,
     lanes: Lanes,
     done: Mailbox<Done>,
     /// The number of the format that the data directory has noted.
@@ -56,6 +65,9 @@ impl RealHost {
             transport,
             metrics: Metrics::new(),
             disk,
+            reserve: Reserve::new(config.reserve_bytes),
+            folder: config.network.with_file_name(""),
+            history: None,
             lanes: Lanes::new(&done),
             done,
             signature_code,
@@ -108,7 +120,7 @@ impl RealHost {
     }
 
     pub(crate) fn disk_free_bytes(&self) -> Option<u64> {
-        self.disk.free_bytes().ok()
+        self.disk.volume().ok().map(|volume| volume.free_bytes)
     }
 }
 
@@ -166,6 +178,24 @@ impl Host for RealHost {
 
     fn format(&self) -> u16 {
         self.format
+    }
+
+    fn history_store(
+        &mut self,
+        settings: &HistorySettings,
+        purpose: HistoryUse,
+    ) -> Option<Arc<dyn HistoryStore>> {
+        if self.history.as_ref().is_none_or(|(last, _)| last != settings) {
+            let location = settings.store.parse::<Location>().ok()?.within(&self.folder);
+            let credentials =
+                if settings.instance_credentials { Credentials::Instance } else { Credentials::Environment };
+            self.history = Some((settings.clone(), History::new(location, credentials)));
+        }
+        self.history.as_ref().map(|(_, history)| history.visit(purpose))
+    }
+
+    fn is_short_of_room(&mut self) -> bool {
+        self.reserve.is_reached(&self.disk, uptime().as_millis() as u64)
     }
 
     fn signature_code(&self) -> SignatureCode {

@@ -12,6 +12,8 @@ pub(crate) const CALL_COST: usize = 4;
 pub(crate) const CALLER_ALLOWANCE: usize = 4 * Request::READ_WINDOW;
 /// The reads from disk that run at a time. Those that wait can still be put in a fair order.
 const MAX_RUNNING: usize = 4;
+/// The same for those that wait for the history store.
+const MAX_RUNNING_OLD: usize = 32;
 
 impl Request {
     /// A gateway asks a leader no more while its unanswered reads cost this much.
@@ -60,13 +62,34 @@ impl Request {
 }
 
 /// The reads from disk that a leader has been asked for.
-#[derive(Default)]
 pub(crate) struct DiskReads {
+    recent: ReadQueue,
+    old: ReadQueue,
+}
+
+impl Default for DiskReads {
+    fn default() -> Self {
+        let queue =
+            |lane, max_running| ReadQueue { lane, max_running, waiting: FairQueue::default(), running: 0 };
+        Self { recent: queue(Lane::Read, MAX_RUNNING), old: queue(Lane::History, MAX_RUNNING_OLD) }
+    }
+}
+
+impl DiskReads {
+    pub(crate) fn on(&mut self, lane: Lane) -> &mut ReadQueue {
+        if lane == Lane::History { &mut self.old } else { &mut self.recent }
+    }
+}
+
+/// Those of one lane.
+pub(crate) struct ReadQueue {
+    lane: Lane,
+    max_running: usize,
     waiting: FairQueue<NodeId, Job>,
     running: usize,
 }
 
-impl DiskReads {
+impl ReadQueue {
     pub(crate) fn add(&mut self, host: &mut dyn Host, caller: NodeId, cost: usize, read: Job) {
         // Reads of one cost form a flow, so that a caller's small ones do not wait behind its blocks.
         self.waiting.push(caller, cost as u64, cost, read);
@@ -80,11 +103,11 @@ impl DiskReads {
     }
 
     fn start(&mut self, host: &mut dyn Host) {
-        while self.running < MAX_RUNNING
+        while self.running < self.max_running
             && let Some(read) = self.waiting.pop()
         {
             self.running += 1;
-            host.spawn(Lane::Read, read);
+            host.spawn(self.lane, read);
         }
     }
 }

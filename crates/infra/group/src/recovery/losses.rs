@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use sb_host::{Host, Lane};
+use sb_host::{HistoryUse, Host, Lane};
 use sb_protocol::{BundleId, Network, Status, WaitingFor, wire};
 use sb_replica::Replica;
 use sb_store::StoreError;
@@ -127,7 +127,13 @@ impl Losses {
         let reader = machine.statuses.reader(store);
         self.is_reading = true;
         let read = move || ids.into_iter().map(|id| (id, reader.get(&id, None))).collect();
-        host.spawn(Lane::Read, Box::new(move || Box::new(StatusesRead { nonce, statuses: read() })));
+        let history = machine.history_store(host, HistoryUse::Probe);
+        let job = move || {
+            let statuses =
+                if let Some(history) = history { sb_store::reaching(history, read) } else { read() };
+            Box::new(StatusesRead { nonce, statuses }) as _
+        };
+        host.spawn(Lane::Read, Box::new(job));
     }
 
     /// Returns why some could not be read.

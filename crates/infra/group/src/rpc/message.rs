@@ -61,6 +61,8 @@ pub enum Message {
     Recovery(RecoveryMessage),
     /// A caller tells the leader of this `session` that it is not served well.
     Complaint { session: u64, complaint: crate::Complaint },
+    /// Between a leader and its followers, about old history and the room on their disks.
+    History(crate::HistoryMessage),
 }
 
 impl Message {
@@ -209,7 +211,7 @@ impl Request {
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum Response {
     /// To `Save`, one for each bundle. The status is pending, or final for one saved before. It is unknown for one that
-    /// has expired, and is [in doubt](NoStatus::InDoubt).
+    /// has expired, and is [in doubt](NoStatus::InDoubt). It is pruned if only the history store can tell: ask by `Status`.
     Saved(Vec<Result<(BundleId, Status), Refusal>>),
     /// To `Status`, one for each id.
     Statuses(Vec<Result<Status, NoStatus>>),

@@ -165,6 +165,7 @@ impl<M: Machine> Replica<M> {
         for error in mem::take(&mut self.reported) {
             match error {
                 StoreError::Damaged { range } => self.applier.repair(host, range),
+                StoreError::Moved | StoreError::History(_) => {}
                 other => return Err(applier::fatal(other)),
             }
         }

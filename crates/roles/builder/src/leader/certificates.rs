@@ -13,7 +13,7 @@ use sb_host::Point;
 use sb_protocol::{BundleId, Certificate, LinkAt, Name, Status, sabotage::Bug};
 use sb_store::{Found, StoreError};
 
-use super::{Asked, Context, Ledgers};
+use super::{Asked, Context, Ledgers, old_link::OldLink};
 use crate::{BuilderCommand, Link};
 
 /// A certificate that a ledger has answered is not sent again within this time: a pulse that still
@@ -36,6 +36,7 @@ struct Owed {
     answered_ms: Option<u64>,
     /// The uptime from which its pulse is heeded again.
     may_ask_ms: u64,
+    old_link: OldLink,
 }
 
 #[derive(Default)]
@@ -92,7 +93,7 @@ impl Certificates {
                 && let Some(link) = owed.links.pop_first()
             {
                 let stale = owed.sent.filter(|_| cx.host.uptime_ms() < answered_ms + REPEAT_AFTER_MS);
-                match certificate_with_news(cx, ledger, link, stale) {
+                match certificate_with_news(cx, ledger, link, stale, &mut owed.old_link) {
                     Ok(Some((decided, certificate))) => {
                         (owed.sent, owed.answered_ms) = (Some((link, decided)), None);
                         match certificate {
@@ -216,11 +217,15 @@ fn certificate_with_news(
     ledger: Name,
     at: LinkAt,
     stale: Option<(LinkAt, usize)>,
+    old_link: &mut OldLink,
 ) -> Result<Option<(usize, Option<Certificate>)>, StoreError> {
     // Rare, and a ledger's keys are held meanwhile, so this one read is made in line.
     let stored = match cx.core().recent(at.number) {
         Some(_) => Found::Absent,
-        None => cx.core().link_history(cx.store()).get(at.number)?,
+        None => match cx.core().link_history(cx.store()).get(at.number) {
+            Err(StoreError::Moved) => Found::Present(old_link.take(cx, at.number).ok_or(StoreError::Moved)?),
+            found => found?,
+        },
     };
     let link = if let Found::Present(link) = &stored { Some(&**link) } else { cx.core().recent(at.number) };
     let old_losses = cx.core().old_losses();
@@ -265,7 +270,7 @@ fn from_link(
     cx: &mut Context,
     call: Call,
     which: Which,
-    show: impl FnOnce(&Link) -> Option<Response> + Send + 'static,
+    show: impl Fn(&Link) -> Option<Response> + Send + 'static,
 ) {
     let (link_history, statuses) = (cx.core().link_history(cx.store()), cx.statuses().reader(cx.store()));
     let (undecided, old_losses) =

@@ -1,6 +1,7 @@
 //! What a builder group's leader does.
 
 mod certificates;
+mod old_link;
 mod overload;
 mod slot;
 mod staging;

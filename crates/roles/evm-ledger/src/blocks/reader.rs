@@ -40,6 +40,7 @@ impl From<StoreError> for Miss {
 }
 
 /// The chain as it was at one moment, for one query.
+#[derive(Clone)]
 pub(crate) struct BlockReader {
     genesis: Arc<HashedBlock>,
     oldest: u64,

@@ -13,6 +13,7 @@ use crate::{
 };
 
 /// A block, as far as the node's thread can tell at once.
+#[derive(Clone)]
 enum Named {
     Number(u64),
     Hash(B256, HashSearch),
@@ -130,11 +131,11 @@ impl EvmEngine {
     fn read(
         &self,
         store: &Store,
-        read: impl FnOnce(&BlockReader) -> Result<Answer, Miss> + Send + 'static,
+        read: impl FnOnce(&BlockReader) -> Result<Answer, Miss> + Clone + Send + 'static,
     ) -> Reply {
         let blocks = self.blocks.reader(store);
         Reply::FromDisk(Box::new(move || {
-            let answer = match read(&blocks) {
+            let answer = match read.clone()(&blocks.clone()) {
                 Ok(answer) => answer,
                 Err(Miss::Unanswerable(why)) => Answer::Unanswerable(why),
                 Err(Miss::Store(error)) => return Err(error),

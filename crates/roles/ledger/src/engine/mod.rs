@@ -135,8 +135,8 @@ pub struct Queried {
 pub enum Reply {
     /// The answer.
     Now(Bytes),
-    /// A reading thread finds the answer.
-    FromDisk(Box<dyn FnOnce() -> Result<Bytes, StoreError> + Send>),
+    /// A reading thread finds the answer. It tries again if it has met history that has moved.
+    FromDisk(Box<dyn Fn() -> Result<Bytes, StoreError> + Send>),
     /// An open part could change the answer. It is asked again after each settling, and in the end the caller
     /// hears [`Trouble::InDoubt`](sb_group::Trouble::InDoubt).
     InDoubt,

@@ -105,7 +105,7 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
         Request::SettledCertificate { height, group, disowned } => {
             let (unshelved, ledger) = (chain.unshelved_certificate(height, group, disowned), cx.group);
             from_history(cx, call, move |history| {
-                let certificate = unshelved.map_or_else(
+                let certificate = unshelved.clone().map_or_else(
                     || history.certificate((height, group), ledger, disowned),
                     |it| Ok((*it).clone()),
                 );
@@ -141,7 +141,7 @@ fn with_status(
     cx: &mut Context,
     call: Call,
     id: BundleId,
-    read: impl FnOnce(&HistoryReader, Status) -> Result<Response, Miss> + Send + 'static,
+    read: impl Fn(&HistoryReader, Status) -> Result<Response, Miss> + Send + 'static,
 ) {
     let (in_memory, statuses) = (cx.statuses().in_memory(&id), cx.statuses().reader(cx.store()));
     from_history(cx, call, move |history| read(history, statuses.get(&id, in_memory)?));
@@ -150,7 +150,7 @@ fn with_status(
 fn from_history(
     cx: &mut Context,
     call: Call,
-    read: impl FnOnce(&HistoryReader) -> Result<Response, Miss> + Send + 'static,
+    read: impl Fn(&HistoryReader) -> Result<Response, Miss> + Send + 'static,
 ) {
     let history = cx.core().history(cx.store());
     cx.answer_from_disk(call, move || match read(&history) {

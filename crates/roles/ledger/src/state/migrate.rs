@@ -253,10 +253,11 @@ impl LedgerState {
         store: &Store,
         group: Option<Name>,
         id: BundleId,
-    ) -> impl FnOnce() -> Result<Certificate, Miss> + use<> {
-        let mut next = group.and_then(|it| self.head.last_restored.get(&it).copied()).unwrap_or(0);
+    ) -> impl Fn() -> Result<Certificate, Miss> + use<> {
+        let last = group.and_then(|it| self.head.last_restored.get(&it).copied()).unwrap_or(0);
         let records = self.restored.0.reader(store);
         move || {
+            let mut next = last;
             while next > 0 {
                 let (certificate, before): (Certificate, u64) = history::decoded(&records, next)?;
                 if certificate.ids(Decision::Committed).any(|&it| it == id) {

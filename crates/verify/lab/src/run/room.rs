@@ -55,7 +55,8 @@ impl Needs {
             let (count, steps) =
                 (stream.rate * (active_s.end - active_s.start).max(0.0), stream.steps.len() as f64);
             // Each ledger keeps the whole bundle, on each replica and archive, and once more in the fetched chain.
-            needs.disk_bytes += count * steps * steps * STEP_BYTES * (copies + 1.0);
+            let kept = if shape.keep_bytes.is_some() { 1.0 } else { copies };
+            needs.disk_bytes += count * steps * steps * STEP_BYTES * (kept + 1.0);
             // The orders are gone by the time of the check.
             let waiting_bytes =
                 count.min(stream.rate * SIGNED_AHEAD_S as f64) * (1.0 + steps) * ORDER_STEP_BYTES;

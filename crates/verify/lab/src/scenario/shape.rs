@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroU64};
 
 use sb_node::deploy;
-use sb_protocol::{Genesis, MAX_AMOUNT, Name, NodeId, action::kind};
+use sb_protocol::{Genesis, HistorySettings, MAX_AMOUNT, Name, NodeId, action::kind};
 use serde::Deserialize;
 
 use super::{BadScenario, require};
@@ -64,6 +64,8 @@ pub struct Shape {
     pub merchants: u32,
     /// The cap on each ledger's state. By default it is far off.
     pub state_cap_bytes: Option<NonZeroU64>,
+    /// Each group moves all but so much of its history to a store: a folder beside the nodes, or a deployment's own.
+    pub keep_bytes: Option<u64>,
 }
 
 impl Default for Shape {
@@ -90,6 +92,7 @@ impl Default for Shape {
             balance: 1_000_000,
             merchants: 100,
             state_cap_bytes: None,
+            keep_bytes: None,
         }
     }
 }
@@ -110,7 +113,10 @@ impl Shape {
     /// `base`, with these groups and this timing.
     pub fn applied_to(&self, base: deploy::Shape) -> deploy::Shape {
         let Self { replicas, builder_groups, gateways, slot_ms, .. } = *self;
+        let store = || base.history.clone().unwrap_or(HistorySettings::local());
+        let history = self.keep_bytes.map(|keep_bytes| HistorySettings { keep_bytes, ..store() });
         deploy::Shape {
+            history: history.or(base.history),
             ledgers: self.kinds().into(),
             evm: self.evm.iter().copied().map(deploy::EvmLedger::shop).collect(),
             replicas,

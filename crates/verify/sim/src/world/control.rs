@@ -7,7 +7,7 @@ use sb_gateway::{CallId, GatewayStatus, Origin};
 use sb_group::Configuration;
 use sb_host::{MemoryDisk, Point};
 use sb_ledger::{Order, StandardPolicy};
-use sb_protocol::{ArchiveSets, Name, Network, NodeId};
+use sb_protocol::{ArchiveSets, HistorySettings, Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
 
 use super::{Conditions, Input, News, Node, Role, World, node::Running, role};
@@ -218,6 +218,9 @@ impl World {
         if let Some(announced) = self.announced.clone().filter(|_| self.network.builder(id.group).is_some()) {
             Arc::make_mut(&mut file.network).builders.push(announced);
             file.has_announcement = true;
+        }
+        if let Some(keep_bytes) = self.keep_bytes {
+            file = file.with_history(HistorySettings { keep_bytes, ..HistorySettings::at("in memory") });
         }
         file
     }

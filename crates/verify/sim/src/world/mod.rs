@@ -3,6 +3,7 @@
 mod archives;
 mod backups;
 mod control;
+mod history;
 mod node;
 mod restore;
 mod role;
@@ -103,6 +104,9 @@ pub(crate) struct World {
     /// The replicas that have been overridden, each with the generation that it then had.
     pub(crate) overridden: BTreeSet<(NodeId, u64)>,
     pub(crate) given_up: GivenUp,
+    pub(crate) history: history::SharedHistory,
+    /// What the newest revision says of it.
+    pub(crate) keep_bytes: Option<u64>,
     lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
@@ -142,6 +146,8 @@ impl World {
             network: plan.network.clone(),
             archives: [(plan.network.revision, plan.archives.clone())].into(),
             announced: None,
+            history: Default::default(),
+            keep_bytes: plan.keep_bytes,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
             switched_off: BTreeSet::new(),
@@ -314,6 +320,8 @@ impl World {
             ),
             dice: &mut self.dice,
             disk: &node.disk,
+            node: node.id,
+            history: &self.history,
             trap: self.trap.filter(|_| !node.conditions.is_disk_failing),
             effects: &mut self.effects,
         }

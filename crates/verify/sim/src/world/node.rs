@@ -106,6 +106,7 @@ impl Node {
         let work_ms = match lane {
             Lane::Compute | Lane::Singles => return now_ms + dice.below(2) + slow_checks_ms,
             Lane::Read => return now_ms + dice.within(0..=disk_ms),
+            Lane::History => return now_ms + dice.within(1..=30),
             Lane::Log => dice.within(0..=disk_ms) + slow_disk_ms,
             Lane::Store => dice.mostly_small(10 * disk_ms) + slow_disk_ms,
         };

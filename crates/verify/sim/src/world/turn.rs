@@ -1,9 +1,11 @@
 //! The simulated [`Host`], which lasts for one call into a process.
 
-use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point};
-use sb_protocol::NodeId;
+use std::sync::Arc;
 
-use super::stalls::Stalls;
+use sb_host::{Bytes, Channel, HistoryStore, HistoryUse, Host, Job, Lane, MemoryDisk, Point};
+use sb_protocol::{HistorySettings, NodeId};
+
+use super::{history::SharedHistory, stalls::Stalls};
 use crate::dice::Dice;
 
 pub(super) struct Turn<'a> {
@@ -13,6 +15,8 @@ pub(super) struct Turn<'a> {
     pub(super) stalls: Stalls<'a>,
     pub(super) dice: &'a mut Dice,
     pub(super) disk: &'a MemoryDisk,
+    pub(super) node: NodeId,
+    pub(super) history: &'a SharedHistory,
     /// The point at which the process is to die.
     pub(super) trap: Option<Point>,
     pub(super) effects: &'a mut Effects,
@@ -86,6 +90,10 @@ impl Host for Turn<'_> {
         if self.is_alive() {
             self.outbox().jobs.push((lane, job));
         }
+    }
+
+    fn history_store(&mut self, _: &HistorySettings, _: HistoryUse) -> Option<Arc<dyn HistoryStore>> {
+        Some(self.history.seen_by(self.node))
     }
 
     fn reach(&mut self, point: Point) {

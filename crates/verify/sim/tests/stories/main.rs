@@ -30,6 +30,7 @@ mod lying_ledgers;
 mod machines;
 mod messages;
 mod old_disks;
+mod old_history;
 mod other_rules;
 mod outages;
 mod partitions;

@@ -6,6 +6,7 @@ mod disasters;
 mod indexes;
 mod interruptions;
 mod liars;
+mod old_history;
 mod s3;
 
 use std::fs;

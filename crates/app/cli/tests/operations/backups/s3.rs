@@ -13,9 +13,9 @@ use crate::eventually;
 use crate::fleet::Fleet;
 
 const KEY_ID: &str = "test-key";
-const SECRET: &str = "test-secret";
+pub(super) const SECRET: &str = "test-secret";
 
-fn start_server(fleet: &Fleet) -> Child {
+pub(super) fn start_server(fleet: &Fleet) -> Child {
     let (folder, address) = (fleet.path("store"), fleet.address(50));
     fs::create_dir_all(&folder).unwrap();
     let credentials = serde_json::json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
@@ -36,14 +36,14 @@ fn start_server(fleet: &Fleet) -> Child {
 }
 
 /// To the server, a bucket is a folder.
-async fn make_bucket(fleet: &Fleet) -> io::Result<bool> {
+pub(super) async fn make_bucket(fleet: &Fleet) -> io::Result<bool> {
     let (mut filer, mut answer) = (TcpStream::connect((fleet.address(50), 8888)).await?, String::new());
     filer.write_all(b"POST /buckets/safe/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n").await?;
     filer.read_to_string(&mut answer).await?;
     Ok(answer.contains("201 Created"))
 }
 
-fn give_credentials(fleet: &mut Fleet, secret: &'static str) {
+pub(super) fn give_credentials(fleet: &mut Fleet, secret: &'static str) {
     let endpoint = &*format!("http://{}:8333", fleet.address(50)).leak();
     // Whatever the machine's own settings are, nothing is asked of any server but this one.
     let endpoints =

@@ -1,25 +1,23 @@
-//! Where backups are kept: a folder, or an S3-compatible store.
+//! Where backups and old history are kept: a folder, or an S3-compatible store.
 
 use std::fmt;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 
-use crate::format::{MANIFESTS, OBJECTS};
-
 /// A store that does not answer is given up after a few seconds. The command can be repeated.
 const MAX_RETRIES: usize = 5;
 const RETRY_PATIENCE: Duration = Duration::from_secs(60);
 
-/// A place for backups.
+/// A place for objects.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Location {
     /// A folder.
@@ -78,18 +76,19 @@ impl fmt::Display for Location {
 }
 
 impl Location {
-    /// Makes a folder ready for backups, which only its owner may read.
-    pub(crate) fn create(&self) -> Result<()> {
+    /// Makes a folder, and these `parts` in it, which only their owner may read.
+    pub fn create(&self, parts: &[&str]) -> Result<()> {
         let Self::Folder(path) = self else { return Ok(()) };
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        for part in [MANIFESTS, OBJECTS] {
+        for part in parts {
             DirBuilder::new().recursive(true).mode(0o700).create(path.join(part))?;
         }
         Ok(path.ancestors().take(missing + 1).try_for_each(|folder| File::open(folder)?.sync_all())?)
     }
 
-    pub(crate) fn open(&self, credentials: Credentials) -> Result<Box<dyn ObjectStore>> {
+    /// A folder must exist. Nothing is asked of a bucket yet.
+    pub fn open(&self, credentials: Credentials) -> Result<Box<dyn ObjectStore>> {
         let (name, prefix) = match self {
             Self::Folder(path) => {
                 return Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
@@ -102,23 +101,18 @@ impl Location {
         Ok(Box::new(PrefixStore::new(builder.build()?, prefix.as_str())))
     }
 
-    /// Removes the drafts that killed commands have left of the objects that `is_old`. No listing shows those.
-    pub(crate) fn remove_drafts(&self, is_old: impl Fn(&str) -> bool) {
-        let Self::Folder(path) = self else { return };
-        for entry in
-            [MANIFESTS, OBJECTS].iter().flat_map(|part| fs::read_dir(path.join(part))).flatten().flatten()
-        {
-            if entry.file_name().to_string_lossy().split_once('#').is_some_and(|(name, _)| is_old(name)) {
-                let _may_be_gone = fs::remove_file(entry.path());
-            }
-        }
+    /// The same place, with a relative folder counted from `base`.
+    pub fn within(self, base: &Path) -> Self {
+        if let Self::Folder(path) = self { Self::Folder(base.join(path)) } else { self }
     }
+}
 
-    /// Its path, if it is a folder that no backup has been begun in.
-    pub fn other_folder(&self) -> Option<&Path> {
-        let Self::Folder(path) = self else { return None };
-        [MANIFESTS, OBJECTS].iter().all(|part| !path.join(part).exists()).then_some(path)
-    }
+/// Each of a store's errors repeats its causes, so the whole chain would say the same many times.
+pub fn briefly(error: object_store::Error) -> anyhow::Error {
+    let error = anyhow::Error::from(error);
+    let (text, cause) =
+        (error.to_string().replace('\n', " "), error.root_cause().to_string().replace('\n', " "));
+    if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
 }
 
 /// Without keys, the client would wait for a cloud's metadata service, which may well not be there.
@@ -128,7 +122,7 @@ fn configure(builder: AmazonS3Builder, credentials: Credentials) -> Result<Amazo
         value(AmazonS3ConfigKey::AccessKeyId).and(value(AmazonS3ConfigKey::SecretAccessKey)).is_some();
     ensure!(
         has_keys || credentials == Credentials::Instance,
-        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give --instance-credentials to use this machine's role"
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ask for this machine's role (--instance-credentials, or `history.instance_credentials`)"
     );
     let endpoint = value(AmazonS3ConfigKey::S3Endpoint).or(value(AmazonS3ConfigKey::Endpoint));
     let is_plain = endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));

@@ -1,0 +1,185 @@
+//! History that has left the nodes for a folder or an S3 store, and disks that are nearly full.
+
+use std::fs;
+
+use sb_client::{ApiError, CallError, Connection, api};
+use sb_node::NodeConfig;
+use sb_protocol::{Block, BundleId, HistorySettings, Receipt, Refusal, Status};
+
+use super::buyers::Buyers;
+use super::{lose_everything, restore_and_start, s3};
+use crate::fleet::Fleet;
+use crate::indexer::Indexer;
+use crate::load::{merchant, transaction};
+use crate::{PAYMENTS, eventually};
+
+const KEEP_BYTES: u64 = 20_000;
+
+/// What was answered about a single and a bundle while they were recent.
+#[derive(Debug, PartialEq)]
+struct Past(Vec<(BundleId, Status, Receipt, Block)>);
+
+impl Past {
+    async fn make(fleet: &Fleet) -> Self {
+        Self::ask(fleet, <[_; 2]>::from(tokio::join!(fleet.pay(false), fleet.pay(true)))).await
+    }
+
+    async fn ask(fleet: &Fleet, ids: impl IntoIterator<Item = BundleId>) -> Self {
+        let (client, mut answers) = (fleet.client(), Vec::new());
+        for id in ids {
+            let status = client.call(api::GetStatus { id }).await.unwrap().status;
+            let receipt = client.call(api::GetReceipt { id }).await.unwrap();
+            let height = receipt.parts[0].block.header.height;
+            answers.push((
+                id,
+                status,
+                receipt,
+                client.call(api::GetBlock { ledger: PAYMENTS, height }).await.unwrap(),
+            ));
+        }
+        Self(answers)
+    }
+
+    fn ids(&self) -> impl Iterator<Item = BundleId> {
+        self.0.iter().map(|(id, ..)| *id)
+    }
+
+    async fn assert_is_served(&self, fleet: &Fleet) {
+        assert_eq!(Self::ask(fleet, self.ids()).await, *self);
+    }
+
+    /// Waits until the payments ledger has had more than it keeps in later blocks, and has then moved what it should.
+    async fn grow_old(&self, fleet: &Fleet) {
+        let (client, mut bytes) = (fleet.client(), 0);
+        let mut height = self.0.iter().map(|(.., block)| block.seal.header.height).max().unwrap();
+        while bytes < 4 * KEEP_BYTES {
+            height += 1;
+            let next = async || client.call(api::GetBlock { ledger: PAYMENTS, height }).await.ok();
+            bytes += sb_protocol::wire::encode(&eventually("a block is sealed", next).await.own).len() as u64;
+        }
+        let kept = async || fleet.leader(PAYMENTS).await.role.gauges["history_recent_bytes"] as u64;
+        eventually("old history has moved", async || (kept().await < 4 * KEEP_BYTES).then_some(())).await;
+    }
+}
+
+async fn until_status_says(fleet: &Fleet, words: &str) {
+    eventually(words, async || fleet.run("status").await.err().filter(|said| said.contains(words))).await;
+}
+
+/// It does not try again.
+async fn impatient(fleet: &Fleet) -> Connection {
+    let url = &fleet.file().gateway_urls()[0];
+    eventually("a gateway listens", async || Connection::open(url).await.ok()).await
+}
+
+async fn name_store(fleet: &Fleet, store: &str) {
+    let mut file = fleet.file();
+    file.history = Some(HistorySettings { keep_bytes: KEEP_BYTES, ..HistorySettings::at(store) });
+    file.network.revision += 1;
+    file.save(&fleet.path("operator/network.toml")).unwrap();
+    fleet.run_admin("finish").await.unwrap();
+}
+
+#[tokio::test]
+async fn old_history_outlasts_the_loss_of_every_host_and_of_its_folder() {
+    let shared = tempfile::tempdir().unwrap();
+    let store = shared.path().join("store");
+    let settings =
+        format!("network.history = {{ store = '{}', keep_bytes = {KEEP_BYTES} }}", store.display());
+    let mut fleet = Fleet::init_with(3, &settings).await;
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    let past = Past::make(&fleet).await;
+    let buyers = Buyers::start(&fleet).await;
+    past.grow_old(&fleet).await;
+    buyers.stop();
+    past.assert_is_served(&fleet).await;
+
+    fleet.run("backup safe").await.unwrap();
+    lose_everything(&mut fleet, 0..3).await;
+    fs::remove_dir_all(&store).unwrap();
+    restore_and_start(&mut fleet, "safe").await;
+
+    past.assert_is_served(&fleet).await;
+    let (indexer, account) = (Indexer::start(&fleet, "machine-0").await, merchant(PAYMENTS).1);
+    eventually("an indexer has read the chains from their first blocks", async || {
+        let takings = fleet.client().call(api::GetBalance { ledger: PAYMENTS, account }).await.unwrap().value;
+        let holdings = serde_json::to_string(&indexer.holdings(account).await.value).unwrap();
+        holdings.contains(&format!(":{takings}")).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn old_history_is_served_from_s3_whose_outage_raises_an_alarm_and_stops_no_blocks() {
+    let mut fleet = Fleet::init(3).await;
+    s3::give_credentials(&mut fleet, s3::SECRET);
+    let server = s3::start_server(&fleet);
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    let past = Past::make(&fleet).await;
+    let buyers = Buyers::start(&fleet).await;
+    eventually("the bucket is made", async || s3::make_bucket(&fleet).await.ok().filter(|&it| it)).await;
+    name_store(&fleet, "s3://safe/net").await;
+    past.grow_old(&fleet).await;
+
+    // A store that hangs is the harder case.
+    let server = rustix::process::Pid::from_raw(server.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(server, rustix::process::Signal::STOP).unwrap();
+    // That empties every cache, and nodes must be able to start without their store.
+    for host in 0..3 {
+        fleet.stop(host).await;
+    }
+    (0..3).for_each(|host| fleet.boot(host, ""));
+    buyers.buy().await;
+    let height = past.0[0].3.seal.header.height;
+    let answer = impatient(&fleet).await.call(&api::GetBlock { ledger: PAYMENTS, height }).await;
+    assert!(matches!(answer, Err(CallError::Api(ApiError::Unavailable))), "{answer:?}");
+    until_status_says(&fleet, "the history store s3://safe/net fails").await;
+    buyers.buy().await;
+    buyers.stop();
+    rustix::process::kill_process(server, rustix::process::Signal::CONT).unwrap();
+
+    fleet.all_is_well().await;
+    past.assert_is_served(&fleet).await;
+    fleet.run("backup s3://safe/net").await.unwrap();
+    lose_everything(&mut fleet, 0..3).await;
+    restore_and_start(&mut fleet, "s3://safe/net").await;
+    past.assert_is_served(&fleet).await;
+}
+
+#[tokio::test]
+async fn a_group_whose_disks_are_nearly_full_refuses_bundles_and_can_still_be_given_a_store() {
+    let mut fleet = Fleet::found(3).await;
+    let past = Past::make(&fleet).await;
+    for host in 0..2 {
+        // One replica that is short of room holds nothing up.
+        fleet.pay(true).await;
+        fleet.stop(host).await;
+        for id in fleet.nodes_on(host) {
+            let config = fleet.path(&format!("machine-{host}/nodes/{}.{}/node.toml", id.group, id.number));
+            NodeConfig::edit(&config, |config| config.reserve_bytes = Some(1 << 60)).unwrap();
+        }
+        fleet.boot(host, "");
+        if host == 0 {
+            fleet.all_is_well().await;
+        }
+    }
+
+    let is_refusing =
+        async || format!("{:?}", fleet.leader(PAYMENTS).await.role.health).contains("nearly full");
+    eventually("the ledger says why it refuses", async || is_refusing().await.then_some(())).await;
+    eventually("a payment is refused", async || {
+        let bundle = transaction(fleet.file().network.name, PAYMENTS, false).into();
+        let sent = impatient(&fleet)
+            .await
+            .call(&api::SendBundles { bundles: vec![bundle], notify: Default::default() })
+            .await
+            .ok()?;
+        matches!(sent[0].0, Err(ApiError::Refused(Refusal::Overloaded { .. }))).then_some(())
+    })
+    .await;
+    name_store(&fleet, fleet.path("store").to_str().unwrap()).await;
+    eventually("the store is in use", async || fleet.path("store/history").exists().then_some(())).await;
+    past.assert_is_served(&fleet).await;
+}

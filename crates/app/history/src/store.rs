@@ -1,0 +1,110 @@
+//! One history store, as a process keeps it open.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use hashlink::LruCache;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use sb_host::{HistoryObject, HistoryStore, HistoryUse};
+use sb_protocol::Hash;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::object::{self, FOLDER, Table};
+use crate::visit::Visit;
+use crate::{Credentials, Location, briefly};
+
+/// 32 MiB of pieces, and 3 MiB of tables.
+const CACHED_PIECES: usize = 128;
+const CACHED_TABLES: usize = 256;
+/// Each is held in memory whole.
+const COPIED_AT_ONCE: usize = 4;
+
+/// The old history at one [`Location`]. Nothing is opened until it is first used.
+pub struct History {
+    location: Location,
+    credentials: Credentials,
+    objects: OnceLock<Box<dyn ObjectStore>>,
+    pub(crate) tables: Mutex<LruCache<HistoryObject, Arc<Table>>>,
+    pub(crate) pieces: Mutex<LruCache<Hash, Bytes>>,
+    /// When a request last went unanswered, unless one has been answered since.
+    pub(crate) silent_since: Mutex<Option<Instant>>,
+}
+
+impl History {
+    /// It does no I/O.
+    pub fn new(location: Location, credentials: Credentials) -> Arc<Self> {
+        Arc::new(Self {
+            location,
+            credentials,
+            objects: OnceLock::new(),
+            tables: LruCache::new(CACHED_TABLES).into(),
+            pieces: LruCache::new(CACHED_PIECES).into(),
+            silent_since: Mutex::default(),
+        })
+    }
+
+    /// The store for one job, whose time begins now. It does no I/O.
+    pub fn visit(self: &Arc<Self>, purpose: HistoryUse) -> Arc<dyn HistoryStore> {
+        Arc::new(Visit::new(self.clone(), purpose))
+    }
+
+    /// Gives `other` the objects that it lacks, and returns their size. One that is damaged holds up no other.
+    pub fn copy_to(&self, other: &Self) -> Result<u64> {
+        if self.location == other.location {
+            return Ok(0);
+        }
+        // Every replica makes it as it starts.
+        let is_missing = matches!(&self.location, Location::Folder(path) if !path.join(FOLDER).exists());
+        ensure!(!is_missing, "{} has no folder `{FOLDER}` on this machine", self.location);
+        let (from, to) = (self.objects()?, other.objects()?);
+        let copy = async |(path, bytes): &(Path, u64)| {
+            let stored = async { from.get(path).await?.bytes().await }.await.map_err(briefly)?;
+            ensure!(object::is_intact(path, &stored), "{path} is damaged");
+            to.put(path, stored.into()).await.map(|_| *bytes).map_err(briefly)
+        };
+        let copied = runtime()?.block_on(async {
+            let (wanted, present) = (list(from).await?, list(to).await?);
+            let copies = stream::iter(wanted.difference(&present)).map(&copy);
+            copies.buffer_unordered(COPIED_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum::<Result<u64>>()
+        });
+        copied
+            .with_context(|| format!("cannot copy old history from {} to {}", self.location, other.location))
+    }
+
+    pub(crate) fn objects(&self) -> Result<&dyn ObjectStore> {
+        if let Some(objects) = self.objects.get() {
+            return Ok(objects);
+        }
+        let opened = self.location.create(&[FOLDER]).and_then(|()| self.location.open(self.credentials));
+        let opened = opened.with_context(|| format!("cannot open {}", self.location))?;
+        Ok(self.objects.get_or_init(|| opened))
+    }
+}
+
+/// With their lengths.
+async fn list(objects: &dyn ObjectStore) -> Result<BTreeSet<(Path, u64)>> {
+    objects
+        .list(Some(&FOLDER.into()))
+        .map_ok(|it| (it.location, it.size))
+        .try_collect()
+        .await
+        .map_err(briefly)
+}
+
+/// Drives the sockets of all stores. It is never dropped, since that would wait for any call that hangs.
+pub(crate) fn runtime() -> Result<&'static Runtime> {
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+    if let Some(runtime) = RUNTIME.get() {
+        return Ok(runtime);
+    }
+    let new = Builder::new_multi_thread().worker_threads(1).thread_name("history").enable_all().build()?;
+    Ok(RUNTIME.get_or_init(|| new))
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the process")
+}

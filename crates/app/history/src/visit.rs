@@ -1,0 +1,116 @@
+//! One job's use of a history store, which ends at a deadline whatever the store does.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use sb_host::{HistoryObject, HistoryStore, HistoryUse};
+
+use crate::object::{self, PIECE_BYTES, Piece, Table};
+use crate::store::{lock, runtime};
+use crate::{History, briefly};
+
+/// A request that is given up after this long shows that the store hangs...
+const HUNG_AFTER: Duration = Duration::from_secs(1);
+/// ...and then clients' reads fail at once for this long, or until a probe is answered. Otherwise they would fill the
+/// gateways' windows, and hold up the reads of recent blocks.
+const SHUNNED_FOR: Duration = Duration::from_secs(3);
+
+pub(crate) struct Visit {
+    history: Arc<History>,
+    is_for_client: bool,
+    deadline: Instant,
+}
+
+impl Visit {
+    pub(crate) fn new(history: Arc<History>, purpose: HistoryUse) -> Self {
+        let patience = Duration::from_millis(match purpose {
+            // A gateway waits for 2 s.
+            HistoryUse::Answer => 1_800,
+            HistoryUse::Probe => 10_000,
+            HistoryUse::Move => 120_000,
+        });
+        Self { history, is_for_client: purpose == HistoryUse::Answer, deadline: Instant::now() + patience }
+    }
+
+    fn ask<T>(&self, request: impl AsyncFnOnce(&dyn ObjectStore) -> object_store::Result<T>) -> Result<T> {
+        let (began, silent_since) = (Instant::now(), &self.history.silent_since);
+        let is_shunned =
+            self.is_for_client && lock(silent_since).is_some_and(|it| it.elapsed() < SHUNNED_FOR);
+        ensure!(began < self.deadline && !is_shunned, "it does not answer in time");
+        let objects = self.history.objects()?;
+        let in_time = async { tokio::time::timeout_at(self.deadline.into(), request(objects)).await };
+        let Ok(answer) = runtime()?.block_on(in_time) else {
+            if began.elapsed() >= HUNG_AFTER {
+                *lock(silent_since) = Some(Instant::now());
+            }
+            bail!("it does not answer in time");
+        };
+        answer.inspect(|_| *lock(silent_since) = None).map_err(briefly)
+    }
+
+    fn fetch(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Bytes> {
+        self.ask(async |objects| objects.get_range(&object::path(object.hash), offsets).await)
+    }
+
+    fn table(&self, object: HistoryObject) -> Result<Arc<Table>> {
+        if let Some(table) = lock(&self.history.tables).get(&object).filter(|_| self.is_for_client) {
+            return Ok(table.clone());
+        }
+        let table = Arc::new(Table::decode(object, &self.fetch(object, 0..Table::bytes(object.bytes))?)?);
+        if self.is_for_client {
+            lock(&self.history.tables).insert(object, table.clone());
+        }
+        Ok(table)
+    }
+
+    /// The contents of some consecutive `pieces`, by one request at most.
+    fn contents(&self, object: HistoryObject, pieces: &[Piece]) -> Result<Vec<Bytes>> {
+        let cached = pieces.iter().map(|piece| lock(&self.history.pieces).get(&piece.hash).cloned());
+        if let Some(all) = self.is_for_client.then(|| cached.collect()).flatten() {
+            return Ok(all);
+        }
+        let Some((first, last)) = pieces.first().zip(pieces.last()) else { return Ok(Vec::new()) };
+        let stored = self.fetch(object, first.offsets.start..last.offsets.end)?;
+        let decode = |piece: &Piece| {
+            let contents = piece.decode(&stored, first.offsets.start)?;
+            if self.is_for_client {
+                lock(&self.history.pieces).insert(piece.hash, contents.clone());
+            }
+            Ok(contents)
+        };
+        pieces.iter().map(decode).collect()
+    }
+
+    fn try_read(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Vec<u8>> {
+        let (table, first) = (self.table(object)?, offsets.start / PIECE_BYTES);
+        let pieces = table.0.get(first as usize..offsets.end.div_ceil(PIECE_BYTES) as usize);
+        let mut bytes = Vec::new();
+        for (number, piece) in (first..).zip(self.contents(object, pieces.context("it is too short")?)?) {
+            let place = |offset: u64| (offset.saturating_sub(number * PIECE_BYTES) as usize).min(piece.len());
+            bytes.extend_from_slice(&piece[place(offsets.start)..place(offsets.end)]);
+        }
+        ensure!(bytes.len() as u64 == offsets.end - offsets.start, "it is too short");
+        Ok(bytes)
+    }
+}
+
+impl HistoryStore for Visit {
+    fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
+        let written = object::encode(contents).and_then(|(object, parts)| {
+            let (path, payload) = (object::path(object.hash), PutPayload::from_iter(parts));
+            self.ask(async |objects| objects.put(&path, payload).await).map(|_| object)
+        });
+        written.map_err(|error| io::Error::other(format!("cannot write: {error:#}")))
+    }
+
+    fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
+        let failure =
+            |error| io::Error::other(format!("cannot read {}: {error:#}", object::path(object.hash)));
+        self.try_read(object, offsets).map_err(failure)
+    }
+}

@@ -1,0 +1,81 @@
+//! A history store in a folder. The tests of `superbuilder` have one in S3.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sb_history::{Credentials, History, Location};
+use sb_host::{HistoryObject, HistoryUse};
+
+const PIECE: u64 = 256 << 10;
+
+fn open(folder: &Path) -> Arc<History> {
+    History::new(Location::Folder(folder.into()), Credentials::Environment)
+}
+
+/// Two pieces and a little more, of which a quarter is random.
+fn put(history: &Arc<History>) -> (HistoryObject, Vec<u8>) {
+    let contents = Vec::from_iter((0..2 * PIECE + 5).map(|_| rand::random::<u8>() % 4));
+    (history.visit(HistoryUse::Move).put(&contents).unwrap(), contents)
+}
+
+fn file_of(folder: &Path, object: HistoryObject) -> PathBuf {
+    let name = const_hex::encode(object.hash.0);
+    folder.join("history").join(&name[..2]).join(name)
+}
+
+#[test]
+fn any_range_reads_back_as_it_was_put() {
+    let folder = tempfile::tempdir().unwrap();
+    let history = open(folder.path());
+    let (object, contents) = put(&history);
+    assert!(fs::metadata(file_of(folder.path(), object)).unwrap().len() < object.bytes / 2);
+
+    let edges = [0, 1, PIECE - 1, PIECE, PIECE + 1, 2 * PIECE, object.bytes];
+    for (place, start) in edges.into_iter().enumerate() {
+        for &end in &edges[place..] {
+            let read = history.visit(HistoryUse::Answer).read(object, start..end).unwrap();
+            assert!(read == contents[start as usize..end as usize], "{start}..{end}");
+        }
+    }
+    assert!(history.visit(HistoryUse::Answer).read(object, 0..object.bytes + 1).is_err());
+}
+
+#[test]
+fn an_object_that_is_altered_cut_short_swapped_or_gone_is_an_error_whatever_is_cached() {
+    let folder = tempfile::tempdir().unwrap();
+    let history = open(folder.path());
+    let [object, other] = [put(&history).0, put(&history).0];
+    let file = file_of(folder.path(), object);
+    let stored = fs::read(&file).unwrap();
+    history.visit(HistoryUse::Answer).read(object, 0..object.bytes).unwrap();
+    let altered = |place: usize| [&stored[..place], &[!stored[place]], &stored[place + 1..]].concat();
+    let read = || history.visit(HistoryUse::Probe).read(object, 0..object.bytes);
+
+    let swapped = fs::read(file_of(folder.path(), other)).unwrap();
+    for wrong in [altered(0), altered(17), altered(stored.len() - 1), stored[..500].to_vec(), swapped, vec![]]
+    {
+        fs::write(&file, wrong).unwrap();
+        assert!(read().is_err());
+    }
+    fs::remove_file(&file).unwrap();
+    assert!(read().is_err());
+    fs::write(&file, &stored).unwrap();
+    assert!(read().is_ok());
+}
+
+#[test]
+fn a_copy_takes_each_intact_object_once_and_names_a_damaged_one() {
+    let [from, to] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [source, copy] = [&from, &to].map(|folder| open(folder.path()));
+    let [(intact, contents), (damaged, _)] = [put(&source), put(&source)];
+    let stored = fs::read(file_of(from.path(), damaged)).unwrap();
+    fs::write(file_of(from.path(), damaged), &stored[..stored.len() - 1]).unwrap();
+
+    assert!(format!("{:#}", source.copy_to(&copy).unwrap_err()).contains("is damaged"));
+    assert!(copy.visit(HistoryUse::Answer).read(intact, 0..intact.bytes).unwrap() == contents);
+    assert!(!file_of(to.path(), damaged).exists());
+
+    fs::write(file_of(from.path(), damaged), &stored).unwrap();
+    assert_eq!([(); 2].map(|()| source.copy_to(&copy).unwrap()), [stored.len() as u64, 0]);
+}

@@ -1,0 +1,59 @@
+//! What a replica does at the history store. Everything here blocks.
+
+use std::{io, ops::Range};
+
+use sb_host::{HistoryObject, HistoryStore};
+use sb_store::StoreError;
+
+use super::Stored;
+
+/// So much is compared at a time.
+const COMPARED_BYTES: u64 = 8 << 20;
+/// What a group with nothing in the store writes there, to see that it can.
+const PROBE: &[u8] = b"superbuilder";
+
+/// The result of a job.
+pub(crate) enum HistoryDone {
+    Put(Result<Stored, StoreError>),
+    Verified(Stored, Result<(), StoreError>),
+    /// The object that was to be read, unless not even the probe could be written.
+    Probed(Option<HistoryObject>, io::Result<()>),
+    /// A role's own read, which has left its result with the role.
+    ReadAhead,
+}
+
+/// Stores all that `own` reads, and reads it back.
+pub(super) fn put(
+    history: &dyn HistoryStore,
+    own: impl Fn(Range<u64>) -> Result<Vec<u8>, StoreError>,
+) -> Result<HistoryObject, StoreError> {
+    let object = history.put(&own(0..u64::MAX)?).map_err(StoreError::History)?;
+    verify(history, object, own).map(|()| object)
+}
+
+/// Checks that `object` is what `own` reads.
+pub(super) fn verify(
+    history: &dyn HistoryStore,
+    object: HistoryObject,
+    own: impl Fn(Range<u64>) -> Result<Vec<u8>, StoreError>,
+) -> Result<(), StoreError> {
+    for start in (0..object.bytes).step_by(COMPARED_BYTES as usize) {
+        let offsets = start..object.bytes.min(start + COMPARED_BYTES);
+        if own(offsets.clone())? != history.read(object, offsets).map_err(StoreError::History)? {
+            let problem = format!("{} differs from this replica's history", object.hash);
+            return Err(StoreError::History(io::Error::other(problem)));
+        }
+    }
+    Ok(())
+}
+
+/// Reads the byte of `object` that `draw` picks. With no object, it first writes one.
+pub(super) fn probe(history: &dyn HistoryStore, object: Option<HistoryObject>, draw: u64) -> HistoryDone {
+    match object.map_or_else(|| history.put(PROBE), Ok) {
+        Ok(object) => {
+            let offset = draw % object.bytes;
+            HistoryDone::Probed(Some(object), history.read(object, offset..offset + 1).map(drop))
+        }
+        Err(error) => HistoryDone::Probed(None, Err(error)),
+    }
+}

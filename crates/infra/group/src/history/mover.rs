@@ -1,0 +1,260 @@
+//! Moves a group's oldest history to the history store, one object at a time.
+//!
+//! The leader writes the object. A majority of the replicas each read it back, and compare it with their own disk.
+//! Only then does the leader log [`Command::Moved`], by which all let go of it. So nothing is dropped on the word of
+//! one machine's memory, or for a copy in a folder that only one machine sees.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use sb_host::{HistoryObject, HistoryStore, HistoryUse, Host, Lane};
+use sb_protocol::{HistorySettings, Network, NodeId, wire};
+use sb_replica::Replica;
+use sb_store::{Moved, Store, StoreError};
+
+use super::{
+    HistoryMessage, Stored,
+    jobs::{self, HistoryDone},
+};
+use crate::{Command, Gauge, GroupMachine, Message, RoleState};
+
+/// How often a replica looks whether there is anything to do, and a leader asks its followers again.
+const LOOK_MS: u64 = 250;
+/// How often each replica reads a byte of some object.
+const PROBE_MS: u64 = 10_000;
+/// The pause after a failure.
+const RETRY_MS: u64 = 2_000;
+/// An object that no majority has verified after this long is written again.
+const VERIFY_PATIENCE_MS: u64 = 60_000;
+
+/// One replica's part in it.
+#[derive(Default)]
+pub(crate) struct Mover {
+    /// The revision that all the rest is about.
+    revision: u64,
+    has_job: bool,
+    look_at_ms: u64,
+    put_at_ms: u64,
+    probe_at_ms: u64,
+    offer: Option<Offer>,
+    /// The last object that this replica has found to be right.
+    verified: Option<Stored>,
+    /// The last object that a probe could read.
+    probed: Option<HistoryObject>,
+    /// One that could not be read. Probes stay with it, so that the alarm lasts as long as its cause.
+    suspect: Option<HistoryObject>,
+    read_failure: Option<String>,
+    move_failure: Option<String>,
+}
+
+/// An object that the leader has written, and that its group has yet to let go of.
+struct Offer {
+    stored: Stored,
+    term: u64,
+    since_ms: u64,
+    verified_by: BTreeSet<u16>,
+    is_proposed: bool,
+}
+
+/// A replica's state, if its log names a history store.
+struct View<'a> {
+    store: &'a Store,
+    settings: &'a HistorySettings,
+    network: &'a Network,
+    keep_bytes: u64,
+}
+
+impl<'a> View<'a> {
+    fn of(replica: &'a Replica<GroupMachine<impl RoleState>>) -> Option<Self> {
+        let (machine, store) = replica.machine()?;
+        let (settings, network) = (machine.history.as_ref()?, &machine.configuration.as_ref()?.network);
+        Some(Self { store, settings, network, keep_bytes: machine.keep_bytes() })
+    }
+
+    fn awaits(&self, stored: Stored) -> bool {
+        stored.revision == self.network.revision && self.store.may_move(stored.moved.span, self.keep_bytes)
+    }
+}
+
+impl Mover {
+    /// Returns when to be called again.
+    pub(crate) fn advance<C: RoleState>(
+        &mut self,
+        host: &mut dyn Host,
+        replica: &mut Replica<GroupMachine<C>>,
+    ) -> u64 {
+        let Some(view) = View::of(replica) else { return u64::MAX };
+        let now_ms = host.uptime_ms();
+        if now_ms < self.look_at_ms {
+            return self.look_at_ms;
+        }
+        if self.revision != view.network.revision {
+            *self = Self { revision: view.network.revision, has_job: self.has_job, ..Self::default() };
+        }
+        self.look_at_ms = now_ms + LOOK_MS;
+        let next = view.store.next_to_move(view.keep_bytes).filter(|_| replica.is_leading());
+        let is_over =
+            |it: &mut Offer| !replica.is_leading() || it.term != replica.term() || !view.awaits(it.stored);
+        if self.offer.take_if(is_over).is_some() || next.is_none() {
+            self.move_failure = None;
+        }
+        if self.offer.take_if(|it| now_ms >= it.since_ms + VERIFY_PATIENCE_MS).is_some() {
+            self.move_failure = Some("most replicas cannot read what this one has written".into());
+        }
+        if self.has_job {
+        } else if now_ms >= self.probe_at_ms {
+            let object = self.suspect.or(view.store.draw_moved(host.random())).or(self.probed);
+            let draw = host.random();
+            self.spawn(host, &view, HistoryUse::Probe, move |history| jobs::probe(history, object, draw));
+        } else if let Some(span) = next.filter(|_| self.offer.is_none() && now_ms >= self.put_at_ms) {
+            let (own, revision) = (view.store.span_reader(span), self.revision);
+            self.spawn(host, &view, HistoryUse::Move, move |history| {
+                let stored = |it: HistoryObject| Stored { moved: Moved { span, hash: it.hash }, revision };
+                HistoryDone::Put(jobs::put(history, own).map(stored))
+            });
+        }
+        let members = view.network.members(replica.id().group).unwrap_or_default();
+        if let Some(stored) = self.offer.as_mut().and_then(|offer| offer.pursue(host, replica.id(), members))
+        {
+            replica.propose(wire::encode(&(0u64, Command::<C::Command>::Moved(stored))));
+            return now_ms;
+        }
+        self.look_at_ms
+    }
+
+    /// Takes the leader's request to verify `stored`.
+    pub(crate) fn verify(
+        &mut self,
+        host: &mut dyn Host,
+        replica: &Replica<GroupMachine<impl RoleState>>,
+        stored: Stored,
+    ) {
+        if self.verified == Some(stored) {
+            tell_leader(host, replica, HistoryMessage::Verified(stored));
+        } else if let Some(view) = View::of(replica).filter(|view| !self.has_job && view.awaits(stored))
+            && host.uptime_ms() >= self.put_at_ms
+        {
+            let own = view.store.span_reader(stored.moved.span);
+            self.spawn(host, &view, HistoryUse::Move, move |history| {
+                HistoryDone::Verified(stored, jobs::verify(history, stored.moved.object(), own))
+            });
+        }
+    }
+
+    /// Takes the word of the replica `number` that it has.
+    pub(crate) fn hear_verified(&mut self, number: u16, stored: Stored) {
+        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.stored == stored) {
+            offer.verified_by.insert(number);
+            self.look_at_ms = 0;
+        }
+    }
+
+    pub(crate) fn complete(
+        &mut self,
+        host: &mut dyn Host,
+        replica: &mut Replica<GroupMachine<impl RoleState>>,
+        done: HistoryDone,
+    ) {
+        let now_ms = host.uptime_ms();
+        match done {
+            HistoryDone::ReadAhead => return,
+            HistoryDone::Put(Ok(stored)) => {
+                let (term, verified_by) = (replica.term(), [replica.id().number].into());
+                self.offer = Some(Offer { stored, term, since_ms: now_ms, verified_by, is_proposed: false });
+            }
+            HistoryDone::Verified(stored, Ok(())) => {
+                self.verified = Some(stored);
+                tell_leader(host, replica, HistoryMessage::Verified(stored));
+            }
+            HistoryDone::Probed(object, Ok(())) => {
+                (self.probed, self.suspect, self.read_failure) = (object, None, None);
+                self.probe_at_ms = now_ms + PROBE_MS;
+            }
+            HistoryDone::Probed(object, Err(error)) => {
+                // If only the probe's own object is missing, the next probe writes it again.
+                let has_moved = replica.machine().is_some_and(|(_, store)| store.moved_count() > 0);
+                self.suspect = object.filter(|_| has_moved).or(self.suspect);
+                (self.probed, self.probe_at_ms) = (None, now_ms + RETRY_MS);
+                note_failure(&mut self.read_failure, &error);
+            }
+            HistoryDone::Put(Err(StoreError::History(error))) => {
+                self.put_at_ms = now_ms + RETRY_MS;
+                note_failure(&mut self.move_failure, &error);
+            }
+            HistoryDone::Verified(stored, Err(StoreError::History(error))) => {
+                (self.suspect, self.put_at_ms) = (Some(stored.moved.object()), now_ms + RETRY_MS);
+                note_failure(&mut self.read_failure, &error);
+            }
+            HistoryDone::Put(Err(own)) | HistoryDone::Verified(_, Err(own)) => {
+                self.put_at_ms = now_ms + RETRY_MS;
+                replica.report(own);
+            }
+        }
+        (self.has_job, self.look_at_ms) = (false, 0);
+    }
+
+    /// Adds its figures to `gauges`, and returns what is amiss.
+    pub(crate) fn health(
+        &self,
+        replica: &Replica<GroupMachine<impl RoleState>>,
+        gauges: &mut Vec<Gauge>,
+    ) -> Option<String> {
+        let (machine, store) = replica.machine()?;
+        let trouble = match &machine.history {
+            Some(HistorySettings { store, .. }) => {
+                (self.read_failure.as_ref().or(self.move_failure.as_ref()))
+                    .map(|why| format!("the history store {store} fails: {why}"))
+            }
+            None => (store.moved_count() > 0)
+                .then(|| "old history cannot be read: put `[history]` back into the network file".into()),
+        };
+        gauges.extend([
+            Gauge::new("history_recent_bytes", store.recent_bytes()),
+            Gauge::new("history_objects", store.moved_count()),
+            Gauge::new("history_store_fails", trouble.is_some().into()),
+        ]);
+        trouble
+    }
+
+    fn spawn(
+        &mut self,
+        host: &mut dyn Host,
+        view: &View,
+        purpose: HistoryUse,
+        job: impl FnOnce(&dyn HistoryStore) -> HistoryDone + Send + 'static,
+    ) {
+        let history: Option<Arc<dyn HistoryStore>> = host.history_store(view.settings, purpose);
+        self.has_job = history.is_some();
+        if let Some(history) = history {
+            host.spawn(Lane::History, Box::new(move || Box::new(job(&*history))));
+        }
+    }
+}
+
+impl Offer {
+    /// Asks the `members` that have not verified it. Returns it, once, when a majority has.
+    fn pursue(&mut self, host: &mut dyn Host, me: NodeId, members: &[u16]) -> Option<Stored> {
+        let silent = members.iter().filter(|number| !self.verified_by.contains(number));
+        if 2 * silent.clone().count() < members.len() {
+            return (!std::mem::replace(&mut self.is_proposed, true)).then_some(self.stored);
+        }
+        let request = Message::History(HistoryMessage::Verify(self.stored));
+        silent.for_each(|&number| request.send(host, NodeId { number, ..me }));
+        None
+    }
+}
+
+pub(super) fn tell_leader(
+    host: &mut dyn Host,
+    replica: &Replica<GroupMachine<impl RoleState>>,
+    message: HistoryMessage,
+) {
+    if let Some(number) = replica.leader().filter(|&number| number != replica.id().number) {
+        Message::History(message).send(host, NodeId { number, ..replica.id() });
+    }
+}
+
+fn note_failure(failure: &mut Option<String>, error: &std::io::Error) {
+    if failure.replace(error.to_string()).is_none() {
+        tracing::warn!(%error, "the history store fails");
+    }
+}

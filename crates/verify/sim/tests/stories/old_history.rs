@@ -1,0 +1,202 @@
+//! History that has moved to the history store.
+
+use sb_client::{ApiError, api};
+use sb_group::Message;
+use sb_protocol::{BundleId, Name, Refusal, SignedBundle, Status, Step};
+use sb_sim::Story;
+
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis, messages::is_certificate};
+
+const KEEP_BYTES: u64 = 1000;
+const GROUPS: [Name; 3] = [CASH, TICKETS, BUILDER];
+
+fn start() -> Story {
+    let mut story = Story::found_with_tiny_files(0, Story::network(&CASH_AND_TICKETS), genesis(2, 10_000));
+    story.wait_ms(3000);
+    story
+}
+
+fn payment(story: &mut Story, amount: u64) -> SignedBundle {
+    let alice = Story::user(1);
+    story.sign(&alice, 5, vec![Step::transfer(CASH, alice.address(), SHOP, amount)])
+}
+
+fn purchase(story: &mut Story, seat: u32) -> SignedBundle {
+    let alice = Story::user(1);
+    story.sign(&alice, 5, buy_seats(alice.address(), CASH, seat, 1))
+}
+
+/// Lets so much more happen that all that came before is old.
+fn age(story: &mut Story) {
+    for seat in 100..140 {
+        let bundles = [payment(story, 1), purchase(story, seat)];
+        story.send_all(&bundles);
+        story.wait_ms(1000);
+    }
+    story.wait_ms(15_000);
+}
+
+fn objects(story: &mut Story) -> [u64; 3] {
+    GROUPS.map(|group| story.leader(group)).map(|leader| story.gauge(leader, "history_objects").unwrap())
+}
+
+/// A single and a bundle that have landed, one of each that has failed, and one of each that was never sent.
+fn past(story: &mut Story) -> Vec<SignedBundle> {
+    let mut bundles =
+        vec![payment(story, 1), purchase(story, 1), payment(story, 1 << 40), purchase(story, 1)];
+    story.send_all(&bundles);
+    bundles.extend([payment(story, 2), purchase(story, 2)]);
+    age(story);
+    bundles
+}
+
+fn id_of(signed: &SignedBundle) -> BundleId {
+    signed.bundle.id(&Story::network(&CASH_AND_TICKETS)).unwrap()
+}
+
+/// All that can be asked about those, and about the first blocks and links.
+fn answers(story: &mut Story, past: &[SignedBundle]) -> Vec<Result<String, ApiError>> {
+    fn text<T: std::fmt::Debug>(answer: Result<T, ApiError>) -> Result<String, ApiError> {
+        answer.map(|it| format!("{it:?}"))
+    }
+    let mut answers = Vec::new();
+    for signed in past {
+        let id = id_of(signed);
+        answers.extend([
+            text(story.ask(0, api::GetStatus { id })),
+            text(story.ask(0, api::GetReceipt { id })),
+            text(story.ask(0, api::GetPart { ledger: CASH, id })),
+            text(story.send(signed)),
+        ]);
+    }
+    for number in 1..10 {
+        answers.extend([
+            text(story.ask(0, api::GetBlock { ledger: CASH, height: number })),
+            text(story.ask(0, api::GetHeader { ledger: TICKETS, height: number })),
+            text(story.ask(0, api::GetCertificate { group: BUILDER, link: number, ledger: CASH })),
+        ]);
+    }
+    answers
+}
+
+#[test]
+fn every_answer_stays_the_same_and_none_is_given_while_the_store_is_down() {
+    let mut story = start();
+    let past = past(&mut story);
+    let before = answers(&mut story, &past);
+    assert_eq!(story.status(id_of(&past[4])), Status::Never);
+    assert_eq!(story.send(&past[4]), Err(Refusal::Expired.into()));
+
+    story.keep_history(KEEP_BYTES);
+    story.wait_ms(60_000);
+    assert_eq!(answers(&mut story, &past), before);
+
+    story.fail_history_store(&story.nodes());
+    for (answer, before) in answers(&mut story, &past).iter().zip(&before) {
+        // A builder has the last few links that it has read in memory.
+        let is_cached = answer == before && answer.as_ref().is_ok_and(|it| it.starts_with("Certificate"));
+        assert!(
+            is_cached || matches!(answer, Err(ApiError::Unavailable | ApiError::OutcomeUnknown)),
+            "{answer:?}"
+        );
+    }
+    story.fail_history_store(&[]);
+    assert_eq!(answers(&mut story, &past), before);
+}
+
+#[test]
+fn a_store_that_is_down_raises_an_alarm_and_holds_up_no_new_bundle_even_beside_an_old_one() {
+    let mut story = start();
+    story.keep_history(KEEP_BYTES);
+    let past = past(&mut story);
+    story.fail_history_store(&story.nodes());
+    story.wait_ms(11_000);
+    let moved = objects(&mut story);
+    for id in GROUPS.into_iter().flat_map(|group| story.members(group)) {
+        assert!(story.troubles(id).concat().contains("the history store"), "{id}");
+    }
+
+    let mixed = [past[0].clone(), payment(&mut story, 1), past[1].clone(), purchase(&mut story, 3)];
+    let answers = story
+        .ask(0, api::SendBundles { bundles: mixed.map(Into::into).into(), notify: Default::default() })
+        .unwrap();
+    story.wait_ms(2000);
+
+    for [old, new] in answers.as_chunks().0 {
+        assert_eq!(old.0, Err(ApiError::OutcomeUnknown));
+        assert!(matches!(story.status(new.0.clone().unwrap()), Status::Applied { .. }));
+    }
+    assert_eq!(objects(&mut story), moved);
+    story.fail_history_store(&[]);
+    story.wait_ms(20_000);
+    assert!(objects(&mut story)[0] > moved[0]);
+    assert!(story.members(CASH).into_iter().all(|id| story.troubles(id).is_empty()));
+}
+
+#[test]
+fn nothing_is_dropped_for_a_store_that_only_the_leader_can_read() {
+    let mut story = start();
+    let leader = story.leader(CASH);
+    let followers = Vec::from_iter(story.members(CASH).into_iter().filter(|&id| id != leader));
+    story.fail_history_store(&followers);
+    story.keep_history(KEEP_BYTES);
+    age(&mut story);
+    story.wait_ms(15_000);
+    assert_eq!(story.gauge(leader, "history_objects"), Some(0));
+    assert!(story.troubles(leader).concat().contains("most replicas cannot read"));
+
+    story.fail_history_store(&followers[..1]);
+
+    story.wait_for("a majority to do", |story| story.gauge(leader, "history_objects") > Some(0));
+}
+
+#[test]
+fn an_empty_replica_that_recovers_its_group_from_the_archives_serves_all_history() {
+    let mut story = start();
+    let past = past(&mut story);
+    let before = answers(&mut story, &past);
+    story.keep_history(KEEP_BYTES);
+    story.wait_ms(120_000);
+
+    for group in [CASH, BUILDER] {
+        let members = story.members(group);
+        members.iter().for_each(|&id| story.kill(id));
+        story.wipe(members[0]);
+        story.boot(members[0]);
+        story.wait_ms(1000);
+        story.recover(members[0]);
+        story.wait_ms(5000);
+    }
+
+    assert_eq!(answers(&mut story, &past), before);
+}
+
+#[test]
+fn a_ledger_settles_a_link_that_has_moved_while_it_was_cut_off() {
+    let mut story = start();
+    story.lose(|_, _, to, message: Option<&Message>| to.group == TICKETS && is_certificate(message));
+    let bought = Vec::from_iter((1..20).map(|seat| purchase(&mut story, seat)));
+    let id = story.send_all(&bought)[0];
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+    story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+    story.heal();
+    story.keep_history(KEEP_BYTES);
+    story.wait_ms(60_000);
+    // So that no builder has the link in memory.
+    for builder in story.members(BUILDER) {
+        story.kill(builder);
+        story.boot(builder);
+        story.wait_ms(5000);
+    }
+
+    story.fail_history_store(&story.members(BUILDER));
+    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(10_000);
+    assert_eq!(story.ask(0, api::GetPart { ledger: TICKETS, id }), Err(ApiError::InDoubt));
+    story.fail_history_store(&[]);
+    story.wait_ms(3000);
+
+    let receipt = story.ask(0, api::GetReceipt { id }).unwrap();
+    assert_eq!(receipt.verify(&Story::network(&CASH_AND_TICKETS)), Ok(id));
+}
