@@ -49,7 +49,10 @@ fn a_nation_can_lose_any_city_and_each_leads_a_third_at_first() {
     let network = "network = { replicas = 5, builder_groups = 6, archive_sets = 3, gateways = 9, ledgers.payments = 15 }";
     let deployment = lay_out(&format!("{network}\n{}", hosts(12))).unwrap();
 
-    assert_eq!(deployment.sites().summary(), ["any one of the 3 sites can be lost"]);
+    assert_eq!(
+        deployment.sites().summary(),
+        ["the nodes are spread so that any one of the 3 sites can be lost"]
+    );
     for site in deployment.sites().names {
         let hosts = deployment.hosts().iter().filter(|host| host.site == site);
         let nodes: Vec<NodeId> = hosts.flat_map(|host| deployment.nodes_on(host)).collect();

@@ -2,13 +2,16 @@
 
 use std::fs;
 
+use sb_node::Switches;
+use sb_node::admin::NodeStatus;
+
 use crate::fleet::Fleet;
 use crate::operators::replica_on;
 use crate::{PAYMENTS, eventually};
 
 /// Describes a host in each of `sites`.
 fn describe(sites: &[&str]) -> Fleet {
-    let fleet = Fleet::describe(sites.len() as u8, "");
+    let fleet = Fleet::describe(sites.len() as u8, "hosts.lab = true");
     let mut description = fs::read_to_string(fleet.path("hosts.toml")).unwrap();
     for (host, site) in sites.iter().enumerate() {
         description = description.replace(&format!("'h{host}'"), &format!("'h{host}'\nsite = '{site}'"));
@@ -54,5 +57,19 @@ async fn a_site_is_lost_and_a_group_comes_to_depend_on_another_only_by_the_opera
     fleet.run_admin("set-site h3 east").await.unwrap();
     let said = fleet.run("status").await.unwrap_err();
     assert!(said.contains("any one of the 4 sites can be lost"), "{said}");
+    fleet.pay(true).await;
+}
+
+#[tokio::test]
+async fn nodes_measure_a_delay_that_nobody_has_stated() {
+    let fleet = found_in_three_sites().await;
+    for id in fleet.file().members() {
+        fleet.admin().switch(id, Switches { delay_ms: 15, ..Switches::default() }).await.unwrap();
+    }
+    let has_measured = |it: &NodeStatus| it.role.archive.is_some() || it.role.gauges["delay_ms"] >= 13.0;
+    eventually("all have measured it", async || {
+        fleet.statuses().await.iter().all(has_measured).then_some(())
+    })
+    .await;
     fleet.pay(true).await;
 }

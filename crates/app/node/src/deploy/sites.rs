@@ -45,7 +45,10 @@ impl Sites {
     /// A line for each of the `risks`, or one that says that there is no risk at all.
     pub fn summary(&self) -> Vec<String> {
         if !self.names.is_empty() && self.risks.is_empty() && self.lapses.is_empty() {
-            return vec![format!("any one of the {} sites can be lost", self.names.len())];
+            return vec![format!(
+                "the nodes are spread so that any one of the {} sites can be lost",
+                self.names.len()
+            )];
         }
         self.risks.iter().map(SiteRisk::to_string).collect()
     }

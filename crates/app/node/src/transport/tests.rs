@@ -115,6 +115,21 @@ fn assert_refused(sender: &mut Transport, receiver: &mut Transport, envelope: En
 }
 
 #[test]
+fn a_connection_can_be_opened_ahead_of_its_first_message() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("builder-0/1"), bench.start("payments-0/1"));
+
+    sender.connect(id("payments-0/1"), Channel::Service);
+
+    pump_until(&mut sender, &mut receiver, |_, receiver| {
+        receiver.sources.iter().any(|it| it.inbound.is_some())
+    });
+    assert_eq!((sender.traffic().sent_messages, receiver.receive()), (0, None));
+    let arrived = deliver(&mut sender, &mut receiver, letter("payments-0/1", Channel::Service, "first"));
+    assert_eq!(arrived, letter("builder-0/1", Channel::Service, "first"));
+}
+
+#[test]
 fn messages_of_every_size_arrive_whole_and_in_order() {
     [false, true].into_iter().for_each(send_messages_of_every_size);
 }

@@ -122,7 +122,8 @@ impl Consensus {
         };
         drop(fit);
         let Some(chosen) = chosen.filter(|_| self.opening().is_some()) else { return false };
-        if self.is_home() {
+        // Lateness may come of one busy moment, and shows in the lag for as long as it lasts.
+        if self.is_home() && (successor != Successor::Quicker || self.has_lately_returned()) {
             self.hand_over_for_good(host, chosen);
         } else {
             self.hand_over(host, chosen);

@@ -2,7 +2,7 @@
 //!
 //! Each group has a *home*: replica 0, which `init` spreads over the hosts and sites, until the operator names another.
 //! An election, a restart or a slow leader leaves the home as it is, since replicas can see when the cause has gone. A
-//! leader that goes for its callers' complaints gives up being the home too, since they cannot see that.
+//! leader that goes because it loses calls, or is late again after a return, gives up being the home too.
 //!
 //! The home is gossiped and not logged. If it is lost or wrong, another healthy replica leads, and that is all.
 
@@ -56,6 +56,10 @@ impl Consensus {
         self.home.number == self.me()
     }
 
+    pub(super) fn has_lately_returned(&self) -> bool {
+        self.home.returns > 0
+    }
+
     /// Only a leader may.
     pub(super) fn make_home(&mut self, number: u16) {
         self.change_home(Home { number, ..Home::default() });
@@ -81,7 +85,7 @@ impl Consensus {
             return;
         };
         let home = self.home.number;
-        let has_settled = self.is_home() && self.home.returns > 0 && led_ms >= SETTLED_MS;
+        let has_settled = self.is_home() && self.has_lately_returned() && led_ms >= SETTLED_MS;
         if has_settled || !self.members.voters.contains(&home) {
             return self.make_home(self.me());
         }
