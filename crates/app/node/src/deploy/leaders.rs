@@ -18,9 +18,13 @@ const UNREADY_PATIENCE: Duration = Duration::from_secs(10);
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
     ensure!(file.is_replica(node) && file.nodes.contains_key(&node), "there is no replica {node}");
     hand_over(admin, file, node.group, Some(node.number), |leader| leader == node, patience).await?;
-    // If it led already, it may have been standing in for another, to which it would give the lead back.
-    let _may_have_lost_it_since = admin.operate(node, Operation::HandOver(Some(node.number))).await;
+    keep_lead(admin, node).await;
     Ok(())
+}
+
+/// Tells `leader` not to give the lead back, in case it has been standing in for another replica.
+async fn keep_lead(admin: &Admin, leader: NodeId) {
+    let _may_have_lost_it_since = admin.operate(leader, Operation::HandOver(Some(leader.number))).await;
 }
 
 /// Has `node` pass the lead to the fittest of its peers, if it has any, and waits until another leads.
@@ -229,9 +233,21 @@ pub async fn spread_leaders(admin: &Admin, file: &NetworkFile, patience: Duratio
         planned.insert(best.group, best);
     }
 
-    planned.retain(|group, leader| present[group] != *leader);
+    // One that only stands in would soon give the lead back, and upset the plan. It still may to a replica that is down.
+    let is_whole = |group| file.group(group).iter().all(|id| candidates.contains(id));
+    for (group, leader) in planned.extract_if(.., |group, leader| present[group] == *leader) {
+        if is_whole(group) {
+            keep_lead(admin, leader).await;
+        }
+    }
     for &leader in planned.values() {
         make_leader(admin, file, leader, patience).await?;
+    }
+    if let Some(group) =
+        file.network.groups().find(|it| !present.contains_key(it) && !file.founding.contains(it))
+    {
+        ensure!(!present.is_empty(), "no group has a leader");
+        tracing::warn!("{group} has no leader, and was left out");
     }
     Ok(planned.into_values().collect())
 }
