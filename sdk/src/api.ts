@@ -1473,7 +1473,7 @@ export interface Network {
    */
   slotMs: number
   /**
-   * The longest usual one-way delay between two nodes, for which every timeout leaves room.
+   * Every timeout leaves room for at least this one-way delay. Nodes measure the real one, so it is usually 0.
    */
   delayMs: number
   /**
