@@ -52,6 +52,8 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Wait for a ledger that is electing](bundles-through-faults.md) | 15 of about 7,000 probes lost a slot, against 115. |
 | [Followers relay for a leader that is cut off](relaying.md) | Bundles' p99 was 1,034 ms, against 7,420. |
 | [Callers can ask a leader to hand over](complaints.md) | A leader that was 90 ms slower voted too late for ever. |
+| [Nodes measure the delay](measured-delays.md) | At 50 ms each way with no stated delay, bundles took at most 2.1 s, where none had landed. |
+| [Sites: placement, and leads that go home](sites.md) | In the simulator, the loss of the city with every leader kept singles within 1,446 ms. |
 | [A gateway that is cut off lets go](cut-off-gateway.md) | The longest single took 1.45 s, against 6.9. |
 | [Keep the last good address of a name](name-servers.md) | A break of 2.5 s had stopped every group. |
 | [A restarted replica distrusts its disk](rejoining.md) | Without the rule, 44 of 200 seeds fail. |

@@ -110,6 +110,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A builder group on snapshots of running machines split its open link](snapshots.md)
 - [After a step back of the clocks, what was saved before it got wrong answers](steps-back-and-what-was-saved.md)
 - [Near their caps, two ledgers kept vetoing each other's choice](the-last-room-and-two-orders.md)
+- [`crash_mid_slot` killed a second replica](two-traps.md)
 - [Killed commands left ports and keys to the wrong owner](what-killed-commands-left.md)
 - [Archives that needed their operator](archives-that-needed-their-operator.md)
 - [Raw transactions that came back, and buyers who were taken for a flood](raw-sends.md)

@@ -101,7 +101,7 @@ which some group has committed. Two commands may run at once. New nodes go to no
 | add a builder group | `add-builder-group NAME` | Every node must be up. See below. |
 | take either back | `withdraw-ledger NAME`, `withdraw-builder-group NAME` | While it is still being added. Afterwards the name is free again. A group in service cannot be removed. |
 | restart or upgrade | `restart [GROUP…]` | One node at a time, each when its whole group is ready. The leader comes last, and hands over in mid-slot. To upgrade, first put the new binary in place on every host: at the path by which `host` was started, which may be a symbolic link. A group with a node that is not ready is passed over and named, and the exit status is 1, unless that group is still being added and none of its nodes runs. |
-| even out the leaders | `spread-leaders` | After a restart or an outage. `lead NODE` picks one by hand. |
+| even out the leaders | `spread-leaders` | After hosts were added or replaced. `lead NODE` picks one by hand. |
 | change `retentionS`, `delayMs` or `maxLifetimeS` | `finish` | First edit `operator/network.toml`, and raise its `revision`. Any other edit is refused and reaches no host, and `network.saved.toml` is the file as it was. An edit that meets a command's own save goes to `operator/replaced/`, and the next command takes it from there, or stops and names it. On NFS the file is missing for a moment in each save, and after a command that was killed just then: `finish` puts it back. What a shorter retention prunes is gone for good; 0 is refused. |
 
 **A change is done when every group has committed it.** Archives get each network file first, and gateways last. A group decides only by the file in its own log. A replica that was down during a
@@ -188,7 +188,7 @@ another that is still loading or fetching.
 refuse a good transaction, or misread a value that nothing has written since, so that a read is wrong or a good bundle fails.
 A fault just there is as bad as [a lie](../../docs/operating/security.md#whom-each-party-must-trust). A builder's followers do not run a team's own rules, so that no team can stop that group by changing one. Its leader asks the team's ledger
 before it fails a bundle by them. If the two differ, it logs an error, and the bundle waits for another leader or its expiry. The pulse that a leader shows to gateways does not wait either.
-Where `delayMs` is over a fortieth of `slotMs`, a slot has no time for bases to wait, so no bundle fails on one. Over a tenth, bundles may not land.
+Where the delay is over a fortieth of `slotMs`, a slot has no time for bases to wait, so no bundle fails on one. Over a tenth, bundles may not land.
 
 ## Notes on alarms
 

@@ -5,7 +5,7 @@ This is the fine print of [the protocol](../../docs/internals/protocol.md), as i
 ## One slot
 
 Slot *n* starts *n* × `slotMs` after 1970. It is only the moment at which groups meet: see [Names](#names).
-Times on this page are for slots of one second. Short slots scale them down, and `delayMs` adds room for the network.
+Times on this page are for slots of one second. Short slots scale them down, and [the measured delay](../measured-delays.md) adds room for the network.
 
 In each slot a builder group makes one **link**: the bundles that it asks the ledgers to take. The link grows by **batches**, so that its work is spread over the slot.
 The last batch begins at the **close**. On an idle network the close is 0, and the link is one batch. The steps from *read* to *hold* happen once for each batch.
