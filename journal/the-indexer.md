@@ -11,7 +11,7 @@
 | Late or split | `sb_getPart`, which by rule 6 never calls an open part absent. The block is then read again, since a restore also makes parts absent. | A timeout: an outage would be an alarm. |
 | A replaced chain | Start again, and keep the old tables under other names. | Undoing block by block needs an undo log on every write, for something that happens after a disaster. |
 | Where it answers | On its own port. | Through the gateways, which would then depend on it. |
-| Holdings on EVM ledgers | None, and every answer says so. | From `Transfer` logs: an opening balance has no log, so the sums would be wrong for just the accounts that `up` funds. |
+| Holdings on EVM ledgers | `Transfer` logs, added to the shop's known opening balances. Each log goes with the block of its bundle's part, so a cut with such a part waits a slot for the next `eth_` block. | Counting logs by `eth_` block, which shows half a bundle for a slot. Logs on an imported genesis, whose opening balances have none. Running the contracts, which needs the whole state. |
 
 **A wrong guess.** The read-ahead first grew only when every ledger's window was full. One idle ledger would then have kept it from ever joining two parts that are many blocks apart.
 It now looks only at the ledgers that are waited for.
@@ -31,6 +31,6 @@ one replica a group, on 32 cores that were busy with other work.
 
 In the last run it fell behind, and so did the network. Otherwise a transaction costs about 60 µs of CPU, and 320 bytes of database, which is 220 GB a day at this rate.
 
-**Not shown: that it keeps up for days.** The largest database had 472 MB. Each transaction changes a few random pages of 4 KiB, so it writes 10 to 13 kB to store 320 bytes.
+**Not shown: that it keeps up for days, or with a busy EVM ledger**, whose blocks it reads as JSON. The largest database had 472 MB. Each transaction changes a few random pages of 4 KiB, so it writes 10 to 13 kB to store 320 bytes.
 That will rise as fewer changes share a page, and reads will join it once the tables outgrow memory. The next things to try are history as a list that is only appended to,
 with each account's newest entry beside its holdings, and smaller pages.

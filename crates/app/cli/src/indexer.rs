@@ -67,6 +67,12 @@ impl NetworkFiles for Folder {
         Ok(network)
     }
 
+    fn has_shop(&self, ledger: Name) -> Result<bool> {
+        let genesis =
+            self.file()?.evm.remove(&ledger).with_context(|| format!("network.toml lacks {ledger}"))?;
+        Ok(genesis.shop_base_fee.is_some())
+    }
+
     fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>> {
         let file = self.file()?;
         file.network.ledger(ledger).with_context(|| format!("network.toml lacks {ledger}"))?;

@@ -2,14 +2,17 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chrono::{DateTime, SecondsFormat};
-use sb_indexer::api::{self, Answer, Entry, Holding, Holdings, Page, Question, Sales, Takings};
+use sb_indexer::api::{self, Answer, Entry, Holding, Holdings, Page, Question, Sales, Takings, Tokens};
 use sb_protocol::{Address, Name, Reference, Step};
 
 use crate::gateways::Format;
 use crate::indexer::DEFAULT_ADDRESS;
 use crate::output::note;
+
+/// The commands warn once the indexer's disk has less room than this.
+const FEW_DAYS: u64 = 7;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Arguments {
@@ -97,7 +100,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             }
         }
         Arguments::Sales { ledger, event, paging: Paging { before, limit }, asking } => {
-            asking.show(api::GetSales { ledger, event, before, limit }, sales).await?;
+            let answer = asking.show(api::GetSales { ledger, event, before, limit }, sales);
+            answer.await.with_context(|| format!("the event {event} on {ledger}"))?;
         }
         Arguments::Alarms { paging: Paging { before, limit }, asking } => {
             let answer = asking.show(api::GetAlarms { before, limit }, |it| page(it, ToString::to_string));
@@ -124,6 +128,9 @@ impl Asking {
         for (subject, trouble) in &answer.troubles {
             note!("warning: the index waits for {subject}: {trouble}");
         }
+        if let Some(days) = answer.disk.days_left.filter(|&days| days < FEW_DAYS) {
+            note!("warning: at this pace, the indexer's disk is full in under {} days", days + 1);
+        }
         if answer.alarms > 0 {
             note!("warning: the indexer has raised an alarm: `superbuilder alarms --json` has the evidence");
         }
@@ -131,14 +138,21 @@ impl Asking {
     }
 }
 
-fn holdings(Holdings { holdings, not_covered }: &Holdings) -> Vec<String> {
+fn holdings(Holdings { holdings, tokens, not_covered }: &Holdings) -> Vec<String> {
     let line = |Holding { ledger, kind, asset, amount, seats }: &Holding| {
         let seats = if seats.is_empty() { String::new() } else { format!("seats {seats:?}") };
         format!("{ledger:<16} {amount:>16} {kind} {asset} {seats}").trim_end().to_owned()
     };
+    let of_contract = |Tokens { ledger, contract, event, amount, ids }: &Tokens| {
+        let name = event.map_or(contract.to_string(), |event| event.to_string());
+        let ids = if ids.is_empty() { String::new() } else { format!(" ids [{}]", ids.join(", ")) };
+        format!("{ledger:<16} {amount:>16} tokens {name}{ids}")
+    };
     holdings
         .iter()
         .map(line)
+        .chain(tokens.iter().map(of_contract))
+        .chain((holdings.is_empty() && tokens.is_empty()).then(|| "none".to_owned()))
         .chain(not_covered.iter().map(|ledger| format!("{ledger:<16} is not covered")))
         .collect()
 }

@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use sb_client::{ApiError, Client, Report, api};
 use sb_protocol::{
-    Address, Bundle, BundleId, Network, Reason, Reference, Salt, SignedBundle, Status, Step, WaitingFor,
-    Wallet, eip712,
+    Address, Bundle, BundleId, Failure, Network, Reason, Reference, Salt, SignedBundle, Status, Step,
+    WaitingFor, Wallet, eip712,
 };
 use serde_json::{Value, json};
 
@@ -125,6 +125,7 @@ async fn print_outcome(
     order: Option<api::GetReference>,
     format: Format,
 ) -> Result<ExitCode> {
+    let has_reference = order.is_some();
     if let Status::Failed(failure) = report.status
         && let Some(order) = order.filter(|_| failure.reason == Reason::ReferenceUsed)
         && let Ok(api::Reading { value: Some(winner), .. }) = client.call(order).await
@@ -136,6 +137,14 @@ async fn print_outcome(
             format!("{} failed: {reason}\nthis order has landed already, as {winner}", report.id),
         )?;
         return Ok(ExitCode::FAILURE);
+    }
+    if let Status::Failed(Failure { step: Some(step @ 2..), .. }) = report.status
+        && has_reference
+    {
+        note!(
+            "note: the reference is step 1, so step {step} is the one that you gave as number {}",
+            step - 1
+        );
     }
     format.print_report(report)
 }

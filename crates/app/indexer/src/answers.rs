@@ -15,7 +15,7 @@ use crate::api::{
 use crate::database::{self, name, rows};
 use crate::holdings::is_covered;
 use crate::opening::{Opening, count};
-use crate::{history, replay};
+use crate::{history, replay, tokens};
 
 pub(crate) struct Snapshot<'a> {
     database: &'a Connection,
@@ -45,13 +45,15 @@ impl<'a> Snapshot<'a> {
     }
 
     pub(crate) fn holdings(&self, GetHoldings { account }: GetHoldings) -> Result<Holdings> {
-        let (mut amounts, mut not_covered) = (BTreeMap::new(), Vec::new());
+        let (mut amounts, mut shops, mut not_covered) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (&ledger, &kind) in &self.kinds {
             if is_covered(kind) {
                 let opening = self.opening.of(ledger, kind)?;
                 amounts.extend(
                     opening.candidates(account).map(|it| ([ledger, it.kind, it.asset], opening.amount(it))),
                 );
+            } else if kind == kind::EVM && self.opening.files.has_shop(ledger)? {
+                shops.push(ledger);
             } else {
                 not_covered.push(ledger);
             }
@@ -75,7 +77,12 @@ impl<'a> Snapshot<'a> {
             let seats = rows(self.database, sql, event, |row| Ok(row.get(0)?))?;
             holdings.push(Holding { ledger, kind, asset, amount, seats });
         }
-        Ok(Holdings { holdings, not_covered })
+        let mut all = Holdings { holdings, tokens: Vec::new(), not_covered };
+        for ledger in shops {
+            tokens::list(self.database, self.opening, ledger, account, &mut all)?;
+        }
+        all.holdings.sort_by_key(|holding| holding.ledger);
+        Ok(all)
     }
 
     pub(crate) fn history(&self, GetHistory { account, before, limit }: GetHistory) -> Result<Page<Entry>> {

@@ -47,6 +47,20 @@ pub struct Answer<T> {
     pub alarms: u64,
     /// Why a ledger, or the `indexer` itself, makes no progress just now.
     pub troubles: BTreeMap<Name, String>,
+    /// The room for the database, which only grows.
+    pub disk: Disk,
+}
+
+/// The room for an indexer's database.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Disk {
+    /// The size of the database.
+    pub used_bytes: u64,
+    /// What is free on its disk.
+    pub free_bytes: u64,
+    /// For how many whole days that lasts, at the pace of the newest million bundles. Null until there are some.
+    pub days_left: Option<u64>,
 }
 
 /// A point in all the chains.
@@ -78,8 +92,25 @@ impl Question for GetHoldings {
 pub struct Holdings {
     /// All that is not zero, in the order of the ledgers' names.
     pub holdings: Vec<Holding>,
-    /// The ledgers on which it may own more: EVM ledgers, and those of a team's own kind.
+    /// What it has on EVM ledgers besides their money and their ether.
+    pub tokens: Vec<Tokens>,
+    /// The ledgers on which it may own more: those of a team's own kind, and EVM ledgers with a genesis of their own.
     pub not_covered: Vec<Name>,
+}
+
+/// An account's ERC-20 or ERC-721 tokens of one contract, by that contract's `Transfer` logs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tokens {
+    /// The ledger.
+    pub ledger: Name,
+    /// The contract.
+    pub contract: Address,
+    /// The event of the genesis whose tickets they are, if any.
+    pub event: Option<Name>,
+    /// How many, in decimal.
+    pub amount: String,
+    /// The lowest 500 ids of ERC-721 tokens, in decimal.
+    pub ids: Vec<String>,
 }
 
 /// How much of one thing an account owns on one ledger.
@@ -97,7 +128,7 @@ pub struct Holding {
     pub seats: Vec<u64>,
 }
 
-/// The applied bundles in which an account is a step's `from` or `to`.
+/// The applied bundles in which an account is the `from` or `to` of a step, or of a token's transfer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GetHistory {

@@ -1,11 +1,15 @@
 //! Chooses the blocks that can be stored without showing half a bundle. No I/O.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
-use sb_protocol::{Block, BundleId, Name, SignedHeader};
+use sb_protocol::{Block, BundleId, CheckedBundle, Name, SignedHeader};
 
-use crate::follower::parts;
+/// The bundles with a part in `block`, in the order in which they ran.
+pub(crate) fn parts(block: &Block) -> impl Iterator<Item = &Arc<CheckedBundle>> {
+    block.own.iter().chain(block.linked.iter().flat_map(|section| &section.committed))
+}
 
 /// The blocks that have been read and not yet stored.
 #[derive(Default)]

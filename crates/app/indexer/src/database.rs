@@ -10,10 +10,10 @@ use sb_protocol::{BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, Si
 use crate::api::{Alarm, Tip};
 
 const SCHEMA: &str = include_str!("schema.sql");
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// The tables that are made from the chains.
-const DERIVED: [&str; 9] =
-    ["ledgers", "holdings", "seats", "state", "bundles", "history", "orders", "sales", "takings"];
+const DERIVED: [&str; 10] =
+    ["ledgers", "holdings", "seats", "tokens", "state", "bundles", "history", "orders", "sales", "takings"];
 
 /// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
 /// the log is folded into the file at about that size, so that a page which changes often is copied once.

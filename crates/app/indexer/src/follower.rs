@@ -5,21 +5,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sb_client::{ApiError, api};
-use sb_protocol::{Block, CheckedBundle, Name, Network, SignedHeader, root};
+use sb_protocol::{Block, Name, Network, SignedHeader, action::kind, root};
 use tokio::{sync::watch, time::sleep};
 
 use crate::Shared;
 use crate::api::{Alarm, Tip};
+use crate::cut::parts;
+use crate::transfers::{Transfer, TransferReader};
 
-/// For how long a call is tried before it counts as a trouble.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const NETWORK_FILE: Name = Name::new("network.toml");
 const NETWORK_POLL: Duration = Duration::from_secs(2);
 
 /// What the writer is told.
 pub(crate) enum Event {
-    Block(Box<Block>),
+    Block(Box<Block>, Vec<Transfer>),
     Network(Network),
     Alarm(Alarm),
 }
@@ -36,12 +36,13 @@ pub(crate) struct Follower {
 impl Follower {
     pub(crate) async fn run(mut self) {
         let ledger = self.tip.ledger;
+        let mut logs = TransferReader::new(self.shared.clone(), ledger);
         while self.limit.wait_for(|&limit| limit > self.tip.height).await.is_ok() {
-            match self.next().await {
-                Ok(Some(block)) => {
+            match self.next_with_transfers(&mut logs).await {
+                Ok(Some((block, transfers))) => {
                     self.shared.troubles().remove(&ledger);
                     self.tip = Tip { ledger, height: block.seal.header.height, hash: block.seal.hash };
-                    let _ = self.events.send(Event::Block(block.into()));
+                    let _ = self.events.send(Event::Block(block.into(), transfers));
                 }
                 Ok(None) => return drop(self.events.send(Event::Alarm(Alarm::Replaced(self.tip)))),
                 Err(error) => {
@@ -50,6 +51,14 @@ impl Follower {
                 }
             }
         }
+    }
+
+    async fn next_with_transfers(&self, logs: &mut TransferReader) -> Result<Option<(Block, Vec<Transfer>)>> {
+        let (Some(block), ledger) = (self.next().await?, self.tip.ledger) else { return Ok(None) };
+        let is_evm = self.network.ledger(ledger).is_some_and(|it| it.kind == kind::EVM);
+        let transfers =
+            if is_evm && self.shared.files.has_shop(ledger)? { logs.read(&block).await? } else { Vec::new() };
+        Ok(Some((block, transfers)))
     }
 
     /// The block after the tip, or `None` if the tip is no longer in the chain.
@@ -89,11 +98,6 @@ impl Follower {
         );
         Ok(())
     }
-}
-
-/// The bundles with a part in `block`, in the order in which they ran.
-pub(crate) fn parts(block: &Block) -> impl Iterator<Item = &Arc<CheckedBundle>> {
-    block.own.iter().chain(block.linked.iter().flat_map(|section| &section.committed))
 }
 
 /// Tells the writer of new ledgers. One that only the gateways know of is a trouble, since its opening state is unknown.

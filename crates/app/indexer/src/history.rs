@@ -9,18 +9,22 @@ use sb_protocol::action::{BUY_TICKET, REFUND_TICKET, kind};
 use sb_protocol::{Address, Block, Bundle, BundleId, MAX_AMOUNT, Name, Network, wire};
 
 use crate::api::Entry;
+use crate::cut::parts;
 use crate::database::{self, execute};
-use crate::follower::parts;
+use crate::transfers::Transfer;
 
 /// A bundle is listed at its last part, so it comes after the singles of all its blocks. One that is `split` is not listed.
 pub(crate) fn store(
     database: &Connection,
     network: &Network,
     blocks: &[Block],
+    transfers: &[Transfer],
     split: &HashSet<BundleId>,
 ) -> Result<()> {
     let mut position = database::next_position(database)?;
     let (mut begun, mut parties) = (HashMap::<BundleId, BTreeMap<Name, u64>>::new(), Vec::new());
+    let mut named_in_logs = HashMap::<BundleId, Vec<Address>>::new();
+    transfers.iter().for_each(|it| named_in_logs.entry(it.bundle).or_default().extend([it.from, it.to]));
     for block in blocks {
         let header = &block.seal.header;
         for part in parts(block).filter(|part| !split.contains(&part.id)) {
@@ -42,6 +46,9 @@ pub(crate) fn store(
             }
             store_sales(database, network, &part.bundle, position)?;
             parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
+            parties.extend(
+                named_in_logs.get(&part.id).into_iter().flatten().map(|&account| (account, position)),
+            );
             position += 1;
         }
     }

@@ -18,12 +18,16 @@ pub(crate) struct Owned {
     pub(crate) asset: Name,
 }
 
-/// Whether the indexer knows what is owned on ledgers of this kind.
+/// Whether the indexer can run the parts on ledgers of this kind.
 pub(crate) fn is_covered(ledger_kind: Name) -> bool {
     kind::ALL.contains(&ledger_kind)
 }
 
 impl Owned {
+    pub(crate) fn money(account: Address) -> Self {
+        Self { account, kind: MONEY, asset: Name::default() }
+    }
+
     /// The counters that `account` has for `asset` on a ledger of this kind.
     pub(crate) fn all(ledger_kind: Name, account: Address, asset: Name) -> impl Iterator<Item = Self> {
         let (kinds, asset): (&[Name], _) = match ledger_kind {

@@ -4,6 +4,8 @@
 //! gateway -> follower (one for each ledger) -> cut -> replay -> database -> answers -> server
 //! ```
 //!
+//! An EVM ledger's parts are not run again. Its follower reads their `transfers` from its logs, and `tokens` adds them up.
+//!
 //! The writer stores only *cuts*: a height for each ledger, such that every bundle is wholly in or wholly out. A cut is
 //! one SQLite transaction, and so is each answer. So no reader sees half a bundle, and a crash loses only time.
 //! A part that stays missing starts an inquiry, which may end in an [`api::Alarm`].
@@ -14,6 +16,7 @@ mod answers;
 pub mod api;
 mod cut;
 mod database;
+mod disk;
 mod follower;
 mod history;
 mod holdings;
@@ -21,6 +24,8 @@ mod inquiry;
 mod opening;
 mod replay;
 mod server;
+mod tokens;
+mod transfers;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -30,6 +35,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sb_client::Client;
@@ -38,6 +44,9 @@ use sb_protocol::{Genesis, Name, Network};
 use tokio::runtime::{self, Runtime};
 
 use crate::opening::Opening;
+
+/// For how long a call is tried before it counts as a trouble.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// What an indexer needs.
 pub struct Config {
@@ -58,6 +67,9 @@ pub trait NetworkFiles: Send + Sync {
 
     /// The counters that one of those ledgers has imported. They take the place of the genesis's.
     fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>>;
+
+    /// Whether an EVM ledger has opened with the shop, and not with a genesis of its own.
+    fn has_shop(&self, ledger: Name) -> Result<bool>;
 }
 
 /// A running indexer, on threads of its own. Dropping it stops it.
@@ -72,6 +84,7 @@ pub struct Indexer {
 struct Shared {
     database: PathBuf,
     client: Client,
+    gateways: Vec<String>,
     files: Arc<dyn NetworkFiles>,
     opening: Opening,
     /// Why a ledger, or the indexer itself, makes no progress just now.
@@ -92,7 +105,8 @@ impl Indexer {
         let connection = database::open(&path, &network, &genesis).with_context(about)?;
         let shared = Arc::new(Shared {
             database: path,
-            client: Client::new(gateways).with_patience(follower::PATIENCE),
+            client: Client::new(&gateways).with_patience(PATIENCE),
+            gateways,
             opening: Opening::new(genesis, files.clone()),
             files,
             troubles: Mutex::default(),

@@ -16,11 +16,11 @@ use crate::NetworkFiles;
 use crate::holdings::Owned;
 
 pub(crate) struct Opening {
-    genesis: Genesis,
+    pub(crate) genesis: Genesis,
     /// Those that are not merchants too.
     users: HashSet<Address>,
     sample: Genesis,
-    files: Arc<dyn NetworkFiles>,
+    pub(crate) files: Arc<dyn NetworkFiles>,
     ledgers: Mutex<HashMap<Name, Arc<Values>>>,
 }
 

@@ -9,8 +9,8 @@ use sb_execution::{
 };
 use sb_protocol::{Address, Block, Bundle, LedgerInfo, Name, Network, Step, wire};
 
+use crate::cut::parts;
 use crate::database::{self, execute};
-use crate::follower::parts;
 use crate::holdings::{Owned, is_covered};
 use crate::opening::{LedgerOpening, Opening, count};
 

@@ -10,9 +10,9 @@ use jsonrpsee::types::{ErrorCode, ErrorObjectOwned};
 use rusqlite::{Connection, OpenFlags};
 use sb_client::ApiError;
 
-use crate::Shared;
 use crate::answers::Snapshot;
 use crate::api::{Answer, MAX_ANSWER_BYTES, Question};
+use crate::{Shared, disk};
 
 /// How many calls read the database at once.
 pub(crate) const READERS: usize = 4;
@@ -62,6 +62,7 @@ fn answer<Q: Question>(shared: &Shared, parameters: &str, read: Reader<Q>) -> Re
     let snapshot = Snapshot::new(&database, &shared.opening)?;
     Ok(Answer {
         value: read(&snapshot, question)?,
+        disk: disk::measure(&database, &shared.database, snapshot.as_of.time_ms)?,
         as_of: snapshot.as_of,
         alarms: database.query_row("SELECT count(*) FROM alarms", [], |row| row.get(0))?,
         troubles: shared.troubles().clone(),

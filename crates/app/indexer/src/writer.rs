@@ -14,7 +14,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::api::Alarm;
 use crate::cut::{Cut, Missing, Waiting};
 use crate::follower::{Event, Follower, follow_network};
-use crate::{Shared, database, history, inquiry, replay};
+use crate::transfers::Transfer;
+use crate::{Shared, database, history, inquiry, replay, tokens};
 
 /// The subject of the troubles that are no ledger's.
 const ITSELF: Name = Name::new("indexer");
@@ -64,6 +65,8 @@ struct Writer<'a> {
 struct Chain {
     /// That of the last cut.
     height: u64,
+    /// Those of the waiting blocks, by height.
+    transfers: BTreeMap<u64, Vec<Transfer>>,
     limit: watch::Sender<u64>,
     inquiry: Option<AbortHandle>,
 }
@@ -77,7 +80,11 @@ impl Writer<'_> {
         while !self.shared.is_stopping.load(Relaxed) {
             for event in gather(events) {
                 match event {
-                    Event::Block(block) => self.waiting.push(*block),
+                    Event::Block(block, transfers) => {
+                        let header = &block.seal.header;
+                        self.chain(header.ledger).transfers.insert(header.height, transfers);
+                        self.waiting.push(*block);
+                    }
                     Event::Network(network) => self.learn(network)?,
                     Event::Alarm(alarm) => {
                         database::raise(self.connection, &self.shared.files.network()?, &alarm)?;
@@ -121,7 +128,10 @@ impl Writer<'_> {
             }
             let tip = database::tip(self.connection, ledger)?;
             let (sender, limit) = watch::channel(tip.height + self.window);
-            self.chains.insert(ledger.name, Chain { height: tip.height, limit: sender, inquiry: None });
+            self.chains.insert(
+                ledger.name,
+                Chain { height: tip.height, transfers: BTreeMap::new(), limit: sender, inquiry: None },
+            );
             let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
             self.tasks.spawn(Follower { shared, network, tip, limit, events }.run());
         }
@@ -162,9 +172,14 @@ impl Writer<'_> {
     }
 
     fn store(&mut self, blocks: &[Block]) -> Result<()> {
+        let mut transfers = Vec::new();
+        for header in blocks.iter().map(|block| &block.seal.header) {
+            transfers.extend(self.chain(header.ledger).transfers.remove(&header.height).unwrap_or_default());
+        }
         let database = self.connection.transaction()?;
+        tokens::store(&database, &transfers)?;
         replay::store(&database, &self.shared.opening, &self.network, blocks)?;
-        history::store(&database, &self.network, blocks, &self.waiting.split)?;
+        history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
         blocks.iter().try_for_each(|block| database::advance(&database, &block.seal))?;
         database.commit()?;
         self.shared.troubles().remove(&ITSELF);

@@ -2,7 +2,7 @@
 
 import { step } from './bundle-view.js'
 import { findIndexer } from './controls.js'
-import { bundleLink, clock, count, make, number, pill, setText, sleep } from './dom.js'
+import { brief, bundleLink, clock, count, make, number, pill, setText, sleep } from './dom.js'
 import { call } from './rpc.js'
 
 const PAGE = 10
@@ -13,11 +13,12 @@ export const showAccount = (panel, account) =>
   follow(panel, 'Account', async (ask, paging) => {
     const owned = await ask('sb_getHoldings', { account })
     const page = (await ask('sb_getHistory', { account, ...paging })).value
-    const { holdings, notCovered } = owned.value
+    const { holdings, tokens, notCovered } = owned.value
+    const rows = [...holdings.map(holding), ...tokens.map(token)]
     const body = [
       make('code.quiet', account),
       make('h3', 'Holdings'),
-      holdings.length > 0 ? make('ol.rows.holdings', holdings.map(holding)) : make('p.quiet', 'None.'),
+      rows.length > 0 ? make('ol.rows.holdings', rows) : make('p.quiet', 'None.'),
       notCovered.length > 0 && make('p.quiet', `What it owns on ${notCovered.join(', ')} is not listed.`),
       make('h3', 'History'),
     ]
@@ -79,10 +80,15 @@ const row = (left, right) => make('li', make('span', left), make('span.quiet', r
 
 function holding({ ledger, kind, asset, amount, seats }) {
   const what = kind === 'tickets' ? make('a', { href: `#${ledger}/event/${asset}` }, asset) : asset || kind
-  const shown = seats.length > MAX_SEATS_SHOWN ? [...seats.slice(0, MAX_SEATS_SHOWN), '…'] : seats
-  const detail = kind === 'listed' ? ', listed' : seats.length > 0 && `, seats ${shown.join(', ')}`
+  const detail = kind === 'listed' ? ', listed' : seats.length > 0 && `, seats ${firstFew(seats)}`
   return row([`${number(amount)} `, what, detail], ledger)
 }
+
+function token({ ledger, contract, event, amount, ids }) {
+  return row([`${BigInt(amount).toLocaleString('en')} ${event ?? brief(contract)}`, ids.length > 0 && `, ids ${firstFew(ids)}`], ledger)
+}
+
+const firstFew = (all) => (all.length > MAX_SEATS_SHOWN ? [...all.slice(0, MAX_SEATS_SHOWN), '…'] : all).join(', ')
 
 function taken({ money, sold, paid, refunded, paidBack }) {
   const refunds = refunded > 0 && `, ${number(refunded)} refunded for ${number(paidBack)}`

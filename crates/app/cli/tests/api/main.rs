@@ -6,4 +6,5 @@ mod commands;
 mod indexer;
 mod network;
 mod reads;
+mod split;
 mod streams;

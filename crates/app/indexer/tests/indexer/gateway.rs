@@ -39,6 +39,10 @@ impl NetworkFiles for Gateway {
     fn imported(&self, _: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
         Ok(BTreeMap::new())
     }
+
+    fn has_shop(&self, _: Name) -> anyhow::Result<bool> {
+        Ok(false)
+    }
 }
 
 fn key(group: Name) -> GroupKey {

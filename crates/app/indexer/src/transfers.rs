@@ -1,0 +1,147 @@
+//! Reads the `Transfer` logs that belong to a block of an EVM ledger.
+//!
+//! Its singles are in the `eth_` block of the same height. Its parts are in the one that closed next after they were
+//! settled, which as a rule is the following one.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{B256, Bytes, U64, U256, b256};
+use anyhow::{Context, Result, ensure};
+use hashbrown::{HashMap, HashSet};
+use jsonrpsee::core::client::ClientT;
+use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
+use sb_client::api;
+use sb_protocol::{Address, Block, BundleId, Name};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::Shared;
+use crate::cut::parts;
+
+/// The topic of `Transfer(address,address,uint256)`, in ERC-20 and ERC-721 alike.
+const TRANSFER: B256 = b256!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Transfer {
+    pub(crate) bundle: BundleId,
+    pub(crate) ledger: Name,
+    pub(crate) contract: Address,
+    pub(crate) from: Address,
+    pub(crate) to: Address,
+    /// That of an ERC-721 token, whose `amount` is 1.
+    pub(crate) id: Option<B256>,
+    pub(crate) amount: U256,
+}
+
+/// Those of each bundle in one `eth_` block. A bundle without any has an entry too.
+type ByBundle = HashMap<BundleId, Vec<Transfer>>;
+
+pub(crate) struct TransferReader {
+    shared: Arc<Shared>,
+    ledger: Name,
+    connection: Option<WsClient>,
+    /// Each new connection goes to the next gateway.
+    connections_made: usize,
+    /// What is left of the last `eth_` block that was read, which has this number.
+    rest: Option<(u64, ByBundle)>,
+}
+
+#[derive(Deserialize)]
+struct EthBlock {
+    hash: B256,
+    transactions: Vec<Transaction>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Transaction {
+    bundle_id: BundleId,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Log {
+    address: Address,
+    topics: Vec<B256>,
+    data: Bytes,
+    block_hash: B256,
+    transaction_index: U64,
+}
+
+impl TransferReader {
+    pub(crate) fn new(shared: Arc<Shared>, ledger: Name) -> Self {
+        Self { shared, ledger, connection: None, connections_made: 0, rest: None }
+    }
+
+    /// The transfers that the singles and parts of `block` have made.
+    pub(crate) async fn read(&mut self, block: &Block) -> Result<Vec<Transfer>> {
+        let (ledger, height) = (self.ledger, block.seal.header.height);
+        let mut wanted: HashSet<_> = parts(block).map(|part| part.id).collect();
+        let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
+        while !wanted.is_empty() {
+            let found = match self.rest.take() {
+                Some((kept, rest)) if kept == number => Some(rest),
+                _ => self.fetch(number).await?,
+            };
+            let Some(mut found) = found else {
+                // In a chain that has been replaced, the parts would never come.
+                let again = self.shared.client.call(api::GetHeader { ledger, height }).await?;
+                ensure!(again.hash == block.seal.hash, "it has been replaced");
+                tokio::time::sleep(ASK_AGAIN_AFTER).await;
+                continue;
+            };
+            transfers.extend(found.extract_if(|id, _| wanted.remove(id)).flat_map(|(_, made)| made));
+            self.rest = Some((number, found));
+            number += 1;
+        }
+        Ok(transfers)
+    }
+
+    /// `None` if there is no such block so far.
+    async fn fetch(&mut self, number: u64) -> Result<Option<ByBundle>> {
+        let connection = match self.connection.take() {
+            Some(connection) if connection.is_connected() => connection,
+            _ => self.connect().await?,
+        };
+        let found = fetch(&connection, self.ledger, U64::from(number)).await?;
+        self.connection = Some(connection);
+        Ok(found)
+    }
+
+    async fn connect(&mut self) -> Result<WsClient> {
+        let gateway = &self.shared.gateways[self.connections_made % self.shared.gateways.len()];
+        self.connections_made += 1;
+        let url = sb_client::websocket_url(&format!("{}/eth/{}", gateway.trim_end_matches('/'), self.ledger));
+        let builder = WsClientBuilder::new().max_response_size(api::MAX_ANSWER_BYTES);
+        Ok(builder.request_timeout(crate::PATIENCE).build(url).await?)
+    }
+}
+
+async fn fetch(connection: &WsClient, ledger: Name, number: U64) -> Result<Option<ByBundle>> {
+    let block: Option<EthBlock> = connection.request("eth_getBlockByNumber", (number, true)).await?;
+    let Some(EthBlock { hash, transactions }) = block else { return Ok(None) };
+    let filter = json!({ "fromBlock": number, "toBlock": number, "topics": [TRANSFER] });
+    let logs: Vec<Log> = connection.request("eth_getLogs", [filter]).await?;
+    let mut found: ByBundle = transactions.iter().map(|it| (it.bundle_id, Vec::new())).collect();
+    for log in logs {
+        let transaction = transactions.get(log.transaction_index.saturating_to::<usize>());
+        let bundle =
+            transaction.filter(|_| log.block_hash == hash).context("a log is of another block")?.bundle_id;
+        found.entry(bundle).or_default().extend(log.transfer(bundle, ledger));
+    }
+    Ok(Some(found))
+}
+
+impl Log {
+    /// Any contract can log anything, so one of another shape is passed over.
+    fn transfer(&self, bundle: BundleId, ledger: Name) -> Option<Transfer> {
+        let (from, to, id, amount) = match self.topics[..] {
+            [_, from, to] => (from, to, None, B256::try_from(&self.data[..]).ok()?.into()),
+            [_, from, to, id] => (from, to, Some(id), U256::ONE),
+            _ => return None,
+        };
+        let [from, to] = [from, to].map(|word| Address(*word.0.last_chunk().expect("a word is longer")));
+        Some(Transfer { bundle, ledger, contract: self.address, from, to, id, amount })
+    }
+}
