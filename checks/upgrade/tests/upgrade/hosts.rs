@@ -61,14 +61,14 @@ pub(crate) fn machine(fleet: &Fleet, host: u8) -> HostFolder {
 }
 
 pub(crate) async fn until_logged(fleet: &Fleet, id: NodeId, words: &str) {
-    let log = machine(fleet, fleet.host_of(id)).log_file(id);
+    let log = fleet.path_of(id, "node.log");
     let has_logged = async || fs::read_to_string(&log).unwrap().contains(words).then_some(());
     eventually(&format!("{id} logs `{words}`"), has_logged).await;
 }
 
 /// The names of the node's files that hold something in the next format.
 pub(crate) fn files_in_next_format(fleet: &Fleet, id: NodeId) -> Vec<String> {
-    let files = fs::read_dir(machine(fleet, fleet.host_of(id)).node_folder(id).join("data")).unwrap();
+    let files = fs::read_dir(fleet.path_of(id, "data")).unwrap();
     let has_label = |bytes: Vec<u8>| bytes.windows(LABEL.len()).any(|it| it == LABEL);
     let labelled = files.flatten().filter(|file| fs::read(file.path()).is_ok_and(has_label));
     labelled.map(|file| file.file_name().into_string().unwrap()).collect()

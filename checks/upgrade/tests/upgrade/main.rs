@@ -95,12 +95,12 @@ async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the
     assert_too_old(&mut fleet, "status").await;
     fleet.stop(0).await;
     assert_no_way_back(&mut fleet, 0).await;
-    let archive = fleet.nodes_on(0).into_iter().find(|id| id.group == ARCHIVES).unwrap();
-    let data = machine(&fleet, 0).node_folder(archive).join("data");
+    let archive = fleet.node_on(0, ARCHIVES);
+    let data = fleet.path_of(archive, "data");
     assert_too_old(&mut fleet, &format!("restore {} --out restored", data.display())).await;
     // One replica starts from its peers' checkpoint, and the others from their own.
-    let emptied = fleet.nodes_on(0).into_iter().find(|id| id.group == PAYMENTS).unwrap();
-    fs::remove_dir_all(machine(&fleet, 0).node_folder(emptied).join("data")).unwrap();
+    let emptied = fleet.node_on(0, PAYMENTS);
+    fs::remove_dir_all(fleet.path_of(emptied, "data")).unwrap();
     boot(&mut fleet, 0, NEW, "");
     lead_all_from(&fleet, 0).await;
     traffic.flows(&fleet).await;

@@ -3,11 +3,12 @@
 //! A ledger, builder or gateway is a [`Process`]: one thread of plain state that is handed messages
 //! and finished jobs, and that reaches clocks, randomness, sockets and other threads only through
 //! its [`Host`], and files only through a [`Disk`]. `sb-node` hosts a process on a real machine;
-//! `sb-sim` hosts the same process on a simulated one.
+//! `sb-sim` hosts the same process on a simulated one. A test of one role uses a [`MemoryHost`] and a [`MemoryDisk`].
 
 mod disk;
 mod history;
 mod memory;
+mod memory_host;
 mod point;
 
 use std::{any::Any, sync::Arc};
@@ -16,6 +17,7 @@ pub use bytes::Bytes;
 pub use disk::{Disk, SECTOR_BYTES};
 pub use history::{HistoryObject, HistoryStore, HistoryUse};
 pub use memory::MemoryDisk;
+pub use memory_host::{MemoryHost, Sent};
 pub use point::Point;
 use sb_protocol::{HistorySettings, NodeId, SignatureCode, format::Format};
 

@@ -596,6 +596,15 @@ impl Story {
         wallet.sign(Bundle { network, steps, expires_at, salt })
     }
 
+    /// Whom [`Self::sign_payment`] pays.
+    pub const SHOP: Address = Address([7; 20]);
+
+    /// A new bundle in which `payer` pays 1 on each of `ledgers`.
+    pub fn sign_payment(&mut self, payer: &Wallet, lifetime_s: u32, ledgers: &[Name]) -> SignedBundle {
+        let steps = ledgers.iter().map(|&ledger| Step::transfer(ledger, payer.address(), Self::SHOP, 1));
+        self.sign(payer, lifetime_s, steps.collect())
+    }
+
     /// Sends a bundle through gateway 0.
     pub fn send(&mut self, bundle: &SignedBundle) -> Result<BundleId, ApiError> {
         self.ask(0, api::SendBundle { bundle: bundle.clone().into() })

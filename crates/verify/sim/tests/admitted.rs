@@ -12,7 +12,7 @@ const CASH: Name = Name::new("payments-0");
 const FEES: Name = Name::new("payments-1");
 const SLOW: Name = Name::new("payments-2");
 const BUILDER: Name = Name::new("builder-0");
-const SHOP: Address = Address([7; 20]);
+const SHOP: Address = Story::SHOP;
 const OTHER_SHOP: Address = Address([8; 20]);
 const HOUR_MS: i64 = 3_600_000;
 
@@ -27,12 +27,12 @@ fn move_clocks(story: &mut Story, groups: &[Name], by_ms: i64) {
 
 fn pay(story: &mut Story, lifetime_s: u32) -> SignedBundle {
     let alice = Story::user(1);
-    story.sign(&alice, lifetime_s, vec![Step::transfer(CASH, alice.address(), SHOP, 1)])
+    story.sign_payment(&alice, lifetime_s, &[CASH])
 }
 
 fn pay_both(story: &mut Story, lifetime_s: u32) -> SignedBundle {
     let alice = Story::user(1);
-    story.sign(&alice, lifetime_s, [CASH, FEES].map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into())
+    story.sign_payment(&alice, lifetime_s, &[CASH, FEES])
 }
 
 /// Sends a transaction and waits for its outcome. Returns that and the wait, unless it is refused.

@@ -19,7 +19,7 @@ const CASH: Name = Name::new("payments-0");
 const FEES: Name = Name::new("payments-1");
 const NEW: Name = Name::new("payments-2");
 const BUILDER: Name = Name::new("builder-0");
-const SHOP: Address = Address([7; 20]);
+const SHOP: Address = Story::SHOP;
 
 fn assert_no_breach(auditor: Auditor, story: &mut Story) {
     let said: String = auditor.check(story).iter().map(|breach| format!("\nstory: {breach}")).collect();
@@ -32,9 +32,7 @@ fn release_by_own_file_never_half() {
     let network = Network { retention_s: Some(30), ..Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]) };
     let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
     let (late, alice) = (NodeId { group: BUILDER, number: 1 }, Story::user(1));
-    let pay_on = |story: &mut Story, ledgers: [Name; 2]| {
-        story.sign(&alice, 300, ledgers.map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into())
-    };
+    let pay_on = |story: &mut Story, ledgers: [Name; 2]| story.sign_payment(&alice, 300, &ledgers);
     story.kill(late);
     story.revise(|network| network.ledgers.extend(Story::network(&[(PAYMENTS, 2)]).ledgers));
     story.wait_ms(3000);
@@ -114,7 +112,7 @@ fn ignore_lost_disks_saved() {
     story.wait_ms(1000);
     story.kill(absent);
     story.wait_ms(2000);
-    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 60, &[CASH]);
     let id = auditor.send(&mut story, single);
     story.wait_ms(2000);
     auditor.ask_status(&mut story, id);

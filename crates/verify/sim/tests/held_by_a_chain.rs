@@ -7,7 +7,7 @@ use sb_sim::Story;
 
 const CASH: Name = Name::new("payments-0");
 const FEES: Name = Name::new("payments-1");
-const SHOP: Address = Address([7; 20]);
+const SHOP: Address = Story::SHOP;
 
 /// Bob has 100. An open part gives him 100, and one that comes after it takes 150. So he will have 100, 200 or 50.
 #[test]

@@ -7,7 +7,7 @@ use sb_sim::Story;
 const CASH: Name = Name::new("payments-0");
 const FEES: Name = Name::new("payments-1");
 const BUILDER: Name = Name::new("builder-0");
-const SHOP: Address = Address([7; 20]);
+const SHOP: Address = Story::SHOP;
 
 #[track_caller]
 fn assert_in_good_standing(story: &Story, replicas: &[NodeId]) {

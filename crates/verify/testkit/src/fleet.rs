@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sb_client::{Client, api};
 use sb_node::admin::{Admin, NodeStatus, Standing};
-use sb_node::{NetworkFile, OperatorFolder};
+use sb_node::{HostFolder, NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId, Status};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -129,6 +129,12 @@ impl Fleet {
         let all_gone =
             async || admin.statuses(nodes.clone()).await.values().all(Result::is_err).then_some(());
         eventually("a host's nodes have died with it", all_gone).await;
+    }
+
+    pub async fn stop_all(&mut self, hosts: impl IntoIterator<Item = u8>) {
+        for host in hosts {
+            self.stop(host).await;
+        }
     }
 
     pub async fn destroy(&mut self, host: u8) {
@@ -277,6 +283,15 @@ impl Fleet {
 
     pub fn nodes_on(&self, host: u8) -> Vec<NodeId> {
         self.file().members().into_iter().filter(|&id| self.host_of(id) == host).collect()
+    }
+
+    pub fn node_on(&self, host: u8, group: Name) -> NodeId {
+        self.nodes_on(host).into_iter().find(|id| id.group == group).unwrap()
+    }
+
+    /// A file or folder of the node, such as `data`, on the machine that the network file gives it.
+    pub fn path_of(&self, id: NodeId, name: &str) -> PathBuf {
+        HostFolder::at(&self.path(&format!("machine-{}", self.host_of(id)))).node_folder(id).join(name)
     }
 
     pub fn command(&self, arguments: &str) -> Command {

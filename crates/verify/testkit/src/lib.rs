@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use sb_protocol::{Name, NodeId};
 
@@ -29,6 +29,10 @@ pub fn program() -> PathBuf {
 
 pub fn id(text: &str) -> NodeId {
     text.parse().unwrap()
+}
+
+pub fn now_s() -> u32 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32
 }
 
 /// Asks until there is an answer.

@@ -1,7 +1,7 @@
 //! Steady traffic for a network that is being changed, and the check that none of it was lost or repeated.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use sb_client::{ApiError, Client, api};
 use sb_lab::workload::user;
@@ -11,7 +11,7 @@ use sb_protocol::{
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::{PAYMENTS, TICKETING, eventually};
+use crate::{PAYMENTS, TICKETING, eventually, now_s};
 
 pub const SEED: u64 = 7;
 pub const USERS: u32 = 50;
@@ -141,8 +141,4 @@ pub fn transaction(network: Name, money: Name, buys: bool) -> SignedBundle {
 pub fn merchant(money: Name) -> (Name, Address) {
     let number = usize::from(money != PAYMENTS);
     (Genesis::merchant_asset(number), Wallet::derive(SEED, "merchant", number as u64).address())
-}
-
-fn now_s() -> u32 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32
 }

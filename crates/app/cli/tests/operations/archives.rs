@@ -6,7 +6,7 @@ use sb_protocol::{Name, NodeId};
 
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::Load;
-use crate::operators::{config_of, found_with_archives_apart, open, ready, replica_on};
+use crate::operators::{config_of, found_with_archives_apart, open, ready};
 use crate::{ARCHIVES, PAYMENTS, eventually};
 
 /// Empties every disk of `group` and overrides it, which shows that its archives have all of it.
@@ -45,7 +45,7 @@ async fn every_archive_is_replaced_in_turn_under_load_and_the_new_ones_have_ever
 #[tokio::test]
 async fn a_new_archive_gets_its_certificate_only_once_the_old_one_is_revoked_everywhere() {
     let mut fleet = Fleet::found(3).await;
-    let old = replica_on(&fleet, 2, ARCHIVES);
+    let old = fleet.node_on(2, ARCHIVES);
 
     let new = open(&fleet).await.replace_replica(old, &[]).unwrap()[0];
 
@@ -79,9 +79,7 @@ async fn two_dead_archives_are_replaced_while_their_groups_serve() {
 #[tokio::test]
 async fn no_archive_is_replaced_that_may_have_the_only_copy_of_a_log() {
     let mut fleet = found_with_archives_apart(3, "").await;
-    for host in [0, 1, 2, ARCHIVE_HOSTS[0]] {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all([0, 1, 2, ARCHIVE_HOSTS[0]]).await;
     let before = fleet.file();
 
     let refusal = fleet.run_admin(&format!("replace-host h{}", ARCHIVE_HOSTS[1])).await.unwrap_err();
@@ -120,16 +118,11 @@ async fn a_ledger_that_is_added_has_archives_from_its_start() {
 async fn status_is_not_content_without_archives_and_advises_no_override_until_they_are_back() {
     let mut fleet = found_with_archives_apart(3, "").await;
     assert!(fleet.run("status").await.unwrap().contains("days left"));
-    for host in ARCHIVE_HOSTS {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(ARCHIVE_HOSTS).await;
     status_says(&fleet, "unprotected").await;
+    fleet.stop_all(0..3).await;
     for host in 0..3 {
-        fleet.stop(host).await;
-    }
-    for host in 0..3 {
-        fs::remove_dir_all(config_of(&fleet, replica_on(&fleet, host, PAYMENTS)).with_file_name("data"))
-            .unwrap();
+        fs::remove_dir_all(config_of(&fleet, fleet.node_on(host, PAYMENTS)).with_file_name("data")).unwrap();
         fleet.boot(host, "");
     }
 

@@ -85,7 +85,7 @@ async fn no_replica_is_founded_on_other_balances() {
     fs::write(&copy, format!("{ALICE},705\n{BOB},0\n")).unwrap();
     (0..3).for_each(|host| fleet.start(host, "--found"));
 
-    let id = fleet.nodes_on(0).into_iter().find(|id| id.group == PAYMENTS).unwrap();
+    let id = fleet.node_on(0, PAYMENTS);
     let log = fleet.path(&format!("machine-0/nodes/{PAYMENTS}.{}/node.log", id.number));
     let complaint = "is not the genesis that the network file names";
     eventually("it complains", async || fs::read_to_string(&log).ok().filter(|it| it.contains(complaint)))

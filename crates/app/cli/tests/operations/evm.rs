@@ -101,12 +101,9 @@ async fn an_added_ledger_keeps_its_sales_through_the_loss_of_its_disks_and_then_
     fleet.change(&format!("add-ledger {TICKETS} --kind evm --genesis {TICKETS}.json")).await;
     let first = sell_seat(&fleet, 1).await;
 
-    for host in 0..3 {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(0..3).await;
     for id in fleet.file().group(TICKETS) {
-        let data = format!("machine-{}/nodes/{TICKETS}.{}/data", fleet.host_of(id), id.number);
-        fs::remove_dir_all(fleet.path(&data)).unwrap();
+        fs::remove_dir_all(fleet.path_of(id, "data")).unwrap();
     }
     (0..3).for_each(|host| fleet.boot(host, ""));
     let command = format!("override {TICKETS}/");
@@ -153,7 +150,7 @@ async fn no_replica_is_founded_on_another_genesis() {
     fs::write(&copy, genuine.replace(r#""balance": "0x0""#, r#""balance": "0x1""#)).unwrap();
     (0..3).for_each(|host| fleet.start(host, "--found"));
 
-    let id = fleet.nodes_on(0).into_iter().find(|id| id.group == MONEY).unwrap();
+    let id = fleet.node_on(0, MONEY);
     let log = fleet.path(&format!("machine-0/nodes/{MONEY}.{}/node.log", id.number));
     let complaint = "is not the genesis that the network file names";
     eventually("it complains", async || fs::read_to_string(&log).ok().filter(|it| it.contains(complaint)))

@@ -5,7 +5,7 @@ use sb_client::{Connection, Stream};
 use sb_protocol::{Hash, SignedHeader};
 use serde::de::DeserializeOwned;
 
-use crate::operators::{found_with_archives_apart, replica_on};
+use crate::operators::found_with_archives_apart;
 use crate::{GIVE_UP, PAYMENTS};
 
 /// Reads on from the block with the hash `last`, up to the height `until`. `None` if the subscription ends first.
@@ -29,7 +29,7 @@ async fn an_override_keeps_the_blocks_that_a_subscription_has_sent() {
     let placement = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h0', 'h2', 'h4'], \
         builder-0 = ['h0', 'h2', 'h4'], gateway = ['h2', 'h4'] }";
     let mut fleet = found_with_archives_apart(5, placement).await;
-    let (behind, ledger, from_height) = (replica_on(&fleet, 0, PAYMENTS), PAYMENTS, Some(1));
+    let (behind, ledger, from_height) = (fleet.node_on(0, PAYMENTS), PAYMENTS, Some(1));
     fleet.stop(0).await;
     let lost = fleet.client().call(GetHead { ledger }).await.unwrap().height + 3;
     let gateway = fleet.file().nodes.into_values().find(|it| it.rpc_port.is_some()).unwrap();

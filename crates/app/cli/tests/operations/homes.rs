@@ -1,13 +1,13 @@
 //! A new builder group must not become the home of an id that an old one has already decided.
 
 use std::fs;
-use std::time::SystemTime;
 
 use sb_client::{Client, api};
 use sb_lab::workload::user;
 use sb_node::admin::NodeStatus;
 use sb_node::{NodeConfig, Switches};
 use sb_protocol::{BundleId, SignedBundle, Status};
+use sb_testkit::now_s;
 
 use crate::fleet::Fleet;
 use crate::load::{SEED, USERS, transaction};
@@ -15,10 +15,6 @@ use crate::operators::{config_of, edit, init};
 use crate::{PAYMENTS, eventually};
 
 const HOUR_S: u32 = 3600;
-
-fn now_s() -> u32 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32
-}
 
 /// Applies 20 purchases that expire `life_s` from now.
 async fn buy_tickets(fleet: &Fleet, life_s: u32) -> Vec<(BundleId, Status)> {

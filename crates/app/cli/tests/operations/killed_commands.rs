@@ -4,7 +4,7 @@ use std::fs;
 
 use sb_protocol::{Name, NodeId};
 
-use crate::operators::{config_of, found, open, ready, replica_on};
+use crate::operators::{config_of, found, open, ready};
 use crate::{PAYMENTS, eventually};
 
 #[tokio::test]
@@ -12,15 +12,13 @@ async fn a_new_node_does_not_take_the_ports_of_a_voter_that_is_yet_to_be_removed
     let placement = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h0', 'h1', 'h2'], \
         builder-0 = ['h0', 'h1', 'h2'], gateway = ['h1', 'h0'] }";
     let mut fleet = found(4, 3, placement).await;
-    let old = replica_on(&fleet, 3, PAYMENTS);
+    let old = fleet.node_on(3, PAYMENTS);
     // Both commands are killed before they have told any node.
     open(&fleet).await.replace_replica(old, &[Name::new("h2")]).unwrap();
     let new = open(&fleet).await.add_replicas(NodeId::GATEWAYS, 3, &[Name::new("h3")]).unwrap()[0];
 
     // Every host restarts, and the new gateway is quicker than the old voter.
-    for host in 0..4 {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(0..4).await;
     let (config, aside) = (config_of(&fleet, old), fleet.path("node.toml"));
     fs::rename(&config, &aside).unwrap();
     fs::copy(fleet.path("hosts/h3/network.toml"), fleet.path("machine-3/network.toml")).unwrap();
@@ -62,7 +60,7 @@ async fn a_group_does_not_get_the_key_of_a_withdrawn_one_whose_command_was_kille
 #[tokio::test]
 async fn a_draft_of_a_groups_key_does_not_stay_with_a_host_that_has_lost_its_replica() {
     let mut fleet = found(4, 3, "placement = { payments-0 = ['h0', 'h1', 'h2'] }").await;
-    let old = replica_on(&fleet, 2, PAYMENTS);
+    let old = fleet.node_on(2, PAYMENTS);
     let folder = fleet.path(&format!("hosts/h2/nodes/{PAYMENTS}.{}", old.number));
     // As a command leaves it that is killed while it writes the key.
     fs::copy(folder.join("group.key"), folder.join("group.0123456789abcdef")).unwrap();

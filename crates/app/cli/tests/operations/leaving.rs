@@ -7,7 +7,7 @@ use sb_protocol::{Name, NodeId};
 
 use crate::fleet::Fleet;
 use crate::load::Load;
-use crate::operators::{config_of, edit, found, found_with_archives_apart, open, ready, replica_on, steal};
+use crate::operators::{config_of, edit, found, found_with_archives_apart, open, ready, steal};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
 const PLACEMENT: &str = "placement = { payments-0 = ['h0', 'h1', 'h3'], ticketing-0 = ['h0', 'h1', 'h2'], \
@@ -30,7 +30,7 @@ async fn is_revoked(fleet: &Fleet, old: NodeId, groups: &[Name]) -> bool {
 /// Of the payments ledger only the replica on host 0 still runs.
 pub(crate) async fn stop_payments(fleet: &Fleet) {
     for host in [1, 3] {
-        fs::remove_file(config_of(fleet, replica_on(fleet, host, PAYMENTS))).unwrap();
+        fs::remove_file(config_of(fleet, fleet.node_on(host, PAYMENTS))).unwrap();
     }
     eventually("it has lost its majority", async || {
         let running = fleet.statuses().await.iter().filter(|status| status.id.group == PAYMENTS).count();
@@ -63,9 +63,9 @@ async fn make_leader_out_of_reach(fleet: &Fleet, stolen: NodeId, peer: NodeId) {
 /// The payments ledger is led by its replica on host 3, which the operator cannot reach.
 async fn led_from_out_of_reach() -> (Fleet, NodeId) {
     let mut fleet = found(4, 3, PLACEMENT).await;
-    let stolen = replica_on(&fleet, 3, PAYMENTS);
+    let stolen = fleet.node_on(3, PAYMENTS);
     put_out_of_reach(&mut fleet, stolen).await;
-    make_leader_out_of_reach(&fleet, stolen, replica_on(&fleet, 0, PAYMENTS)).await;
+    make_leader_out_of_reach(&fleet, stolen, fleet.node_on(0, PAYMENTS)).await;
     (fleet, stolen)
 }
 
@@ -136,7 +136,7 @@ async fn a_group_outlasts_a_restart_while_it_deposes_a_replica_that_is_out_of_re
     // The command is killed once it has told the peers to ignore their leader.
     let admin = fleet.admin();
     for host in [0, 1] {
-        admin.operate(replica_on(&fleet, host, PAYMENTS), Operation::Ignore(old.number)).await.unwrap();
+        admin.operate(fleet.node_on(host, PAYMENTS), Operation::Ignore(old.number)).await.unwrap();
     }
 
     fleet.stop(1).await;
@@ -150,7 +150,7 @@ async fn a_group_outlasts_a_restart_while_it_deposes_a_replica_that_is_out_of_re
 #[tokio::test]
 async fn hosts_that_are_given_their_folders_and_restart_before_the_removal_need_no_override() {
     let mut fleet = found(4, 3, PLACEMENT).await;
-    record_replacement(&fleet, replica_on(&fleet, 3, PAYMENTS), "h2").await;
+    record_replacement(&fleet, fleet.node_on(3, PAYMENTS), "h2").await;
     for host in [0, 1] {
         fleet.stop(host).await;
         let [written, own] = [format!("hosts/h{host}"), format!("machine-{host}")];
@@ -189,7 +189,7 @@ async fn a_restart_does_not_wait_for_a_new_replica_that_answered_and_died_before
     let mut fleet = found(4, 3, PLACEMENT).await;
     fleet.run_admin(&format!("add-host h4 {}", fleet.address(4))).await.unwrap();
     let new = NodeId { group: PAYMENTS, number: 3 };
-    let replacing = format!("replace-replica {} --on h4", replica_on(&fleet, 3, PAYMENTS));
+    let replacing = format!("replace-replica {} --on h4", fleet.node_on(3, PAYMENTS));
     fleet.run_until(&replacing, async || fleet.is_written(new)).await;
     // Its peers cannot reach it, and the operator can.
     fleet.ship(4);
@@ -212,7 +212,7 @@ async fn a_restart_does_not_wait_for_a_new_replica_that_answered_and_died_before
 #[tokio::test]
 async fn a_group_that_stops_before_the_removal_holds_up_no_other_revocation() {
     let fleet = found(4, 3, PLACEMENT).await;
-    let (needed, stolen) = (replica_on(&fleet, 3, PAYMENTS), replica_on(&fleet, 2, TICKETING));
+    let (needed, stolen) = (fleet.node_on(3, PAYMENTS), fleet.node_on(2, TICKETING));
     record_replacement(&fleet, needed, "h2").await;
     stop_payments(&fleet).await;
 
@@ -226,7 +226,7 @@ async fn a_group_that_stops_before_the_removal_holds_up_no_other_revocation() {
 #[tokio::test]
 async fn a_group_that_stops_before_the_removal_can_be_overridden_though_a_revision_is_held_back() {
     let fleet = found(4, 3, PLACEMENT).await;
-    let [survivor, old] = [0, 3].map(|host| replica_on(&fleet, host, PAYMENTS));
+    let [survivor, old] = [0, 3].map(|host| fleet.node_on(host, PAYMENTS));
     // As `add-ledger` leaves the folder if it is killed just as the new ledger is put into service.
     edit(&fleet, |_| {});
     let path = fleet.path("operator/deployment.toml");
@@ -253,7 +253,7 @@ async fn an_override_loses_nothing_that_only_a_replica_which_is_being_replaced_h
 
 async fn override_during_a_replacement(chosen_host: u8) {
     let mut fleet = found_with_archives_apart(4, PLACEMENT).await;
-    let [behind, lost, old] = [0, 1, 3].map(|host| replica_on(&fleet, host, PAYMENTS));
+    let [behind, lost, old] = [0, 1, 3].map(|host| fleet.node_on(host, PAYMENTS));
     record_replacement(&fleet, old, "h2").await;
     fleet.stop(0).await;
     let single = fleet.pay(false).await;
@@ -264,7 +264,7 @@ async fn override_during_a_replacement(chosen_host: u8) {
     [0, 3].into_iter().for_each(|host| fleet.start(host, ""));
     fleet.until_loaded(behind).await;
     fleet.until_loaded(old).await;
-    let chosen = replica_on(&fleet, chosen_host, PAYMENTS);
+    let chosen = fleet.node_on(chosen_host, PAYMENTS);
 
     fleet.run_admin(&format!("override {chosen}")).await.unwrap();
 
@@ -280,7 +280,7 @@ async fn a_change_that_an_override_has_undone_is_not_called_done() {
     eventually("it waits for the new machine", async || fleet.is_written(new).then_some(())).await;
     stop_payments(&fleet).await;
 
-    let survivor = replica_on(&fleet, 0, PAYMENTS);
+    let survivor = fleet.node_on(0, PAYMENTS);
     fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
 
     let output = growing.await.unwrap().unwrap_err();
@@ -292,7 +292,7 @@ async fn a_stolen_gateway_cannot_keep_the_operator_from_other_work() {
     let mut fleet = found(4, 3, PLACEMENT).await;
     steal(&mut fleet, 3, 1_000_000).await;
 
-    fleet.run_admin(&format!("lead {}", replica_on(&fleet, 2, TICKETING))).await.unwrap();
+    fleet.run_admin(&format!("lead {}", fleet.node_on(2, TICKETING))).await.unwrap();
     fleet.run_admin(&format!("reload {TICKETING}")).await.unwrap();
     fleet.run_admin("finish").await.unwrap();
 }

@@ -4,27 +4,22 @@ use std::fs;
 
 use sb_node::NetworkFile;
 use sb_node::admin::Standing;
-use sb_protocol::{Name, NodeId};
+use sb_protocol::NodeId;
 
 use crate::fleet::Fleet;
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
-fn replica_on(fleet: &Fleet, host: u8, group: Name) -> NodeId {
-    fleet.nodes_on(host).into_iter().find(|id| id.group == group).unwrap()
-}
-
 /// Keeps a replica down until its host's folder is shipped again.
 async fn disable(fleet: &Fleet, id: NodeId) {
-    let key = format!("machine-{}/nodes/{}.{}/group.key", fleet.host_of(id), id.group, id.number);
-    fs::remove_file(fleet.path(&key)).unwrap();
+    fs::remove_file(fleet.path_of(id, "group.key")).unwrap();
     fleet.admin().exit(id).await.unwrap();
 }
 
 /// Host 2 is replaced while the payments ledger has no majority. Its old machine is kept as `machine-9`.
 async fn leave_a_replica_behind() -> (Fleet, NodeId) {
     let mut fleet = Fleet::found(3).await;
-    let old = replica_on(&fleet, 2, PAYMENTS);
-    disable(&fleet, replica_on(&fleet, 1, PAYMENTS)).await;
+    let old = fleet.node_on(2, PAYMENTS);
+    disable(&fleet, fleet.node_on(1, PAYMENTS)).await;
     fleet.stop(2).await;
     fs::rename(fleet.path("machine-2"), fleet.path("machine-9")).unwrap();
     eventually("only the groups with a majority serve", async || {
@@ -40,7 +35,7 @@ async fn leave_a_replica_behind() -> (Fleet, NodeId) {
 #[tokio::test]
 async fn the_advice_for_a_replica_that_was_left_behind_revokes_no_healthy_node() {
     let (fleet, old) = leave_a_replica_behind().await;
-    let survivor = replica_on(&fleet, 0, PAYMENTS);
+    let survivor = fleet.node_on(0, PAYMENTS);
     fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
     let healthy = fleet.nodes_on(2);
 
@@ -54,7 +49,7 @@ async fn the_advice_for_a_replica_that_was_left_behind_revokes_no_healthy_node()
 async fn a_replica_that_was_left_behind_can_be_chosen_though_only_its_data_is_left() {
     let (mut fleet, old) = leave_a_replica_behind().await;
     let name = format!("{}.{}", old.group, old.number);
-    disable(&fleet, replica_on(&fleet, 0, PAYMENTS)).await;
+    disable(&fleet, fleet.node_on(0, PAYMENTS)).await;
 
     fleet.run_admin(&format!("write-node {old}")).await.unwrap();
 

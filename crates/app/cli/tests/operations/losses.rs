@@ -109,8 +109,7 @@ async fn a_builder_group_and_a_ledger_are_both_overridden_on_empty_disks() {
     let ended = Load::start(fleet.client()).await.check().await;
     stop(&mut fleet, 0..3).await;
     for id in (0..3).map(|number| NodeId { group: BUILDER, number }) {
-        let path = format!("machine-{}/nodes/{BUILDER}.{}/data", fleet.host_of(id), id.number);
-        fs::remove_dir_all(fleet.path(&path)).unwrap();
+        fs::remove_dir_all(fleet.path_of(id, "data")).unwrap();
     }
     [0, 1].into_iter().for_each(|number| drop(swap_disk(&fleet, number, None)));
     start(&mut fleet, 0..3);
@@ -201,7 +200,7 @@ async fn history_that_no_replica_has_any_more_is_not_called_well() {
     (0..3).for_each(|number| fs::remove_file(data(&fleet, number).join(HEADERS)).unwrap());
     // An archive that has fetched that checkpoint would mend the replicas.
     for id in fleet.file().group(ARCHIVES) {
-        let data = fleet.path(&format!("machine-{}/nodes/{ARCHIVES}.{}/data", fleet.host_of(id), id.number));
+        let data = fleet.path_of(id, "data");
         for file in fs::read_dir(data).unwrap().map(Result::unwrap) {
             let name = file.file_name().into_string().unwrap();
             if name.starts_with(PAYMENTS.as_str()) && name.ends_with(HEADERS) {

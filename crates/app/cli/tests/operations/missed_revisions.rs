@@ -20,10 +20,6 @@ fn hosts_of(fleet: &Fleet, group: Name) -> BTreeSet<u8> {
     fleet.file().group(group).into_iter().map(|id| fleet.host_of(id)).collect()
 }
 
-fn replica_on(fleet: &Fleet, host: u8, group: Name) -> NodeId {
-    fleet.nodes_on(host).into_iter().find(|id| id.group == group).unwrap()
-}
-
 #[tokio::test]
 async fn a_builder_replica_that_missed_a_new_ledger_learns_it_from_the_log_and_serves_it() {
     let mut fleet = Fleet::found(4).await;
@@ -34,7 +30,7 @@ async fn a_builder_replica_that_missed_a_new_ledger_learns_it_from_the_log_and_s
     fleet.change(&format!("add-ledger {NEW} --kind payments --on {}", others.join(","))).await;
     fleet.start(late, "");
 
-    fleet.run_admin(&format!("lead {}", replica_on(&fleet, late, BUILDER))).await.unwrap();
+    fleet.run_admin(&format!("lead {}", fleet.node_on(late, BUILDER))).await.unwrap();
     Load::paying_on(NEW, fleet.client()).await.check().await;
 
     let leader = fleet.leader(BUILDER).await;
@@ -67,7 +63,7 @@ async fn a_replica_of_a_group_without_a_majority_stays_where_it_is_until_the_gro
     let (own, others) = (hosts_of(&fleet, PAYMENTS), hosts_of(&fleet, TICKETING));
     let (&replaced, &late) =
         (own.intersection(&others).next().unwrap(), own.difference(&others).next().unwrap());
-    let (old, before) = (replica_on(&fleet, replaced, PAYMENTS), fleet.file());
+    let (old, before) = (fleet.node_on(replaced, PAYMENTS), fleet.file());
     fleet.stop(replaced).await;
     fleet.stop(late).await;
     fs::rename(fleet.path(&format!("machine-{replaced}")), fleet.path("machine-9")).unwrap();
@@ -148,9 +144,7 @@ async fn an_archive_that_restarts_while_a_new_machine_is_awaited_serves_once_it_
 async fn a_new_ledger_stays_out_of_service_while_the_first_builder_group_is_down() {
     let fleet = Fleet::found(3).await;
     let builders = fleet.file().group(BUILDER);
-    let key_of = |fleet: &Fleet, id: NodeId| {
-        fleet.path(&format!("machine-{}/nodes/{BUILDER}.{}/group.key", fleet.host_of(id), id.number))
-    };
+    let key_of = |fleet: &Fleet, id: NodeId| fleet.path_of(id, "group.key");
     fleet.run(&format!("admin add-ledger {NEW} --kind payments --patience-s 1")).await.unwrap_err();
     (0..3).for_each(|host| fleet.ship(host));
     // It begins only once a builder group has vouched for it.

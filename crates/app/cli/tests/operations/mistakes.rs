@@ -123,9 +123,7 @@ async fn a_broken_group_holds_up_neither_restarts_nor_the_replacing_of_a_host() 
     // Two of its replicas can no longer start.
     let broken: Vec<NodeId> =
         fleet.file().group(PAYMENTS).into_iter().filter(|&id| fleet.host_of(id) != 0).collect();
-    let key_of = |fleet: &Fleet, id: NodeId| {
-        fleet.path(&format!("machine-{}/nodes/{}.{}/group.key", fleet.host_of(id), id.group, id.number))
-    };
+    let key_of = |fleet: &Fleet, id: NodeId| fleet.path_of(id, "group.key");
     for &id in &broken {
         fs::remove_file(key_of(&fleet, id)).unwrap();
         fleet.admin().exit(id).await.unwrap();
@@ -150,7 +148,7 @@ async fn a_broken_group_holds_up_neither_restarts_nor_the_replacing_of_a_host() 
 
     // Its replica on the new machine comes only after an override, under a new number.
     fleet.ship(1);
-    let survivor = fleet.nodes_on(0).into_iter().find(|id| id.group == PAYMENTS).unwrap();
+    let survivor = fleet.node_on(0, PAYMENTS);
     let has_loaded = async || {
         let replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
         let mut loaded = replicas.filter(|it| it.id.group == PAYMENTS && it.standing != Standing::Loading);
@@ -354,16 +352,12 @@ async fn a_ledger_that_takes_a_withdrawn_ones_name_is_witnessed() {
     fleet.change("add-ledger cash-0 --kind payments").await;
 
     let replicas = fleet.file().group(name);
-    let data = |fleet: &Fleet, id: NodeId| {
-        fleet.path(&format!("machine-{}/nodes/{name}.{}/data", fleet.host_of(id), id.number))
-    };
+    let data = |fleet: &Fleet, id: NodeId| fleet.path_of(id, "data");
     let copy = |from: &Path, to: &Path| {
         assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
     };
     let restart_after = async |fleet: &mut Fleet, act: &dyn Fn(&Path, &Path)| {
-        for host in 0..3 {
-            fleet.stop(host).await;
-        }
+        fleet.stop_all(0..3).await;
         replicas.iter().for_each(|&id| act(&data(fleet, id), &data(fleet, id).with_extension("backup")));
         (0..3).for_each(|host| fleet.start(host, ""));
     };

@@ -30,12 +30,6 @@ fn copy(from: PathBuf, to: PathBuf) {
     assert!(Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
 }
 
-async fn stop(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
-    for host in hosts {
-        fleet.stop(host).await;
-    }
-}
-
 /// Asks until the ledger says that it has stopped, and returns every status that it gave until then, and its reason.
 async fn statuses_until_it_stops(fleet: &Fleet, id: BundleId) -> (Vec<Status>, String) {
     let client = Client::new(fleet.file().gateway_urls()).with_patience(Duration::ZERO);
@@ -61,19 +55,19 @@ async fn a_final_status_does_not_go_back_while_a_network_starts_with_two_old_dis
     let mut fleet = Fleet::init_with(6, PLACEMENT).await;
     (0..6).for_each(|host| fleet.start(host, "--found"));
     fleet.all_is_well().await;
-    stop(&mut fleet, 0..3).await;
+    fleet.stop_all(0..3).await;
     (0..2).for_each(|number| copy(data(&fleet, number), fleet.path(&format!("backup-{number}"))));
     (0..3).for_each(|host| fleet.start(host, ""));
     fleet.all_is_well().await;
 
     // Replica 2 misses the payment. Its own disk is never old.
-    stop(&mut fleet, [2]).await;
+    fleet.stop_all([2]).await;
     copy(data(&fleet, 2), fleet.path("backup-2"));
     let payment = transaction(fleet.file().network.name, PAYMENTS, false);
     let report = fleet.client().send_and_wait(payment).await.unwrap();
     assert!(matches!(report.status, Status::Applied { .. }));
     tokio::time::sleep(Duration::from_secs(3)).await;
-    stop(&mut fleet, [0, 1, 3, 4, 5]).await;
+    fleet.stop_all([0, 1, 3, 4, 5]).await;
 
     for _ in 0..TRIES {
         (0..3).for_each(|number| copy(fleet.path(&format!("backup-{number}")), data(&fleet, number)));
@@ -86,7 +80,7 @@ async fn a_final_status_does_not_go_back_while_a_network_starts_with_two_old_dis
             report.status
         );
         assert!(!loss.contains("two histories"), "a true disk could no longer bring it back: {loss}");
-        stop(&mut fleet, 0..6).await;
+        fleet.stop_all(0..6).await;
     }
 }
 
@@ -98,7 +92,7 @@ async fn a_ledger_whose_witnesses_are_all_gone_goes_on_by_the_operators_word() {
     let network = fleet.file().network.name;
     let pay = async |fleet: &Fleet| fleet.client().send_and_wait(transaction(network, PAYMENTS, false)).await;
     let first = pay(&fleet).await.unwrap();
-    stop(&mut fleet, 0..6).await;
+    fleet.stop_all(0..6).await;
 
     (0..3).for_each(|host| fleet.start(host, ""));
     eventually("it says what it waits for", async || {
@@ -117,7 +111,7 @@ async fn a_ledger_whose_witnesses_are_all_gone_goes_on_by_the_operators_word() {
 async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_replica_has() {
     let (mut fleet, mut last) = (Fleet::found(3).await, None);
     let nodes = |fleet: &Fleet, host| fleet.path(&format!("machine-{host}/nodes"));
-    stop(&mut fleet, 0..3).await;
+    fleet.stop_all(0..3).await;
     (0..3).for_each(|host| copy(nodes(&fleet, host), fleet.path(&format!("backup-{host}"))));
     // The whole network goes on from that backup twice.
     for (history, payments) in [("first", 5), ("second", 1)] {
@@ -127,7 +121,7 @@ async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_repl
         for _ in 0..payments {
             last = Some(fleet.pay(false).await);
         }
-        stop(&mut fleet, 0..3).await;
+        fleet.stop_all(0..3).await;
         copy(data(&fleet, 0), fleet.path(history));
     }
     copy(fleet.path("first"), data(&fleet, 0));
@@ -159,12 +153,12 @@ async fn status_advises_a_restore_and_no_override_if_the_archives_have_gone_back
     let mut older = fleet.file().members();
     older.retain(|id| id.group != TICKETING);
     let disks: Vec<_> = older.into_iter().map(|id| config_of(&fleet, id).with_file_name("data")).collect();
-    stop(&mut fleet, 0..3).await;
+    fleet.stop_all(0..3).await;
     disks.iter().for_each(|disk| copy(disk.clone(), disk.with_extension("copy")));
     (0..3).for_each(|host| fleet.boot(host, ""));
     fleet.all_is_well().await;
     fleet.pay(true).await;
-    stop(&mut fleet, 0..3).await;
+    fleet.stop_all(0..3).await;
     disks.iter().for_each(|disk| copy(disk.with_extension("copy"), disk.clone()));
     (0..3).for_each(|host| fleet.boot(host, ""));
 
@@ -180,7 +174,7 @@ async fn status_advises_a_restore_and_no_override_if_the_archives_have_gone_back
 
 /// Copies the machines of hosts 0 to 2, and these other `folders`, while nothing runs.
 async fn copy_everything(fleet: &mut Fleet, from: &str, to: &str, folders: &[&str]) {
-    stop(fleet, 0..3).await;
+    fleet.stop_all(0..3).await;
     for name in ["machine-0", "machine-1", "machine-2"].iter().chain(folders) {
         copy(fleet.path(&format!("{from}{name}")), fleet.path(&format!("{to}{name}")));
     }
@@ -229,7 +223,7 @@ async fn finish_does_not_revoke_the_voters_of_a_network_that_was_put_back() {
 #[tokio::test]
 async fn finish_revokes_no_voter_during_an_outage_of_a_network_that_was_put_back() {
     let mut fleet = put_back_after(replace_two).await;
-    stop(&mut fleet, [1, 2]).await;
+    fleet.stop_all([1, 2]).await;
     let none_serves =
         async || fleet.statuses().await.iter().all(|it| it.role.replica.is_none() || !it.role.ready);
     eventually("no group serves", async || none_serves().await.then_some(())).await;
@@ -291,7 +285,7 @@ async fn a_later_network_file_that_is_copied_to_restored_hosts_loses_no_payment(
     let payment = transaction(fleet.file().network.name, PAYMENTS, false);
     let report = fleet.client().send_and_wait(payment).await.unwrap();
     assert!(matches!(report.status, Status::Applied { .. }));
-    stop(&mut fleet, (0..3).filter(|&other| other != host)).await;
+    fleet.stop_all((0..3).filter(|&other| other != host)).await;
 
     for host in 0..3 {
         copy(

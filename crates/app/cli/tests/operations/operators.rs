@@ -52,13 +52,8 @@ pub(crate) async fn open(fleet: &Fleet) -> Deployment {
     Deployment::open(OperatorFolder::open(&fleet.path("operator")).unwrap()).await.unwrap()
 }
 
-/// The oldest, if the host has two.
-pub(crate) fn replica_on(fleet: &Fleet, host: u8, group: Name) -> NodeId {
-    fleet.nodes_on(host).into_iter().find(|id| id.group == group).unwrap()
-}
-
 pub(crate) fn config_of(fleet: &Fleet, id: NodeId) -> std::path::PathBuf {
-    fleet.path(&format!("machine-{}/nodes/{}.{}/node.toml", fleet.host_of(id), id.group, id.number))
+    fleet.path_of(id, "node.toml")
 }
 
 pub(crate) async fn ready(fleet: &Fleet, group: Name) -> usize {
@@ -88,9 +83,9 @@ pub(crate) fn edit(fleet: &Fleet, change: impl FnOnce(&mut NetworkFile)) {
 #[tokio::test]
 async fn a_new_machine_that_never_starts_can_be_replaced_while_a_group_grows_after_an_override() {
     let mut fleet = found(3, 3, "").await;
-    let survivor = replica_on(&fleet, 0, PAYMENTS);
+    let survivor = fleet.node_on(0, PAYMENTS);
     for host in [1, 2] {
-        let id = replica_on(&fleet, host, PAYMENTS);
+        let id = fleet.node_on(host, PAYMENTS);
         fs::remove_file(config_of(&fleet, id)).unwrap();
     }
     eventually("it has lost its majority", async || (ready(&fleet, PAYMENTS).await == 0).then_some(())).await;
@@ -140,7 +135,7 @@ async fn theft(revision: u64) -> (Fleet, NodeId, u64) {
     let placement = "payments-0 = ['h0', 'h1', 'h2'], builder-0 = ['h0', 'h1', 'h2'], \
         ticketing-0 = ['h1', 'h2', 'h3'], gateway = ['h0', 'h1']";
     let mut fleet = found(4, 3, &format!("placement = {{ {placement} }}")).await;
-    let (stolen, admin) = (replica_on(&fleet, 3, TICKETING), fleet.admin());
+    let (stolen, admin) = (fleet.node_on(3, TICKETING), fleet.admin());
     // Or it would apply the operator's revision again, under the thief's key, and diverge before it could lead.
     let configured_at = fleet.leader(TICKETING).await.role.replica.unwrap().applied_index;
     eventually("it has a checkpoint", async || {
@@ -162,7 +157,7 @@ async fn theft(revision: u64) -> (Fleet, NodeId, u64) {
     let forged = NetworkFile::load(&fleet.path("machine-3/network.toml")).unwrap();
     let logged = forged.configuration_for(TICKETING).file;
     let is_logged_on = |host| {
-        let data = config_of(&fleet, replica_on(&fleet, host, TICKETING)).with_file_name("data");
+        let data = config_of(&fleet, fleet.node_on(host, TICKETING)).with_file_name("data");
         let mut files = fs::read_dir(data).unwrap().filter_map(|it| fs::read(it.ok()?.path()).ok());
         files.any(|bytes| bytes.windows(logged.len()).any(|it| it == logged))
     };
@@ -176,12 +171,12 @@ async fn after_a_theft(revision: u64) -> (Fleet, NodeId) {
     let (mut fleet, stolen, applied_index) = theft(revision).await;
     let admin = fleet.admin();
     eventually("its peers have applied as much", async || {
-        let statuses = admin.statuses([1, 2].map(|host| replica_on(&fleet, host, TICKETING))).await;
+        let statuses = admin.statuses([1, 2].map(|host| fleet.node_on(host, TICKETING))).await;
         let mut applied = statuses.into_values().map(|it| Some(it.ok()?.role.replica?.applied_index));
         applied.all(|index| index >= Some(applied_index)).then_some(())
     })
     .await;
-    for peer in [1, 2].map(|host| replica_on(&fleet, host, TICKETING)) {
+    for peer in [1, 2].map(|host| fleet.node_on(host, TICKETING)) {
         let committed =
             eventually("it has a state", async || admin.status(peer).await.ok()?.role.committed).await;
         assert_eq!(committed, fleet.file().revision(), "{peer} has taken the thief's file");
@@ -222,7 +217,7 @@ async fn a_stolen_leader_does_not_end_the_changes_of_its_own_group() {
 #[tokio::test]
 async fn a_replica_that_has_lost_its_disk_does_not_fetch_a_thiefs_file() {
     let (mut fleet, stolen, forged_at) = theft(1_000_000).await;
-    let [emptied, sound] = [1, 2].map(|host| replica_on(&fleet, host, TICKETING));
+    let [emptied, sound] = [1, 2].map(|host| fleet.node_on(host, TICKETING));
     let admin = fleet.admin();
     let view = async |id| admin.status(id).await.ok()?.role.replica;
     eventually("the thief has the newest checkpoint, or is found out", async || {
@@ -376,7 +371,7 @@ async fn an_edit_that_went_to_a_replaced_file_does_not_undo_a_later_one() {
 #[tokio::test]
 async fn an_override_loses_nothing_while_a_replica_with_a_newer_log_is_still_reading_it() {
     let mut fleet = found_with_archives_apart(3, "hosts.lab = true\nplacement.gateway = ['h1', 'h2']").await;
-    let [behind, ahead] = [0, 1].map(|host| replica_on(&fleet, host, PAYMENTS));
+    let [behind, ahead] = [0, 1].map(|host| fleet.node_on(host, PAYMENTS));
     fleet.stop(0).await;
     let client = fleet.client();
     let report = client.send_and_wait(transaction(fleet.file().network.name, PAYMENTS, false)).await.unwrap();
@@ -411,9 +406,9 @@ async fn an_override_loses_nothing_while_a_replica_with_a_newer_log_is_still_rea
 #[tokio::test]
 async fn a_new_machine_gets_no_key_of_a_replica_that_an_override_revoked() {
     let mut fleet = Fleet::found(3).await;
-    let survivor = replica_on(&fleet, 0, PAYMENTS);
-    fs::remove_file(config_of(&fleet, replica_on(&fleet, 1, PAYMENTS))).unwrap();
-    let revoked = replica_on(&fleet, 2, PAYMENTS);
+    let survivor = fleet.node_on(0, PAYMENTS);
+    fs::remove_file(config_of(&fleet, fleet.node_on(1, PAYMENTS))).unwrap();
+    let revoked = fleet.node_on(2, PAYMENTS);
     fleet.destroy(2).await;
     eventually("it has lost its majority", async || (ready(&fleet, PAYMENTS).await == 0).then_some(())).await;
     fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
@@ -455,8 +450,8 @@ async fn until_ready(fleet: &Fleet, counts: [usize; 3]) {
 async fn replace_host_deletes_neither_the_disk_nor_the_keys_that_a_group_waits_for() {
     let fleet = init(3, 3, "").await;
     let mut hosts = found_in_place(&fleet).await;
-    let staying = replica_on(&fleet, 2, PAYMENTS);
-    fs::remove_file(folder_of(&fleet, 1, replica_on(&fleet, 1, PAYMENTS)).join("node.toml")).unwrap();
+    let staying = fleet.node_on(2, PAYMENTS);
+    fs::remove_file(folder_of(&fleet, 1, fleet.node_on(1, PAYMENTS)).join("node.toml")).unwrap();
     hosts[2].kill().await.unwrap();
     until_ready(&fleet, [0, 2, 2]).await;
 
@@ -473,7 +468,7 @@ async fn a_replica_that_runs_on_the_operators_copy_keeps_its_keys_until_it_is_re
 {
     let fleet = init(3, 3, "").await;
     let _hosts = found_in_place(&fleet).await;
-    let old = replica_on(&fleet, 2, PAYMENTS);
+    let old = fleet.node_on(2, PAYMENTS);
     let has = |name| folder_of(&fleet, 2, old).join(name).exists();
 
     open(&fleet).await.replace_replica(old, &[Name::new("h2")]).unwrap();
@@ -486,8 +481,8 @@ async fn a_replica_that_runs_on_the_operators_copy_keeps_its_keys_until_it_is_re
 #[tokio::test]
 async fn replace_host_fails_if_it_leaves_a_replica_behind() {
     let mut fleet = Fleet::found(3).await;
-    let staying = replica_on(&fleet, 2, PAYMENTS);
-    fs::remove_file(config_of(&fleet, replica_on(&fleet, 1, PAYMENTS))).unwrap();
+    let staying = fleet.node_on(2, PAYMENTS);
+    fs::remove_file(config_of(&fleet, fleet.node_on(1, PAYMENTS))).unwrap();
     fleet.destroy(2).await;
     until_ready(&fleet, [0, 2, 2]).await;
 
@@ -499,12 +494,12 @@ async fn replace_host_fails_if_it_leaves_a_replica_behind() {
 #[tokio::test]
 async fn a_replica_that_missed_replace_host_rejoins_under_the_new_replica() {
     let mut fleet = found(5, 5, "").await;
-    let late = replica_on(&fleet, 3, PAYMENTS);
+    let late = fleet.node_on(3, PAYMENTS);
     fleet.stop(3).await;
     fleet.destroy(4).await;
     until_ready(&fleet, [3, 3, 3]).await;
     fleet.change(&format!("replace-host h4 --address {}", fleet.address(104))).await;
-    fleet.run_admin(&format!("lead {}", replica_on(&fleet, 4, PAYMENTS))).await.unwrap();
+    fleet.run_admin(&format!("lead {}", fleet.node_on(4, PAYMENTS))).await.unwrap();
 
     fleet.start(3, "");
 
@@ -531,7 +526,7 @@ async fn a_ledger_comes_back_from_a_backup_of_its_data_though_its_machines_and_t
     let mut fleet = found(2, 1, placement).await;
     let single = transaction(fleet.file().network.name, PAYMENTS, false);
     let report = fleet.client().send_and_wait(single).await.unwrap();
-    let replica = replica_on(&fleet, 0, PAYMENTS);
+    let replica = fleet.node_on(0, PAYMENTS);
     let data = config_of(&fleet, replica).with_file_name("data");
     fleet.stop(0).await;
     fs::rename(&data, fleet.path("backup")).unwrap();
@@ -540,7 +535,7 @@ async fn a_ledger_comes_back_from_a_backup_of_its_data_though_its_machines_and_t
     let output = fleet.run_admin(&format!("write-node {replica}")).await.unwrap();
 
     assert!(output.contains("has no `[policy]`"), "{output}");
-    assert!(!fleet.is_written(replica_on(&fleet, 1, TICKETING)));
+    assert!(!fleet.is_written(fleet.node_on(1, TICKETING)));
     fleet.run_admin(&format!("write-node {replica}")).await.unwrap_err();
     fleet.ship(0);
     fs::rename(fleet.path("backup"), data).unwrap();
@@ -553,7 +548,7 @@ async fn a_ledger_comes_back_from_a_backup_of_its_data_though_its_machines_and_t
 async fn a_command_does_not_start_a_node_that_was_stopped_by_renaming_its_config() {
     let fleet = Fleet::init(3).await;
     add_gateway(&fleet).await;
-    let stopped = [replica_on(&fleet, 0, PAYMENTS), NodeId::gateway(2)];
+    let stopped = [fleet.node_on(0, PAYMENTS), NodeId::gateway(2)];
     for folder in stopped.map(|id| folder_of(&fleet, 0, id)) {
         fs::rename(folder.join("node.toml"), folder.join("node.off")).unwrap();
     }
@@ -698,7 +693,7 @@ async fn two_copies_of_the_operators_folder_do_not_give_one_number_to_two_machin
 async fn an_address_that_is_edited_by_hand_gives_no_number_to_a_second_machine() {
     let fleet = Fleet::init(3).await;
     fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();
-    let moved = replica_on(&fleet, 2, PAYMENTS);
+    let moved = fleet.node_on(2, PAYMENTS);
     edit(&fleet, |file| file.nodes.get_mut(&moved).unwrap().address = fleet.address(3));
 
     let output = fleet.run("admin finish --patience-s 1").await.unwrap_err();
@@ -710,7 +705,7 @@ async fn an_address_that_is_edited_by_hand_gives_no_number_to_a_second_machine()
 #[tokio::test]
 async fn a_replaced_machine_that_comes_back_holds_up_no_bundle() {
     let mut fleet = found(4, 3, &format!("placement = {{ {PINNED} }}")).await;
-    let [informed, unaware, old] = [0, 1, 2].map(|host| replica_on(&fleet, host, BUILDER));
+    let [informed, unaware, old] = [0, 1, 2].map(|host| fleet.node_on(host, BUILDER));
     fleet.run_admin(&format!("lead {unaware}")).await.unwrap();
     fleet.stop(2).await;
     // The command is interrupted when it has reached every host but h1, where the builders' leader is.

@@ -12,7 +12,7 @@ use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::leaving::stop_payments;
 use crate::load::Load;
 use crate::operators::{
-    config_of, folder_of, found_in_place, found_with_archives_apart, init, lay_out, open, ready, replica_on,
+    config_of, folder_of, found_in_place, found_with_archives_apart, init, lay_out, open, ready,
 };
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
@@ -23,19 +23,13 @@ const PAYMENTS_HOSTS: [u8; 3] = [0, 1, 3];
 const BEHIND: NodeId = NodeId { group: PAYMENTS, number: 0 };
 const AHEAD: NodeId = NodeId { group: PAYMENTS, number: 1 };
 
-async fn stop(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
-    for host in hosts {
-        fleet.stop(host).await;
-    }
-}
-
 fn boot(fleet: &mut Fleet, hosts: impl IntoIterator<Item = u8>) {
     hosts.into_iter().for_each(|host| fleet.boot(host, ""));
 }
 
 /// Stops the payments ledger's hosts, and starts them again with its disks empty.
 async fn wipe_payments(fleet: &mut Fleet) {
-    stop(fleet, PAYMENTS_HOSTS).await;
+    fleet.stop_all(PAYMENTS_HOSTS).await;
     for id in fleet.file().group(PAYMENTS) {
         fs::remove_dir_all(config_of(fleet, id).with_file_name("data")).unwrap();
     }
@@ -48,7 +42,7 @@ async fn one_command_brings_back_a_group_that_has_lost_every_disk_under_load() {
     let _hosts = found_in_place(&fleet).await;
     let load = Load::start(fleet.client()).await;
     for group in [TICKETING, BUILDER] {
-        let folders = [0, 1, 2].map(|host| folder_of(&fleet, host, replica_on(&fleet, host, group)));
+        let folders = [0, 1, 2].map(|host| folder_of(&fleet, host, fleet.node_on(host, group)));
         let rename = |from, to| folders.iter().for_each(|it| fs::rename(it.join(from), it.join(to)).unwrap());
         rename("node.toml", "node.off");
         let has_stopped = async || fleet.statuses().await.iter().all(|it| it.id.group != group).then_some(());
@@ -87,7 +81,7 @@ async fn a_ledger_whose_machines_are_all_gone_is_recovered_on_another_host() {
 async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_consent() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     let kept = fleet.pay(true).await;
-    stop(&mut fleet, ARCHIVE_HOSTS).await;
+    fleet.stop_all(ARCHIVE_HOSTS).await;
     let lost = fleet.pay(false).await;
     wipe_payments(&mut fleet).await;
     boot(&mut fleet, ARCHIVE_HOSTS);
@@ -130,9 +124,9 @@ async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down
 #[tokio::test]
 async fn no_single_is_given_up_while_a_replica_that_has_it_answers() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
-    stop(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0])).await;
+    fleet.stop_all(ARCHIVE_HOSTS.into_iter().chain([0])).await;
     let single = fleet.pay(false).await;
-    stop(&mut fleet, [1, 3]).await;
+    fleet.stop_all([1, 3]).await;
     boot(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0, 1]));
     fleet.until_loaded(AHEAD).await;
 
@@ -170,7 +164,7 @@ async fn an_override_can_be_killed_at_any_time_and_repeated_on_any_replica() {
 /// Kills an override once its replica has been told, and before that has reached the archives, which stay stopped.
 /// The replica's host cannot save a network file meanwhile.
 async fn kill_override(fleet: &mut Fleet) {
-    stop(fleet, ARCHIVE_HOSTS).await;
+    fleet.stop_all(ARCHIVE_HOSTS).await;
     let (before, path) = (fleet.file(), fleet.path("machine-0/network.toml"));
     let own = fs::read(&path).unwrap();
     fs::write(&path, "unreadable").unwrap();
@@ -191,7 +185,7 @@ async fn begin_an_override() -> (Fleet, BundleId) {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     fleet.stop(0).await;
     let single = fleet.pay(false).await;
-    stop(&mut fleet, [1, 3]).await;
+    fleet.stop_all([1, 3]).await;
     fleet.boot(0, "");
     fleet.until_loaded(BEHIND).await;
     kill_override(&mut fleet).await;
@@ -294,7 +288,7 @@ async fn the_others_keep_their_files_and_ports_while_an_override_is_unfinished()
     fleet.run("admin finish --patience-s 1").await.unwrap_err();
     fleet.run("admin grow gateway --replicas 3 --on h1 --patience-s 1").await.unwrap_err();
 
-    let (new, nodes) = (replica_on(&fleet, 1, NodeId::GATEWAYS), fleet.file().nodes);
+    let (new, nodes) = (fleet.node_on(1, NodeId::GATEWAYS), fleet.file().nodes);
     assert_ne!(nodes[&new].peer_port, nodes[&AHEAD].peer_port);
     assert!(fleet.is_written(new) && fleet.is_written(AHEAD));
 }
@@ -347,7 +341,7 @@ async fn a_survivor_that_loses_its_disk_before_the_others_are_revoked_loses_noth
 #[tokio::test]
 async fn no_replica_is_revoked_on_the_word_of_a_peer_that_the_operator_did_not_choose() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
-    stop(&mut fleet, [1, 3]).await;
+    fleet.stop_all([1, 3]).await;
     eventually("it begins", async || fleet.admin().operate(BEHIND, Operation::Override).await.ok()).await;
     eventually("it serves alone", async || (ready(&fleet, PAYMENTS).await == 1).then_some(())).await;
 
@@ -372,7 +366,7 @@ async fn cut_short_where_every_host_runs(edited: impl Fn(&mut NetworkFile)) -> (
     }
     fleet.all_is_well().await;
     let single = fleet.pay(false).await;
-    let configs = [1, 3].map(|host| config_of(&fleet, replica_on(&fleet, host, PAYMENTS)));
+    let configs = [1, 3].map(|host| config_of(&fleet, fleet.node_on(host, PAYMENTS)));
     let kept = configs.each_ref().map(|path| fs::read(path).unwrap());
     stop_payments(&fleet).await;
     kill_override(&mut fleet).await;

@@ -6,7 +6,6 @@ use sb_node::Switches;
 use sb_node::admin::NodeStatus;
 
 use crate::fleet::Fleet;
-use crate::operators::replica_on;
 use crate::{PAYMENTS, eventually};
 
 /// Describes a host in each of `sites`.
@@ -39,7 +38,7 @@ async fn init_warns_of_a_site_that_cannot_be_lost() {
 #[tokio::test]
 async fn a_site_is_lost_and_a_group_comes_to_depend_on_another_only_by_the_operators_word() {
     let mut fleet = found_in_three_sites().await;
-    let dead = replica_on(&fleet, 2, PAYMENTS);
+    let dead = fleet.node_on(2, PAYMENTS);
     fleet.destroy(2).await;
     let serve = async || (fleet.statuses().await.iter().all(|it| it.role.ready)).then_some(());
     eventually("the other sites serve", serve).await;

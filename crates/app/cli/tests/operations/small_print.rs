@@ -2,19 +2,16 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use sb_client::{Client, api};
 use sb_lab::workload::user;
 use sb_protocol::{Address, Bundle, Name, NodeId, Salt, SignedBundle, Status, Step};
+use sb_testkit::now_s;
 
 use crate::load::{LIFETIME_S, SEED};
 use crate::operators::found_with_archives_apart;
 use crate::{PAYMENTS, eventually};
-
-fn now_s() -> u32 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32
-}
 
 fn pay(network: Name, to: Address, amount: u64) -> SignedBundle {
     let payer = user(SEED, 0);
@@ -56,9 +53,7 @@ async fn a_machine_that_is_restored_to_just_after_an_override_does_not_serve_alo
     assert!(matches!(first.status, Status::Applied { .. }));
 
     // The power fails. That machine needs its backup, and is up before the others.
-    for host in [kept, 3, 4] {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all([kept, 3, 4]).await;
     fs::remove_dir_all(&machine).unwrap();
     fs::rename(backup, machine).unwrap();
     fleet.start(kept, "");

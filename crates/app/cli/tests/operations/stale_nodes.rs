@@ -10,7 +10,7 @@ use sb_protocol::{Bundle, Genesis, Name, NodeId, Salt, Status, Step, Wallet};
 
 use crate::fleet::Fleet;
 use crate::load::{SEED, transaction};
-use crate::operators::{edit, found, replica_on};
+use crate::operators::{edit, found};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
 const NEW: Name = Name::new("payments-1");
@@ -82,7 +82,7 @@ async fn a_builder_leader_that_missed_a_new_ledger_keeps_that_ledgers_links() {
 #[tokio::test]
 async fn a_leader_that_missed_a_longer_retention_keeps_the_history() {
     let mut fleet = found(3, 3, "network.retention_s = 15\nplacement.gateway = ['h0', 'h1']").await;
-    let (client, late) = (fleet.client(), replica_on(&fleet, 2, PAYMENTS));
+    let (client, late) = (fleet.client(), fleet.node_on(2, PAYMENTS));
     let report = client.send_and_wait(transaction(fleet.file().network.name, PAYMENTS, false)).await.unwrap();
     fleet.stop(2).await;
     edit(&fleet, |file| file.network.retention_s = Some(86_400));

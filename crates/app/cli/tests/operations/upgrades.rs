@@ -104,9 +104,7 @@ async fn opens_whole_and_gets_archives(specimen: &str) {
     fleet.all_is_well().await;
     told.sell_one_more(&fleet).await;
 
-    for host in 0..HOSTS {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(0..HOSTS).await;
     for host in 0..HOSTS {
         for id in fleet.nodes_on(host).into_iter().filter(|&id| fleet.file().is_replica(id)) {
             let data = format!("machine-{host}/nodes/{}.{}/data", id.group, id.number);

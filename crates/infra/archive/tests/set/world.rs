@@ -13,7 +13,7 @@ use sb_archive::{
     export::{ExportAnswer, ExportRequest},
 };
 use sb_group::Configuration;
-use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Bytes, Channel, Fatal, Host, Job, MemoryDisk, MemoryHost, Process, Sent};
 use sb_protocol::{ArchiveSet, ArchiveSets, LedgerInfo, Name, Network, NodeId, wire};
 use sb_replica::{
     Checkpoint, Transfer,
@@ -85,40 +85,6 @@ pub(crate) struct World {
     round: u64,
 }
 
-struct Turn<'a> {
-    id: NodeId,
-    now_ms: u64,
-    random: &'a mut ChaCha8Rng,
-    letters: &'a mut Vec<Letter>,
-    jobs: &'a mut Vec<Job>,
-}
-
-impl Host for Turn<'_> {
-    fn uptime_ms(&self) -> u64 {
-        self.now_ms
-    }
-
-    fn wall_ms(&self) -> u64 {
-        self.now_ms
-    }
-
-    fn random(&mut self) -> u64 {
-        self.random.random()
-    }
-
-    fn send(&mut self, to: NodeId, _: Channel, bytes: Bytes) {
-        self.letters.push(Letter { from: self.id, to, bytes });
-    }
-
-    fn spawn(&mut self, _: Lane, job: Job) {
-        self.jobs.push(job);
-    }
-
-    fn reach(&mut self, _: Point) {}
-
-    fn observe(&mut self, _: &'static str, _: u64) {}
-}
-
 impl World {
     pub(crate) fn of(seed: u64, sets: Vec<ArchiveSet>) -> Self {
         let mut world = Self {
@@ -157,9 +123,16 @@ impl World {
         act: impl FnOnce(&mut Option<Archive>, &mut dyn Host) -> Result<(), Fatal>,
     ) {
         let Machine { archive, jobs, .. } = self.machines.entry(id).or_default();
-        let mut turn =
-            Turn { id, now_ms: self.now_ms, random: &mut self.random, letters: &mut self.letters, jobs };
-        match act(archive, &mut turn) {
+        let mut host = MemoryHost::drawing(0, &mut self.random, |random| random.random());
+        host.now_ms = self.now_ms;
+        let outcome = act(archive, &mut host);
+        jobs.extend(host.jobs.into_iter().map(|(_, job)| job));
+        self.letters.extend(host.sent.into_iter().map(|Sent { to, bytes, .. }| Letter {
+            from: id,
+            to,
+            bytes,
+        }));
+        match outcome {
             Ok(()) => {}
             Err(Fatal::Disk(_)) => self.kill(id),
             Err(fatal) => panic!("{id}: {fatal}"),

@@ -155,12 +155,12 @@ impl World {
             process.archive.receive(host, from, Channel::Replication, message);
         }
         process.wake_at_ms = process.archive.advance(host).unwrap();
-        for (_, job) in mem::take(&mut host.spawned) {
+        for (_, job) in mem::take(&mut host.jobs) {
             process.jobs.push_back((host.now_ms + 2 + node.slow_disk_ms, job));
         }
         if let Some(lie) = node.lie {
-            let to_replicas = host.sent.iter_mut().filter(|(to, _)| to.group == id(0).group);
-            to_replicas.for_each(|(_, message)| *message = lie(message.clone()));
+            let to_replicas = host.sent.iter_mut().filter(|sent| sent.to.group == id(0).group);
+            to_replicas.for_each(|sent| sent.bytes = lie(sent.bytes.clone()));
         }
         self.post(number);
     }

@@ -5,9 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use rand::RngCore;
 use rand_chacha::ChaCha8Rng;
-use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point};
+use sb_host::{Bytes, Fatal, Job, Lane, MemoryDisk, MemoryHost};
 use sb_protocol::NodeId;
 use sb_replica::{Barrier, Event, ProposalId, Replica};
 
@@ -211,41 +210,4 @@ impl Process {
     }
 }
 
-/// Gathers what a replica asks of the world in one turn.
-pub(crate) struct TestHost {
-    pub(crate) now_ms: u64,
-    pub(crate) started_ms: u64,
-    pub(crate) skew_ms: i64,
-    pub(crate) random: ChaCha8Rng,
-    pub(crate) sent: Vec<(NodeId, Bytes)>,
-    pub(crate) spawned: Vec<(Lane, Job)>,
-    pub(crate) reached: BTreeMap<Point, u64>,
-}
-
-impl Host for TestHost {
-    fn uptime_ms(&self) -> u64 {
-        self.now_ms - self.started_ms
-    }
-
-    fn wall_ms(&self) -> u64 {
-        (EPOCH_MS + self.now_ms).saturating_add_signed(self.skew_ms)
-    }
-
-    fn random(&mut self) -> u64 {
-        self.random.next_u64()
-    }
-
-    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
-        self.sent.push((to, message));
-    }
-
-    fn spawn(&mut self, lane: Lane, job: Job) {
-        self.spawned.push((lane, job));
-    }
-
-    fn reach(&mut self, point: Point) {
-        *self.reached.entry(point).or_default() += 1;
-    }
-
-    fn observe(&mut self, _: &'static str, _: u64) {}
-}
+pub(crate) type TestHost = MemoryHost<ChaCha8Rng>;

@@ -8,13 +8,13 @@ use std::{
 
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sb_host::{Bytes, Lane, Point};
+use sb_host::{Bytes, Lane, Point, Sent};
 use sb_protocol::{Name, NodeId};
 use sb_replica::{Operation, OperationError, Replica, ReplicaConfig, ReplicaStatus, Standing};
 
 use crate::{
     archives::{self, ARCHIVES, Archives, archive_id},
-    node::{History, Node, Process, TestHost},
+    node::{EPOCH_MS, History, Node, Process, TestHost},
     tally::Tally,
 };
 
@@ -67,7 +67,6 @@ pub(crate) fn config(number: u16, listed: u16) -> ReplicaConfig {
 impl World {
     /// Empty disks, and nothing running.
     pub(crate) fn empty(seed: u64, replicas: u16) -> Self {
-        let (sent, spawned, reached) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             nodes: (0..replicas).map(|_| Node::default()).collect(),
@@ -80,7 +79,7 @@ impl World {
             specimens: BTreeMap::new(),
             messages: 0,
             turns: 0,
-            host: TestHost { now_ms: 0, started_ms: 0, skew_ms: 0, random, sent, spawned, reached },
+            host: TestHost::drawing(EPOCH_MS, random, RngCore::next_u64),
             listed: replicas,
             in_flight: BTreeMap::new(),
             load_at_ms: 0,
@@ -359,7 +358,7 @@ impl World {
     pub(crate) fn post(&mut self, from: u16) {
         let (own_loss_percent, own_delay_ms) =
             self.nodes.get(usize::from(from)).map_or((0, 0), |node| (node.loss_percent, node.delay_ms));
-        for (to, message) in mem::take(&mut self.host.sent) {
+        for Sent { to, bytes: message, .. } in mem::take(&mut self.host.sent) {
             self.messages += 1;
             self.specimens.insert(message.len(), message.clone());
             let loss_percent = self.weather.loss_percent.max(own_loss_percent);
@@ -379,7 +378,7 @@ impl World {
     /// Schedules what the node's last turn asked for.
     fn carry_out(&mut self, from: u16) {
         self.post(from);
-        for (lane, job) in mem::take(&mut self.host.spawned) {
+        for (lane, job) in mem::take(&mut self.host.jobs) {
             let (reads_ms, job) = self.node(from).time_reads(job);
             let takes_ms =
                 1 + self.below(if lane == Lane::Log { 3 } else { 10 }) + self.node(from).slow_disk_ms;

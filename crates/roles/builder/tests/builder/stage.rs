@@ -1,14 +1,11 @@
 //! The builder's process, on a disk in memory and a clock that the test moves.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_builder::{Builder, BuilderConfig};
 use sb_execution::Rulebook;
 use sb_group::{Holding, Message, Request, Response, RoleState, SealCheck, WitnessMessage};
-use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Channel, MemoryDisk, MemoryHost, Process, Sent};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
     SignedBundle, Step, Wallet, action::kind, wire,
@@ -24,45 +21,9 @@ pub(crate) const LEDGERS: [Name; 3] = [Name::new("a"), Name::new("b"), Name::new
 const START_MS: u64 = 1_800_000_000_000;
 const TICK_MS: u64 = 5;
 
-#[derive(Default)]
-struct Machine {
-    uptime_ms: u64,
-    wall_ahead_ms: u64,
-    draws: u64,
-    jobs: VecDeque<Job>,
-    sent: VecDeque<(NodeId, Message)>,
-}
-
-impl Host for Machine {
-    fn uptime_ms(&self) -> u64 {
-        self.uptime_ms
-    }
-
-    fn wall_ms(&self) -> u64 {
-        START_MS + self.uptime_ms + self.wall_ahead_ms
-    }
-
-    fn random(&mut self) -> u64 {
-        self.draws += 1;
-        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-
-    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
-        self.sent.push_back((to, wire::decode(&message).unwrap()));
-    }
-
-    fn spawn(&mut self, _: Lane, job: Job) {
-        self.jobs.push_back(job);
-    }
-
-    fn reach(&mut self, _: Point) {}
-
-    fn observe(&mut self, _: &'static str, _: u64) {}
-}
-
 pub(crate) struct Stage {
     builder: Builder,
-    machine: Machine,
+    machine: MemoryHost,
     disk: Arc<MemoryDisk>,
     pub(crate) network: Arc<Network>,
     ledgers: BTreeMap<Name, Ledger>,
@@ -94,7 +55,7 @@ impl Stage {
 
     fn start_on(network: Network, min_close_ms: u64) -> Self {
         let (network, disk, mut machine) =
-            (Arc::new(network), Arc::new(MemoryDisk::new()), Machine::default());
+            (Arc::new(network), Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
         sb_replica::found(&*disk, &replica(&network)).unwrap();
         let builder = start_builder(&network, &disk, &mut machine, min_close_ms);
         let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
@@ -119,7 +80,7 @@ impl Stage {
 
     /// Puts the builder's wall clock forward, and no other.
     pub(crate) fn jump_ms(&mut self, ahead_ms: u64) {
-        self.machine.wall_ahead_ms += ahead_ms;
+        self.machine.skew_ms += ahead_ms as i64;
     }
 
     /// The same at one moment, in steps too small to count as a restart, so that the builder keeps its lead.
@@ -140,12 +101,12 @@ impl Stage {
 
     /// Puts it right again.
     pub(crate) fn jump_back(&mut self) {
-        self.machine.wall_ahead_ms = 0;
+        self.machine.skew_ms = 0;
     }
 
     /// Lets time pass while the builder does nothing.
     pub(crate) fn freeze_ms(&mut self, duration_ms: u64) {
-        self.machine.uptime_ms += duration_ms;
+        self.machine.now_ms += duration_ms;
     }
 
     /// Puts a leader in the builder's place that has only the log.
@@ -158,7 +119,7 @@ impl Stage {
 
     pub(crate) fn wait_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / TICK_MS {
-            self.machine.uptime_ms += TICK_MS;
+            self.machine.now_ms += TICK_MS;
             self.work();
             self.exchange();
         }
@@ -167,11 +128,11 @@ impl Stage {
     /// Lets time pass in which other work leaves the builder one turn in each `turn_ms`.
     pub(crate) fn wait_busily_ms(&mut self, duration_ms: u64, turn_ms: u64) {
         for _ in 0..duration_ms / turn_ms {
-            self.machine.uptime_ms += turn_ms;
+            self.machine.now_ms += turn_ms;
             for (from, reply) in self.replies() {
                 self.builder.receive(&mut self.machine, from, Channel::Service, wire::encode(&reply).into());
             }
-            while let Some(job) = self.machine.jobs.pop_front() {
+            while let Some((_, job)) = self.machine.jobs.pop_front() {
                 self.builder.complete(&mut self.machine, job()).unwrap();
             }
             self.builder.advance(&mut self.machine).unwrap();
@@ -179,7 +140,7 @@ impl Stage {
     }
 
     pub(crate) fn uptime_ms(&self) -> u64 {
-        self.machine.uptime_ms
+        self.machine.now_ms
     }
 
     pub(crate) fn pending(&self) -> usize {
@@ -188,7 +149,7 @@ impl Stage {
 
     /// Waits until a slot is next `offset_ms` old.
     pub(crate) fn wait_until(&mut self, offset_ms: u64) {
-        self.wait_ms((1000 + offset_ms - self.machine.uptime_ms % 1000) % 1000);
+        self.wait_ms((1000 + offset_ms - self.machine.now_ms % 1000) % 1000);
     }
 
     pub(crate) fn is_pending(&self, id: BundleId) -> bool {
@@ -197,11 +158,11 @@ impl Stage {
 
     /// For how much longer the bundle stays pending, up to ten seconds.
     pub(crate) fn waits_ms(&mut self, id: BundleId) -> u64 {
-        let from_ms = self.machine.uptime_ms;
-        while self.is_pending(id) && self.machine.uptime_ms < from_ms + 10_000 {
+        let from_ms = self.machine.now_ms;
+        while self.is_pending(id) && self.machine.now_ms < from_ms + 10_000 {
             self.wait_ms(TICK_MS);
         }
-        self.machine.uptime_ms - from_ms
+        self.machine.now_ms - from_ms
     }
 
     /// Whether the builder gives a gateway its share of the bundle's receipt, within a slot.
@@ -218,10 +179,10 @@ impl Stage {
             &Message::Call { serial: asked, request: request.into(), mark: None, shown: Vec::new() },
         );
         (0..1000 / TICK_MS).find_map(|_| {
-            self.machine.uptime_ms += TICK_MS;
+            self.machine.now_ms += TICK_MS;
             self.work();
-            let answer = self.machine.sent.iter().find_map(|(_, sent)| match sent {
-                Message::Answer { serial, response, .. } if *serial == asked => Some(response.clone()),
+            let answer = self.machine.sent.iter().map(decode).find_map(|(_, sent)| match sent {
+                Message::Answer { serial, response, .. } if serial == asked => Some(response),
                 _ => None,
             });
             self.exchange();
@@ -233,7 +194,7 @@ impl Stage {
     pub(crate) fn sends_upon(&mut self, from: NodeId, message: &Message) -> Vec<(NodeId, Message)> {
         let before = self.machine.sent.len();
         self.deliver(from, message);
-        self.machine.sent.split_off(before).into()
+        self.machine.sent.split_off(before).iter().map(decode).collect()
     }
 
     /// Sends a bundle with a payment on each of `ledgers`.
@@ -267,7 +228,7 @@ impl Stage {
     ) -> Vec<SignedBundle> {
         let sign = |_| {
             self.serial += 1;
-            let expires_at = ((START_MS + self.machine.wall_ahead_ms) / 1000) as u32 + 500;
+            let expires_at = ((START_MS + self.machine.skew_ms as u64) / 1000) as u32 + 500;
             let salt = Salt(self.serial.to_be_bytes());
             let steps = steps(sender.address(), self.serial).to_vec();
             sender.sign(Bundle { network: self.network.name, steps, expires_at, salt })
@@ -326,7 +287,7 @@ impl Stage {
     /// Does all that is due. Jobs take no time.
     fn work(&mut self) {
         while self.builder.advance(&mut self.machine).unwrap() == 0 || !self.machine.jobs.is_empty() {
-            if let Some(job) = self.machine.jobs.pop_front() {
+            if let Some((_, job)) = self.machine.jobs.pop_front() {
                 self.builder.complete(&mut self.machine, job()).unwrap();
             }
         }
@@ -338,8 +299,8 @@ impl Stage {
     }
 
     fn replies(&mut self) -> Vec<(NodeId, Message)> {
-        let (wall_ms, mut replies) = (START_MS + self.machine.uptime_ms, Vec::new());
-        for (to, message) in self.machine.sent.drain(..) {
+        let (wall_ms, mut replies) = (START_MS + self.machine.now_ms, Vec::new());
+        for (to, message) in self.machine.sent.drain(..).map(|sent| decode(&sent)) {
             if let Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. }) = message {
                 replies.push((
                     to,
@@ -357,6 +318,10 @@ impl Stage {
         }
         replies
     }
+}
+
+fn decode(sent: &Sent) -> (NodeId, Message) {
+    (sent.to, wire::decode(&sent.bytes).unwrap())
 }
 
 pub(crate) fn key() -> GroupKey {
@@ -391,7 +356,7 @@ fn replica(network: &Network) -> ReplicaConfig {
 fn start_builder(
     network: &Arc<Network>,
     disk: &Arc<MemoryDisk>,
-    machine: &mut Machine,
+    machine: &mut MemoryHost,
     min_close_ms: u64,
 ) -> Builder {
     let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());

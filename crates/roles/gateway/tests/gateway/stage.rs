@@ -13,7 +13,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, GatewayStatus, Origin, Output};
 use sb_group::{Message, Pulse, Request, Response, Stamp};
-use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Channel, Fatal, MemoryDisk, MemoryHost, Process};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
     Signature, SignedBundle, Status, Step, WaitingFor, action::kind, wire,
@@ -76,33 +76,6 @@ pub(crate) fn client(connection: u64, host: u8) -> Origin {
     Origin::new(connection, Ipv4Addr::new(10, 0, 0, host).into())
 }
 
-#[derive(Default)]
-struct World {
-    now_ms: u64,
-    sent: Vec<(NodeId, Bytes)>,
-    jobs: Vec<Job>,
-}
-
-impl Host for World {
-    fn uptime_ms(&self) -> u64 {
-        self.now_ms
-    }
-    fn wall_ms(&self) -> u64 {
-        self.now_ms
-    }
-    fn random(&mut self) -> u64 {
-        42
-    }
-    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
-        self.sent.push((to, message));
-    }
-    fn spawn(&mut self, _: Lane, job: Job) {
-        self.jobs.push(job);
-    }
-    fn reach(&mut self, _: Point) {}
-    fn observe(&mut self, _: &'static str, _: u64) {}
-}
-
 struct Leader {
     number: u16,
     stamp: Stamp,
@@ -142,7 +115,7 @@ pub(crate) struct Stage {
     pub(crate) gateway: Gateway,
     /// Who makes the next calls.
     pub(crate) origin: Origin,
-    world: World,
+    host: MemoryHost<()>,
     config: GatewayConfig,
     pub(crate) disk: Arc<MemoryDisk>,
     /// While set, no job ends.
@@ -180,14 +153,14 @@ impl Stage {
         };
         let leaders = network.groups().map(|name| (name, leader())).collect();
         let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
-        let mut world = World::default();
+        let mut host = MemoryHost::drawing(0, (), |()| 42);
         let disk = Arc::new(MemoryDisk::new());
-        let gateway = Gateway::new(config.clone(), disk.clone(), &mut world).unwrap();
+        let gateway = Gateway::new(config.clone(), disk.clone(), &mut host).unwrap();
         let (answers, told, untold, polled) = Default::default();
         let mut stage = Self {
             gateway,
             origin: client(1, 1),
-            world,
+            host,
             config,
             disk,
             is_disk_hung: false,
@@ -206,18 +179,18 @@ impl Stage {
 
     /// Starts the gateway again after a power cut.
     pub(crate) fn restart(&mut self) {
-        self.world.jobs.clear();
+        self.host.jobs.clear();
         self.disk.power_loss(&mut || 0);
         self.gateway = self.start_as(0).unwrap();
         self.pass(200);
     }
 
     pub(crate) fn start_as(&mut self, number: u16) -> Result<Gateway, Fatal> {
-        Gateway::new(GatewayConfig { number, ..self.config.clone() }, self.disk.clone(), &mut self.world)
+        Gateway::new(GatewayConfig { number, ..self.config.clone() }, self.disk.clone(), &mut self.host)
     }
 
     pub(crate) fn status(&self) -> GatewayStatus {
-        self.gateway.status(&self.world)
+        self.gateway.status(&self.host)
     }
 
     /// What the group's leader stamps its messages with.
@@ -232,12 +205,12 @@ impl Stage {
 
     /// Moves the clock, waking the gateway only when it asked to be woken.
     pub(crate) fn pass(&mut self, time_ms: u64) {
-        let until_ms = self.world.now_ms + time_ms;
+        let until_ms = self.host.now_ms + time_ms;
         while self.wake_ms <= until_ms {
-            self.world.now_ms = self.wake_ms;
+            self.host.now_ms = self.wake_ms;
             self.settle();
         }
-        self.world.now_ms = until_ms;
+        self.host.now_ms = until_ms;
     }
 
     /// Lets as much time pass as a batch may wait.
@@ -256,7 +229,7 @@ impl Stage {
 
     pub(crate) fn request(&mut self, queued_ms: u64, request: sb_client::api::Request) -> CallId {
         self.calls += 1;
-        self.gateway.queued_call(&mut self.world, (CallId(self.calls), queued_ms), self.origin, request);
+        self.gateway.queued_call(&mut self.host, (CallId(self.calls), queued_ms), self.origin, request);
         self.settle();
         CallId(self.calls)
     }
@@ -331,7 +304,7 @@ impl Stage {
 
     pub(crate) fn answer_poll(&mut self, from: NodeId, outcomes: Vec<(BundleId, Status)>) {
         let message = wire::encode(&Message::Polled { outcomes, mark: None });
-        self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
+        self.gateway.receive(&mut self.host, from, Channel::Service, message.into());
         self.settle();
     }
 
@@ -363,7 +336,7 @@ impl Stage {
 
     /// Moves the clock without waking the gateway.
     pub(crate) fn freeze_gateway(&mut self, time_ms: u64) {
-        self.world.now_ms += time_ms;
+        self.host.now_ms += time_ms;
         self.settle();
     }
 
@@ -409,22 +382,25 @@ impl Stage {
 
     fn deliver(&mut self, group: Name, message: &Message) {
         let from = NodeId { group, number: self.leader(group).number };
-        self.gateway.receive(&mut self.world, from, Channel::Service, wire::encode(message).into());
+        self.gateway.receive(&mut self.host, from, Channel::Service, wire::encode(message).into());
     }
 
     /// Runs until nothing more happens in this millisecond.
     fn settle(&mut self) {
         loop {
-            self.wake_ms = self.gateway.advance(&mut self.world).unwrap();
-            assert!(self.wake_ms > self.world.now_ms, "the gateway would spin");
-            let jobs = if self.is_disk_hung { Vec::new() } else { std::mem::take(&mut self.world.jobs) };
-            if self.world.sent.is_empty() && jobs.is_empty() {
+            self.wake_ms = self.gateway.advance(&mut self.host).unwrap();
+            assert!(self.wake_ms > self.host.now_ms, "the gateway would spin");
+            let jobs =
+                if self.is_disk_hung { Default::default() } else { std::mem::take(&mut self.host.jobs) };
+            if self.host.sent.is_empty() && jobs.is_empty() {
                 break;
             }
-            for job in jobs {
-                self.gateway.complete(&mut self.world, job()).unwrap();
+            for (_, job) in jobs {
+                self.gateway.complete(&mut self.host, job()).unwrap();
             }
-            std::mem::take(&mut self.world.sent).into_iter().for_each(|(to, bytes)| self.arrive(to, &bytes));
+            std::mem::take(&mut self.host.sent)
+                .into_iter()
+                .for_each(|sent| self.arrive(sent.to, &sent.bytes));
         }
         for output in self.gateway.take_outputs() {
             match output {
@@ -446,7 +422,7 @@ impl Stage {
             _ if leader.cut_off.contains(&number) => {}
             Message::Ping { .. } if leader.number != number => {
                 let (from, message) = (NodeId { group, number }, wire::encode(&Message::NotLeading));
-                self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
+                self.gateway.receive(&mut self.host, from, Channel::Service, message.into());
             }
             _ if !leader.is_up || leader.number != number => {}
             Message::Call { serial, request, .. } => {

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use sb_execution::Rulebook;
 use sb_group::{Message, Request, Response, SealCheck, WitnessMessage};
-use sb_host::{Bytes, Channel, Done, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Bytes, Channel, Done, Host, Job, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Genesis, Network, NodeId, SignatureCode, Status, wire};
 use sb_replica::ReplicaConfig;
@@ -15,49 +15,9 @@ use crate::load::{CASH, SLOT_MS, key_of};
 
 const START_MS: u64 = 1_800_000_000_000;
 
-#[derive(Default)]
-struct Machine {
-    uptime_ms: u64,
-    draws: u64,
-    jobs: BTreeMap<Lane, Vec<Job>>,
-    sent: Vec<(NodeId, Bytes)>,
-}
-
-impl Host for Machine {
-    fn uptime_ms(&self) -> u64 {
-        self.uptime_ms
-    }
-
-    fn wall_ms(&self) -> u64 {
-        START_MS + self.uptime_ms
-    }
-
-    fn random(&mut self) -> u64 {
-        self.draws += 1;
-        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-
-    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
-        self.sent.push((to, message));
-    }
-
-    fn spawn(&mut self, lane: Lane, job: Job) {
-        self.jobs.entry(lane).or_default().push(job);
-    }
-
-    fn reach(&mut self, _: Point) {}
-
-    fn observe(&mut self, _: &'static str, _: u64) {}
-
-    /// The checks are not measured, so they may as well be quick.
-    fn signature_code(&self) -> SignatureCode {
-        SignatureCode::new(true)
-    }
-}
-
 pub(crate) struct Node {
     ledger: Ledger,
-    machine: Machine,
+    machine: MemoryHost,
     serial: u64,
     /// What gateways have been told of their singles.
     pub(crate) outcomes: Vec<Status>,
@@ -69,7 +29,9 @@ impl Node {
     /// A leader, one tick before a slot begins.
     pub(crate) fn found(network: &Arc<Network>, genesis: Genesis) -> Self {
         let replica = ReplicaConfig::new(NodeId { group: CASH, number: 0 }, vec![0], network.name);
-        let (disk, mut machine) = (Arc::new(MemoryDisk::new()), Machine::default());
+        let (disk, mut machine) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
+        // The checks are not measured, so they may as well be quick.
+        machine.signature_code = SignatureCode::new(true);
         sb_replica::found(&*disk, &replica).expect("a disk in memory");
         let config = LedgerConfig {
             replica,
@@ -93,7 +55,7 @@ impl Node {
     }
 
     pub(crate) fn wait(&mut self, step: &'static str, duration_ms: u64) {
-        self.machine.uptime_ms += duration_ms;
+        self.machine.now_ms += duration_ms;
         self.work(step, None);
     }
 
@@ -115,19 +77,20 @@ impl Node {
             let before_ns = thread_ns();
             let wake_ms = turn(&mut self.ledger, &mut self.machine, message.take(), done);
             *self.spent_ns.entry(step).or_default() += thread_ns() - before_ns;
-            if self.machine.jobs.is_empty() && wake_ms > self.machine.uptime_ms {
+            if self.machine.jobs.is_empty() && wake_ms > self.machine.now_ms {
                 break;
             }
             let run = |(lane, jobs): (Lane, Vec<Job>)| -> Vec<Done> {
                 let in_a_row = if matches!(lane, Lane::Log | Lane::Store) { jobs.len() } else { 1 };
                 jobs.into_par_iter().with_min_len(in_a_row).map(|job| job()).collect()
             };
-            let lanes = mem::take(&mut self.machine.jobs);
+            let mut lanes = BTreeMap::<Lane, Vec<Job>>::new();
+            self.machine.jobs.drain(..).for_each(|(lane, job)| lanes.entry(lane).or_default().push(job));
             done = rayon::scope(|_| lanes.into_par_iter().flat_map(run).collect());
         }
         let mut answer = None;
-        for (to, sent) in mem::take(&mut self.machine.sent) {
-            match wire::decode(&sent) {
+        for Sent { to, bytes, .. } in mem::take(&mut self.machine.sent) {
+            match wire::decode(&bytes) {
                 Ok(Message::Notice { outcomes, .. }) => self.outcomes.extend(outcomes.iter().map(|it| it.1)),
                 Ok(Message::Answer { serial, response, .. }) if serial == self.serial => {
                     answer = Some(response)
@@ -148,7 +111,7 @@ impl Node {
 #[inline(never)]
 fn turn(
     ledger: &mut Ledger,
-    machine: &mut Machine,
+    machine: &mut MemoryHost,
     message: Option<(NodeId, Bytes)>,
     done: Vec<Done>,
 ) -> u64 {

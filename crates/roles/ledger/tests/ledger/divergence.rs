@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
 use sb_group::{Message, Request, Response, SealCheck, WitnessMessage};
-use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Channel, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{
     Bundle, BundleId, Genesis, Name, NodeId, Payment, Salt, SignedBundle, Status, Step, action::kind, wire,
@@ -34,46 +34,11 @@ impl Rules for Lenient {
     }
 }
 
-#[derive(Default)]
-struct Machine {
-    uptime_ms: u64,
-    draws: u64,
-    jobs: Vec<Job>,
-    sent: Vec<(NodeId, Channel, Bytes)>,
-}
-
-impl Host for Machine {
-    fn uptime_ms(&self) -> u64 {
-        self.uptime_ms
-    }
-
-    fn wall_ms(&self) -> u64 {
-        START_MS + self.uptime_ms
-    }
-
-    fn random(&mut self) -> u64 {
-        self.draws += 1;
-        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-
-    fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
-        self.sent.push((to, channel, message));
-    }
-
-    fn spawn(&mut self, _: Lane, job: Job) {
-        self.jobs.push(job);
-    }
-
-    fn reach(&mut self, _: Point) {}
-
-    fn observe(&mut self, _: &'static str, _: u64) {}
-}
-
 fn replica(number: u16) -> NodeId {
     NodeId { group: CASH, number }
 }
 
-fn start(number: u16, odd: u16) -> (Ledger, Machine) {
+fn start(number: u16, odd: u16) -> (Ledger, MemoryHost) {
     let mut network = network();
     network.ledgers[0].members = vec![0, 1, 2];
     let standard = Rulebook::standard();
@@ -87,7 +52,7 @@ fn start(number: u16, odd: u16) -> (Ledger, Machine) {
         policy: Box::new(StandardPolicy::default()),
         genesis: Box::new(|| Ok(genesis())),
     };
-    let (disk, mut machine) = (Arc::new(MemoryDisk::new()), Machine::default());
+    let (disk, mut machine) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
     sb_replica::found(&*disk, &config.replica).unwrap();
     (sb_ledger::start(config, disk, &mut machine).unwrap(), machine)
 }
@@ -103,13 +68,15 @@ fn run(
         let spoken = speak(uptime_ms, &heard);
         for number in 0..3 {
             let (ledger, machine) = &mut nodes[usize::from(number)];
-            machine.uptime_ms = uptime_ms;
+            machine.now_ms = uptime_ms;
             for (from, message) in &spoken {
                 ledger.receive(machine, *from, Channel::Service, wire::encode(message).into());
             }
-            mem::take(&mut machine.jobs).into_iter().for_each(|job| ledger.complete(machine, job()).unwrap());
+            mem::take(&mut machine.jobs)
+                .into_iter()
+                .for_each(|(_, job)| ledger.complete(machine, job()).unwrap());
             ledger.advance(machine).unwrap();
-            for (to, channel, message) in mem::take(&mut machine.sent) {
+            for Sent { to, channel, bytes: message } in mem::take(&mut machine.sent) {
                 if to.group == CASH {
                     let (ledger, machine) = &mut nodes[usize::from(to.number)];
                     ledger.receive(machine, replica(number), channel, message);

@@ -7,7 +7,7 @@ use std::{
 
 use sb_execution::Rulebook;
 use sb_group::{Message, Response, SealCheck, SignedMark, WitnessMessage};
-use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Channel, Fatal, Host, Job, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Name, Network, NodeId, wire};
 use sb_replica::ReplicaConfig;
@@ -20,11 +20,9 @@ const CHECK_MS: u64 = 4;
 /// The lanes that have jobs. They take turns, as threads of one priority do.
 type Turns = VecDeque<(Lane, VecDeque<Job>)>;
 
+/// What has become of the jobs and messages that the ledger gave its host.
 #[derive(Default)]
 struct Machine {
-    uptime_ms: u64,
-    clock_ahead_ms: i64,
-    draws: u64,
     jobs: VecDeque<Job>,
     /// Reads from disk that are held up, if they are.
     held_reads: Option<Vec<Job>>,
@@ -38,22 +36,9 @@ struct Machine {
     oaths: VecDeque<(NodeId, WitnessMessage)>,
 }
 
-impl Host for Machine {
-    fn uptime_ms(&self) -> u64 {
-        self.uptime_ms
-    }
-
-    fn wall_ms(&self) -> u64 {
-        (START_MS + self.uptime_ms).saturating_add_signed(self.clock_ahead_ms)
-    }
-
-    fn random(&mut self) -> u64 {
-        self.draws += 1;
-        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-
-    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
-        match wire::decode(&message) {
+impl Machine {
+    fn hear(&mut self, Sent { to, bytes, .. }: Sent) {
+        match wire::decode(&bytes) {
             Ok(Message::Answer { serial, stamp, response }) => {
                 self.notices_stamped = stamp.notices;
                 self.answers.insert(serial, response);
@@ -66,10 +51,10 @@ impl Host for Machine {
         }
     }
 
-    fn spawn(&mut self, lane: Lane, job: Job) {
+    fn queue(&mut self, lane: Lane, job: Job, uptime_ms: u64) {
         if let (Some((turns, free_ms)), Lane::Compute | Lane::Singles) = (&mut self.checks, lane) {
             if turns.is_empty() {
-                *free_ms = self.uptime_ms;
+                *free_ms = uptime_ms;
             }
             return match turns.iter_mut().find(|(own, _)| *own == lane) {
                 Some((_, waiting)) => waiting.push_back(job),
@@ -81,10 +66,6 @@ impl Host for Machine {
             None => self.jobs.push_back(job),
         }
     }
-
-    fn reach(&mut self, _: Point) {}
-
-    fn observe(&mut self, _: &'static str, _: u64) {}
 }
 
 pub(crate) struct Node {
@@ -92,6 +73,7 @@ pub(crate) struct Node {
     replica: ReplicaConfig,
     rulebook: Rulebook,
     disk: Arc<MemoryDisk>,
+    host: MemoryHost,
     machine: Machine,
 }
 
@@ -102,20 +84,25 @@ impl Node {
 
     pub(crate) fn found_with(network: &Arc<Network>, name: Name, rulebook: Rulebook) -> Self {
         let replica = ReplicaConfig::tiny(NodeId { group: name, number: 0 }, vec![0], network.name);
-        let (disk, mut machine) = (Arc::new(MemoryDisk::new()), Machine::default());
+        let (disk, mut host) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
         sb_replica::found(&*disk, &replica).unwrap();
-        Self {
-            ledger: start(network, &replica, &rulebook, &disk, &mut machine),
-            replica,
-            rulebook,
-            disk,
-            machine,
-        }
+        let ledger = start(network, &replica, &rulebook, &disk, &mut host);
+        let mut node = Self { ledger, replica, rulebook, disk, host, machine: Machine::default() };
+        node.collect();
+        node
+    }
+
+    /// Takes what the ledger has just given its host.
+    fn collect(&mut self) {
+        let Self { host, machine, .. } = self;
+        host.sent.drain(..).for_each(|sent| machine.hear(sent));
+        host.jobs.drain(..).for_each(|(lane, job)| machine.queue(lane, job, host.now_ms));
     }
 
     pub(crate) fn lose_power(&mut self, network: &Arc<Network>) {
-        self.disk.power_loss(&mut || self.machine.random());
-        self.ledger = start(network, &self.replica, &self.rulebook, &self.disk, &mut self.machine);
+        self.disk.power_loss(&mut || self.host.random());
+        self.ledger = start(network, &self.replica, &self.rulebook, &self.disk, &mut self.host);
+        self.collect();
     }
 
     pub(crate) fn set_clock_back(&mut self, by_ms: u64) {
@@ -123,25 +110,25 @@ impl Node {
     }
 
     pub(crate) fn move_clock(&mut self, by_ms: i64) {
-        self.machine.clock_ahead_ms += by_ms;
+        self.host.skew_ms += by_ms;
     }
 
     pub(crate) fn receive(&mut self, from: NodeId, message: &Message) {
-        self.ledger.receive(&mut self.machine, from, Channel::Service, wire::encode(message).into());
-        self.run_at(self.machine.uptime_ms);
+        self.receive_bytes(from, wire::encode(message));
+        self.run_at(self.host.now_ms);
     }
 
-    #[allow(dead_code, reason = "only the tests of a costly builder send what is no message")]
     pub(crate) fn receive_bytes(&mut self, from: NodeId, bytes: Vec<u8>) {
-        self.ledger.receive(&mut self.machine, from, Channel::Service, bytes.into());
+        self.ledger.receive(&mut self.host, from, Channel::Service, bytes.into());
+        self.collect();
     }
 
     /// Takes `messages` in one turn, so that none is applied before the last has come.
     pub(crate) fn receive_at_once(&mut self, from: NodeId, messages: impl Iterator<Item = Message>) {
         for message in messages {
-            self.ledger.receive(&mut self.machine, from, Channel::Service, wire::encode(&message).into());
+            self.receive_bytes(from, wire::encode(&message));
         }
-        self.run_at(self.machine.uptime_ms);
+        self.run_at(self.host.now_ms);
     }
 
     /// Does all that is due at `uptime_ms`. Jobs take no time.
@@ -150,7 +137,7 @@ impl Node {
     }
 
     pub(crate) fn try_run_at(&mut self, uptime_ms: u64) -> Result<(), Fatal> {
-        self.machine.uptime_ms = uptime_ms;
+        self.host.now_ms = uptime_ms;
         while let Some((turns, free_ms)) = &mut self.machine.checks
             && let Some((lane, mut waiting)) = turns.pop_front_if(|_| *free_ms + CHECK_MS <= uptime_ms)
         {
@@ -159,13 +146,14 @@ impl Node {
             turns.extend((!waiting.is_empty()).then_some((lane, waiting)));
         }
         while let Some((witness, oath)) = self.machine.oaths.pop_front() {
-            let oath = wire::encode(&Message::WitnessMessage(oath)).into();
-            self.ledger.receive(&mut self.machine, witness, Channel::Service, oath);
+            self.receive_bytes(witness, wire::encode(&Message::WitnessMessage(oath)));
         }
-        self.ledger.advance(&mut self.machine)?;
+        self.ledger.advance(&mut self.host)?;
+        self.collect();
         while let Some(job) = self.machine.jobs.pop_front() {
-            self.ledger.complete(&mut self.machine, job())?;
-            self.ledger.advance(&mut self.machine)?;
+            self.ledger.complete(&mut self.host, job())?;
+            self.ledger.advance(&mut self.host)?;
+            self.collect();
         }
         Ok(())
     }
@@ -196,7 +184,7 @@ fn start(
     replica: &ReplicaConfig,
     rulebook: &Rulebook,
     disk: &Arc<MemoryDisk>,
-    host: &mut Machine,
+    host: &mut MemoryHost,
 ) -> Ledger {
     let config = LedgerConfig {
         replica: replica.clone(),

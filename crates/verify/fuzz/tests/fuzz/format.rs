@@ -143,7 +143,7 @@ fn a_directory_of_format_8_that_is_refused_is_left_as_it_was_for_the_old_program
         let (disk, host) = (files.disk(), &mut World::new(0).stage);
         let config = roles::replica_config(&roles::network(1), id);
         let mut replica = Replica::<Refuser>::new(config, disk.clone(), Arc::new(()), host).unwrap();
-        let read_disk = host.jobs.remove(0);
+        let (_, read_disk) = host.jobs.pop_front().unwrap();
         assert!(
             matches!(replica.complete(host, read_disk()), Err(Fatal::Mismatch(why)) if why == "unfinished")
         );

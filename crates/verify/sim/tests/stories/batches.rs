@@ -293,8 +293,7 @@ fn a_bundle_that_is_told_and_not_booked_is_applied_however_it_is_asked_about() {
     let mut market = Market::open(0);
     let (story, payer) = (&mut market.story, Story::user(FIRST_BUYER - 1));
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
-    let payment =
-        story.sign(&payer, 60, [CASH, FEES].map(|it| Step::transfer(it, payer.address(), SHOP, 1)).into());
+    let payment = story.sign_payment(&payer, 60, &[CASH, FEES]);
     let id = story.send(&payment).unwrap();
     let told = story.ask(0, WaitForOutcome { id, timeout_ms: None }).unwrap().status;
     assert_eq!(told, Status::Applied { at: 1 });

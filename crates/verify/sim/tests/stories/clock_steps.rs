@@ -10,16 +10,16 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, GATEWAYS, SHOP, THREE_LEDGERS, TICKETS,
-    clocks::{HOUR_MS, members, pay_on, reboot, three_ledgers},
+    clocks::{HOUR_MS, pay_on, reboot, three_ledgers},
     is_certificate,
-    machines::{follower, kill_all_but, kill_peers, override_on},
+    machines::{follower, kill_all_but, kill_peers, nodes, override_on},
     purchases::{ending, purchase, send_a_chain, start},
 };
 
 const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, GATEWAYS];
 
 fn set_clocks(story: &mut Story, groups: &[Name], by_ms: i64) {
-    members(story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
+    nodes(story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
 }
 
 fn cancel(story: &mut Story, id: BundleId) {
@@ -56,7 +56,7 @@ fn what_expired_during_an_outage_of_the_whole_network_can_be_cancelled() {
         story.wait_until_slot_age(100);
         let signed = pay_on(&mut story, ledgers, 300);
         let id = story.send(&signed).unwrap();
-        let all = members(&story, &ALL);
+        let all = nodes(&story, &ALL);
         reboot(&mut story, &all, 400_000, 0);
         story.wait_ms(5000);
         cancel(&mut story, id);
@@ -75,7 +75,7 @@ fn what_was_saved_before_a_step_of_the_clocks_is_acknowledged_when_it_is_sent_ag
         let unsent = [5, 300].map(|lifetime_s| pay_on(&mut story, &[CASH], lifetime_s));
         let ids: Vec<_> = sent.iter().map(|it| story.send(it).unwrap()).collect();
         story.wait_ms(15_000);
-        let all = members(&story, &ALL);
+        let all = nodes(&story, &ALL);
         reboot(&mut story, &all, 0, by_ms);
         story.wait_ms(5000);
         for (signed, &id) in sent.iter().zip(&ids) {
@@ -150,7 +150,7 @@ fn a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending()
 fn a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired() {
     for numbers in [&[0, 1, 2][..], &[0, 1], &[1, 2], &[0, 2]] {
         let mut story = three_ledgers();
-        let mut wrong = members(&story, &ALL);
+        let mut wrong = nodes(&story, &ALL);
         wrong.retain(|id| id.is_gateway() || numbers.contains(&id.number));
         reboot(&mut story, &wrong, 0, -HOUR_MS);
         story.wait_ms(5000);
@@ -222,7 +222,7 @@ fn a_bundle_that_has_landed_is_not_unknown_after_an_override_on_a_slow_clock() {
 #[test]
 fn a_bundle_that_has_landed_is_not_unknown_after_an_override_while_all_clocks_are_behind() {
     // By those clocks it could still be sent, so the doubt lasts until the group follows their step, after 20 s.
-    assert_pruned_after_an_override(21_000, |story, _| members(story, &ALL));
+    assert_pruned_after_an_override(21_000, |story, _| nodes(story, &ALL));
 }
 
 /// The other ledgers need the word of `CASH` on a link that both it and the builder group have lost.
@@ -481,7 +481,7 @@ fn a_step_that_a_dead_replica_has_foreseen_costs_no_refusal() {
 #[test]
 fn a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow() {
     let mut story = three_ledgers();
-    let all = members(&story, &ALL);
+    let all = nodes(&story, &ALL);
     reboot(&mut story, &all, 0, -HOUR_MS);
     story.wait_ms(5000);
     set_clocks(&mut story, &ALL, HOUR_MS);

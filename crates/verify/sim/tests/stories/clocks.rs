@@ -5,14 +5,14 @@ use sb_group::{Message, TimeReading};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
 use sb_sim::{ResumedClocks, Story};
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis, machines::nodes};
 
 /// Sends a single each second, and returns the ids of those that were acknowledged.
 fn pay_each_second(story: &mut Story, seconds: usize, lifetime_s: u32) -> Vec<BundleId> {
     let alice = Story::user(1);
     let pay = |_| {
         story.wait_until_slot_age(500);
-        let single = story.sign(&alice, lifetime_s, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+        let single = story.sign_payment(&alice, lifetime_s, &[CASH]);
         story.send(&single).ok()
     };
     (0..seconds).filter_map(pay).collect()
@@ -71,17 +71,9 @@ pub(crate) fn three_ledgers() -> Story {
     story
 }
 
-pub(crate) fn members(story: &Story, groups: &[Name]) -> Vec<NodeId> {
-    groups.iter().flat_map(|&group| story.members(group)).collect()
-}
-
 pub(crate) fn pay_on(story: &mut Story, ledgers: &[Name], lifetime_s: u32) -> SignedBundle {
     let alice = Story::user(1);
-    story.sign(
-        &alice,
-        lifetime_s,
-        ledgers.iter().map(|&it| Step::transfer(it, alice.address(), SHOP, 1)).collect(),
-    )
+    story.sign_payment(&alice, lifetime_s, ledgers)
 }
 
 /// The `nodes` are off for `off_ms`, and start again with their clocks moved.
@@ -173,7 +165,7 @@ fn a_single_that_was_saved_in_time_does_not_land_late_on_a_ledger_that_boots_beh
 fn no_clocks_but_its_own_cost_a_ledger_a_single() {
     for by_ms in [HOUR_MS, -HOUR_MS] {
         let mut story = three_ledgers();
-        let others = members(&story, &[FEES, BUILDER, NodeId::GATEWAYS]);
+        let others = nodes(&story, &[FEES, BUILDER, NodeId::GATEWAYS]);
         reboot(&mut story, &others, 0, by_ms);
         for is_after_an_outage in [false, true] {
             let replicas = story.members(CASH);
@@ -244,7 +236,7 @@ fn bundle_through_a_restart_of_all(off_ms: u64, by_ms: i64) -> (Story, BundleId,
     story.wait_until_slot_age(100);
     let bundle = pay_on(&mut story, &[CASH, FEES], 60);
     let id = story.send(&bundle).unwrap();
-    let all = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
+    let all = nodes(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
     reboot(&mut story, &all, off_ms, by_ms);
     (story, id, all)
 }
@@ -273,7 +265,7 @@ fn assert_single_expires_within_2_s(outage_ms: u64, witnesses: &[Name]) {
     for by_ms in [0, -HOUR_MS] {
         let network = Network { slot_ms: 750, ..Story::network(&THREE_LEDGERS) };
         let mut story = Story::start(0, network, genesis(2, 1000));
-        let (replicas, witnesses) = (story.members(CASH), members(&story, witnesses));
+        let (replicas, witnesses) = (story.members(CASH), nodes(&story, witnesses));
         reboot(&mut story, &replicas, outage_ms, 0);
         reboot(&mut story, &witnesses, 0, by_ms);
         // It expires at 31,000 ms, and the next cut is at 31,500.
@@ -312,7 +304,7 @@ fn a_single_that_expires_before_its_cut_fails_within_2_s_though_all_its_witnesse
 fn nothing_lands_after_its_expiry_though_all_clocks_are_behind() {
     let mut story = three_ledgers();
     let single = pay_on(&mut story, &[CASH], 5);
-    let all = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
+    let all = nodes(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
     reboot(&mut story, &all, 60_000, -60_000);
     story.wait_ms(2000);
     let Ok(id) = story.send(&single) else { return };
@@ -324,7 +316,7 @@ fn nothing_lands_after_its_expiry_though_all_clocks_are_behind() {
 fn founded_ahead(groups: &[Name]) -> Story {
     let network = Network { retention_s: Some(60), ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::found(0, network, genesis(2, 1000));
-    let nodes = members(&story, groups);
+    let nodes = nodes(&story, groups);
     nodes.iter().for_each(|&id| story.move_clock(id, HOUR_MS));
     reboot(&mut story, &nodes, 0, 0);
     story.wait_ms(10_000);
@@ -367,7 +359,7 @@ fn a_ledger_whose_machines_stood_still_takes_no_expired_single() {
     };
     let (mut story, mut paused) = (until_the_pause(), until_the_pause());
     let single = pay_on(&mut story, &[CASH], 60);
-    let machines = members(&story, &[CASH, NodeId::GATEWAYS]);
+    let machines = nodes(&story, &[CASH, NodeId::GATEWAYS]);
     machines.iter().for_each(|&id| story.kill(id));
     story.wait_ms(90_000);
     machines.iter().for_each(|&id| story.resume_machine(id, &mut paused, ResumedClocks::Stale));
@@ -400,7 +392,7 @@ fn a_ledger_takes_good_singles_though_the_builder_group_lies_that_the_gateways_a
 fn come_back_behind_without(down: &[Name]) {
     let mut story = three_ledgers();
     let single = pay_on(&mut story, &[CASH], 60);
-    members(&story, down).into_iter().for_each(|id| story.kill(id));
+    nodes(&story, down).into_iter().for_each(|id| story.kill(id));
     let replicas = story.members(CASH);
     reboot(&mut story, &replicas, 90_000, -60_000);
     story.wait_ms(3000);
@@ -428,7 +420,7 @@ fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_a
 #[should_panic(expected = "it has minutes to live")]
 fn nothing_fails_as_expired_early_though_all_clocks_are_ahead() {
     let mut story = three_ledgers();
-    let all = members(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
+    let all = nodes(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
     reboot(&mut story, &all, 0, 280_000);
     story.wait_ms(3000);
     story.members(FEES).into_iter().for_each(|id| story.kill(id));
@@ -451,7 +443,7 @@ fn one_wrong_clock_is_outvoted_though_it_is_the_gateways_and_was_once_the_groups
     let network = Network { gateways: vec![0], ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::start(0, network, genesis(2, 1000));
     story.wait_ms(2000);
-    let all = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
+    let all = nodes(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
     all.iter().filter(|id| id.number < 2).for_each(|&id| story.move_clock(id, HOUR_MS));
     story.wait_ms(30_000);
     all.iter().filter(|id| id.number == 1).for_each(|&id| story.move_clock(id, -HOUR_MS));
@@ -482,7 +474,7 @@ fn witnesses_that_are_ahead_take_nothing_off_the_life_of_a_saved_bundle() {
 #[test]
 fn a_bundle_does_not_land_late_when_all_its_groups_have_gone_behind_the_gateways() {
     let mut story = three_ledgers();
-    let replicas = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER]);
+    let replicas = nodes(&story, &[CASH, FEES, crate::TICKETS, BUILDER]);
     replicas.iter().for_each(|&id| story.move_clock(id, -100_000));
     story.wait_ms(30_000);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, FEES));
@@ -498,7 +490,7 @@ fn a_bundle_does_not_land_late_when_all_its_groups_have_gone_behind_the_gateways
 fn witnesses_that_are_behind_do_not_keep_a_ledger_from_coming_back_from_the_future() {
     let others = [FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS];
     let mut story = founded_ahead(&[&[CASH], &others[..]].concat());
-    members(&story, &others).into_iter().for_each(|id| story.move_clock(id, -2 * HOUR_MS));
+    nodes(&story, &others).into_iter().for_each(|id| story.move_clock(id, -2 * HOUR_MS));
     story.wait_ms(30_000);
     story.members(CASH).into_iter().for_each(|id| story.move_clock(id, -HOUR_MS));
     story.wait_ms(29_000);
@@ -546,7 +538,7 @@ fn a_ledger_that_was_founded_ahead_with_the_gateways_takes_good_singles_once_it_
 #[should_panic(expected = "good singles are refused")]
 fn a_network_that_was_founded_ahead_takes_good_singles_when_the_true_time_catches_up() {
     let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
-    let nodes = members(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
+    let nodes = nodes(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
     nodes.iter().for_each(|&id| story.move_clock(id, 120_000));
     reboot(&mut story, &nodes, 0, 0);
     story.wait_ms(10_000);
@@ -572,7 +564,7 @@ fn a_ledger_that_was_added_while_all_were_ahead_takes_good_singles_when_the_true
         let mut story = Story::start(0, network, genesis(2, 1000));
         story.revise(|network| network.ledgers.push(cash));
         story.wait_ms(wait_ms);
-        let nodes = members(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
+        let nodes = nodes(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
         reboot(&mut story, &nodes, 0, 120_000);
         story.wait_ms(10_000);
         assert_eq!(pay_each_second(&mut story, 20, 130).len(), 20, "the ledger serves");
@@ -612,7 +604,7 @@ fn a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead() {
 fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead() {
     for by_ms in [0, 14_000] {
         let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
-        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
+        let witnesses = nodes(&story, &[BUILDER, NodeId::GATEWAYS]);
         reboot(&mut story, &witnesses, 0, by_ms);
         story.wait_ms(10_000);
         for age_ms in (50..1000).step_by(100) {
@@ -633,7 +625,7 @@ fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_b
 fn no_single_is_left_pending_however_far_its_witnesses_are_ahead_and_whenever_it_is_sent() {
     for by_ms in [1400, 2003, 2500, 3100, 14_010, 14_250, 14_500, 14_750, 14_990] {
         let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
-        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
+        let witnesses = nodes(&story, &[BUILDER, NodeId::GATEWAYS]);
         reboot(&mut story, &witnesses, 0, by_ms);
         story.wait_ms(10_000);
         for age_ms in [0, 5, 20, 490, 510, 980, 995] {
@@ -673,7 +665,7 @@ fn assert_no_single_is_left_pending(story: &mut Story, ahead_ms: i64, case: &str
 fn no_single_is_left_pending_by_witnesses_that_are_ahead_after_an_outage_of_its_ledger() {
     for by_ms in [1400, 1900, 2500, 14_010, 14_250, 14_500, 14_750] {
         let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
-        let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+        let (witnesses, replicas) = (nodes(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
         reboot(&mut story, &witnesses, 0, by_ms);
         story.wait_ms(10_000);
         reboot(&mut story, &replicas, 15_000, 0);
@@ -755,7 +747,7 @@ fn a_single_that_lands_is_not_refused_as_expired_while_its_first_copy_waits_for_
 /// Says whether it was acknowledged, and is pending after 2 s.
 fn is_left_pending_by_a_builder_that_comes_back(ahead_ms: i64, has_restarted: bool) -> bool {
     let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
-    let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+    let (witnesses, replicas) = (nodes(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
     reboot(&mut story, &witnesses, 0, ahead_ms);
     story.wait_ms(10_000);
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == CASH);
@@ -825,7 +817,7 @@ fn a_ledger_whose_clocks_are_600_ms_off_takes_bundles() {
 /// The clocks of `groups` are `by_ms` off.
 fn assert_bundle_of_right_ledgers_lands(groups: &[Name], by_ms: i64) {
     let mut story = three_ledgers();
-    members(&story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
+    nodes(&story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
     story.wait_ms(30_000);
     let bundle = pay_on(&mut story, &[CASH, FEES], 60);
     let id = story.send(&bundle).unwrap();
@@ -902,7 +894,7 @@ fn a_ledger_that_is_behind_saves_nothing_that_has_been_expired_for_over_a_second
 #[test]
 fn a_single_that_is_in_time_for_its_cut_lands_after_an_outage_though_the_witnesses_are_ahead() {
     let mut story = three_ledgers();
-    let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+    let (witnesses, replicas) = (nodes(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
     reboot(&mut story, &replicas, 13_000, 0);
     witnesses.iter().for_each(|&id| story.move_clock(id, 5000));
     story.wait_ms(40_000);

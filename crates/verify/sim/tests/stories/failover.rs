@@ -2,7 +2,7 @@
 
 use sb_client::api::WaitForOutcome;
 use sb_host::Point;
-use sb_protocol::{Network, Status, Step};
+use sb_protocol::{Network, Status};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, buy_seats, clocks::pay_on, genesis};
@@ -28,7 +28,7 @@ fn wait_through_failovers_ms(seed: u64, failovers: usize) -> u64 {
     network.ledgers[0].members = (0..5).collect();
     let (mut story, alice) = (Story::start(seed, network, genesis(2, 100)), Story::user(1));
     story.wait_until_slot_age(10);
-    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 60, &[CASH]);
     let (sent_ms, id) = (story.now_ms(), story.send(&single).unwrap());
     story.wait_until_slot_age(990);
     for _ in 0..failovers {

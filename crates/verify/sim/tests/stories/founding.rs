@@ -1,16 +1,16 @@
 //! Faults in a group's first second.
 
-use sb_protocol::{Status, Step};
+use sb_protocol::Status;
 use sb_sim::Story;
 
-use crate::{CASH, CASH_AND_TICKETS, SHOP, genesis};
+use crate::{CASH, CASH_AND_TICKETS, genesis};
 
 #[test]
 fn a_step_of_the_clocks_before_the_first_housekeeping_closes_no_second_that_is_still_to_come() {
     let mut story = Story::found(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
     let (alice, replicas) = (Story::user(1), story.members(CASH));
     let pay = |story: &mut Story, lifetime_s| {
-        let single = story.sign(&alice, lifetime_s, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+        let single = story.sign_payment(&alice, lifetime_s, &[CASH]);
         story.send(&single)
     };
     // A leader keeps house 650 ms into each second. This ledger starts just after that.

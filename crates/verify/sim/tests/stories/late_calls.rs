@@ -9,7 +9,7 @@ use sb_sim::Story;
 
 use self::Event::{Failover, Late, Question, Single};
 use crate::{
-    BUILDER, CASH, FEES, GATEWAYS, PAYMENTS, SHOP,
+    BUILDER, CASH, FEES, GATEWAYS, PAYMENTS,
     chance::{Dice, marker},
     is_certificate, is_offer,
     messages::{is_vote, is_witness_message},
@@ -121,7 +121,7 @@ fn tell(seed: u64) {
                 wires.borrow_mut().are_asked = false;
             }
             Single => {
-                let single = story.sign(&payer, 20, vec![Step::transfer(target, payer.address(), SHOP, 1)]);
+                let single = story.sign_payment(&payer, 20, &[target]);
                 let _may_be_refused = story.send(&single);
                 story.wait_until_slot_age(dice.pick(&[5, 20, 300]));
             }

@@ -7,7 +7,7 @@ use sb_protocol::{BundleId, Name, NodeId, Status, Step};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats,
     machines::{boot, kill, kill_peers},
     messages::request,
     sale::{
@@ -288,7 +288,7 @@ fn a_saved_single_that_has_failed_takes_nothing_that_lost_parts_need() {
 fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
     let mut sale = sale_with_one_unit();
     let (survivor, payer) = (sale.story.leader(CASH), Story::user(5));
-    let single = sale.story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+    let single = sale.story.sign_payment(&payer, 60, &[CASH]);
     sale.story.wait_until_slot_age(950);
     sale.story.lose(move |_, from, to, message| match request(message) {
         Some(Request::Save { .. }) if to.group == CASH => to != survivor,

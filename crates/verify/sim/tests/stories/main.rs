@@ -86,7 +86,7 @@ const ARCHIVES: Name = Story::ARCHIVES;
 const GATEWAYS: Name = NodeId::GATEWAYS;
 const CASH_AND_TICKETS: [(Name, usize); 2] = [(PAYMENTS, 0), (TICKETING, 0)];
 const THREE_LEDGERS: [(Name, usize); 3] = [(PAYMENTS, 0), (PAYMENTS, 1), (TICKETING, 0)];
-const SHOP: Address = Address([7; 20]);
+const SHOP: Address = Story::SHOP;
 /// Has a million numbered seats, which the shop sells for 1 each.
 const GIG: Name = Name::new("gig");
 

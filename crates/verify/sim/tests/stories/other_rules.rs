@@ -234,8 +234,7 @@ fn an_odd_leaders_pulse_does_not_have_a_link_pruned_that_its_ledger_has_open() {
             let is_cut_off = has_offered && from.group == BUILDER && silent.contains(&to.group);
             is_cut_off || to.group == CASH && is_certificate(message)
         });
-        let void =
-            story.sign(&alice, 60, silent.map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into());
+        let void = story.sign_payment(&alice, 60, &silent);
         story.send(&void).unwrap();
         story.wait_ms(3000);
 

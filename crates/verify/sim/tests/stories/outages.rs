@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use sb_ledger::{BlockSize, StandardPolicy};
-use sb_protocol::{BundleId, Step};
+use sb_protocol::BundleId;
 use sb_sim::Story;
 
-use crate::{CASH, CASH_AND_TICKETS, SHOP, genesis};
+use crate::{CASH, CASH_AND_TICKETS, genesis};
 
 const BLOCK: usize = 200;
 
 /// Sends a block's worth of singles, which live for a minute, early in a slot.
 fn fill_a_block(story: &mut Story) -> Vec<BundleId> {
     let alice = Story::user(1);
-    let single = |_| story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = |_| story.sign_payment(&alice, 60, &[CASH]);
     let singles: Vec<_> = (0..BLOCK).map(single).collect();
     story.wait_until_slot_age(100);
     story.send_all(&singles)

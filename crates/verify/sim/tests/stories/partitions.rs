@@ -1,10 +1,10 @@
 //! Cuts of the network that strike at every moment of a single's wait.
 
 use sb_client::api::WaitForOutcome;
-use sb_protocol::{Network, NodeId, Status, Step};
+use sb_protocol::{Network, NodeId, Status};
 use sb_sim::Story;
 
-use crate::{CASH, CASH_AND_TICKETS, SHOP, genesis};
+use crate::{CASH, CASH_AND_TICKETS, genesis};
 
 /// Promise 5.
 const SINGLE_WITHIN_MS: u64 = 2000;
@@ -41,7 +41,7 @@ fn wait_through_cut_ms(delay_ms: u64, sides: Sides, holds: Holds, lost: Lost, af
     assert_eq!(story.leader(CASH), LEADER);
 
     let (alice, sent_ms) = (Story::user(1), story.now_ms());
-    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 60, &[CASH]);
     let id = story.send(&single).unwrap();
     story.lose(move |now_ms, from, to, _| {
         now_ms.checked_sub(sent_ms + after_ms).is_some_and(holds)

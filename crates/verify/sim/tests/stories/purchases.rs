@@ -8,7 +8,7 @@ use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Sta
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, THREE_LEDGERS, TICKETS, buy_seats, genesis,
     is_certificate,
     machines::{boot, follower, kill, kill_all_but, override_on},
 };
@@ -59,7 +59,7 @@ pub(crate) fn assert_only_told(story: &mut Story, id: BundleId, told: Status) {
 
 pub(crate) fn pay_twice(story: &mut Story, number: u64) -> SignedBundle {
     let payer = Story::user(number);
-    story.sign(&payer, 60, [CASH, FEES].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, 1)).into())
+    story.sign_payment(&payer, 60, &[CASH, FEES])
 }
 
 /// Bob buys a seat with fees that Alice pays him. Only the ledger of the seat has settled, and hers does not touch that.

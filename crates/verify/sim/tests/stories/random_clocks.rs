@@ -11,8 +11,10 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS,
     chance::Dice,
-    clocks::{HOUR_MS, members, pay_on},
-    genesis, tell_all,
+    clocks::{HOUR_MS, pay_on},
+    genesis,
+    machines::nodes,
+    tell_all,
 };
 
 const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS];
@@ -80,7 +82,7 @@ fn no_steps_of_the_clocks_change_an_outcome_or_land_anything_twice() {
         let retention_s = dice.pick(&[None, Some(8)]);
         let network = Network { retention_s, ..Story::network(&THREE_LEDGERS) };
         let mut story = Story::start(seed, network, genesis(2, 100_000));
-        let nodes = members(&story, &ALL);
+        let nodes = nodes(&story, &ALL);
         let (mut errors_ms, mut payments) = (vec![0; nodes.len()], Vec::new());
         for _ in 0..5 {
             let error_ms = dice.pick(&[0, 3000, 15_000, 100_000, 700_000, HOUR_MS]) * dice.pick(&[1, -1]);

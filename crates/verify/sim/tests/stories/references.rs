@@ -12,7 +12,7 @@ use sb_sim::{Auditor, Story};
 const KEEPER: Name = Name::new("payments-0");
 const OTHER: Name = Name::new("payments-1");
 const TOKENS: Name = Name::new("payments-2");
-const SHOP: Address = Address([7; 20]);
+const SHOP: Address = Story::SHOP;
 
 fn start(state_cap_bytes: u64) -> Story {
     let mut network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2)]);

@@ -1,11 +1,11 @@
 //! Groups that have lost machines, and are being mended.
 
 use sb_client::api::{ApiError, GetStatus, SendBundle};
-use sb_protocol::{NodeId, Refusal, Status, Step};
+use sb_protocol::{NodeId, Refusal, Status};
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, TICKETS, buy_seats, genesis};
 
 const HOUR_MS: i64 = 3_600_000;
 const REPLICAS: [NodeId; 3] =
@@ -18,7 +18,7 @@ fn start() -> Story {
 #[track_caller]
 fn assert_a_single_lands(story: &mut Story) {
     let alice = Story::user(1);
-    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 60, &[CASH]);
     let id = story.send(&single).unwrap();
     story.wait_ms(2000);
     assert!(matches!(story.status(id), Status::Applied { .. }));
@@ -70,7 +70,7 @@ fn the_replica_to_override_is_not_a_deposed_leader_with_a_long_tail() {
     });
     let alice = Story::user(1);
     for _ in 0..150 {
-        let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+        let single = story.sign_payment(&alice, 60, &[CASH]);
         story.begin(0, SendBundle { bundle: single.into() });
         story.wait_ms(1);
     }
@@ -112,7 +112,7 @@ fn a_ledger_of_two_comes_back_from_the_future_once_both_clocks_are_right() {
     REPLICAS[..2].iter().for_each(|&id| story.move_clock(id, HOUR_MS));
     story.wait_ms(25_000);
     let alice = Story::user(1);
-    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 60, &[CASH]);
     assert_eq!(story.send(&single), Err(ApiError::Refused(Refusal::Expired)), "it must be in the future");
 
     story.move_clock(REPLICAS[0], -HOUR_MS);

@@ -13,8 +13,7 @@ use sb_replica::archive::FromArchive;
 use sb_sim::Story;
 
 use crate::{
-    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS,
-    buy_seats,
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, PAYMENTS, THREE_LEDGERS, TICKETS, buy_seats,
     clocks::pay_on,
     genesis, is_certificate, is_offer,
     machines::{
@@ -204,8 +203,7 @@ fn power_cut(story: &mut Story, down: &[Name]) {
 /// The user with this number pays on both `ledgers`, within 5 s.
 fn pay_twice(story: &mut Story, number: u64, ledgers: [Name; 2]) -> BundleId {
     let payer = Story::user(number);
-    let payments =
-        story.sign(&payer, 5, ledgers.map(|it| Step::transfer(it, payer.address(), SHOP, 1)).into());
+    let payments = story.sign_payment(&payer, 5, &ledgers);
     story.send(&payments).unwrap()
 }
 
@@ -723,7 +721,7 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_a
             *serial += 1000;
         }
         let (payer, old) = (Story::user(3), story.leader(CASH));
-        let single = story.sign(&payer, 20, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+        let single = story.sign_payment(&payer, 20, &[CASH]);
         let single = story.send(&single).unwrap();
         story.heal();
         story.forge(offer.0, old, &offer.1);

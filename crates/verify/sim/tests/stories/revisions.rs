@@ -3,9 +3,7 @@
 use sb_client::{ApiError, api};
 use sb_group::{Message, Response};
 use sb_host::Point;
-use sb_protocol::{
-    BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, Step, action::kind::PAYMENTS,
-};
+use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, action::kind::PAYMENTS};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, GIG, SHOP, TICKETS, buy_seats, genesis};
@@ -64,7 +62,7 @@ fn a_replica_that_missed_a_longer_retention_prunes_nothing_when_it_leads() {
     let late = NodeId { group: CASH, number: 2 };
     let mut story = revised_without(late, Some(30), |network| network.retention_s = None);
     let alice = Story::user(1);
-    let single = story.sign(&alice, 5, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 5, &[CASH]);
     let id = story.send(&single).unwrap();
 
     story.make_leader(late);
@@ -94,7 +92,7 @@ fn a_bundle_that_a_dying_leader_saved_is_not_refused_by_one_that_missed_its_ledg
 fn a_gateway_that_missed_a_new_ledger_says_so_and_denies_nothing() {
     let mut story = revised_without(NodeId::gateway(1), None, add_ledger);
     let alice = Story::user(1);
-    let single = story.sign(&alice, 300, vec![Step::transfer(NEW, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 300, &[NEW]);
     let id = story.send(&single).unwrap();
     story.wait_ms(2000);
     assert!(matches!(story.status(id), Status::Applied { .. }));

@@ -15,7 +15,7 @@ use sb_protocol::{
 use sb_sim::Story;
 
 use crate::{
-    ARCHIVES, BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    ARCHIVES, BUILDER, CASH, FEES, GIG, THREE_LEDGERS, TICKETS, buy_seats, genesis,
     machines::{Backups, boot, follower, kill_peers, put_back, recover_within, switch_off, vouch_for},
     messages::is_witness_message,
     purchases::ending,
@@ -57,11 +57,7 @@ impl Sale {
         assert_eq!(story.tally(&ids), [("applied", seats)].into());
         self.ids.extend(ids);
         self.purchases.extend(purchases);
-        let fees = story.sign(
-            &buyer,
-            60,
-            [CASH, FEES].map(|it| Step::transfer(it, buyer.address(), SHOP, 1)).into(),
-        );
+        let fees = story.sign_payment(&buyer, 60, &[CASH, FEES]);
         story.send(&fees).unwrap();
         story.wait_ms(1500);
     }

@@ -6,10 +6,10 @@ use sb_client::api::SendAndWait;
 use sb_gateway::CallId;
 use sb_group::Message;
 use sb_host::Point;
-use sb_protocol::{Name, Network, NodeId, Status, Step};
+use sb_protocol::{Name, Network, NodeId, Status};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, clocks::pay_on, genesis};
+use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, clocks::pay_on, genesis};
 
 const GROUPS: [Name; 4] = [CASH, FEES, TICKETS, BUILDER];
 /// Between two cities, each way.
@@ -74,7 +74,7 @@ fn shop(
         meanwhile(story, now_ms);
         if now_ms < duration_ms && now_ms % gap_ms == 0 {
             let (alice, gateway) = (Story::user(1), 1 + (now_ms / gap_ms % 2) as u16);
-            let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+            let single = story.sign_payment(&alice, 60, &[CASH]);
             for (bundle, is_single) in [(single, true), (pay_on(story, &[CASH, FEES], 60), false)] {
                 let call = story.begin(gateway, SendAndWait { bundle: bundle.into(), timeout_ms: None });
                 open.insert(call, (now_ms, is_single));
@@ -258,7 +258,7 @@ fn a_leader_that_has_gone_for_its_callers_complaints_does_not_get_the_lead_back(
     });
     while story.leader(CASH) == first {
         assert!(story.now_ms() < 20_000, "it keeps the lead");
-        let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+        let single = story.sign_payment(&alice, 60, &[CASH]);
         let _may_be_lost = story.send(&single);
     }
     let moves = story.times_reached(Point::HandedOver);

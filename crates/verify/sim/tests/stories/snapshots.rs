@@ -6,12 +6,12 @@ use sb_client::{
 };
 use sb_gateway::CallId;
 use sb_group::{Message, WitnessMessage};
-use sb_protocol::{BundleId, Name, NodeId, SignedBundle, Status, Step};
+use sb_protocol::{BundleId, Name, NodeId, SignedBundle, Status};
 use sb_replica::Operation;
 use sb_sim::{ResumedClocks, Story};
 
 use crate::{
-    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, SHOP, TICKETS, is_offer,
+    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, TICKETS, is_offer,
     machines::{boot, has_stopped, kill, switch_off},
     messages::is_vote,
     restarted_builder::{has_part, open_a_link, order, start, stop_and_override},
@@ -85,7 +85,7 @@ fn resume_without_a_payment(clocks: ResumedClocks, down: &[Name]) -> (Story, Bun
 
 fn payment(story: &mut Story, number: u64) -> SignedBundle {
     let payer = Story::user(number);
-    story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)])
+    story.sign_payment(&payer, 60, &[CASH])
 }
 
 #[test]
@@ -341,7 +341,7 @@ fn until_a_payment_is_saved() -> (Story, BundleId) {
     switch_off(&mut story, &[BUILDER]);
     story.kill(NodeId::gateway(1));
     story.wait_until_slot_age(300);
-    let payment = story.sign(&payer, 5, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+    let payment = story.sign_payment(&payer, 5, &[CASH]);
     let id = story.send(&payment).unwrap();
     story.wait_ms(200);
     (story, id)

@@ -1,11 +1,11 @@
 //! A group that is between the removal of a replica and the start of its successor.
 
 use sb_group::Message;
-use sb_protocol::{Name, NodeId, Status, Step};
+use sb_protocol::{Name, NodeId, Status};
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, genesis};
 
 /// Returns the story, and the two voters that are left.
 fn leave_two_voters() -> (Story, [NodeId; 2]) {
@@ -52,7 +52,7 @@ fn one_slow_clock_of_two_does_not_stop_a_ledger_after_an_outage_of_over_half_its
 
     let alice = Story::user(1);
     let sale = story.sign(&alice, 30, crate::buy_seats(alice.address(), CASH, 1, 1));
-    let single = story.sign(&alice, 600, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 600, &[CASH]);
     let sent = [sale, single].map(|bundle| story.send(&bundle));
     story.wait_ms(45_000);
     let ends = sent.map(|sent| sent.map(|id| story.status(id)));
@@ -160,7 +160,7 @@ fn one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_f
     let (mut story, replicas) = leave_two_voters();
     restart_beside_a_fast_builder(&mut story, BUILDER, replicas);
     let alice = Story::user(1);
-    let single = story.sign(&alice, 30, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let single = story.sign_payment(&alice, 30, &[CASH]);
     let error = story.send(&single).err();
     assert!(error.is_none(), "it keeps to the fast clock: {error:?}");
 }

@@ -382,9 +382,7 @@ fn a_single_that_old_disks_have_landed_as_it_was_told_is_not_listed() {
 fn what_old_replicas_tell_through_a_gateway_that_was_never_fenced_is_not_denied() {
     let network = Network { max_lifetime_s: 12, ..Story::network(&CASH_AND_TICKETS) };
     let mut story = Story::start(4, network.clone(), genesis(2, 1_000_000));
-    let sign = |story: &mut Story| {
-        story.sign(&Story::user(1), 10, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)])
-    };
+    let sign = |story: &mut Story| story.sign_payment(&Story::user(1), 10, &[CASH]);
     let survivor = follower(&mut story, CASH);
     let is_old = move |id: NodeId| id.group == CASH && id != survivor || id == NodeId::gateway(1);
     story.lose(move |_, from, to, _| is_old(from) != is_old(to));

@@ -731,7 +731,7 @@ fn cut_the_power_at_random(seed: u64) {
             }
         }
         let payer = Story::user(2);
-        let payment = story.sign(&payer, 600, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+        let payment = story.sign_payment(&payer, 600, &[CASH]);
         story.begin(0, SendBundle { bundle: payment.into() });
         let span_ms = dice.pick(&[20, 300, 2_500]);
         story.wait_ms(dice.below(span_ms));

@@ -14,9 +14,7 @@ async fn a_backup_with_any_file_altered_cut_short_or_missing_is_refused_and_noth
     let mut fleet = Fleet::found(3).await;
     Buyers::start(&fleet).await.stop();
     fleet.run("backup safe").await.unwrap();
-    for host in 0..3 {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(0..3).await;
 
     for (file, intact) in files_in(&fleet.path("safe")) {
         let name = file.file_name().unwrap().to_str().unwrap();
@@ -77,9 +75,7 @@ async fn mistaken_sources_and_destinations_are_refused_with_the_reason() {
     ] {
         assert_refused(fleet.run(arguments).await, reason);
     }
-    for host in 0..3 {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(0..3).await;
     assert_refused(fleet.run("backup safe").await, "no archive");
     assert!(files_in(&fleet.path("safe")) == before && !fleet.path("new").exists());
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use sb_client::{Client, api};
 use sb_node::{NodeConfig, OperatorFolder};
-use sb_protocol::{Bundle, Name, NodeId, Salt, Step, Wallet};
+use sb_protocol::{Bundle, NodeId, Salt, Step, Wallet};
 
 use super::buyers::Buyers;
 use super::{assert_refused, copy, cut_in, files_in, lose_everything, restore_and_start};
@@ -22,12 +22,8 @@ fn node_folder(id: NodeId) -> String {
     format!("nodes/{}.{}", id.group, id.number)
 }
 
-fn node_on(fleet: &Fleet, host: u8, group: Name) -> NodeId {
-    fleet.nodes_on(host).into_iter().find(|id| id.group == group).unwrap()
-}
-
 fn archive_data(fleet: &Fleet, host: u8, set: usize) -> PathBuf {
-    let id = node_on(fleet, host, fleet.file().archives.0[set].name);
+    let id = fleet.node_on(host, fleet.file().archives.0[set].name);
     fleet.path(&format!("machine-{host}/{}/data", node_folder(id)))
 }
 
@@ -48,7 +44,7 @@ async fn audit(fleet: &Fleet) {
 async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network_back() {
     let mut fleet = Fleet::found(3).await;
     let config = |fleet: &Fleet| {
-        fleet.path(&format!("hosts/h1/{}/node.toml", node_folder(node_on(fleet, 1, PAYMENTS))))
+        fleet.path(&format!("hosts/h1/{}/node.toml", node_folder(fleet.node_on(1, PAYMENTS))))
     };
     let policy = toml::toml! { deny = ["0x0101010101010101010101010101010101010101"] };
     NodeConfig::edit(&config(&fleet), |config| config.policy = policy.clone()).unwrap();
@@ -79,7 +75,7 @@ async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network
     audit(&fleet).await;
     fleet.run("verify receipt.json --network operator/network.toml").await.unwrap();
     assert_eq!(NodeConfig::load(&config(&fleet)).unwrap().policy, policy);
-    assert_eq!(fleet.file().nodes[&node_on(&fleet, 1, PAYMENTS)].address, new_address);
+    assert_eq!(fleet.file().nodes[&fleet.node_on(1, PAYMENTS)].address, new_address);
     assert!(fleet.file().members().iter().all(|id| !old.nodes.contains_key(id)));
     fs::copy(fleet.path("operator/network.toml"), fleet.path("old-operator/network.toml")).unwrap();
     let old_admin = OperatorFolder::open(&fleet.path("old-operator")).unwrap().admin().unwrap();
@@ -87,7 +83,7 @@ async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network
     assert!(files_in(&fleet.path("safe")).keys().all(|file| fs::metadata(file).unwrap().mode() & 0o077 == 0));
 
     // It is a network like any other, whose backups go on where they were.
-    fleet.change(&format!("replace-replica {}", node_on(&fleet, 2, PAYMENTS))).await;
+    fleet.change(&format!("replace-replica {}", fleet.node_on(2, PAYMENTS))).await;
     let said = fleet.run("backup safe").await.unwrap();
     assert!(said.contains("Backup 3 is complete") && !said.contains("full backup"), "{said}");
 }
@@ -96,7 +92,7 @@ async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network
 async fn two_hosts_of_three_are_lost_and_the_third_ones_archive_brings_the_network_back() {
     let mut fleet = Fleet::found(3).await;
     copy(&fleet.path("operator"), &fleet.path("stale"));
-    fleet.change(&format!("replace-replica {}", node_on(&fleet, 0, PAYMENTS))).await;
+    fleet.change(&format!("replace-replica {}", fleet.node_on(0, PAYMENTS))).await;
     let buyers = Buyers::start(&fleet).await;
     let lost_at = SystemTime::now();
     fleet.destroy(0).await;
@@ -210,9 +206,7 @@ async fn copies_of_running_archives_that_are_made_one_group_after_another_split_
 #[tokio::test]
 async fn a_network_that_was_put_back_as_a_whole_does_not_push_out_the_backup_that_has_more() {
     let mut fleet = Fleet::found(3).await;
-    for host in 0..3 {
-        fleet.stop(host).await;
-    }
+    fleet.stop_all(0..3).await;
     (0..3).for_each(|host| {
         copy(&fleet.path(&format!("machine-{host}")), &fleet.path(&format!("image-{host}")))
     });
