@@ -82,6 +82,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Delete the old recovery](deleting-the-old-recovery.md) | The two roles went from 10,892 lines to 7,509. |
 | [A builder group may disown its decisions, once](disowned-decisions.md) | A link's parts had been held for ever. |
 | [Open format 8 without converting it](format-9.md) | Reasoned: 40 lines, against a converter that must survive a kill. |
+| [Upgrade node by node, and switch formats by a signed notice](rolling-upgrades.md) | Between two release builds, none of 129,640 transactions was refused or lost. The switch took 0.3 s. |
 | [Go on trying a part that format 8 owes](owed-parts.md) | Reasoned: about 50 lines, against a bundle that stays half applied. |
 
 ## Overload, strangers and liars

@@ -128,8 +128,7 @@ it answers a read of what it lacks as unavailable and fetches that part first, `
 It waits for history that only an absent member may have, and gives up only what every other member says that it lacks.
 History that no replica has any more stops nothing. Reads of it are unavailable, and `status` calls each replica that has found it missing degraded.
 
-Nodes refuse a peer with another version of the wire format, and a data directory with another version of the disk format,
-and say so. A release that changes the wire format cannot be rolled out node by node: stop all hosts, and start them again.
+Nodes refuse a peer with which they share no format, and a data directory in a format that they lack, and say so.
 
 ### Adding a builder group
 
