@@ -9,6 +9,9 @@ About one fresh seed in 500 ended with an archive that reported a trouble for go
 | Nor did they ever drop that checkpoint, so their journals grew. | An old checkpoint stays while it is read, and each kept asking the other for it. | What no restore needs any more is not repaired. | `archives_that_lack_the_same_part_…` |
 | A damaged range stayed damaged once its beginning had been pruned. | Nobody serves or judges a range from a frame that is gone. | It is asked for from the first frame that a checkpoint needs. | `a_damaged_range_is_mended_once_its_lost_beginning_is_pruned` |
 
+A later seed, 2010800016 in the mode `clocks-disks`, emptied two archives and damaged the third's only checkpoint. That does need a vouch, but the archives took 44 s to ask for it, since each of 20 rounds
+waited for an offer that could not come. They now ask after 4 s: `emptied_archives_soon_ask_for_a_vouch_…`.
+
 ## Other ways to fix the first
 
 These were only reasoned.

@@ -76,6 +76,7 @@ struct Copying {
     source: u16,
     /// Where the source's log begins.
     first: u64,
+    has_checkpoint: bool,
     target: End,
     /// Whether the comparison found this archive's log to be no beginning of that one.
     is_outvoted: bool,
@@ -269,6 +270,7 @@ impl Group {
                 Step::Copying(Box::new(Copying {
                     source,
                     first,
+                    has_checkpoint: holdings[place].checkpoint > 0,
                     target,
                     is_outvoted,
                     cursor,
@@ -293,6 +295,10 @@ impl Group {
                 });
             }
             let Some(own) = self.end().filter(|_| copying.cursor >= first) else {
+                // It would offer nothing, and waiting for that would only delay the call for the operator.
+                if !copying.has_checkpoint {
+                    return Poll::Ready(Step::Failed(Some(source)));
+                }
                 let has_begun = self.copy_checkpoint(
                     context,
                     source,

@@ -298,3 +298,14 @@ fn archives_that_lack_the_same_part_of_an_old_checkpoint_or_its_log_do_not_keep_
         }
     }
 }
+
+#[test]
+fn emptied_archives_soon_ask_for_a_vouch_if_the_last_one_has_lost_its_checkpoint() {
+    let (mut world, _) = World::seeded(0);
+    [A, B].into_iter().for_each(|id| world.machine(id).disk.wipe());
+    let (file, _) = files(&mut world, C, "checkpoint").remove(0);
+    world.machine(C).disk.flip_byte(&file, 100);
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(6000);
+    assert!(world.status(A).troubles.iter().any(|it| it.contains("no other archive can give it")));
+}
