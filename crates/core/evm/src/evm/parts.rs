@@ -1,7 +1,9 @@
 //! A part's life: it is checked for a builder, held, and at last settled.
 
+use std::collections::BTreeMap;
+
 use sb_eth::{BlockTime, Executed};
-use sb_protocol::{CheckedBundle, sabotage::Bug};
+use sb_protocol::{Address, Bundle, CheckedBundle, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 use super::{Evm, Held, fit, holds_of, verdict_on_stop};
@@ -22,11 +24,38 @@ use crate::{
 const FUEL_FOR_ROWS_IN_VAIN: u64 = SHARED_BY_PARTS;
 /// The most words that all open parts may claim between them. It bounds their memory. A box office's mint claims about ten.
 const MAX_CLAIMS: usize = 1 << 20;
+/// Once steps that fail at one contract have burnt this much shared fuel in one call, its callers get only their own.
+/// So an endless loop leaves the rest to the parts that call other contracts.
+const MAX_BURNT_AT_ONE_CONTRACT: u64 = SHARED_BY_PARTS / 4;
 
 /// What is left for more parts.
 struct Room {
     budget: Budget,
     claims: usize,
+    /// The shared fuel that failed parts have taken, by the target of the step that failed.
+    burnt: BTreeMap<Address, u64>,
+}
+
+impl Room {
+    fn new(shared_fuel: u64, claims: usize) -> Self {
+        Self { budget: Budget::new(shared_fuel), claims, burnt: BTreeMap::new() }
+    }
+
+    /// Runs `part`, which is this ledger's of `bundle`, on the fuel that it may have.
+    fn track(&mut self, machine: &mut Machine, bundle: &Bundle, part: &Transaction) -> Result<Claims, Stop> {
+        if bundle.steps.iter().any(|step| self.burnt.get(&step.to) >= Some(&MAX_BURNT_AT_ONE_CONTRACT)) {
+            return machine.track(part, &mut Budget::new(0));
+        }
+        let before = self.budget.shared;
+        let result = machine.track(part, &mut self.budget);
+        if let Err(Stop::Failed(Rejection { step, .. })) = result
+            && self.budget.shared < before
+        {
+            *self.burnt.entry(bundle.steps[usize::from(step) - 1].to).or_default() +=
+                before - self.budget.shared;
+        }
+        result
+    }
 }
 
 /// A held part that has been decided.
@@ -106,7 +135,7 @@ impl Evm {
     /// Tries each of `parts` alone beside the open ones, and holds nothing.
     pub fn judge(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
         let mut machine = Machine::new(&self.config, world, block);
-        let mut room = Room { budget: Budget::new(SHARED_BY_PARTS), claims: usize::MAX };
+        let mut room = Room::new(SHARED_BY_PARTS, usize::MAX);
         let holds = Layers(&[&self.holds]);
         let mut try_alone = |part: &CheckedBundle| {
             let (claims, ration) = self.try_part(&mut machine, part, &mut room).into_claims(holds)?;
@@ -195,10 +224,7 @@ impl Evm {
         let taken =
             self.open().filter(|held| held.block.number == block.number).map(|held| held.shared_fuel).sum();
         let claimed = self.open().map(|held| held.claims.words.len()).sum();
-        Room {
-            budget: Budget::new(SHARED_BY_PARTS.saturating_sub(taken)),
-            claims: MAX_CLAIMS.saturating_sub(claimed),
-        }
+        Room::new(SHARED_BY_PARTS.saturating_sub(taken), MAX_CLAIMS.saturating_sub(claimed))
     }
 
     fn try_part(&self, machine: &mut Machine, part: &CheckedBundle, room: &mut Room) -> Trial {
@@ -207,13 +233,13 @@ impl Evm {
         }
         match Transaction::of_part(&part.bundle, &self.config) {
             Err(rejection) => Trial::Stopped { stop: Stop::Failed(rejection), reads: Vec::new() },
-            Ok(part) => match machine.track(&part, &mut room.budget) {
+            Ok(transaction) => match room.track(machine, &part.bundle, &transaction) {
                 Ok(claims) if claims.words.len() > room.claims => {
                     Trial::Stopped { stop: Stop::OutOfFuel, reads: Vec::new() }
                 }
                 Ok(claims) => {
                     room.claims -= claims.words.len();
-                    Trial::Succeeded { claims, ration: part.ration(1) }
+                    Trial::Succeeded { claims, ration: transaction.ration(1) }
                 }
                 Err(stop) => Trial::Stopped { stop, reads: machine.state().reads.clone() },
             },

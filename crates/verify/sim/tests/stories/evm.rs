@@ -415,3 +415,21 @@ fn nonces_that_wait_for_refused_ones_do_not_fill_block_after_block() {
     }
     assert_eq!(left, []);
 }
+
+#[test]
+fn endless_loops_at_one_contract_leave_fuel_for_a_heavy_checkout_at_another() {
+    let mut story = Story::start_with_close(0, network(), genesis(100, 1000), CLOSE_MS);
+    let endless = Step::call(TICKETS, address(99), deploy_nuisance(&mut story, TICKETS), Vec::new());
+    let steps = vec![Step::transfer(FEES, address(99), SHOP, 1), endless];
+    story.wait_past_close(300);
+    let flood = Vec::from_iter((0..100).map(|_| story.sign(&Story::user(99), 60, steps.clone())));
+    story.send_all(&flood);
+    let checkouts = Vec::from_iter((0..30).map(|user| {
+        let seats = Step::call(TICKETS, address(user), from_eth(box_office_address(GIG)), buy_data(0, 5));
+        let steps = vec![Step::transfer(CASH, address(user), SHOP, 5 * PRICE), Step { payment: 1, ..seats }];
+        story.sign(&Story::user(user), 60, steps)
+    }));
+    let checkouts = story.send_all(&checkouts);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&checkouts), [("applied", 30)].into());
+}
