@@ -33,5 +33,5 @@ If a ledger thought itself far and the builder near, a bundle could have failed 
 
 ## What is left
 
-- Ledgers that are fewer than half of all, and far from the rest, look just like slow ones. They get the usual deadlines, which have room for about 130 ms each way in a slot of a second. Beyond that, state `delayMs` (known issue 55).
+- Ledgers that are fewer than half of all, and far from the rest, look just like slow ones. They get the usual deadlines, which have room for about 70 ms each way in a slot of a second. Beyond that, state `delayMs` (known issue 55).
 - The transport's patience, the archives' timeouts among themselves, an override's questions and the driver's pacing use only the stated delay. The tightest gives a new connection 400 ms.
