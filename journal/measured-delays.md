@@ -31,6 +31,8 @@ A stated `delayMs` is the least. The roles did not change: they are handed a cop
 One use of the delay was not a wait. Beyond a fortieth of a slot, a ledger answered a read without confirming its state, and the builder then failed no bundle on that answer. Each side worked that out from `delayMs`.
 If a ledger thought itself far and the builder near, a bundle could have failed on a deposed leader's state. The same could already happen while a new `delayMs` was being rolled out. Now the builder decides once for each slot, and its read says which it wants.
 
+The random histories passed 60 seeds each at a true delay of 15 ms and of 30, with none stated.
+
 ## What is left
 
 - Ledgers that are fewer than half of all, and far from the rest, look just like slow ones. They get the usual deadlines, which have room for about 70 ms each way in a slot of a second. Beyond that, state `delayMs` (known issue 55).
