@@ -51,6 +51,8 @@ pub struct Archive {
     has_new_file: bool,
     /// The groups that have had an input in this turn.
     stirred: BTreeSet<Name>,
+    /// The groups whose logs have had a mark of a ledger. As a rule those are the few builder groups.
+    hearers_of_ledgers: BTreeSet<Name>,
     other_sets: OtherSets,
     /// The uptime and the wall clock at the last input.
     clocks_ms: [u64; 2],
@@ -79,6 +81,7 @@ impl Archive {
             unlisted,
             has_new_file: true,
             stirred: BTreeSet::new(),
+            hearers_of_ledgers: BTreeSet::new(),
             other_sets: OtherSets::default(),
             clocks_ms: [host.uptime_ms(), host.wall_ms()],
             tick_at_ms: 0,
@@ -171,14 +174,22 @@ impl Archive {
         self.shared.file.network.revision
     }
 
-    /// The furthest mark of `group` in any log. Ledgers act on nothing that they hear from each other.
+    /// The furthest mark of `group` in any log.
     fn heard_of(&self, group: Name) -> Option<Heard> {
-        let (network, progress) = (&self.shared.file.network, |heard: &Heard| heard.mark.progress);
+        let progress = |heard: &Heard| heard.mark.progress;
         let mark = |hearer: &Group| hearer.kept.heard.furthest.get(&group).copied();
-        if network.builder(group).is_some() {
+        if self.shared.file.network.builder(group).is_some() {
             self.groups.values().filter_map(mark).max_by_key(progress)
         } else {
-            network.builders.iter().filter_map(|it| mark(self.groups.get(&it.name)?)).max_by_key(progress)
+            self.hearers_of_ledgers.iter().filter_map(|it| mark(self.groups.get(it)?)).max_by_key(progress)
+        }
+    }
+
+    /// Call it whenever the log of `name` may have changed.
+    fn note_hearer(&mut self, name: Name) {
+        let mut heard = self.groups.get(&name).into_iter().flat_map(|it| it.kept.heard.furthest.keys());
+        if heard.any(|&it| self.shared.file.network.builder(it).is_none()) {
+            self.hearers_of_ledgers.insert(name);
         }
     }
 
@@ -213,6 +224,7 @@ impl Archive {
                 let kept = self.unlisted.remove(&name).unwrap_or_default();
                 Group::new(&mut Context::new(host, &mut self.shared, name), key, kept)
             });
+            self.note_hearer(name);
         }
         self.tick_at_ms = 0;
     }
@@ -222,6 +234,7 @@ impl Archive {
         if let Some(group) = self.groups.get_mut(&name) {
             take(group, &mut Context::new(host, &mut self.shared, name));
             self.stirred.insert(name);
+            self.note_hearer(name);
         }
     }
 
@@ -368,6 +381,7 @@ impl Process for Archive {
         for name in mem::take(&mut self.stirred) {
             if let Some(group) = self.groups.get_mut(&name) {
                 group.advance(&mut Context::new(host, &mut self.shared, name));
+                self.note_hearer(name);
             }
         }
         let kept = self.groups.iter().map(|(name, group)| (name, &group.kept)).chain(&self.unlisted);
