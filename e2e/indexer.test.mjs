@@ -82,7 +82,10 @@ test('money and tokens on EVM ledgers move together, and a gift is in the histor
     return ids.length === 2 && ids
   })
   await bought
-  await land(call('ticketing-evm', buyer.address, contract('tickets'), 'transferFrom', buyer.address, friend.address, given))
+  const { to, data } = call('ticketing-evm', buyer.address, contract('tickets'), 'transferFrom', buyer.address, friend.address, given)
+  const gift = { to, data, chainId: await chain.getChainId(), nonce: 0, gas: 200_000n, maxFeePerGas: 2_000_000_000n }
+  const serializedTransaction = await buyer.signTransaction(gift)
+  await until('the gift has landed', () => chain.sendRawTransaction({ serializedTransaction }).catch(console.error))
   await until('the gift is indexed', async () => (await owns(friend)).ids[0] === given)
   assert.deepEqual(await owns(buyer), { money: price, ids: [kept] })
   const { value, disk } = (await ask('sb_getHistory', { account: friend.address })).result

@@ -120,7 +120,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [That file is in each group's log](configuration-in-the-log.md) | Four wrong answers had come from stale files. |
 | [Limits, prices and refunds](the-shop.md) | One buyer had taken 49,998 of 50,000 seats. |
 | [An indexer replays whole cuts into SQLite](the-indexer.md) | At 8,000 tx/s it is 1.1 s behind, on half a core. |
-| [An order's reference is a step on a fixed ledger](order-references.md) | Reasoned: it changes no message, id or typed data. |
+| [An order's reference is a step on a fixed ledger](order-references.md) | It changes no message or id. A sale of 21,000 a second takes 11% more CPU with them. |
 | [Import balances as CSV, and generate the SDK's types](balances-and-the-sdk.md) | 5 million rows are checked and copied in about 6 s. |
 | [Health means recent progress](health-and-typed-input.md) | A hung disk shows in 4 s. It had counted as healthy. |
 | [The live page reads summaries](live-page.md) | Reasoned: blocks would be tens of megabytes a second. |

@@ -20,3 +20,22 @@ Only the first was built.
 - **It has room of its own.** Under the state's cap, a flood of references would stop new accounts. The size would also change with no block saying so, and the audit could not judge `state_full`.
 - **Forgetting goes by running time**, in steps of a minute at most. By the group's time, clocks that leap a day would free every reference. Without the bound, a leader that wakes from a long pause would date a reference before that pause.
 - **A sweep finds the old ones.** It looks at a five-hundredth of the table each second. A queue in order of age would cost another 24 bytes for each.
+
+## A sale with a limit, and what references cost
+
+`scenarios/limited-sale.toml` offers 22,000 purchases a second for 20 s, beside 6,400 payments. Each buyer may hold four seats, and 4% of purchases fail.
+These are all the runs, alternated on 32 idle cores of an AMD EPYC. None had a refusal or an election, and each passed the audit.
+
+    bench/measure.py limited-sale,traffic.1.references=0.0 limited-sale
+
+| | without references | with one on every purchase |
+| --- | --- | --- |
+| seats sold a second | 21,056, 21,139, 21,125 | 21,185, 21,127, 21,135 |
+| bundles' p99, in ms | 1,224, 1,194, 1,212 | 1,219, 1,221, 1,224 |
+| all nodes' CPU for a transaction, in µs | 259, 247, 241 | 283, 266, 280 |
+| the busiest ledger's thread | 28%, 26%, 26% | 32%, 31%, 32% |
+| the builder's thread | 34%, 33%, 35% | 36%, 35%, 38% |
+
+So a reference costs about 35 µs on all nodes together, and 2.5 µs on its keeper's thread. Neither thread is near its limit at this rate. Here the keeper is the paying ledger. A keeper that the bundle would not otherwise touch was not measured.
+
+The p99 is above the on-sale's target of 1,100 ms either way. A likely cause, which was not confirmed, is that a keen buyer's later purchases wait for the outcome of the earlier ones.

@@ -5,6 +5,7 @@ mod false_alarms;
 mod honest;
 mod losses;
 mod mutations;
+mod references;
 mod rules;
 mod saved;
 mod story;
