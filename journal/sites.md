@@ -36,6 +36,8 @@ The hand-over begins when the slot's link is settled, and otherwise 700 to 800 m
 | one city dark | 1,096 | 1,260 |
 | while all four leads go home | 1,095 | 1,314 |
 
+On real processes, `failover-at-peak.toml` at 3,200 tx/s, with its faults moved early enough for the leads to return, refused nothing. On a busy machine, no second's p99 in that period was over 1,270 ms. A return at a peak was not timed.
+
 A wrong guess: at first every complaint moved the home. But a sudden rise of all delays made a builder complain of lateness, and that group's lead never came back. Lateness now moves the home only if it comes again after a return.
 
 The home is not on disk. If every replica of a group restarts at once, it is replica 0 again, or else whoever is elected.
