@@ -215,7 +215,13 @@ impl Operator {
 
     /// After a refusal it makes another backup.
     fn restore(&mut self, world: &mut World) -> bool {
-        self.backup.advance(world, &mut self.dice) && std::mem::take(&mut self.backup).restore(world)
+        let is_done =
+            self.backup.advance(world, &mut self.dice) && std::mem::take(&mut self.backup).restore(world);
+        if is_done {
+            // Every gateway has been reached, and the checks now hold it to its promises.
+            self.uninformed.clear();
+        }
+        is_done
     }
 
     /// Does to `group` what `superbuilder admin finish` would.
