@@ -207,6 +207,11 @@ impl Network {
         }
     }
 
+    /// About how long a gateway or a builder takes to call every ledger. It is small beside every timeout.
+    pub fn round_ms(&self) -> u64 {
+        (self.ledgers.len() as u64 / 12).min(10)
+    }
+
     /// The time between two beats, until the slot's end is near.
     pub fn beat_ms(&self) -> u64 {
         2 * self.batch_gap_ms(u64::MAX)

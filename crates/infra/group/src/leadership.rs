@@ -546,6 +546,9 @@ impl<L: Leader> Leadership<L> {
         // The calls of one beat come together, and their checks end one after the other.
         let since_ms = *self.gathered.since_ms.get_or_insert(cx.host.uptime_ms());
         let linger_ms = if cx.resources.checkers.are_busy() { LINGER_MS.min(gap_ms) } else { 0 };
+        // Each caller comes to this ledger at another moment of its round.
+        let linger_ms =
+            linger_ms.max(if cx.saves_singles() { cx.network.round_ms().min(gap_ms / 4) } else { 0 });
         let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms).max(self.role.hushed_until_ms());
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {

@@ -5,10 +5,6 @@
 
 use sb_protocol::Network;
 
-/// Sweeps are a millisecond apart for so many ledgers...
-const LEDGERS_PER_MS: u64 = 12;
-/// ...and at most this far, which is small beside every timeout.
-const LONGEST_GAP_MS: u64 = 10;
 /// A median is worked out anew when one in so many of its figures is new.
 const RECOUNT_ONE_IN: usize = 16;
 
@@ -26,8 +22,7 @@ impl Sweeps {
     pub fn begin(&mut self, network: &Network, now_ms: u64) -> bool {
         let is_due = now_ms >= self.next_ms();
         if is_due {
-            let gap_ms = (network.ledgers.len() as u64 / LEDGERS_PER_MS).min(LONGEST_GAP_MS);
-            *self = Self { allowed_ms: now_ms + gap_ms, wake_ms: u64::MAX };
+            *self = Self { allowed_ms: now_ms + network.round_ms(), wake_ms: u64::MAX };
         }
         is_due
     }

@@ -81,7 +81,7 @@ struct Outbox {
     forget: Vec<BundleId>,
     /// Since the last slot ended. What it has yet to stage is not counted until then.
     progress: Progress,
-    /// The uptime of the last call.
+    /// The uptime of the last call, or a later one from which to gather.
     sent_ms: u64,
     /// The weight of the pending bundles that touch the ledger.
     backlog: Load,
@@ -358,6 +358,11 @@ impl Staging {
                 ledgers.call(cx.host, ledger, request, Asked::Recall(bundles));
             }
             outbox.lanes.advance(now_ms);
+            if outbox.lanes.load().total() == 0 && outbox.forget.is_empty() && cx.network.round_ms() > 0 {
+                // Of many ledgers, each may get only a few bundles in a slot. Sent at once, each would have an entry to itself.
+                outbox.sent_ms =
+                    outbox.sent_ms.max(now_ms.saturating_sub(gap_ms.saturating_sub(cx.network.beat_ms())));
+            }
             let due_ms = due_ms(cx, outbox.sent_ms, gap_ms);
             if now_ms < due_ms && outbox.lanes.can_wait() {
                 if outbox.lanes.load().total() > 0 || !outbox.forget.is_empty() {

@@ -90,6 +90,11 @@ impl Held {
         self.surplus.remove(id);
     }
 
+    /// Has a blocked bundle be judged on another of its ledgers too.
+    pub(crate) fn judge_also_on(&mut self, ledger: Name, id: BundleId) {
+        self.unjudged.entry(ledger).or_default().push(id);
+    }
+
     /// Those that may surely fail once `ledger` has settled this slot's link.
     pub(crate) fn take_blocked_on(&mut self, ledger: Name) -> Vec<BundleId> {
         self.unjudged.remove(&ledger).unwrap_or_default()

@@ -460,6 +460,12 @@ impl Slot {
         let Growing { origin, simulation, asked, .. } = growing;
         self.end_checks(world, origin);
         self.held.replace(&simulation.blocked(&origin.draft));
+        if world.cx.network.builders.len() > 1 {
+            // Other groups may take what a blocked bundle's other parts need.
+            simulation
+                .other_parts_of_blocked(&origin.draft)
+                .for_each(|(ledger, id)| self.held.judge_also_on(ledger, id));
+        }
         tracing::debug!(
             target: sb_group::SLOT_LOG,
             weight = origin.draft.weight,

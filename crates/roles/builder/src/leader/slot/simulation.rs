@@ -294,6 +294,20 @@ impl Simulation {
         seatless
     }
 
+    /// The ledgers on which the [blocked](Self::blocked) bundles did not last stop, but for those that give verdicts.
+    pub(crate) fn other_parts_of_blocked(
+        &self,
+        Draft { bundles, lanes, .. }: &Draft,
+    ) -> impl Iterator<Item = (Name, BundleId)> {
+        self.waiting.iter().filter(|it| it.first_try.is_ok()).flat_map(move |waiting| {
+            let Drafted { id, parts, .. } = &bundles[waiting.at];
+            let others = parts
+                .iter()
+                .filter(|(lane, part)| *lane != waiting.last_stop.0 && matches!(part, Part::Run(_)));
+            others.map(move |&(lane, _)| (lanes[usize::from(lane)].copy.ledger, *id))
+        })
+    }
+
     /// Those that depend on another and could not be chained, each where it last stopped.
     pub(crate) fn blocked(&self, Draft { bundles, lanes, .. }: &Draft) -> Vec<Blocked> {
         let blocked = |&Waiting { at, last_stop: (lane, _), first_try, .. }: &Waiting| {
