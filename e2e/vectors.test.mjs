@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
-import { bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
+import { buildBundle, bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
 import { Forgery, verifyReceipt } from '@superbuilder/sdk/receipts'
 import { privateKeyToAccount } from 'viem/accounts'
 import { alterations } from './forgeries.mjs'
@@ -23,6 +23,19 @@ for (const name of ['single', 'bundle']) {
     assert.deepEqual(await withHints(vectors, signed), { ...signed, hints })
   })
 }
+
+test('a bundle is built for the builder group that is named, among those that take its expiry', () => {
+  const builders = [0, 2 ** 32 - 1, 0, 0].map((fromExpiryS, number) => ({ name: `builder-${number}`, fromExpiryS }))
+  const info = { ...vectors, network: { ...vectors.network, builders } }
+  const build = (name, home) => buildBundle(info, vectors[name].signed.bundle.steps, { home })
+  for (const [place, home] of ['builder-0', 'builder-2', 'builder-3'].entries()) {
+    for (let count = 0; count < 10; count++) {
+      assert.equal(Number.parseInt(bundleId(info, build('bundle', home)).slice(-8), 16) % 3, place)
+    }
+  }
+  for (const home of ['builder-1', 'nobody']) assert.throws(() => build('bundle', home), /not a builder group/)
+  assert.doesNotThrow(() => build('single', 'nobody'))
+})
 
 test('a cancellation gets the published signature', async () => {
   const { id, signature } = vectors.cancellation.signed

@@ -19,6 +19,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [One signature for each vote](linking.md) | Reasoned: one for each pair would be up to 792 a slot at 100 ledgers. |
 | [Singles are final at the cut](singles-final-at-the-cut.md) | Reasoned: the worst case falls from 1,900 to 1,500 ms. |
 | [Chain bundles within a link](chains.md) | Busy wallets' p99 fell from over 16 s to 1,018 ms. |
+| [Builder groups take turns, and clients may choose one](several-builder-groups.md) | With three groups, busy wallets' p99 fell from 5,148 to 2,103 ms, and a regional checkout's from 1,274 to 1,066. |
 | [Fail as `held` only on the ledger's word](held-for-real.md) | 976 false failures in a payroll of 2,000 became 0. |
 | [Groups share no numbers](no-shared-numbers.md) | With shared numbers, 12 ledgers renumbered in a run with no fault. |
 | [The exceptions to the promises](exceptions.md) | Of 21, three were fixed, two cannot be, and 16 were open. |
@@ -33,6 +34,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [A second thread sends for a busy node](the-on-sale.md) | The builder's thread went from 74% to 59% busy. |
 | [The hot ledger's thread](the-hot-ledgers-thread.md) | About 4 µs an item in its benchmark, against a floor of 1. |
 | [Gateways send on shared beats](beats.md) | 659 µs a transaction became about 580. |
+| [Keep the cost in proportion to the ledgers](the-cost-of-size.md) | An idle builder's leader at 300 ledgers went from 51% of a core to 27%. |
 | [Check signatures in batches, with hints](hints.md) | The ledgers' second check went from 26.5 to 10.5 µs a transaction. |
 | [Recover eight signatures at a time](cpu.md) | 9.7 µs each, against 37.7. |
 | [That vector code is opt-in](vector-code-opt-in.md) | Reasoned: it is unaudited, and its yes moves money. |

@@ -50,4 +50,4 @@ As many transactions fail as before. Reasoned: bundles now get money that used t
 
 **The first signer was expected to cure this, and made it worse.** It does end the vetoes. Reasoned, for the rest: with one group a busy wallet ends the link empty, so all that is left fails in that slot.
 With several, the other groups' credits are in it by then, so each bundle that is left could succeed alone, none fails, and the line grows. A cure must let a group borrow from the others' links,
-or give a bundle only so many tries. The prototype was not kept.
+or give a bundle only so many tries. The prototype was not kept. [Groups now take turns.](several-builder-groups.md)

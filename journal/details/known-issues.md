@@ -42,8 +42,8 @@ This is the fine print of [the known issues](../../docs/reference/limits.md), as
   The same holds while most gateways' clocks are behind, on a group that has had an outage in the last day, or whose witness groups are mostly behind too. A single that expires before its cut then misses the 2 s. So does one that has expired only by its ledger's time, while that is over a second ahead.
 - **22. After a ledger's clocks step back, two blocks can name one slot.** Identify blocks by height. While they keep stepping forward and its lead keeps moving, its blocks can come too fast, by up to a fifth in the simulator.
 - **23. A bundle that spends what a delayed one brings can fail for lack of funds**, if a ledger misses three links in a row or is silent for over five slots, or limits its blocks and so puts the first one off, or once thousands with no part on that ledger wait in this way. Nothing is charged: sign it again once the first has landed.
-- **24. With several builder groups, a bundle cannot spend what another group's bundle brings in the same slot.** It fails for lack of funds or waits: busy wallets took 6.5 s at the 99th percentile with three groups.
-  Wait for the first to land, or run one group.
+- **24. With several builder groups, a bundle cannot spend what another group's bundle brings in the same slot.** It fails for lack of funds or waits: busy wallets take 2.1 s at the 99th percentile with three groups.
+  Wait for the first to land, or give both the same home.
 - **25. When many bundles want the same thing, some fail as `held`**, even if the one that holds it never lands. Nothing is charged: sign a new one.
 - **26. On too few cores, some bundles are refused after a builder group's outage**, such as seven cores for a whole network at 8,000 tx/s. Send again.
 - **27. A ledger that falls silent delays that slot's other bundles** by up to 370 ms. They still land in their slot: allow for it in timeouts.

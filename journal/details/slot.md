@@ -212,4 +212,4 @@ only while a majority of the group answer so, since only then can there be an el
 Each answer, notice and pong carries in its stamp a signed mark that covers what it tells, and so does a replica's answer to a poll (rule 9).
 An answer to a builder waits until its entries are archived, unless it is exempt from rule 13.
 
-Twice a second, gateways and leaders send `Time` to every replica of the groups that they witness (rule 8). A follower passes it on to its leader.
+Twice a second, gateways and leaders send `Time` to every replica of the groups that they witness (rule 8). A follower passes it on to its leader, unless the sender is in touch with that leader.

@@ -15,6 +15,8 @@ export type BuildOptions = {
    * It becomes step 1, so each `payment`, and the `step` of a failure, counts one higher than in the steps given.
    */
   reference?: string
+  /** The builder group that is to take it, such as `builder-1`. A single has none, and ignores this. */
+  home?: string
 }
 
 const DEFAULT_LIFETIME_S = 60
@@ -24,7 +26,23 @@ const LINKED = 0xffff
 const BUILT_IN_KINDS = ['payments', 'loyalty', 'ticketing', 'marketplace']
 
 /** A new bundle. Each has a salt of its own, so building twice and sending both pays twice, unless they have a reference. */
-export function buildBundle({ network }: NetworkInfo, steps: StepInput[], options: BuildOptions = {}): Bundle {
+export function buildBundle(info: NetworkInfo, steps: StepInput[], options: BuildOptions = {}): Bundle {
+  // The id names the group, and the salt decides the id. So this takes about as many tries as there are groups.
+  for (;;) {
+    const bundle = withFreshSalt(info, steps, options)
+    if (options.home === undefined || isAtHome(info, bundle, options.home)) return bundle
+  }
+}
+
+function isAtHome(info: NetworkInfo, bundle: Bundle, wanted: string): boolean {
+  if (home(info, bundle) !== LINKED) return true
+  const serving = (info.network.builders ?? []).filter(({ fromExpiryS }) => fromExpiryS <= bundle.expiresAt)
+  const place = serving.findIndex(({ name }) => name === wanted)
+  if (place < 0) throw new Error(`home: ${wanted} is not a builder group that takes this bundle`)
+  return Number(slice(bundleId(info, bundle), -4)) % serving.length === place
+}
+
+function withFreshSalt({ network }: NetworkInfo, steps: StepInput[], options: BuildOptions): Bundle {
   const lifetimeS = options.lifetimeS ?? Math.min(DEFAULT_LIFETIME_S, network.maxLifetimeS)
   const built = steps.map(buildStep)
   return {

@@ -70,5 +70,5 @@ export type FullNetworkInfo = {
 
 /** As much of it as building and signing need. */
 export type NetworkInfo = Pick<FullNetworkInfo, 'typedData'> & {
-  network: Pick<Api.Network, 'name' | 'slotMs' | 'maxLifetimeS'> & { ledgers: Pick<Api.LedgerInfo, 'name' | 'kind'>[] }
+  network: Pick<Api.Network, 'name' | 'slotMs' | 'maxLifetimeS'> & Partial<Pick<Api.Network, 'builders'>> & { ledgers: Pick<Api.LedgerInfo, 'name' | 'kind'>[] }
 }

@@ -88,6 +88,8 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("event.opera.ledger=payments-0", "event[0].ledger"),
         ("event.opera.price=0", "event[0].price"),
         ("traffic.checkout.rate=-1", "traffic[0].rate"),
+        ("traffic.checkout.home=\"builder-9\"", "traffic[0].home"),
+        ("traffic.checkout.gateway=9", "traffic[0].gateway"),
         ("traffic.checkout.resend=2", "traffic[0].resend"),
         ("traffic.checkout.expires_s=601", "traffic[0].expires_s"),
         ("traffic.checkout.amount=[5, 1]", "traffic[0].amount"),
