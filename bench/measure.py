@@ -7,6 +7,7 @@ A RUN is a scenario's name or file, then any changes, with commas between: `on-s
 In a line, `B` is bundles and `S` singles: p99/max in ms, then how many were refused. `served` is per second. `us` is CPU time for
 each final transaction: all nodes (ledgers+builders+gateways+archives), then the driver. `busy` is the busiest core thread of a
 ledger, a builder and a gateway, in percent. `b[...]` and `l[...]` are the builders' and ledgers' mean times in the busy seconds.
+`checked` is how many transactions the audit saw, and `written` the bytes that the nodes wrote for each.
 """
 
 import argparse
@@ -56,13 +57,21 @@ def verdict(report: Json) -> str:
     words = ["MISSED", *missed[:MISSES_NAMED]] if missed else []
     if len(missed) > MISSES_NAMED:
         words.append(f"+{len(missed) - MISSES_NAMED}")
+    words += [f"LOST {kind}={report[kind]['lost']}" for kind in ("bundles", "singles") if report[kind]["lost"]]
     for field in ("violation_totals", "unchecked", "problems"):
         if report[field]:
             words.append(f"{field.upper()} {str(report[field])[:200]}")
     return " ".join(words) or "ok"
 
 
-def line(report: Json, with_steps: bool) -> str:
+def figures(report: Json) -> str:
+    bounds = [it for it in report["expect"] if it["value"] or not it["held"]]
+    words = [f"{'' if it['held'] else '!'}{it['field']}={short(it['value'])}" for it in bounds]
+    written = short(report["written_bytes_per_tx"].get("all"))
+    return f"checked={report['checked_transactions']} written={written} [{' '.join(words)}]"
+
+
+def line(report: Json, with_steps: bool, with_bounds: bool) -> str:
     healthy = "healthy_" if report["faults"] else ""
     words = [waits(healthy + label, report[healthy + kind]) for label, kind in (("B", "bundles"), ("S", "singles")) if report[kind]["sent"]]
     if report.get("reads", {}).get("sent"):
@@ -74,6 +83,8 @@ def line(report: Json, with_steps: bool) -> str:
     words.append(f"late={report['driver']['most_late_ms']}")
     if report.get("busy") and with_steps:
         words += [steps(report, "builder"), steps(report, "ledger")]
+    if with_bounds:
+        words.append(figures(report))
     return " ".join([*words, verdict(report)])
 
 
@@ -102,6 +113,7 @@ def main() -> None:
     parser.add_argument("--binary", default="target/release/superbuilder", help="default: %(default)s")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a change to every scenario")
     parser.add_argument("--brief", action="store_true", help="leave out the steps of the slot")
+    parser.add_argument("--bounds", action="store_true", help="add each bound's figure, unless it is 0 and held; `!` marks a miss")
     parser.add_argument("--reports", type=Path, metavar="DIR", help="keep the reports here")
     options = parser.parse_args()
     were_all_made = True
@@ -113,7 +125,7 @@ def main() -> None:
             report = Path(spec) if is_report else folder / f"{Path(spec).name}.json"
             trouble = None if is_report else run(options.binary, spec, options.set, report)
             were_all_made &= trouble is None
-            print(f"{spec}: {trouble or line(json.loads(report.read_text()), not options.brief)}", flush=True)
+            print(f"{spec}: {trouble or line(json.loads(report.read_text()), not options.brief, options.bounds)}", flush=True)
     sys.exit(0 if were_all_made else 2)
 
 

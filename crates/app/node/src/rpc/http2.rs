@@ -22,6 +22,9 @@ const PREFACE: &[u8] = b"PRI ";
 /// A proxy may queue a call behind a full connection, so the bound on streams is beyond the one at which
 /// waits begin to make way. Calls beyond that are refused, which tells their client more than a reset stream does.
 const SPARE_STREAMS: usize = 128;
+/// A connection is closed if more requests than this were given up before they were read. After a pause of the gateway
+/// a proxy has many, and at the library's 20 all its other calls would fail and come again.
+const MAX_GIVEN_UP_UNREAD: usize = 1_024;
 
 pub(super) async fn has_preface(wire: &mut Wire) -> Result<bool, Fault> {
     while wire.unused.len() < PREFACE.len() && PREFACE.starts_with(&wire.unused) {
@@ -40,6 +43,7 @@ pub(super) async fn serve(wire: Wire, session: &Arc<Session>) -> Result<(), Faul
         .timer(TokioTimer::new())
         .keep_alive_interval(session.idle_limit())
         .keep_alive_timeout(Duration::from_millis(limits.stall_ms))
+        .max_pending_accept_reset_streams(MAX_GIVEN_UP_UNREAD)
         .max_header_list_size(MAX_HEADER_BYTES as u32)
         .max_concurrent_streams((limits.unanswered_bytes as usize / LEAST_CALL_BYTES + SPARE_STREAMS) as u32);
     // What a stream holds while it waits is kept small, and its headers are not among it.

@@ -173,6 +173,28 @@ async fn tls_takes_the_cheapest_key_exchange_and_either_http() {
     port.until_fault("handshake").await;
 }
 
+/// A gateway reads this from a proxy after a pause.
+#[tokio::test]
+async fn requests_that_were_given_up_unread_do_not_end_their_connection() {
+    const HEADERS: [u8; 2] = [1, 5];
+    const RESET: [u8; 2] = [3, 0];
+    const SETTINGS: [u8; 2] = [4, 0];
+    let frame = |type_and_flags: [u8; 2], stream: u32, payload: &[u8]| {
+        [&[0, 0, payload.len() as u8][..], &type_and_flags, &stream.to_be_bytes(), payload].concat()
+    };
+    // `GET /` and `GET /index.html` from HPACK's fixed table, and the code `CANCEL`.
+    let (front_page, other_page, cancel) = ([0x82, 0x86, 0x84], [0x82, 0x86, 0x85], [0, 0, 0, 8]);
+    let mut bytes = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, &[])].concat();
+    for stream in (1..401).step_by(2) {
+        bytes.extend([frame(HEADERS, stream, &other_page), frame(RESET, stream, &cancel)].concat());
+    }
+    bytes.extend(frame(HEADERS, 401, &front_page));
+    let port = Port::with_limits(Limits::default()).await;
+    let mut socket = port.connect().await;
+    socket.write_all(&bytes).await.unwrap();
+    hear(&mut socket, "hello").await;
+}
+
 #[tokio::test]
 async fn a_burst_of_connections_finds_room_in_the_backlog() {
     let port = Port::with_limits(Limits::default()).await;

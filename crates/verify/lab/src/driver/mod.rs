@@ -160,8 +160,10 @@ impl Driver {
             match job {
                 Job::Arrays { home } => lanes.spawn(Lane::new(shared, home, logbook).run(supply)),
                 Job::Raw { home } => lanes.spawn(raw::send_all(shared, home, supply, logbook)),
-                Job::Requests(via) => lanes.spawn(web::send_all(shared, via, supply, logbook)),
-                Job::Reads(via, count) => lanes.spawn(web::read_all(shared, via, count, supply, logbook)),
+                Job::Requests(via) => lanes.spawn(web::run(via, web::send_all(shared, via, supply, logbook))),
+                Job::Reads(via, count) => {
+                    lanes.spawn(web::run(via, web::read_all(shared, via, count, supply, logbook)))
+                }
             };
         }
         let mut readers = JoinSet::new();

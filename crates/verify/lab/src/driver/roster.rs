@@ -14,6 +14,8 @@ use crate::{
 const MAX_LANE_RATE: f64 = 40_000.0;
 /// A lane signs its raw transactions itself, which at this rate takes a sixth of a core.
 const MAX_RAW_LANE_RATE: f64 = 4_000.0;
+/// A proxy's lane makes its requests on one thread, which at this rate is a third busy.
+const MAX_PROXY_LANE_RATE: f64 = 12_500.0;
 /// Enough to even out the gateways' load. More would make the arrays smaller for nothing.
 const LANES_FOR_A_GATEWAY: f64 = 2.0;
 
@@ -54,7 +56,8 @@ impl Roster {
             let (lane_rate, load) = match job {
                 Job::Arrays { .. } => (array_rate, rate),
                 Job::Raw { .. } => (array_rate.min(MAX_RAW_LANE_RATE), rate),
-                Job::Requests(_) | Job::Reads(..) => (MAX_LANE_RATE, 0.0),
+                Job::Requests(Via::Phone) | Job::Reads(Via::Phone, _) => (MAX_LANE_RATE, 0.0),
+                Job::Requests(_) | Job::Reads(..) => (MAX_PROXY_LANE_RATE, 0.0),
             };
             let count = ((rate / lane_rate).ceil() as usize).max(1);
             jobs.extend(std::iter::repeat_n(job, count));

@@ -12,7 +12,6 @@ use std::{
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sb_client::{ApiError, CallError};
 use sb_protocol::BundleId;
@@ -20,7 +19,10 @@ use serde::de::DeserializeOwned;
 use tokio::{sync::Semaphore, time::timeout};
 use tokio_rustls::TlsConnector;
 
-use super::https::{self, Channel, HTTP_1, HTTP_2};
+use super::{
+    https::{self, Channel, HTTP_1, HTTP_2},
+    pool::Pool,
+};
 use crate::{
     Entrances,
     driver::{CALL_PATIENCE_US, CONNECT_PATIENCE, Effort, Shared, json_rpc::Message},
@@ -33,10 +35,6 @@ const PROXIES: [Ipv4Addr; 4] = [
     Ipv4Addr::new(127, 8, 0, 3),
     Ipv4Addr::new(127, 8, 0, 4),
 ];
-/// The requests that a proxy has under way on one HTTP/2 connection. Every server should allow this many.
-const STREAMS: usize = 100;
-/// The proxies' handshakes under way with one gateway.
-const MAX_HANDSHAKES: usize = 16;
 /// Open files that are left for the rest of the run.
 const SPARE_FILES: u64 = 512;
 /// How often a call that has no answer yet looks whether its gateway has failed.
@@ -44,7 +42,7 @@ const LOOK_EVERY_US: u64 = 1_000_000;
 
 /// What all phones and proxies share.
 pub(in crate::driver) struct Web {
-    targets: Vec<Target>,
+    addresses: Vec<SocketAddr>,
     phone_tls: TlsConnector,
     proxy_tls: TlsConnector,
     /// One permit for each socket that this process may still open.
@@ -56,13 +54,23 @@ pub(in crate::driver) struct Web {
     short_of_files: AtomicU64,
 }
 
-/// One gateway.
-struct Target {
-    address: SocketAddr,
-    /// What the proxies have open to it, and are not using.
-    idle: Mutex<Vec<Channel>>,
-    handshakes: Semaphore,
-    opened: AtomicUsize,
+/// How one lane's clients connect.
+#[derive(Clone)]
+pub(super) enum Way {
+    Phone,
+    /// With a pool for each gateway. As in a proxy's worker, no other thread uses those.
+    Proxy(Arc<[Pool]>),
+}
+
+impl Way {
+    pub(super) fn new(shared: &Shared, via: Via) -> Self {
+        let pool = |_| Pool::new();
+        if via == Via::Phone {
+            Self::Phone
+        } else {
+            Self::Proxy((0..shared.gateways.count()).map(pool).collect())
+        }
+    }
 }
 
 /// Why a call has no result.
@@ -86,17 +94,11 @@ impl Web {
             tls.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
             TlsConnector::from(Arc::new(tls))
         };
-        let target = |url: &String| Target {
-            address: url
-                .trim_start_matches("https://")
-                .parse()
-                .expect("a local gateway's URL has an address"),
-            idle: Mutex::default(),
-            handshakes: Semaphore::new(MAX_HANDSHAKES),
-            opened: 0.into(),
+        let address = |url: &String| {
+            url.trim_start_matches("https://").parse().expect("a local gateway's URL has an address")
         };
         Some(Self {
-            targets: entrances.urls.iter().map(target).collect(),
+            addresses: entrances.urls.iter().map(address).collect(),
             phone_tls: speaking(&[HTTP_1]),
             proxy_tls: speaking(&[HTTP_2, HTTP_1]),
             files: Arc::new(Semaphore::new(open_files_allowed().saturating_sub(SPARE_FILES) as usize)),
@@ -131,31 +133,18 @@ impl Web {
     }
 
     /// A channel of a proxy's, which opens another connection if all are in use.
-    async fn borrow(&self, target: &Target) -> Result<Channel, Miss> {
-        if let Some(channel) = target.take_idle() {
-            return Ok(channel);
-        }
-        let _handshake = target.handshakes.acquire().await;
-        if let Some(channel) = target.take_idle() {
-            return Ok(channel);
-        }
-        let from = PROXIES[target.opened.fetch_add(1, Relaxed) % PROXIES.len()];
-        // A load balancer does not pass a failed connection on to its client. It tries another gateway.
-        let channel = self.open(from, target.address, &self.proxy_tls).await.map_err(|_| Miss::Unsent)?;
-        target.idle.lock().extend((1..STREAMS).map_while(|_| channel.another()));
-        Ok(channel)
+    async fn borrow(&self, pool: &Pool, to: SocketAddr) -> Result<Channel, Miss> {
+        let open = async {
+            let from = PROXIES[self.connections.load(Relaxed) as usize % PROXIES.len()];
+            // A load balancer does not pass a failed connection on to its client. It tries another gateway.
+            self.open(from, to, &self.proxy_tls).await.map_err(|_| Miss::Unsent)
+        };
+        pool.take(open).await
     }
 
     fn turn_away(&self) -> Miss {
         self.turned_away.fetch_add(1, Relaxed);
         Miss::TurnedAway
-    }
-}
-
-impl Target {
-    fn take_idle(&self) -> Option<Channel> {
-        let mut idle = self.idle.lock();
-        std::iter::from_fn(|| idle.pop()).find(|channel| !channel.is_closed())
     }
 }
 
@@ -170,7 +159,7 @@ fn open_files_allowed() -> u64 {
 pub(super) struct Caller<'a> {
     shared: &'a Shared,
     web: &'a Web,
-    via: Via,
+    way: &'a Way,
     address: Ipv4Addr,
     /// The gateway that it calls.
     pub(super) gateway: usize,
@@ -180,11 +169,11 @@ pub(super) struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     /// That of the user who sends `id`, at the next gateway that is fit.
-    pub(super) fn new(shared: &'a Shared, via: Via, id: &BundleId) -> Self {
+    pub(super) fn new(shared: &'a Shared, way: &'a Way, id: &BundleId) -> Self {
         let web = shared.web.as_ref().expect("a scenario with phones, proxies or reads runs with TLS");
         let [.., high, low] = id.0;
         let gateway = shared.gateways.fit_from(web.turn.fetch_add(1, Relaxed));
-        Self { shared, web, via, address: Ipv4Addr::new(127, 9, high, low), gateway, own: None }
+        Self { shared, web, way, address: Ipv4Addr::new(127, 9, high, low), gateway, own: None }
     }
 
     /// Turns to the first gateway after `gateway` that is fit.
@@ -208,20 +197,18 @@ impl<'a> Caller<'a> {
     }
 
     async fn exchange<T: DeserializeOwned>(&mut self, request: Bytes) -> Result<T, Miss> {
-        let (web, is_phone) = (self.web, self.via == Via::Phone);
-        let target = &web.targets[self.gateway];
-        let mut channel = match self.own.take().filter(|channel| !channel.is_closed()) {
-            Some(channel) => channel,
-            None if is_phone => web.open(self.address, target.address, &web.phone_tls).await?,
-            None => web.borrow(target).await?,
+        let (web, to) = (self.web, self.web.addresses[self.gateway]);
+        let pool = if let Way::Proxy(pools) = self.way { Some(&pools[self.gateway]) } else { None };
+        let mut channel = match (self.own.take().filter(|channel| !channel.is_closed()), pool) {
+            (Some(channel), _) => channel,
+            (None, None) => web.open(self.address, to, &web.phone_tls).await?,
+            (None, Some(pool)) => web.borrow(pool, to).await?,
         };
-        let forwarded_for = (!is_phone).then_some(self.address);
-        let response =
-            channel.post(target.address, forwarded_for, request).await.map_err(|_| Miss::NoAnswer)?;
-        if is_phone {
-            self.own = Some(channel);
-        } else {
-            target.idle.lock().push(channel);
+        let (forwarded_for, loan) = pool.map(|pool| (self.address, pool.lend(&channel))).unzip();
+        let response = channel.post(to, forwarded_for, request).await.map_err(|_| Miss::NoAnswer)?;
+        match loan {
+            Some(loan) => loan.end(channel),
+            None => self.own = Some(channel),
         }
         match serde_json::from_slice(response.body()).map(Message::<T>::answer) {
             Ok(Ok(result)) => Ok(result),

@@ -12,12 +12,11 @@ use tokio::time::sleep;
 
 use super::{
     Noted,
-    caller::{Caller, Miss},
+    caller::{Caller, Miss, Way},
 };
 use crate::{
     clock::{now_us, sleep_until},
     driver::{ReadSample, Shared, json_rpc, logbook::Logbook, supply::Ready},
-    scenario::Via,
 };
 
 /// Reads are due up to this long before their transaction, and up to this long after.
@@ -78,9 +77,9 @@ pub(super) fn plan(ready: &Ready, count: u32, earliest_us: u64) -> impl Iterator
 }
 
 impl Read {
-    pub(super) async fn run(self, shared: Arc<Shared>, via: Via) -> Reply {
+    pub(super) async fn run(self, shared: Arc<Shared>, way: Way) -> Reply {
         sleep_until(self.due_us).await;
-        let mut caller = Caller::new(&shared, via, &self.id);
+        let mut caller = Caller::new(&shared, &way, &self.id);
         let call = loop {
             let asked_us = now_us();
             // Boxed, so that a read which is not yet due is small.

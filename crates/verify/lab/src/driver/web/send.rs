@@ -11,7 +11,7 @@ use sb_protocol::{BundleId, Refusal, Status};
 
 use super::{
     Noted,
-    caller::{Caller, Miss},
+    caller::{Caller, Miss, Way},
 };
 use crate::{
     clock::{now_us, sleep_until},
@@ -22,12 +22,11 @@ use crate::{
         logbook::Logbook,
         pacing::{self, Pacing},
     },
-    scenario::Via,
 };
 
 pub(super) struct Errand {
     pub(super) id: BundleId,
-    pub(super) via: Via,
+    pub(super) way: Way,
     /// When it is sent a second time, through another gateway.
     pub(super) resend_at_us: Option<u64>,
 }
@@ -87,12 +86,12 @@ pub(super) async fn run(shared: Arc<Shared>, errand: Errand, flight: Flight) -> 
     let trip = Mutex::new(Trip { flight, end: None, calls: Vec::new(), effort: Effort::default() });
     let (client, caller) = (
         Client { shared: &shared, id: errand.id, trip: &trip },
-        Caller::new(&shared, errand.via, &errand.id),
+        Caller::new(&shared, &errand.way, &errand.id),
     );
     let first_gateway = caller.gateway;
     let resend = async {
         // Boxed, since few have one.
-        Box::pin(client.resend(errand.resend_at_us?, errand.via, first_gateway)).await;
+        Box::pin(client.resend(errand.resend_at_us?, &errand.way, first_gateway)).await;
         Some(())
     };
     tokio::join!(client.persist(caller), resend);
@@ -122,10 +121,10 @@ impl Client<'_> {
         }
     }
 
-    async fn resend(&self, at_us: u64, via: Via, first_gateway: usize) {
+    async fn resend(&self, at_us: u64, way: &Way, first_gateway: usize) {
         sleep_until(at_us).await;
         if self.trip.lock().end.is_none_or(|(fate, _)| fate.is_final()) {
-            let mut caller = Caller::new(self.shared, via, &self.id);
+            let mut caller = Caller::new(self.shared, way, &self.id);
             caller.move_past(first_gateway);
             self.trip.lock().effort.resent += 1;
             self.send(&mut caller).await;
