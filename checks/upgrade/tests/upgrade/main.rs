@@ -29,9 +29,23 @@ async fn lead_all_from(fleet: &Fleet, host: u8) {
 async fn keeps_up(indexer: &Indexer, fleet: &Fleet) {
     let height = fleet.leader(PAYMENTS).await.role.gauges["height"] as u64;
     let caught_up = async || {
-        Some(indexer.holdings(Address::default()).await).filter(|it| it.as_of.heights[&PAYMENTS] >= height)
+        Some(indexer.holdings(Address::default()).await)
+            .filter(|it| it.as_of.heights.get(&PAYMENTS) >= Some(&height))
     };
     assert_eq!(eventually("the indexer has caught up", caught_up).await.alarms, 0);
+}
+
+/// On a busy machine a running node may answer late, for which a switch is rightly refused. It is then tried again.
+async fn try_to_switch(fleet: &Fleet, flags: &str) -> Result<String, String> {
+    let is_passing = |said: &String| {
+        let is_late = |host| fleet.is_running(host) && said.contains(&format!("give `--without h{host}`"));
+        (0..3).any(is_late) || said.contains("must be ready")
+    };
+    eventually("the running nodes answer in time", async || {
+        Some(fleet.run_admin(&format!("switch-format {flags}")).await)
+            .filter(|it| !it.as_ref().is_err_and(is_passing))
+    })
+    .await
 }
 
 /// Runs a command of the old release, which must refuse it.
@@ -64,7 +78,7 @@ async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the
     until_status_says(&fleet, &format!("format 9 is in use, and {on_first} of 14 nodes have format 10"))
         .await;
     fleet.binary = NEW.into();
-    assert_refused(fleet.run_admin("switch-format").await, "run a program that lacks format 10");
+    assert_refused(try_to_switch(&fleet, "").await, "run a program that lacks format 10");
 
     roll(&fleet, 0, OLD).await;
     traffic.flows(&fleet).await;
@@ -79,7 +93,7 @@ async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the
     fleet.run("backup backups").await.unwrap();
     assert!(nodes.iter().all(|&id| files_in_next_format(&fleet, id).is_empty()));
 
-    fleet.run_admin("switch-format").await.unwrap();
+    try_to_switch(&fleet, "").await.unwrap();
     traffic.flows(&fleet).await;
     until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
     for &id in &nodes {
@@ -124,11 +138,11 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
     fleet.binary = NEW.into();
     roll(&fleet, 0, NEW).await;
     roll(&fleet, 1, NEW).await;
-    assert_refused(fleet.run_admin("switch-format --without h2").await, "run a program that lacks format 10");
+    assert_refused(try_to_switch(&fleet, "--without h2").await, "run a program that lacks format 10");
     fleet.stop(2).await;
     copy(&fleet.path("machine-2"), &fleet.path("as-it-was"));
-    assert_refused(fleet.run_admin("switch-format").await, "start it, or give `--without h2`");
-    fleet.run_admin("switch-format --without h2").await.unwrap();
+    assert_refused(try_to_switch(&fleet, "").await, "start it, or give `--without h2`");
+    try_to_switch(&fleet, "--without h2").await.unwrap();
     load.flows().await;
 
     // Only their peers tell its nodes of the switch.

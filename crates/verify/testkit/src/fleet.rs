@@ -123,6 +123,10 @@ impl Fleet {
         self.running.insert(host, command.stderr(Stdio::null()).spawn().unwrap());
     }
 
+    pub fn is_running(&self, host: u8) -> bool {
+        self.running.contains_key(&host)
+    }
+
     pub async fn stop(&mut self, host: u8) {
         self.running.remove(&host).unwrap().kill().await.unwrap();
         let (admin, nodes) = (self.admin(), self.nodes_on(host));
