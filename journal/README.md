@@ -127,6 +127,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Health means recent progress](health-and-typed-input.md) | A hung disk shows in 4 s. It had counted as healthy. |
 | [The live page reads summaries](live-page.md) | Reasoned: blocks would be tens of megabytes a second. |
 | [On that page, a newer block takes an older one's column](live-page-and-slots-that-go-back.md) | One block a year ahead had crashed the tab. |
+| [The command is the root package](packages-metrics-and-circles.md) | An installed package would have lost the overflow checks. |
 | [A short manual, with its fine print in the journal](the-manual.md) | The documents had 48,000 words. |
 
 ## Checking it
