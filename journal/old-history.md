@@ -18,6 +18,7 @@ Only the last was built. The others were judged by reading the code.
 
 - **Objects are named by a hash, and the log keeps it.** So a store cannot give a wrong answer, and a network that is restored to an earlier cut overwrites nothing. The catalog costs 49 bytes for 64 MiB.
 - **A majority reads each object back before it is dropped.** The leader's word would have been enough for S3. It is not for a leader with bad memory, for followers with wrong credentials, or for a folder that is not in fact shared. It costs up to three downloads of each object.
+- **No node makes the store's folder.** At first each did. An independent reading showed that two leaders in turn, on hosts that lack the mount, would each write the same object to their own disks, and so make a majority. It also showed that a nearly full ledger still staged builders' bundles.
 - **What is recent is counted in bytes, not in time.** Disks are then level at any rate, a quiet network keeps all at hand, and no clock is involved. A new retention frees nothing for one whole retention; a new store begins at once.
 - **A read first runs with the store out of reach.** If it meets moved bytes, it runs again on a lane of its own. So a hung store takes none of the four threads that read recent blocks, and the core thread cannot wait for it by mistake.
   Reading the callers found two that would have. A builder reads a late ledger's link in line: it now reads ahead, and the next pulse finds it. One old bundle that is sent again shares a call with a thousand new ones: the gateway now asks for it apart.

@@ -69,8 +69,8 @@ pub(crate) fn report(file: &NetworkFile, statuses: &[&NodeStatus]) -> Vec<String
         (Some(retention_s), _) => format!("History is deleted after {retention_s} s."),
         (None, Some(history)) => {
             format!(
-                "Each group keeps {:.1} GB of history, and moves the rest to {}.",
-                history.keep_bytes as f64 / 1e9,
+                "Each group keeps {:.0} MB of history, and moves the rest to {}.",
+                history.keep_bytes as f64 / 1e6,
                 history.store
             )
         }

@@ -57,9 +57,8 @@ impl History {
         if self.location == other.location {
             return Ok(0);
         }
-        // Every replica makes it as it starts.
-        let is_missing = matches!(&self.location, Location::Folder(path) if !path.join(FOLDER).exists());
-        ensure!(!is_missing, "{} has no folder `{FOLDER}` on this machine", self.location);
+        other.create()?;
+        self.check_folder()?;
         let (from, to) = (self.objects()?, other.objects()?);
         let copy = async |(path, bytes): &(Path, u64)| {
             let stored = async { from.get(path).await?.bytes().await }.await.map_err(briefly)?;
@@ -75,11 +74,27 @@ impl History {
             .with_context(|| format!("cannot copy old history from {} to {}", self.location, other.location))
     }
 
+    /// Makes its folder, if it is one. No node may: where a mount is missing, it would make one on its own disk.
+    pub fn create(&self) -> Result<()> {
+        self.location.create(&[FOLDER]).with_context(|| format!("cannot create {}", self.location))
+    }
+
+    pub(crate) fn check_folder(&self) -> Result<()> {
+        let is_missing = matches!(&self.location, Location::Folder(path) if !path.join(FOLDER).is_dir());
+        ensure!(
+            !is_missing,
+            "{}/{FOLDER} is missing on this machine: mount it, or make it once",
+            self.location
+        );
+        Ok(())
+    }
+
     pub(crate) fn objects(&self) -> Result<&dyn ObjectStore> {
         if let Some(objects) = self.objects.get() {
             return Ok(objects);
         }
-        let opened = self.location.create(&[FOLDER]).and_then(|()| self.location.open(self.credentials));
+        self.check_folder()?;
+        let opened = self.location.open(self.credentials);
         let opened = opened.with_context(|| format!("cannot open {}", self.location))?;
         Ok(self.objects.get_or_init(|| opened))
     }

@@ -102,6 +102,8 @@ impl Visit {
 impl HistoryStore for Visit {
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
         let written = object::encode(contents).and_then(|(object, parts)| {
+            // A write would make the folder again, if its mount has gone since it was opened.
+            self.history.check_folder()?;
             let (path, payload) = (object::path(object.hash), PutPayload::from_iter(parts));
             self.ask(async |objects| objects.put(&path, payload).await).map(|_| object)
         });

@@ -10,7 +10,9 @@ use sb_host::{HistoryObject, HistoryUse};
 const PIECE: u64 = 256 << 10;
 
 fn open(folder: &Path) -> Arc<History> {
-    History::new(Location::Folder(folder.into()), Credentials::Environment)
+    let history = History::new(Location::Folder(folder.into()), Credentials::Environment);
+    history.create().unwrap();
+    history
 }
 
 /// Two pieces and a little more, of which a quarter is random.
@@ -62,6 +64,17 @@ fn an_object_that_is_altered_cut_short_swapped_or_gone_is_an_error_whatever_is_c
     assert!(read().is_err());
     fs::write(&file, &stored).unwrap();
     assert!(read().is_ok());
+}
+
+#[test]
+fn nothing_is_written_where_a_mount_has_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let history = open(folder.path());
+    put(&history);
+    fs::remove_dir_all(folder.path().join("history")).unwrap();
+
+    assert!(history.visit(HistoryUse::Move).put(b"more").unwrap_err().to_string().contains("mount it"));
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 
 #[test]

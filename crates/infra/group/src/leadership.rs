@@ -163,6 +163,10 @@ impl<L: Leader> Leadership<L> {
         match request {
             Request::Save { bundles, watch, within_ms, senders } => self
                 .save(cx, Save { call, arrived_ms: cx.host.uptime_ms(), bundles, watch, within_ms, senders }),
+            // A builder group may have room where this ledger has none.
+            Request::Stage { .. } if self.lacks_room => {
+                cx.answer(call, Response::Trouble(Trouble::Unavailable))
+            }
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }

@@ -161,6 +161,10 @@ impl LocalNetwork {
         let mut file = shape.file(&operator, genesis)?;
         let host = site.host();
         host.write_genesis(genesis)?;
+        if let Some(history) = &file.history {
+            let location = history.store.parse::<sb_history::Location>()?.within(host.path());
+            sb_history::History::new(location, sb_history::Credentials::Environment).create()?;
+        }
         let ports = site.give_addresses(&operator, &mut file)?;
         for id in file.members() {
             operator.provision(&host, &file, id, |_| {})?;

@@ -84,6 +84,7 @@ async fn name_store(fleet: &Fleet, store: &str) {
 async fn old_history_outlasts_the_loss_of_every_host_and_of_its_folder() {
     let shared = tempfile::tempdir().unwrap();
     let store = shared.path().join("store");
+    fs::create_dir_all(store.join("history")).unwrap();
     let settings =
         format!("network.history = {{ store = '{}', keep_bytes = {KEEP_BYTES} }}", store.display());
     let mut fleet = Fleet::init_with(3, &settings).await;
@@ -180,6 +181,10 @@ async fn a_group_whose_disks_are_nearly_full_refuses_bundles_and_can_still_be_gi
     })
     .await;
     name_store(&fleet, fleet.path("store").to_str().unwrap()).await;
-    eventually("the store is in use", async || fleet.path("store/history").exists().then_some(())).await;
+    until_status_says(&fleet, "mount it, or make it once").await;
+    fs::create_dir_all(fleet.path("store/history")).unwrap();
+    eventually("the store is in use", async || fs::read_dir(fleet.path("store/history")).unwrap().next())
+        .await
+        .unwrap();
     past.assert_is_served(&fleet).await;
 }
