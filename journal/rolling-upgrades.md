@@ -47,6 +47,7 @@ Two wrong guesses that they found:
 
 The second was compiled from this one with the version 0.3.0 and [a patch](rolling-upgrades-format-10.patch) of 40 lines, as a real release would be. Its format 10 has a new ping,
 a new command in place of the one that each group logs every second, and a new count in each checkpoint, which the replicas compare. Neither had link-time optimisation.
+Both were built just before 54ccd5d9. Later commits have added variants of their own, so the patch is for reading.
 
 One run: 17 nodes as three hosts on one machine, three ledgers of which one was an EVM ledger, and 500 bundles and 500 singles a second for 130 s.
 **The audit checked 129,640 transactions, and found no violation. None was refused, failed or lost.**
