@@ -103,7 +103,7 @@ The deliberate bugs are not in a release build. The keys that `up`, `demo` and s
 
 ### The public port
 
-[deploy.md](../../docs/reference/config.md#a-gateways-rpc) has its settings. Whoever is in `trusted_proxies` can pose as any address.
+[The config](../../docs/reference/config.md#a-gateways-rpc) has its settings. Whoever is in `trusted_proxies` can pose as any address.
 [api.md](../../docs/reference/api.md) has the bounds on a request. A connection is not read while it does not read, or while 1,024 of its calls wait for their turns.
 Senders whose bundles are mostly wrongly signed or unfunded share one small rate, but an empty key avoids that by failing as `sold_out`.
 There are no fees, so such a sender, like one with funds, is held back only by [weight](../../docs/reference/actions.md#weight) and by the rules for [overload](../../docs/internals/protocol.md#overload), which refuse heavy transactions first and then

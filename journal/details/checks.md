@@ -16,7 +16,7 @@ in each way that it should notice.
 | 4. Forward only | Across all gateways, no status is pending, or another outcome, once an outcome has been seen | `gateway`: lost notices and changes of leader | `vote-on-old-disk` |
 | 5. Isolation | The simulator times every single on a healthy ledger; most scenarios bound the longest healthy single. `bad-disks` and `rough-weather` do not, and `overload` misses that bound | `replica`: how long an election takes | `ledger-waits-for-builder` |
 | 6. Sovereignty | One signed chain that agrees with every block seen earlier, with at most one block a slot, by the clients' clock too. Its time goes back, or differs from the clients', only as far as that ledger's clocks were wrong | `ledger`: policies; the simulator: planned changes miss no slot | `vote-on-old-disk` |
-| 7. Once | No id is in a chain twice, no payment buys twice, and sending again gives the same id | the model check; `ledger`: a bundle that has landed is offered again | `link-open-bundle`, `payment-buys-twice` |
+| 7. Once | No id is in a chain twice, no payment buys twice, no reference lands twice in a day, and sending again gives the same id | the model check; `ledger`: a bundle that has landed is offered again | `link-open-bundle`, `payment-buys-twice`, `reference-lands-twice` |
 | 8. Honest failure | The reason was true in some state between submission and outcome, and the bundle is in no block | `execution`: the rules as tables | `expire-open-bundle` |
 
 Only two things excuse an answer that the chains do not bear out. A ledger's recovery takes back what that ledger told unprotected: its reads, its blocks,
@@ -78,7 +78,7 @@ Six break a rule of [batches](#batches).
     superbuilder sim --liar ledger --lies alter,invent    # a liar in every seed
     superbuilder sim --stall-one-in 20                    # time passes within nearly every turn
     superbuilder sim --hang-ups                           # peers see a process end; otherwise every death is silent
-    scripts/sweep 1400                                    # 29,575 fresh seeds, in 28 mixes of these options
+    scripts/sweep 1400                                    # up to 1,400 fresh seeds in each of many mixes of these options
 
 Each seed runs the production ledgers, builders, archives and gateways, Raft included, on a simulated clock, network and disk. It draws:
 
@@ -189,7 +189,7 @@ Work takes no simulated time, so this does not show how much processor time or m
 | Real processes under load and faults | `superbuilder run scenarios/rough-weather.toml`; short ones are in `crates/app/cli/tests/run.rs` | [`scenarios.md`](../../docs/reference/scenarios.md) |
 | An independent check, written from the promises and the public API alone | `checks/independent/run target/release/superbuilder` | [its README](../../checks/independent/README.md) |
 | A saved record, again | `superbuilder check DIR` | |
-| Changes to a running network, on real processes | `cargo test -p superbuilder --test operations` | [`deploy.md`](../../docs/operating/deploy.md) |
+| Changes to a running network, on real processes | `cargo test -p superbuilder --test operations` | [`change.md`](../../docs/operating/change.md) |
 | The commit rule, exhaustively, on the real state machines | `cargo test -p sb-model` | [`journal/model-check.md`](../model-check.md) |
 | Rejoining, changes of members and the override, exhaustively, with any number of empty, old and damaged disks | `cargo test -p sb-model --test rejoin` | [`journal/going-back.md`](../going-back.md) |
 | A faulty builder | `cargo test -p sb-ledger faulty`, and `evidence` | |

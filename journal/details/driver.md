@@ -124,7 +124,7 @@ transaction was *due* to be sent until its client knows the final outcome, succe
 | `cpu_s`, `peak_rss_mb`, `disk_mb` | summed by role: `ledger`, `builder`, `gateway`, `archive`, `driver`; `cpu_s` covers `duration_s` |
 | `written_mb`, `written_bytes_per_tx` | what the nodes wrote to their files during `duration_s`, by role (the driver's is not counted); and the same for each transaction that became final in that time: `ledger`, `builder`, `gateway` and `all`. The nodes count it themselves, with the zeros that lengthen a log. The device writes more, since each fsync writes whole pages |
 | `busy` | the busy seconds, which are those whose rate in the scenario is at least nine tenths of its highest. `duration_s` is their sum |
-| `busy.measures.ROLE` | what the nodes timed in them, such as how far into the slot each of [its steps](../../docs/operating/deploy.md) ended: `count`, `mean`, and the histogram's bounds `p50_within`, `p99_within` and `max_within`. Nodes are asked once a second, so each second here starts and ends 250 ms early |
+| `busy.measures.ROLE` | what the nodes timed in them, such as how far into the slot each of [its steps](../../docs/internals/protocol.md#one-slot) ended: `count`, `mean`, and the histogram's bounds `p50_within`, `p99_within` and `max_within`. Nodes are asked once a second, so each second here starts and ends 250 ms early |
 | `busy.nodes.NODE`, `busy.core_percent.ROLE`, `busy.busiest` | the share of them for which a node's core thread was on a processor: for each node, the `mean` and `max` of each role, and the six busiest, each with `node` and `core_percent`. A thread that waits for a processor does not count as busy |
 | `cpu_us_per_tx`, `signature_floor_us` | the nodes' CPU time for each final transaction; and that of one signature check for each ledger and builder group that it passes, timed in this run |
 | `vector_signatures` | whether the vector code really checked signatures on any node: the scenario asked for it, and the processor can run it. For a deployed network it is `null` unless `report` has `--operator` |

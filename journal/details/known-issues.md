@@ -1,6 +1,7 @@
 # The known issues, with their rarer variants
 
 This is the fine print of [the known issues](../../docs/reference/limits.md), as it stood when the manual was shortened. Where the two differ, the manual is right.
+The issues from 46 on are only in the manual.
 
 **Lost data and wrong answers**
 

@@ -4,7 +4,7 @@ This is the fine print of [the protocol](../../docs/internals/protocol.md), as i
 
 ## Archives
 
-An archive keeps the logs and checkpoints of its groups, history included. A **set** has three archives, or one under `superbuilder up`, where
+An archive keeps the logs and checkpoints of its groups, with all history that has not moved to [a store](../old-history.md). A **set** has three archives, or one under `superbuilder up`, where
 "two archives" below means that one. A network can have several sets, and each group has one.
 
 12. **An archive holds only committed entries.** A leader sends them with a signed running hash of its log. An archive appends only what extends
@@ -49,7 +49,7 @@ A network that was upgraded from format 8 runs without these rules until `admin 
 
 ## Recovery
 
-`admin override` makes one replica the whole group. Its disk may be old or empty. [`deploy.md`](../../docs/operating/deploy.md) has the operator's steps.
+`admin override` makes one replica the whole group. Its disk may be old or empty. [`recover.md`](../../docs/operating/recover.md) has the operator's steps.
 
 1. **It fences two archives** with a new **generation**. An archive grants each generation once, and then refuses earlier ones. So the old replicas can archive nothing more, and by rule 13 can tell other groups nothing new.
 2. **It takes the longest log of the newest generation.** Any two archives include one that has all that was archived. If their logs fork, it takes the branch that two archives share, or waits.

@@ -95,14 +95,14 @@ which some group has committed. Two commands may run at once. New nodes go to no
 | replace a dead machine | `replace-host HOST [--address NEW]` | Its nodes are removed from their groups and then revoked, and new ones with new numbers are filled from their peers. It is refused if a group that serves would have no ready majority without it. See below for a group that does not serve. |
 | replace one replica or archive | `replace-replica NODE [--on HOST]` | The same, for that node alone. An archive is revoked first, and the new one gets its files only when the groups have committed that. The other two archives must serve, or else all their groups. |
 | add a machine | `add-host HOST ADDRESS [--site SITE] [--only-archives]` | Later changes put nodes on it. |
-| give a network its first archives | `add-archives [--sets N] [--on HOST,…]` | See [below](../../CHANGELOG.md#upgrading-from-010). A group that is added later joins a set by itself. |
+| give a network its first archives | `add-archives [--sets N] [--on HOST,…]` | See [the changelog](../../CHANGELOG.md#upgrading-from-010). A group that is added later joins a set by itself. |
 | go from 3 replicas to 5 | `grow GROUP --replicas 5 [--on HOST,HOST]` | The group must have a ready majority. Each votes only once it has caught up, and until then no restart waits for it. `grow gateway` adds gateways. |
 | add a ledger | `add-ledger NAME --kind KIND [--genesis FILE] [--balances FILE]` | One at a time. It is refused if a builder or gateway that answers has no rules for the kind, or if the [name](../../docs/reference/actions.md#payments) would mislead sellers. Builders, gateways and clients learn of it only when all its replicas are ready, and the first builder group has committed it. It starts with the `creators` and the cap that `init` was given, whatever has been revoked or set since. |
 | add a builder group | `add-builder-group NAME` | Every node must be up. See below. |
 | take either back | `withdraw-ledger NAME`, `withdraw-builder-group NAME` | While it is still being added. Afterwards the name is free again. A group in service cannot be removed. |
-| restart or upgrade | `restart [GROUP…]` | One node at a time, each when its whole group is ready. The leader comes last, and hands over in mid-slot. To upgrade, first put the new binary in place on every host: at the path by which `host` was started, which may be a symbolic link. A group with a node that is not ready is passed over and named, and the exit status is 1, unless that group is still being added and none of its nodes runs. |
+| restart | `restart [GROUP…] [--on HOST,…]` | One node at a time, each when its whole group is ready. The leader comes last, and hands over in mid-slot. A group with a node that is not ready is passed over and named, and the exit status is 1, unless that group is still being added and none of its nodes runs. |
 | even out the leaders | `spread-leaders` | After hosts were added or replaced. `lead NODE` picks one by hand. |
-| change `retentionS`, `delayMs` or `maxLifetimeS` | `finish` | First edit `operator/network.toml`, and raise its `revision`. Any other edit is refused and reaches no host, and `network.saved.toml` is the file as it was. An edit that meets a command's own save goes to `operator/replaced/`, and the next command takes it from there, or stops and names it. On NFS the file is missing for a moment in each save, and after a command that was killed just then: `finish` puts it back. What a shorter retention prunes is gone for good; 0 is refused. |
+| change `retentionS`, `delayMs`, `maxLifetimeS` or `[history]` | `finish` | First edit `operator/network.toml`, and raise its `revision`. Any other edit is refused and reaches no host, and `network.saved.toml` is the file as it was. An edit that meets a command's own save goes to `operator/replaced/`, and the next command takes it from there, or stops and names it. On NFS the file is missing for a moment in each save, and after a command that was killed just then: `finish` puts it back. What a shorter retention prunes is gone for good; 0 is refused. |
 
 **A change is done when every group has committed it.** Archives get each network file first, and gateways last. A group decides only by the file in its own log. A replica that was down during a
 change learns of it from that log, addresses included, and may lead. If the leader is itself a replica that it has not heard of, it asks its peers for that one's address after a second. A gateway has no log: it refuses what it has not heard of, and is *degraded*, until

@@ -4,7 +4,7 @@ This is the fine print of [the protocol](../../docs/internals/protocol.md), as i
 
 ## Weight
 
-A step weighs 1, and 1 more for each numbered seat, for every two names in `accepts`, and for every 256 bytes of `data`, rounded up. A transaction weighs what its steps do,
+A step weighs 1, and 1 more for each numbered seat, for every two names in `accepts`, and for every 256 bytes of `data`, rounded up. A reference weighs 1. A transaction weighs what its steps do,
 and (signers − 1) × (ledgers − 1) more, since each of its ledgers checks every signature.
 A unit of weight is at most 320 bytes, one signature and four keys (of which a step that needs a grant spends two on checking it), and a cell holds at most 256 bytes.
 

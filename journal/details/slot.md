@@ -37,11 +37,11 @@ They count from the start of the slot. [`timing.rs`](../../crates/core/protocol/
 | a builder, for votes | 600 ms | *c* later |
 
 In a slot of about 100 ms, a ledger waits up to a quarter of a slot beyond its end for a group that is still at work, and cuts that much later.
-The close is at 400 ms for 64 slots after a link of 1,000 bundles or a [check](../../docs/internals/protocol.md#verdicts) of 1,500 of weight, if there is one builder group. Small links stay one batch while one bundle in a hundred is short of funds, since those wait for the next cut. The close is never before a builder's `min_close_ms`. A very large link closes once its ledgers have run its bulk, at 550 ms at the latest. Where `delayMs` is over a fortieth of a slot, a link is always one batch.
+The close is at 400 ms for 64 slots after a link of 1,000 bundles or a [check](../../docs/internals/protocol.md#verdicts) of 1,500 of weight, if there is one builder group. Small links stay one batch while one bundle in a hundred is short of funds, since those wait for the next cut. The close is never before a builder's `min_close_ms`. A very large link closes once its ledgers have run its bulk, at 550 ms at the latest. Where the delay is over a fortieth of a slot, a link is one batch, but for [a region's second](../several-builder-groups.md).
 
 ### Batches
 
-Each of these rules keeps one invariant. [`testing.md`](checks.md#batches) says how each is tested.
+Each of these rules keeps one invariant. [The checks](checks.md#batches) say how each is tested.
 
 | | rule | why |
 | --- | --- | --- |
