@@ -1,0 +1,9 @@
+# A nation's peak, on separate machines
+
+## The questions
+
+Each was written before its machines were borrowed.
+
+1. **14 machines of 4 cores.** Are the fsyncs right? One machine cannot drop what was written and not synced. So: cut the power of all hosts at once
+   under load, and destroy the machines of all five replicas of the hub. Also, what does a bundle wait with 30 ms between the cities alone, when no thread is busy?
+   One machine can only delay every pair of nodes alike.
