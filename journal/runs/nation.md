@@ -7,3 +7,4 @@ Each was written before its machines were borrowed.
 1. **14 machines of 4 cores.** Are the fsyncs right? One machine cannot drop what was written and not synced. So: cut the power of all hosts at once
    under load, and destroy the machines of all five replicas of the hub. Also, what does a bundle wait with 30 ms between the cities alone, when no thread is busy?
    One machine can only delay every pair of nodes alike.
+2. **48 machines of 8 cores, and 5 drivers.** What limits the whole scenario? Its 500 replicas need 120 GB for their accounts alone, and the hub's signatures take a quarter of one 32-core machine.
