@@ -22,8 +22,8 @@ use tokio::{
 
 use crate::{Entrances, clock::Schedule, progress::say};
 
-/// How many ledgers are fetched at once, and how many blocks of each.
-const LEDGERS_AT_ONCE: usize = 16;
+/// How many ledgers are fetched at once, and how many blocks of each. Between cities a small block takes three round trips.
+const LEDGERS_AT_ONCE: usize = 128;
 const BLOCKS_AT_ONCE: usize = 2;
 /// A block can be tens of megabytes. Asking more gateways for it would only slow its ledger down.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(5);
