@@ -16,7 +16,7 @@ use crate::{
     checker::Checkers,
     history::jobs::HistoryDone,
     leadership::Checking,
-    machine::ProposedSave,
+    machine::ProposedBundles,
     overload::reads::DiskReads,
     rpc::responder::Responder,
     signed_mark::Tellable,
@@ -218,16 +218,19 @@ impl<L: Leader> Context<'_, L> {
         proposal_id
     }
 
-    pub(crate) fn propose_save(&mut self, bundles: Vec<Arc<CheckedBundle>>) -> Option<ProposalId> {
-        let (time_ms, command) =
-            (self.time_ms(), Command::<<L::RoleState as RoleState>::Command>::Save(bundles));
+    /// Like [`Context::propose`], for a command that only brings bundles. No slot waits for the archives to have it.
+    pub fn propose_delivery(&mut self, command: <L::RoleState as RoleState>::Command) -> Option<ProposalId> {
+        self.propose_bundles(Command::Own(command))
+    }
+
+    pub(crate) fn propose_bundles(
+        &mut self,
+        command: Command<<L::RoleState as RoleState>::Command>,
+    ) -> Option<ProposalId> {
+        let time_ms = self.time_ms();
         let entry = self.pack(command.entry(time_ms));
-        let Command::Save(bundles) = command else { unreachable!("it was just made") };
-        self.machine().0.proposed.borrow_mut().push_back(ProposedSave {
-            entry: entry.clone(),
-            time_ms,
-            bundles,
-        });
+        let proposed = ProposedBundles { entry: entry.clone(), time_ms, command };
+        self.machine().0.proposed.borrow_mut().push_back(proposed);
         self.replica.propose(entry)
     }
 

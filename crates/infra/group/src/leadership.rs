@@ -129,6 +129,8 @@ pub(crate) struct Leadership<L> {
 
 impl<L: Leader> Leadership<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
+        // What an earlier lead has left there will never be applied.
+        cx.machine().0.proposed.borrow_mut().clear();
         Self {
             role: L::new(cx),
             witness: Witness::logged(cx.network, cx.replica, cx.network.groups()),
@@ -330,7 +332,8 @@ impl<L: Leader> Leadership<L> {
             // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
             let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
             bundles.retain(|it| u64::from(it.bundle.id.expiry_s()) <= latest_expiry_s);
-            let proposal_id = cx.propose_save(bundles.iter().map(|it| it.bundle.clone()).collect());
+            let save = Command::Save(bundles.iter().map(|it| it.bundle.clone()).collect());
+            let proposal_id = cx.propose_bundles(save);
             self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
         }
         // After the entry, so that whatever has expired by its time has by the role's too.

@@ -28,7 +28,7 @@ pub trait RoleState: Sized + Send + 'static {
     /// What is needed to make or restore it.
     type Setup: Send + Sync + 'static;
     /// The role's own commands.
-    type Command: Serialize + DeserializeOwned;
+    type Command: Serialize + DeserializeOwned + Send;
     /// What applying one tells the leader.
     type Event;
 
@@ -256,7 +256,7 @@ pub struct Applied<E> {
 }
 
 /// A group's whole replicated state.
-pub struct GroupMachine<C> {
+pub struct GroupMachine<C: RoleState> {
     /// The role's.
     pub core: C,
     /// The final statuses.
@@ -279,14 +279,14 @@ pub struct GroupMachine<C> {
     digest: u32,
     pub(crate) given_up: GivenUp,
     /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
-    pub(crate) proposed: RefCell<VecDeque<ProposedSave>>,
+    pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
 }
 
 /// A leader has the bundles of its own entry already, and need not decode them again.
-pub(crate) struct ProposedSave {
+pub(crate) struct ProposedBundles<C> {
     pub(crate) entry: Vec<u8>,
     pub(crate) time_ms: u64,
-    pub(crate) bundles: Vec<Arc<CheckedBundle>>,
+    pub(crate) command: Command<C>,
 }
 
 /// A checkpoint holds this, and then the [`GivenUp`].
@@ -489,7 +489,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
         if let Some(own) = self.proposed.get_mut().pop_front_if(|it| it.entry == command) {
-            return self.run(store, own.time_ms, Command::Save(own.bundles));
+            return self.run(store, own.time_ms, own.command);
         }
         let command = Format::unpack(Medium::Stored, command).expect("a command that a leader packed");
         let (time_ms, mut command) = wire::decode(&command).expect("a command that a leader wrote");

@@ -91,9 +91,8 @@ impl Staging {
         if self.has_gathered() {
             let (deliveries, answers) = (mem::take(&mut self.deliveries), mem::take(&mut self.answers));
             self.weight = 0;
-            self.logging.extend(
-                cx.propose(LedgerCommand::Stage(deliveries)).map(|proposal_id| (proposal_id, answers)),
-            );
+            let proposal_id = cx.propose_delivery(LedgerCommand::Stage(deliveries));
+            self.logging.extend(proposal_id.map(|proposal_id| (proposal_id, answers)));
         }
     }
 

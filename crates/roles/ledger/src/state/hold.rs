@@ -250,7 +250,7 @@ impl BatchRun<'_, '_> {
         let Batch { first, parts: offered, max_parts, .. } = self.batch;
         let mut next = Vec::with_capacity(RUN_PARTS.min(indices.len()));
         for indices in indices.chunks(RUN_PARTS) {
-            let fresh: Vec<_> = indices.iter().map(|&index| self.fresh(&offered[index as usize])).collect();
+            let fresh = self.fresh(indices.iter().map(|&index| &offered[index as usize]));
             for (&index, bundle) in indices.iter().zip(fresh) {
                 // Whether there is room for this part, or it repeats a held one, may hang on those that have yet to run.
                 if self.used.parts + next.len() >= *max_parts as usize
@@ -267,16 +267,21 @@ impl BatchRun<'_, '_> {
         }
     }
 
-    /// The bundle `id`, if it is staged, has not expired and has never landed.
-    fn fresh(&self, id: &BundleId) -> Option<Arc<CheckedBundle>> {
+    /// Each bundle of these `ids`, if it is staged, has not expired and has never landed.
+    ///
+    /// Each step has a loop of its own, so that the processor waits for the memory of many at once.
+    fn fresh<'i>(&self, ids: impl Iterator<Item = &'i BundleId>) -> Vec<Option<Arc<CheckedBundle>>> {
         let LinkAt { group, slot, .. } = self.section.link;
-        let is_new = self.change.is_new(id) || Bug::LinkOpenBundle.is_planted();
-        self.chain
-            .staged(group, id)
-            .filter(|_| {
-                is_new && !self.chain.head.owed.keeps_out(id) && !id.is_expired_at(slot * self.chain.slot_ms)
-            })
-            .cloned()
+        let staged = self.chain.head.staged.get(&group);
+        let mut bundles = Vec::from_iter(ids.map(|id| staged?.get(id)));
+        CheckedBundle::warm(bundles.iter().flatten().map(|it| it.as_ref()));
+        let is_fresh = |id: &BundleId| {
+            (self.change.is_new(id) || Bug::LinkOpenBundle.is_planted())
+                && !self.chain.head.owed.keeps_out(id)
+                && !id.is_expired_at(slot * self.chain.slot_ms)
+        };
+        bundles.iter_mut().for_each(|bundle| *bundle = bundle.filter(|it| is_fresh(&it.id)));
+        bundles.into_iter().map(|bundle| bundle.cloned()).collect()
     }
 
     /// Counts a part as held until it has run, unless it is held already or the block has no room for it.

@@ -7,7 +7,8 @@
 
 use sb_group::{BUNDLE_LOG, Change};
 use sb_protocol::{
-    Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Name, Network, sabotage::Bug, wire,
+    Certificate, CheckedBundle, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Name, Network,
+    sabotage::Bug, wire,
 };
 
 use super::{Evidence, LedgerEvent, LedgerState, SealedPart, Section, packed};
@@ -114,22 +115,25 @@ impl LedgerState {
                         continue;
                     }
                     Decision::Void => settled.void += 1,
-                    Decision::Committed => {
-                        settled.committed += 1;
-                        settled.first += u32::from(bundle.bundle.steps[0].ledger == self.ledger);
-                        staged.remove(&bundle.id);
-                        change.remember_part(bundle.id, link.height);
-                    }
+                    Decision::Committed => settled.committed += 1,
                 }
                 tracing::debug!(target: BUNDLE_LOG, id = %bundle.id, link.height, ?decision, "settled");
                 decided.push(Settling { number, bundle, is_committed: *decision == Decision::Committed });
             }
-            self.engine.settle(change.store, link, &decided);
             if decided.len() == self.held_parts.len() {
                 self.held_parts.clear();
-            } else {
-                decided.iter().for_each(|part| _ = self.held_parts.remove(&part.bundle.id));
             }
+            for parts in decided.chunks(CheckedBundle::WARM_BATCH) {
+                // Each step has a loop of its own, so that the processor waits for the memory of many at once.
+                let landed = parts.iter().filter(|part| part.is_committed).map(|part| part.bundle);
+                settled.first +=
+                    landed.clone().map(|it| u32::from(it.bundle.steps[0].ledger == self.ledger)).sum::<u32>();
+                staged.warm(landed.clone().map(|it| &it.id));
+                landed.clone().for_each(|it| _ = staged.remove(&it.id));
+                landed.for_each(|it| change.remember_part(it.id, link.height));
+                parts.iter().for_each(|part| _ = self.held_parts.remove(&part.bundle.id));
+            }
+            self.engine.settle(change.store, link, &decided);
             change.compare(&Vec::from_iter(section.parts.iter().map(|part| part.decision)));
             if settled.open == 0 {
                 section.settled_at_ms.get_or_insert(change.time_ms);

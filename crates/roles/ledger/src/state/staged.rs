@@ -1,6 +1,6 @@
 //! The bundles that one builder group has sent ahead.
 
-use std::sync::Arc;
+use std::{hint::black_box, sync::Arc};
 
 use sb_group::Change;
 use sb_protocol::{BundleId, CheckedBundle};
@@ -30,6 +30,15 @@ impl Staged {
         if self.bundles.insert(bundle.id, Kept { bundle, since_ms }).is_none() {
             self.weight += weight;
         }
+    }
+
+    /// Makes it quicker to remove these, as [`CheckedBundle::warm`] does.
+    pub(super) fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+        let found = ids.filter_map(|id| self.bundles.get_index_of(id)).count();
+        // The last ones take their places.
+        black_box(
+            self.bundles.keys().rev().take(found).filter_map(|id| self.bundles.get_index_of(id)).count(),
+        );
     }
 
     /// Says whether it was there.
