@@ -9,3 +9,4 @@ Each was written before its machines were borrowed.
    One machine can only delay every pair of nodes alike.
 2. **48 machines of 8 cores, and 5 drivers.** What limits the whole scenario? Its 500 replicas need 120 GB for their accounts alone, and the hub's signatures take a quarter of one 32-core machine.
 3. **18 machines of 8 cores, and 2 drivers.** At the full rate the hub answered no builder's read, though its thread was 60% busy. What does it wait for? This is the hub's traffic alone.
+4. **48 machines again, and 4 drivers.** With unconfirmed bases, four builder groups and 32 hosts for the small ledgers: does the hub answer its reads, and at what rate does the wait come within its bound?
