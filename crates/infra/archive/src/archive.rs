@@ -74,7 +74,17 @@ impl Archive {
         let journal = Journal::new(disk.clone(), owner, sizes, segments);
         let (file, peers) = (Arc::new(file), Peers::new(id.number, host.random()));
         let mut archive = Self {
-            shared: Shared { id, file, sizes, disk, journal, peers, is_vouched: false, must_renew: false },
+            shared: Shared {
+                id,
+                file,
+                sizes,
+                disk,
+                journal,
+                peers,
+                turns: Default::default(),
+                is_vouched: false,
+                must_renew: false,
+            },
             seal_check,
             sets,
             groups: BTreeMap::new(),

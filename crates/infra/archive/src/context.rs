@@ -14,6 +14,7 @@ use crate::{
     job::{self, Finished, News},
     message::{Exchange, PeerMessage},
     peers::Peers,
+    turns::Turns,
 };
 
 /// An archive less its groups.
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) journal: Journal,
     pub(crate) peers: Peers,
+    pub(crate) turns: Turns,
     /// Whether an operator has vouched for this incarnation.
     pub(crate) is_vouched: bool,
     /// Whether a group must give up entries that this incarnation has reported, so that another must begin.

@@ -49,6 +49,7 @@ mod other_sets;
 mod peers;
 pub mod restore;
 mod status;
+mod turns;
 
 pub use archive::Archive;
 pub use config::{ArchiveConfig, Sizes};

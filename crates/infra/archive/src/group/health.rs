@@ -4,7 +4,7 @@ use sb_protocol::Name;
 use sb_replica::archive::End;
 
 use super::Group;
-use crate::{GroupStatus, context::Shared, disk::Stored};
+use crate::{GroupStatus, context::Shared, disk::Stored, turns::SMALL_FETCH_BYTES};
 
 /// The log since the last checkpoint is a trouble once it is this many times as long as it should be.
 const OVERDUE_CHECKPOINTS: u64 = 16;
@@ -31,8 +31,12 @@ impl Group {
             is_unsure: holding.is_unsure,
             first: holding.first,
             checkpoint: holding.checkpoint,
-            fetching_bytes: self.fetcher.target.as_ref().map_or(0, |target| target.download.bytes_left()),
+            fetching_bytes: self.fetching_bytes(),
         }
+    }
+
+    fn fetching_bytes(&self) -> u64 {
+        self.fetcher.target.as_ref().map_or(0, |target| target.download.bytes_left())
     }
 
     /// Whether this incarnation has compared the group's log with those of all the other archives.
@@ -54,7 +58,7 @@ impl Group {
         let is_overdue = self.kept.grown_bytes > OVERDUE_CHECKPOINTS * shared.sizes.checkpoint_after_bytes;
         let is_unpruned = |oldest: &Stored| now_ms > oldest.used_at_ms + shared.sizes.linger_ms + UNPRUNED_MS;
         [
-self.kept.checkpoints.first().is_some_and(is_unpruned).then(|| format!("the log of {name} rests on entries that are in no archive's, so none of it can be dropped")),
+            self.kept.checkpoints.first().is_some_and(is_unpruned).then(|| format!("the log of {name} rests on entries that are in no archive's, so none of it can be dropped")),
             self.catch_up
                 .is_forked
                 .then(|| format!("the archives' logs of {name} differ, and no two of them agree")),
@@ -70,6 +74,8 @@ self.kept.checkpoints.first().is_some_and(is_unpruned).then(|| format!("the log 
                      one on an empty disk"
                 )
             }),
+            (self.end.is_none() && self.fetching_bytes() > SMALL_FETCH_BYTES)
+                .then(|| format!("it has no log of {name} yet, and is fetching its checkpoint")),
             is_damaged.then(|| format!("its copy of {name} is damaged, and is not yet repaired")),
             is_overdue.then(|| {
                 format!("no replica of {name} has supplied a checkpoint, so its journal keeps growing")

@@ -17,6 +17,7 @@ use crate::{
     group::Group,
     job::News,
     message::Exchange,
+    turns::SMALL_FETCH_BYTES,
 };
 
 /// History is taken to be lost once the sources of so many fetches in a row have lacked some.
@@ -71,7 +72,8 @@ impl Group {
             let bytes = download.bytes_left();
             fetch.pace.get_or_insert(Pace::new(now_ms, bytes, now_ms - last_ms)).is_ahead(now_ms, bytes)
         });
-        if is_ahead {
+        let is_large = !is_routine && download.bytes_left() > SMALL_FETCH_BYTES;
+        if is_ahead || is_large && !context.shared.turns.take(group, now_ms) {
             fetch.until_ms = now_ms + context.patience_ms(TIMEOUT_MS);
         } else {
             download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
