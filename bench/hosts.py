@@ -5,12 +5,12 @@ import argparse
 import json
 import os
 import time
+import tomllib
 from collections import Counter, defaultdict
 from datetime import datetime
 from pathlib import Path
 from statistics import median
 
-import tomllib
 from slots import FIGURE
 
 KINDS = ("payments", "marketplace", "ticketing", "loyalty")

@@ -33,6 +33,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Send bundles ahead](staging.md) | Reasoned: over a second of signature checks would not fit a grace of 400 ms. |
 | [A second thread sends for a busy node](the-on-sale.md) | The builder's thread went from 74% to 59% busy. |
 | [The hot ledger's thread](the-hot-ledgers-thread.md) | About 4 µs an item in its benchmark, against a floor of 1. |
+| [The hub between cities: a large link does not wait for its bases to be confirmed](the-hub.md) | a base comes 7 ms after the cut, not 30 or more |
 | [Gateways send on shared beats](beats.md) | 659 µs a transaction became about 580. |
 | [Keep the cost in proportion to the ledgers](the-cost-of-size.md) | An idle builder's leader at 300 ledgers went from 51% of a core to 27%. |
 | [Check signatures in batches, with hints](hints.md) | The ledgers' second check went from 26.5 to 10.5 µs a transaction. |

@@ -27,7 +27,7 @@ Three kinds of message are exempt from rule 13, since a wrong one costs at most 
 | --- | --- |
 | a bundle that is staged while it is being saved | The ledger drops it after 30 s. |
 | a ledger's word that it has staged a bundle | The ledger vetoes the part as *not now*, and the builder sends it again. |
-| a base, where the delay is over a fortieth of a slot | The ledger refuses the offer. No bundle fails on such a base. |
+| a base, where the delay is over a fortieth of a slot, or over 10 ms for a large link | The ledger refuses the offer. No bundle fails on such a base. |
 
 A network that was upgraded from format 8 runs without these rules until `admin add-archives`. It reports that as a trouble, and cannot be recovered.
 

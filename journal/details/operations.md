@@ -187,7 +187,7 @@ another that is still loading or fetching.
 refuse a good transaction, or misread a value that nothing has written since, so that a read is wrong or a good bundle fails.
 A fault just there is as bad as [a lie](../../docs/operating/security.md#whom-each-party-must-trust). A builder's followers do not run a team's own rules, so that no team can stop that group by changing one. Its leader asks the team's ledger
 before it fails a bundle by them. If the two differ, it logs an error, and the bundle waits for another leader or its expiry. The pulse that a leader shows to gateways does not wait either.
-Where the delay is over a fortieth of `slotMs`, a slot has no time for bases to wait, so no bundle fails on one. Over a tenth, bundles may not land.
+Where the delay is over a fortieth of `slotMs`, or over 10 ms for a large link, bases do not wait, so no bundle fails on one. Over a tenth, bundles may not land.
 
 ## Notes on alarms
 

@@ -8,6 +8,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [EVM ledgers under load: the audit, the driver and the first figures](evm-under-load.md)
 - [Figures from before links grew by batches](figures-before-batches.md)
 - [What the fixes cost in time](what-the-fixes-cost.md)
+- [A nation's peak, on separate machines](nation.md)
 - [Scaling](scaling.md)
 - [On real machines](real-machines.md)
 

@@ -7,8 +7,9 @@ use crate::Network;
 
 /// A slot's usual deadlines have room for a majority to take this long to confirm each step.
 const USUAL_CONFIRMING_MS: u64 = 50;
-/// With a longer delay, confirming a base is not worth its wait.
-const MAX_CONFIRMING_DELAY_MS: u64 = 10;
+/// With a longer delay, and a link of this weight, confirming a base is not worth its wait.
+const ONE_CITY_MS: u64 = 10;
+const BUSY_WEIGHT: usize = 2000;
 /// A far network's disks and threads get this long for a link, beside its delays.
 const FAR_WORK_MS: u64 = 10;
 /// Slow disks and threads may need this long for a link, however short the slot is.
@@ -70,10 +71,11 @@ impl Network {
         self.delay_ms <= self.slot_ms / 40
     }
 
-    /// Whether builders have their bases confirmed. That spares a bundle that fails a second read, and costs every
-    /// link a round trip and the followers' cut, which between cities is the greater loss. Journal: journal/the-hub.md.
-    pub fn confirms_bases(&self) -> bool {
-        self.has_time_to_confirm_bases() && self.delay_ms <= MAX_CONFIRMING_DELAY_MS
+    /// Whether a builder has its bases confirmed, if its slot begins with this `weight`. That spares a bundle that fails
+    /// a second read. It costs the link a round trip and the followers' cut, which a busy network that spans cities
+    /// cannot afford. Journal: journal/the-hub.md.
+    pub fn confirms_bases(&self, weight: usize) -> bool {
+        self.has_time_to_confirm_bases() && (self.delay_ms <= ONE_CITY_MS || weight < BUSY_WEIGHT)
     }
 
     /// The times of a slot whose link needs `close_ms` more, because it closes that late or is that large.

@@ -282,7 +282,7 @@ impl Slot {
         if since_ms < last_moment_ms && !(may_begin && is_drafted) {
             return cx.uptime_at(slot, last_moment_ms);
         }
-        (self.slot, self.confirms_bases) = (slot, cx.network.confirms_bases());
+        (self.slot, self.confirms_bases) = (slot, cx.network.confirms_bases(self.next.weight));
         self.calls.drain(..).for_each(|call| drop(world.ledgers.cancel(call)));
         if may_begin {
             let draft = mem::take(&mut self.next);
