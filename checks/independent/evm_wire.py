@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from eth_account import Account
-from wire import BUNDLE, NETWORK, STEP, UNUSED, Wallet, bundle_digest, bundle_id, hexed, keccak, raw, string, typed_digest
+from wire import BUNDLE, NETWORK, STEP_WITH_DATA, UNUSED, Wallet, bundle_digest, bundle_id, hexed, keccak, raw, string, typed_digest
 
 Json = Any
 ROOT = Path(__file__).resolve().parents[2]
@@ -36,13 +36,12 @@ def step(ledger: str, action: str, wallet: Wallet, **fields: Json) -> Json:
 
 
 def digest_with_data(bundle: Json) -> Json:
-    step_type = STEP[:-1] + ",bytes data)"
     hashes = [
-        keccak(string(step_type), string(it["ledger"]), string(it["action"]), word(it["from"]), word(it["to"]), string(it["asset"]),
+        keccak(string(STEP_WITH_DATA), string(it["ledger"]), string(it["action"]), word(it["from"]), word(it["to"]), string(it["asset"]),
                *(word(it[field]) for field in ("amount", "price", "seat", "payment")), keccak(), keccak(raw(it.get("data", "0x"))))
         for it in bundle["steps"]
     ]
-    return typed_digest(string(BUNDLE.replace(STEP, step_type)), string(NETWORK), keccak(*hashes), word(bundle["expiresAt"]),
+    return typed_digest(string(BUNDLE + STEP_WITH_DATA), string(NETWORK), keccak(*hashes), word(bundle["expiresAt"]),
                         raw(bundle["salt"]).ljust(32, b"\0"))
 
 

@@ -34,6 +34,8 @@ import liars
 import limits
 import losses
 import mixes
+import old_history
+import orders
 import outages
 import overrides
 import panics
@@ -42,6 +44,7 @@ import replacements
 import restores
 import retention
 import rush
+import sites
 import storm
 import strangers
 import unprotected
@@ -59,8 +62,9 @@ from splits import successor
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
-                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches)}
-PORTS = {name: range(10_000 + 680 * place, 10_630 + 680 * place) for place, name in enumerate(TRIALS)}
+                                              pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches,
+                                              old_history, orders, sites)}
+PORTS = {name: range(10_000 + 630 * place, 10_580 + 630 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -168,6 +172,7 @@ def main():
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these instead of all")
     parser.add_argument("--stories", nargs="+", help="of wipeouts, archives, unprotected, restores or retention: tell only these")
     parser.add_argument("--previous", type=Path, help="the superbuilder command of a release without archives, for the trial upgrade")
+    parser.add_argument("--next", type=Path, help="the program next-release of checks/upgrade, to which the trial sites then upgrades")
     parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")

@@ -28,7 +28,7 @@ def size_of(key, value):
         return 2 + varint(value["limit"]) + varint(earlier) if value["closed"] or value["limit"] or earlier else 0
 
     match key[0] if value else None:
-        case None: return 0
+        case None | "reference": return 0
         case "issuer" | "heir" | "seat" | "item": return CELL_BYTES + ADDRESS_BYTES
         case "grant": return CELL_BYTES + 1
         case "cap": return CELL_BYTES + 8
@@ -123,6 +123,9 @@ def run_step(step, payment, read, writes):
         case "become-issuer":
             require(actor == read(HEIR), "not_issuer")
             writes[ISSUER], writes[HEIR] = actor, None
+        case "reference":
+            require(not read(("reference", actor, step["data"])), "reference_used")
+            writes["reference", actor, step["data"]] = True
         case "transfer":
             move(("balance", actor), ("balance", other), "insufficient_funds")
         case "issue":
