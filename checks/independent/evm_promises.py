@@ -215,6 +215,7 @@ def loops_fail_no_checkout(history: History) -> Breaches:
 
 
 SAFETY = [whole_and_once, no_part_lands_late, outcomes_stay, each_seat_is_paid_for, raw_answers_are_true, nonces_count, no_read_shows_half,
-          blocks_never_change, heads_only_rise, receipts_stay, old_state_is_its_blocks, streams_have_no_gaps, no_node_is_troubled]
+          blocks_never_change, heads_only_rise, receipts_stay, old_state_is_its_blocks, streams_have_no_gaps, no_node_is_troubled,
+          loops_fail_no_checkout]
 # Open bugs: see journal/runs/independent-check-of-evm-ledgers.md. They are reported, and leave the exit status alone.
-EXPECTED_TO_FAIL = [loops_delay_no_single, loops_fail_no_checkout]
+EXPECTED_TO_FAIL = [loops_delay_no_single]

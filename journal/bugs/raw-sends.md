@@ -32,3 +32,8 @@ A gateway sees `reverted` both for an endless loop and for a seat that is gone. 
 such a call has landed within the hour. A gateway that has seen no sale, as after a restart, still counts it as waste.
 
 To count no revert as waste would have let loops through unthrottled. A reason of its own for a revert with `SoldOut()` would help only contracts that use that name.
+
+## Loops that took all the shared fuel
+
+Six looping parts burnt all that a check's parts share, and a checkout of three seats then failed as `too_busy`. Once failed steps at one contract have burnt a quarter of it,
+parts that call that contract now get only their own fuel. In two floods of the independent check, no checkout failed so. Loops in three contracts still take it all, but deploying them needs a grant.

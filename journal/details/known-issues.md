@@ -59,7 +59,7 @@ The issues from 46 on are only in the manual.
 - **38. Failovers leave little slack with replicas 20 ms apart.** About one single in 2,000 then takes 1.5 s or more, though none took 2 s. Keep replicas near each other.
 - **39. Beyond capacity, or on a starved machine, bundles wait 5 to 8 s before any is refused**, since an overload's first seconds are queued like a burst. Behind a burst of 200,000, other people's bundles can take 4 s.
   At a heavy load, a bundle that needs what the next cut brings can take 1.5 s. Leave spare capacity.
-- **40. Failure is free on an EVM ledger, so a stranger's flood of endless loops delays others.** Checkouts can then wait over 5 s, and heavier ones, such as three seats from the example's box office, can fail as `too_busy`.
+- **40. Failure is free on an EVM ledger, so a stranger's flood of endless loops delays others.** Checkouts can then wait over 5 s, and heavier ones, such as three seats from the example's box office, can fail as `too_busy` if the loops are in three or more contracts.
   On a busy machine the ledger can also change its leader, and singles get errors. Nothing is lost or charged. Limit strangers' rates in front of the gateways.
 - **41. Some contracts sell only one a slot**, and while such a part is in doubt, singles that touch what it holds fail as `held`. `sb_simulate` says why, and [the guide](../../docs/guides/evm.md) says which contracts sell many.
 - **44. An EVM ledger that was frozen under load can go on refusing transactions for 3.5 s after it wakes**, and some reads of receipts fail. Send or ask again.

@@ -16,7 +16,7 @@ So did 16 when a leader was cut off (2.25 s). Each time, both ledgers were late 
 | --- | --- |
 | **A payment without its ticket.** A `call` that named a payment was applied though its `to` had no code, as after a typing error. `sb_simulate` said that it would succeed. | Mended: a step fails unless its target claims the payment. 3% of the check's checkouts are now mistyped. |
 | **A long cut makes a healthy ledger look dead.** It seems that all replicas run it at once, and are silent for longer than gateways and followers wait. With 600 loops a second of 4 KB each there were 4 elections in 12 s. 51 of 380 honest singles got 2001, 2002 or *pending*, and 98 of 226 checkouts took over 2 s. | Open: `loops_delay_no_single`, with `--stories flood:heavy`. |
-| **Loops fail a checkout of three seats.** It needs more than its own fuel, and 600 looping parts a second take all that is shared. 53 of 54 failed as `too_busy`. None of one or two seats did. | Open: `loops_fail_no_checkout`, with `--stories flood:parts`. |
+| **Loops fail a checkout of three seats.** It needs more than its own fuel, and 600 looping parts a second take all that is shared. 53 of 54 failed as `too_busy`. None of one or two seats did. | [Mended later](../bugs/raw-sends.md#loops-that-took-all-the-shared-fuel): `loops_fail_no_checkout`, with `--stories flood:parts`. |
 
 The second whole run, with seed 2, came after the last change to the nodes. It had 37 stories and 38,000 bundles, and again no safety promise broke. Every mistyped checkout left its payer's money alone.
 No single took over 1.79 s, nor over 1.37 s in the builders' 60 s outage. Both open bugs remain. Under the padded loops, 127 of 234 singles got no outcome from their call, and 99 of 124 checkouts took over 2 s.
