@@ -91,7 +91,7 @@ impl Flows {
             .all(|(taken, most)| taken.get() < *most)
     }
 
-    fn steps(&self, direction: Direction) -> (&Cell<usize>, usize) {
+    pub(super) fn steps(&self, direction: Direction) -> (&Cell<usize>, usize) {
         match direction {
             Direction::Down if !self.is_of_format_8 => {
                 (&self.steps[Direction::Down as usize], MAX_STEPS_DOWN)

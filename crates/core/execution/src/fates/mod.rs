@@ -153,6 +153,8 @@ mod tests {
         }
         let Swing { fall, rise, is_exact } = fates.swing(&KEY);
         assert_eq!((fall > 0, rise, is_exact), (true, 2000, false));
+        let taken = [Direction::Down, Direction::Up].map(|it| fates.flows.steps(it).0.get());
+        assert_eq!(taken, [1 << 22, MAX_STEPS]);
     }
 
     fn key_of(wallet: usize) -> Key {
