@@ -153,8 +153,11 @@ mod tests {
         }
         let Swing { fall, rise, is_exact } = fates.swing(&KEY);
         assert_eq!((fall > 0, rise, is_exact), (true, 2000, false));
-        let taken = [Direction::Down, Direction::Up].map(|it| fates.flows.steps(it).0.get());
-        assert_eq!(taken, [1 << 22, MAX_STEPS]);
+        assert_eq!(fates.flows.steps(Direction::Down).0.get(), 1 << 22);
+
+        let mirrored = Vec::from_iter(fates.changes[&KEY].iter().map(|&(part, delta)| (part, -delta)));
+        assert!(fates.flows.furthest(&mirrored, Direction::Up).amount > 0);
+        assert_eq!(fates.flows.steps(Direction::Up).0.get(), MAX_STEPS);
     }
 
     fn key_of(wallet: usize) -> Key {

@@ -170,6 +170,10 @@ impl Group {
 
     /// Notes that a change is durable.
     pub(crate) fn written(&mut self, context: &mut Context, placed: Placed) {
+        // A new segment that was on its way to the disk may restate the end of a withdrawn group of the same name.
+        if self.end.is_none() && matches!(placed.change, Change::Append { .. }) {
+            return;
+        }
         let had_said_so = self.kept.grant.awaits_first_log;
         self.kept.apply(placed, context.shared.sizes.span_bytes);
         if self.kept.grant.awaits_first_log && !had_said_so {

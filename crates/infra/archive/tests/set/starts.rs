@@ -250,3 +250,35 @@ fn no_archive_takes_a_first_log_until_all_have_recorded_that_there_was_none() {
     world.seed(&[A], &history);
     assert_eq!(world.kept(A, CASH).end, Some(history.index()));
 }
+
+#[test]
+fn archives_are_ready_for_a_group_that_has_the_name_of_a_withdrawn_one() {
+    for restarts in [false, true] {
+        let (mut world, cash) = World::seeded(0);
+        world.seed(&ALL, &History::new(FEES));
+        // The first append fills a segment. The second begins the next, which restates the withdrawn group's end.
+        world.ask(A, cash.with('b', 90).append_after(10));
+        world.machine(A).is_disk_hung = true;
+        world.ask(A, cash.with('b', 91).append_after(100));
+        let mut network = (*world.file.network).clone();
+        (network.revision, network.ledgers[1].key) = (2, crate::history::key(crate::world::SET).public());
+        world.file = sb_group::Configuration::with_archives(network.into(), world.file.archives());
+        for id in ALL {
+            let file = world.file.clone();
+            world.machine(id).archive.as_mut().unwrap().configure(file);
+        }
+        world.wait_ms(10);
+        world.machine(A).is_disk_hung = false;
+        world.wait_ms(3000);
+        ALL.into_iter().filter(|_| restarts).for_each(|id| world.boot(id));
+        world.wait_ms(3000);
+        for id in ALL {
+            let kept = world.kept(id, FEES);
+            assert_eq!(
+                (kept.is_serving, kept.end, world.status(id).troubles),
+                (true, None, Vec::new()),
+                "{restarts}"
+            );
+        }
+    }
+}
