@@ -119,7 +119,11 @@ impl Deployment {
         for group in self.file.network.groups().filter(is_concerned) {
             awaited = awaited.or(self.change_members(&admin, group).await);
         }
-        Ok(awaited.or(self.file.new_builder().filter(is_concerned).and(self.announcement_awaits())))
+        if let Some(new) = self.file.new_builder().filter(is_concerned) {
+            let otherwise = format!("the archives to have the share of {new}");
+            awaited = awaited.or(self.announcement_awaits()).or(Some(otherwise));
+        }
+        Ok(awaited)
     }
 
     /// Has the groups remove the replicas that are leaving, and then revokes those. A group that has stopped

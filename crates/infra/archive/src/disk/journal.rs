@@ -35,7 +35,7 @@ impl Segment {
 #[derive(Debug)]
 pub(crate) struct Placed {
     pub(crate) group: Name,
-    pub(super) change: Change,
+    pub(crate) change: Change,
     pub(super) segment: Segment,
     pub(super) bytes: Range<u64>,
 }
