@@ -1,7 +1,7 @@
 //! The two ends of the hand-over between the port's workers and the gateway's thread.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,10 +17,7 @@ use sb_gateway::{CallId, FeedId, Gateway, Origin, Output};
 use sb_group::Rule;
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::NodeId;
-use tokio::{
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, mpsc, oneshot},
-};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::{
     faults::Cause,
@@ -28,6 +25,7 @@ use super::{
     proxies::{Forwarded, is_forwarded},
     server::Server,
     session::Client,
+    workers::Worker,
 };
 use crate::Remote;
 
@@ -69,23 +67,21 @@ struct Queued {
 pub(super) struct Bridge {
     pub(super) gateway: Gateway,
     pub(super) server: Server,
-    workers: Handle,
     queue: CallQueue<Queued>,
     callers: HashMap<CallId, Caller>,
-    answers: Vec<(Caller, Answer)>,
+    answers: BTreeMap<Worker, Vec<(Caller, Answer)>>,
     feeds: HashMap<FeedId, mpsc::Sender<Result<Vec<Notice>, ApiError>>>,
     forwarded: Forwarded,
 }
 
 impl Bridge {
-    pub(super) fn new(gateway: Gateway, server: Server, workers: Handle) -> Self {
+    pub(super) fn new(gateway: Gateway, server: Server) -> Self {
         Self {
             gateway,
             server,
-            workers,
             queue: CallQueue::new(),
             callers: HashMap::new(),
-            answers: Vec::new(),
+            answers: BTreeMap::new(),
             feeds: HashMap::new(),
             forwarded: Forwarded::default(),
         }
@@ -127,11 +123,12 @@ impl Bridge {
     }
 
     fn answer(&mut self, call: CallId, answer: Answer) {
-        self.answers.push((self.callers.remove(&call).expect("a call is answered once"), answer));
+        let caller = self.callers.remove(&call).expect("a call is answered once");
+        self.answers.entry(caller.client.session.worker).or_default().push((caller, answer));
     }
 
     /// Waking a task from this thread may cost a system call, and a slot's outcomes come by the thousand. So one
-    /// task is woken, and it wakes the others.
+    /// task is woken on each worker, and it wakes the others.
     fn deliver(&mut self) {
         for output in self.gateway.take_outputs() {
             match output {
@@ -143,11 +140,11 @@ impl Bridge {
                 }
             }
         }
-        if !self.answers.is_empty() {
-            let answers = std::mem::take(&mut self.answers);
+        for (worker, answers) in std::mem::take(&mut self.answers) {
             // A caller may have hung up.
-            self.workers
-                .spawn(async { answers.into_iter().for_each(|(to, answer)| drop(to.answer.send(answer))) });
+            let hand_out =
+                async { answers.into_iter().for_each(|(to, answer)| drop(to.answer.send(answer))) };
+            self.server.workers.spawn(worker, hand_out);
         }
     }
 

@@ -1,7 +1,7 @@
 //! A gateway's public port: JSON-RPC over HTTP/1.1, HTTP/2 and WebSocket, and a few plain pages. At `/eth/LEDGER` it
 //! also has Ethereum's methods for that ledger.
 //!
-//! All decisions are made by [`sb_gateway::Gateway`], on the core thread. This layer runs on one worker for each
+//! All decisions are made by [`sb_gateway::Gateway`], on the core thread. This layer runs on up to one worker for each
 //! core. It does all that needs none of the gateway's state (TLS, JSON, hashing), and bounds what one client can hold.
 //!
 //! ```text
@@ -32,6 +32,7 @@ mod session;
 mod subscriptions;
 mod websocket;
 mod wire;
+mod workers;
 
 pub use certificate::PublicCertificate;
 pub use config::{Limits, PublicTls, RpcConfig};

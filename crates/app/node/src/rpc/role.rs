@@ -15,6 +15,7 @@ use super::{
     certificate::CurrentCertificate,
     overload::places::Places,
     server::{Port, Server},
+    workers::{Workers, start_thread},
 };
 use crate::{
     Hosted, Node, Stop,
@@ -30,24 +31,21 @@ impl Node {
     pub fn run_gateway(&self, rulebook: Rulebook, pages: Pages) -> Result<Infallible, Stop> {
         let port = self.endpoint().rpc_port.expect("the network file gives each gateway a public port");
         let (listener, cores) = (bind(self.config.listen.rpc, port)?, available_parallelism()?);
-        let workers = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(cores.get())
-            .thread_name("rpc")
-            .enable_all()
-            .build()?;
         let tls = self.config.rpc.tls.as_ref().map(CurrentCertificate::load).transpose()?;
         self.run(|host, remote| {
             let rpc =
                 RpcConfig { limits: within_open_files(self.config.rpc.limits), ..self.config.rpc.clone() };
             let port = Port::new(&rpc, cores, host.signature_code(), BridgeHandle(remote.clone()), pages);
-            let server = Server { port: port.into(), places: Places::new(&rpc.limits), tls };
-            workers.spawn(server.clone().serve(listener));
+            let workers = Workers::start(cores)?.into();
+            let server = Server { port: port.into(), places: Places::new(&rpc.limits), tls, workers };
+            // No busy connection is to hold up a new one.
+            start_thread()?.spawn(server.clone().serve(listener));
             let config = GatewayConfig {
                 number: self.config.id.number,
                 network: self.configuration().network,
                 rulebook,
             };
-            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?, server, workers.handle().clone()))
+            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?, server))
         })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     io::Write,
+    net,
     num::NonZero,
     sync::Arc,
     time::{Duration, Instant},
@@ -31,6 +32,7 @@ use super::{
     session::Session,
     websocket,
     wire::{Socket, Stream, Wire},
+    workers::{Dealer, Workers},
 };
 
 /// For the TLS handshake, and for a request's headers once they have begun.
@@ -92,15 +94,19 @@ pub(super) struct Server {
     pub(super) port: Arc<Port>,
     pub(super) places: Arc<Places>,
     pub(super) tls: Option<Arc<CurrentCertificate>>,
+    pub(super) workers: Arc<Workers>,
 }
 
 impl Server {
     /// Serves for as long as it is polled.
-    pub(super) async fn serve(self, listener: std::net::TcpListener) {
+    pub(super) async fn serve(self, listener: net::TcpListener) {
         let listener = TcpListener::from_std(listener).expect("a bound socket can be polled");
+        let mut dealer = Dealer::new(&self.workers);
         for connection in 0.. {
             self.places.until_settled().await;
-            let (stream, peer) = match listener.accept().await {
+            // It leaves this thread's event loop for its worker's.
+            let accepted = listener.accept().await.and_then(|(stream, peer)| Ok((stream.into_std()?, peer)));
+            let (mut stream, peer) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     self.port.faults.note(None, Cause::CannotAccept.because(error));
@@ -110,12 +116,14 @@ impl Server {
             };
             let (origin, is_proxy) =
                 (Origin::new(connection, peer.ip()), self.port.proxies.trusts(peer.ip()));
-            match self.places.take(Session::new(self.port.clone(), origin, is_proxy), Instant::now()) {
-                Ok(place) => drop(tokio::spawn(serve_connection(stream, place, self.tls.clone()))),
+            let worker = dealer.choose();
+            match self.places.take(Session::new(self.port.clone(), origin, is_proxy, worker), Instant::now())
+            {
+                Ok(place) => self.workers.spawn(worker, serve_connection(stream, place, self.tls.clone())),
                 Err(cause) => {
                     self.port.faults.note(Some(peer.ip()), cause);
                     // Saying so in TLS would cost a handshake.
-                    if let (None, Ok(mut stream)) = (&self.tls, stream.into_std()) {
+                    if self.tls.is_none() {
                         let _ = stream.write(BUSY);
                     }
                 }
@@ -124,7 +132,7 @@ impl Server {
     }
 }
 
-async fn serve_connection(stream: TcpStream, place: Place, tls: Option<Arc<CurrentCertificate>>) {
+async fn serve_connection(stream: net::TcpStream, place: Place, tls: Option<Arc<CurrentCertificate>>) {
     let session = &place.session;
     let overstaying = async {
         session.until_leaving().await;
@@ -140,12 +148,13 @@ async fn serve_connection(stream: TcpStream, place: Place, tls: Option<Arc<Curre
 
 /// What is boxed here is large, and a client that waits on HTTP/1.1 is not to pay for it.
 async fn speak(
-    stream: TcpStream,
+    stream: net::TcpStream,
     session: &Arc<Session>,
     tls: Option<Arc<CurrentCertificate>>,
 ) -> Result<(), Fault> {
     stream.set_nodelay(true)?;
-    let socket = Socket::new(stream, Duration::from_millis(session.port.limits.stall_ms));
+    let socket =
+        Socket::new(TcpStream::from_std(stream)?, Duration::from_millis(session.port.limits.stall_ms));
     let mut wire = Wire { stream: Box::pin(secure(socket, tls)).await?, unused: Bytes::new() };
     if !http1::until_request(&mut wire, session).await? {
         return Ok(());

@@ -25,6 +25,7 @@ use super::{
         turns::Lane,
     },
     server::Port,
+    workers::Worker,
 };
 
 /// The most that a proxy keeps an idle connection for, in Google's load balancer, is 600 s. If the gateway closed one
@@ -69,6 +70,8 @@ pub(super) struct Session {
     /// Its peer, which may be a proxy.
     pub(super) origin: Origin,
     pub(super) is_proxy: bool,
+    /// The thread that runs it.
+    pub(super) worker: Worker,
     pub(super) opened_at: Instant,
     state: Mutex<State>,
     leaving: Notify,
@@ -93,7 +96,7 @@ struct State {
 }
 
 impl Session {
-    pub(super) fn new(port: Arc<Port>, origin: Origin, is_proxy: bool) -> Arc<Self> {
+    pub(super) fn new(port: Arc<Port>, origin: Origin, is_proxy: bool, worker: Worker) -> Arc<Self> {
         let opened_at = Instant::now();
         let state = Mutex::new(State {
             protocol: Protocol::Http1,
@@ -111,6 +114,7 @@ impl Session {
             port,
             origin,
             is_proxy,
+            worker,
             opened_at,
             state,
             leaving: Notify::new(),

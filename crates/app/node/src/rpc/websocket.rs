@@ -134,7 +134,7 @@ enum Begun<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// Gives each message a task of its own, so that one connection can use all cores.
+    /// Gives each message a task of its own, so that none waits for another, and long ones are parsed on all cores.
     async fn serve_calls(&mut self, tasks: &mut JoinSet<()>) -> Result<(), Fault> {
         let line = Arc::new(Semaphore::new(LINE_BYTES));
         while let Some(mut message) = self.next_message().await? {
