@@ -6,8 +6,10 @@ import random
 import socket
 
 from aiohttp import web
+from network import Network
 
 NAME, ADDRESS = "old", "127.2.0.1"  # `dial.c` lets nodes reach it directly.
+KEEP_BYTES = 20_000
 STAMPS = {"ETag": '"0"', "Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
 MOODS = ["down", "hung", "slow", "flaky", "empty", "damaged", "swapped", "forgetful"]
 
@@ -23,11 +25,16 @@ class Bucket:
         os.environ.update(AWS_ACCESS_KEY_ID="any", AWS_SECRET_ACCESS_KEY="any", AWS_REGION="any")
         os.environ["AWS_ENDPOINT_URL"] = f"http://{ADDRESS}:{self.socket.getsockname()[1]}"
 
-    async def serve(self) -> None:
+    async def serve(self, network: Network) -> None:
+        """Names itself as the store of a running network."""
         application = web.Application(client_max_size=2**28)
         application.router.add_route("*", "/{path:.*}", self.answer)
         await (runner := web.AppRunner(application)).setup()
         await web.SockSite(runner, self.socket).start()
+        with open(network.operator / "network.toml", "a") as file:
+            file.write(f'\n[history]\nstore = "s3://{NAME}/independent"\nkeep_bytes = {KEEP_BYTES}\n')
+        network.edit("keep_bytes", KEEP_BYTES)
+        await network.change("finish")
 
     def listing(self, prefix: str) -> str:
         row = "<Contents><Key>{}</Key><Size>{}</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"

@@ -11,12 +11,13 @@ from pathlib import Path
 
 import aiohttp
 import crashes
+from bucket import MOODS, Bucket
 from cables import both_ways
 from evm_clients import PATIENCE_S, SEATS, Clients
 from evm_lies import every_lie_is_caught
 from evm_promises import EXPECTED_TO_FAIL, SAFETY, History, code, singles_take_2_s
 from evm_wire import BUILT_IN, EVM_LEDGERS, ISSUER, PAYING, SELLING, Json, write_genesis
-from network import Network, Node
+from network import RETENTION_S, Network, Node
 
 BUILDER, GATEWAY = "builder-0", "gateway"
 PORTS = range(9000, 9900)
@@ -70,14 +71,18 @@ class Stories:
             await asyncio.sleep(0.1)
 
     async def freeze_with_a_link_open(self, builders: list[Node]) -> None:
+        """A link is open for about 10 ms, so each miss moves the aim towards it."""
+        aim_s = 0.02
         for _ in range(40):
-            await asyncio.sleep(2 - time.time() % 1 + self.dice.uniform(0.005, 0.12))
+            await asyncio.sleep(1.99 - time.time() % 1)
+            time.sleep(max(0, round(time.time()) + aim_s - time.time()))  # The clients would keep a timer waiting just then.
             for node in builders:
                 node.pause()
             await asyncio.sleep(0.3)
             balance = await self.clients.call("", "sb_getBalance", PAYING, self.clients.record["offices"][0]["organizer"])
             if code(balance) == 2003:
                 return
+            aim_s *= 0.8 if balance.get("result", {}).get("asOf", {}).get("sealed") else 1.2
             for node in builders:
                 node.resume()
         self.network.troubles.append("the hot seller's balance was never caught in doubt")
@@ -96,12 +101,16 @@ async def run(options: argparse.Namespace) -> Json:
     options.out.mkdir(parents=True)
     write_genesis(options.out / "evm.json")
     ledgers = ", ".join(f'{ledger} = {{ genesis = "evm.json" }}' for ledger in EVM_LEDGERS)
-    network = Network(options.binary.resolve(), options.out, ISSUER.address, "", 1, 3, PORTS, evm=f"{{ {ledgers} }}",
+    network = Network(options.binary.resolve(), options.out, ISSUER.address, "", 1, options.replicas, PORTS, evm=f"{{ {ledgers} }}",
+                      retention_s=None if options.old_history else RETENTION_S,
                       policies={BUILT_IN: "not_now_percent = 30", PAYING: "not_now_percent = 10"},
                       more_ledgers={"payments": 1, "ticketing": 0, "marketplace": 0, "loyalty": 0})
-    dice = random.Random(options.seed)
+    dice, bucket = random.Random(options.seed), Bucket()
+    bucket.announce()
     try:
         await network.start()
+        if options.old_history:
+            await bucket.serve(network)
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(PATIENCE_S)) as session:
             clients = Clients(session, [node for node in network.nodes if node.group.startswith(GATEWAY)], dice)
             order = options.stories or dice.sample(STORIES, len(STORIES))
@@ -111,7 +120,9 @@ async def run(options: argparse.Namespace) -> Json:
             for number, story in enumerate(order):
                 print(time.strftime("%T"), story, flush=True)
                 clients.on_sale = 1 + number * (len(SEATS) - 1) // len(order)
+                bucket.mood = bucket.dice.choice(MOODS) if number % 3 == 2 else "well"
                 await stories.tell(story)
+            bucket.mood = "well"
             await clients.stop()
             await clients.read_the_end()
     finally:
@@ -144,6 +155,8 @@ if __name__ == "__main__":
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path, help="a new folder, or one whose record is to be checked again")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+    parser.add_argument("--old-history", action="store_true", help="history moves at once to a store that fails in every third story")
     parser.add_argument("--rate", type=float, default=40, help="checkouts a second")
     parser.add_argument("--flood", type=int, default=600, help="endless loops a second")
     parser.add_argument("--outage-s", type=float, default=60)

@@ -17,7 +17,7 @@ from wire import Wallet
 SHARE_OF_RATE = 0.1
 LEDGER, THREADS = MONEY[0], "singles\n"
 VICTIM, TWIN = Wallet("victim"), Wallet("twin")
-ARRAY, STRANGERS, LEAST_TELLING = 100, 50, 10
+ARRAY, STRANGERS, LEAST_TELLING, LOOPS = 100, 50, 10, 3
 
 
 def prepare(): WALLETS.update((wallet.address, wallet) for wallet in (VICTIM, TWIN))
@@ -34,14 +34,15 @@ async def watch_refusals(nodes, periods):
 
 
 async def harm(nemesis, clients, options):
-    """The threads that check singles get only what a busy loop leaves of one core."""
+    """The threads that check singles get only what some busy loops leave of one core."""
     nodes, core = nemesis.network.groups[LEDGER], clients.dice.choice(sorted(os.sched_getaffinity(0)))
     await clients.land([step(LEDGER, "issue", ISSUER, to=account, amount=10**6) for account in (VICTIM.address, TWIN.address)])
     await asyncio.sleep(3)
-    start, loop = time.time(), subprocess.Popen([sys.executable, "-c", "while True: pass"])
+    start, loops = time.time(), [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(LOOPS)]
     refusals = asyncio.create_task(watch_refusals(nodes + nemesis.network.groups["gateway"], clients.record.setdefault("refusing", [])))
     try:
-        os.sched_setaffinity(loop.pid, [core])
+        for loop in loops:
+            os.sched_setaffinity(loop.pid, [core])
         while await asyncio.sleep(0.1, time.time() < start + options.seconds):
             for thread in (thread for node in nodes for thread in Path(f"/proc/{node.process.pid}/task").iterdir()):
                 with suppress(OSError):
@@ -50,8 +51,9 @@ async def harm(nemesis, clients, options):
                         os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
     finally:
         refusals.cancel()
-        loop.kill()
-        loop.wait()
+        for loop in loops:
+            loop.kill()
+            loop.wait()
     for node in nodes:
         await node.kill()
         node.start()

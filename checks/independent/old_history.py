@@ -13,7 +13,7 @@ import given_up
 import operating
 import restores
 import wipeouts
-from bucket import MOODS, NAME, Bucket
+from bucket import MOODS, Bucket
 from clients import Clients, certificate_queries
 from nemesis import Nemesis
 from network import Network
@@ -22,7 +22,7 @@ from splits import successor
 from timing import faults_within
 
 BUCKET = Bucket()
-KEEP_BYTES, OLD_S, MOOD_S, NOTICED_S = 20_000, 20, 6, 30
+OLD_S, MOOD_S, NOTICED_S = 20, 6, 30
 UNAVAILABLE, NOT_FOUND = 2002, 2005
 Call = dict[str, Any]
 
@@ -94,11 +94,7 @@ async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
     scene, network = Scene(nemesis, clients, f"{options.seed}/old_history"), nemesis.network
     story: dict[str, Any] = {}
     clients.record |= {"backups": [], "story": story}
-    await BUCKET.serve()
-    with open(network.operator / "network.toml", "a") as file:
-        file.write(f'\n[history]\nstore = "s3://{NAME}/independent"\nkeep_bytes = {KEEP_BYTES}\n')
-    network.edit("keep_bytes", KEEP_BYTES)
-    await network.change("finish")
+    await BUCKET.serve(network)
     await asyncio.sleep(OLD_S)
     await nemesis.storm(options.seed, options.seconds / 2)
     story["complaints"] = {"empty": await sulk(scene, "empty", complaint(network))}
