@@ -28,6 +28,31 @@ Only the last was built. The others were judged by reading the code.
 
 `up` has a store by default, since all its copies are on one disk anyway. A deployment cannot have one: nobody but the operator knows a place that is as safe as three replicas. The example description names one, and `init` warns if there is none.
 
+## Figures
+
+All are from a development build on a shared and overloaded machine, with a folder as the store.
+
+**Disks and memory.** One payments ledger, one ticketing ledger, a builder group and three archives ran for 1,784 s, at 1,500 singles and 1,500 bundles a second, with `keep_bytes` of 20 MB. The figures are MB over all nodes of a kind.
+
+| minute | 5 | 10 | 15 | 20 | 25 | 29 |
+| --- | --- | --- | --- | --- | --- | --- |
+| nodes' disks | 3,120 | 4,551 | 4,209 | 5,485 | 4,768 | 4,959 |
+| the store | 173 | 411 | 650 | 874 | 1,082 | 1,258 |
+| memory of payments | 776 | 896 | 1,020 | 1,062 | 1,061 | 1,130 |
+| memory of ticketing | 721 | 886 | 907 | 1,066 | 1,185 | 1,246 |
+| memory of builders | 417 | 548 | 551 | 582 | 578 | 651 |
+
+From minute 10 the disks stayed between 4.0 and 5.8 GB, and each leader's recent history was within 2% of its bound both times that it was read. The ticketing ledger's memory kept growing. So did its state, to 1.8 million keys, and the two were not measured apart.
+In minute 28 memory rose by about 30% for a moment. In all, 2,966 of 5.35 million transactions were refused.
+
+**A wrong guess.** A first run of 30 minutes, at 2,000 tx/s and 100 MB, did not look level. Files are freed as whole segments of 64 MiB, and its slower streams had not yet freed their first. Its audit read all 3.6 million transactions back, most of them from the store, and found no violation.
+
+| what | figure | how |
+| --- | --- | --- |
+| bytes in the store | 237 a transaction | The slope over 50 s of `tidewell`'s mix, at a quarter of its rate on four ledgers. Half singles and half bundles take 260. A signature, an id, a salt and an address alone are 121 bytes that cannot be compressed. |
+| a year's restart | 0.18 s more | `cargo run -p sb-store --example a_year` opens 585,000 objects and 1.5 million signposts. That is 66 MB, which it reads from memory and not from a disk. No real process was aged so. |
+| CPU of moving | 0.6% and 1.0% of the nodes' | The `history` threads in those two runs. Waits were not compared with and without. |
+
 ## What is left
 
 - Followers do not sign what they have verified, so a stolen leader can log a false object for history beyond `keep_bytes`. Replicas share their group's key, so they have nothing to sign it with.
