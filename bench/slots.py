@@ -98,7 +98,7 @@ def main() -> None:
         slot = slots[start + at]
         figures = (slot[role, name] // unit if (role, name) in slot else "-" for role, name, unit in COLUMNS.values())
         print(at, round(waits[at] - 1000), *figures, *machine.get(start + at, []))
-    print(line(report, with_steps=False))
+    print(line(report, with_steps=False, with_bounds=False))
 
 
 if __name__ == "__main__":
