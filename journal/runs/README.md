@@ -22,6 +22,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 
 ## Reviews
 
+- [An independent reading of old history, references, the changed tests and the manual](an-independent-reading.md)
 - [A hostile look, and what came of it](a-hostile-look.md)
 - [A ledger's lies](a-ledgers-lies.md)
 - [A stranger's attacks](a-strangers-attacks.md)
