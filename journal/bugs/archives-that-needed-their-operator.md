@@ -21,3 +21,11 @@ These were only reasoned.
 
 The fix costs a recovery the replay of the log between the two checkpoints, which is usually at most the 30 s between an archive's fetches.
 If the second archive stalls or lies, the recovery loses 3 s, and then takes the newest checkpoint as it used to.
+
+## A group with the name of a withdrawn one
+
+An independent check withdrew a builder group and added it again 3 s later. All three archives then caught up for ever, and one called its copy damaged. A second run passed.
+A new segment of the journal restates every group's end. If that write is under way when the name is given anew, the old key's end comes back into the emptied log, and the other archives ignore that archive.
+Such an end is now dropped. `archives_are_ready_for_a_group_that_has_the_name_…` sets up that race, but the run's logs do not prove that it was the cause.
+
+In that run `admin add-builder-group` also said that it was done, though the group could not be confirmed. It now waits for that. This has no test of its own.

@@ -19,12 +19,27 @@ Neither the driver's retries nor the gateway's window began it.
 - A gateway now allows an EVM ledger 40 µs of silence more for each single that it has waiting, and 1 s at most. A gateway that really is cut off says so that much later.
 - The questions about failed copies wait for room among the reads, for up to 2 s. So a copy is answered once, and others' reads of receipts keep their room.
 
+These are shortened runs of `evm-checkout`, with two pauses in 26 s. The runs before and after were on different machines of one kind, and not in turn. The two changes were not measured apart, though each has a test that fails without it.
+
+| | before, six runs | after, three runs |
+| --- | --- | --- |
+| healthy singles refused | 28,911; 6,288; 0; 0; 2,319; 9,181 | 0; 0; 0 |
+| their longest wait | 1.1 to 8.1 s | 1.2 s |
+| any transfer's longest wait | 6.4 to 15.0 s | 5.4 to 6.7 s |
+| transfers refused in all | 12,473 to 47,087 | 19,973 to 20,225 |
+| reads of receipts that failed | 452 to 2,647 | 181 to 2,090 |
+
+So more are refused at the moment of waking than in the best runs before. Gateways also still took the ledger for lost in two of the six recoveries, later and with no lasting effect.
+
 Refusing a used nonce before it is saved would also keep copies out of the block. That needs a new refusal in the API, and was not built.
 
 ## Many open nonces
 
 A full block refuses some nonces. Their successors are saved, wait for them in vain, and fail as `held`, which counts as waste. Sent again, they take the next block's room.
 While blocks are crowded, a leader now gives a quarter of each at most to nonces whose predecessors it lacks (`leader/nonces.rs`). It costs nothing otherwise.
+
+**That was not enough.** It ends the stall in the simulator's story. But on real processes, 240,000 transfers of 1,000 senders with 40 open each had not landed after 32 s, in two runs with it and one without.
+With 20 each they run at 19,581 a second, as before. The next suspect is the rule of waste: once it throttles such a sender, it opens new gaps at random, whose failures keep that sender a suspect. That is untested.
 
 ## A contract that has sold out
 

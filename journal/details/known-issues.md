@@ -62,5 +62,5 @@ The issues from 46 on are only in the manual.
 - **40. Failure is free on an EVM ledger, so a stranger's flood of endless loops delays others.** Checkouts can then wait over 5 s, and heavier ones, such as three seats from the example's box office, can fail as `too_busy` if the loops are in three or more contracts.
   On a busy machine the ledger can also change its leader, and singles get errors. Nothing is lost or charged. Limit strangers' rates in front of the gateways.
 - **41. Some contracts sell only one a slot**, and while such a part is in doubt, singles that touch what it holds fail as `held`. `sb_simulate` says why, and [the guide](../../docs/guides/evm.md) says which contracts sell many.
-- **44. An EVM ledger that was frozen under load can go on refusing transactions for 3.5 s after it wakes**, and some reads of receipts fail. Send or ask again.
+- **44. An EVM ledger that was frozen under load refuses what does not fit in its first block**, and some reads of receipts fail. Send or ask again.
 - **45. Senders that keep many nonces open can stall**, once together they have more than a block's 24,000 transactions waiting on one EVM ledger. Keep fewer open: 20 each for 1,000 senders works, and 40 does not.

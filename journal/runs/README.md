@@ -39,3 +39,4 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [The last fresh seeds: four that failed, all after an override of a ledger](last-seeds.md)
 - [Tests that failed on a starved machine](starved-machines.md)
 - [Seven tests that failed on a starved machine](seven-failures-under-load.md)
+- [What 20,000 seeds cost](the-cost-of-seeds.md)
