@@ -27,7 +27,7 @@ No test was removed or ignored. The audit, the simulator's monitor and the scena
 
 | change | verdict |
 | --- | --- |
-| `deadlines_follow_the_distance_both_ways`, itself new, lost its bound of 3 s on bundles at 80 ms. | **Kinder, and left so.** Bundles take 2.5 or 3.5 s there, and [the cause is not traced](../measured-delays.md). |
+| `deadlines_follow_the_distance_both_ways`, itself new, lost its bound of 3 s on bundles at 80 ms. | Kinder. The bound is back, and the final code meets it. On earlier code bundles took 2.5 or 3.5 s there, and [the cause is not traced](../measured-delays.md). |
 | `a_search_that_is_cut_short_errs_on_the_wide_side` no longer asserted the bound on a cut's steps. | Kinder. It now asserts both new bounds. |
 | The upgrade's tests repeat `switch-format` while it refuses because a running node is late or unready. | Acceptable: such a refusal is right, and all other outcomes are judged as before. |
 | The simulator's operator stops withholding revisions after a restore. | Acceptable: a restore has reached every node. |

@@ -148,8 +148,9 @@ fn a_city_that_returns_gets_its_leads_back_once_each_and_no_transaction_misses_i
 fn deadlines_follow_the_distance_both_ways() {
     let mut story = nation(0, 80, 0);
     assert_eq!(delays_ms(&mut story), [80; 7]);
-    let [single_ms, _] = shop(&mut story, 2000, 50, |_, _| {}).longest_ms();
+    let [single_ms, bundle_ms] = shop(&mut story, 2000, 50, |_, _| {}).longest_ms();
     assert!(single_ms <= 2000, "a single waited {single_ms} ms");
+    assert!(bundle_ms <= 3000, "a bundle waited {bundle_ms} ms");
 
     story.delay_by(|_, _| 0);
     story.wait_ms(1000);
