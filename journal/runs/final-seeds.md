@@ -1,6 +1,6 @@
 # Fresh seeds on the final code
 
-**The goal was 20,000 fresh seeds with no failure, and it was missed.** When this was written, 2,984 had run, and four had failed. None lost data that the promises cover, split a bundle or gave a wrong answer.
+**The goal was 20,000 fresh seeds with no failure, and it was missed.** When this was written, 2,984 had run, and five had failed. None lost data that the promises cover, split a bundle or gave a wrong answer.
 All of them need about 19 core-hours, and the sweep shared its machine with the other final checks.
 
 It goes through the 30 modes of `scripts/sweep` in rounds, from `FROM=3100000000` on, with 10 seeds a round. The eight modes with wrong clocks [cost most](the-cost-of-seeds.md), and get 8 in every fifth round: one seed in 40.
@@ -9,6 +9,7 @@ It goes through the 30 modes of `scripts/sweep` in rounds, from `FROM=3100000000
 | --- | --- | --- | --- |
 | 3101300100, `staircase-members` | Blocks came about 6.5% fast for 72 s, where 5% is allowed. | The clocks stepped forward every 21 s, and the lead moved three times. Each new leader has two spare cuts of its own. This was read from the times of the cuts. | Known issue 22. It takes fewer changes of leader than its test has. |
 | 3101200150, `staircase` | Too many blocks over about 130 s. | The same, with one change of leader in that time: the lead went back to where it was placed. | Known issue 22. Leads that go home make it likelier. |
+| 3102600153, `batches` | A subscription never told of a single. The run then stopped before it had asked again about another, so the audit lacked that one's outcome too. | The gateway was frozen during an override, whose list was therefore incomplete, and left the id in doubt. By reading: a subscriber is warned once, and had already heard `unavailable`. | Known issue 64, found after the last change to the nodes. |
 | 3102900086, `evm-disks` | The audit wanted an outcome for a single that an override had listed as lost. | The simulator's error. That attempt died before its loss was accepted, both gateways were then wiped, and the last attempt rightly called its list incomplete. | Passes with [the patch](final-seeds.patch). |
 | 3101500145, `stalls` | The run passed its bound of 5 million events. | The simulator's error. It counted an input again for each stall that it waited through, and only about 216,000 messages had been delivered. | Passes with the patch. |
 
