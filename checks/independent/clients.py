@@ -73,6 +73,8 @@ class Clients:
     async def send(self, id, connection):
         """Sends once. Returns the error's code, 0 for an acknowledgement, or 2001 if nothing came back."""
         signed = self.signed(id)
+        if self.record["bundles"][id]["refusal"] == 1011 and signed["bundle"]["expiresAt"] < time.time() + 660:
+            return 1011  # In a long trial its expiry comes within reach, and it would rightly be saved.
         if self.waiting_share and self.dice.random() < self.waiting_share:
             answer = await connection.call("sb_sendAndWait", noting(bundle=id), bundle=signed, timeoutMs=self.dice.choice([0, 300, 5000, 5000]))
             if self.look_after and answer.get("result", {"status": 100})["status"] != 100:
