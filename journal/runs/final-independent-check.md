@@ -3,7 +3,7 @@
 [The whole check](../../checks/independent/README.md) ran on release builds of `ecd6d12e`, with three replicas and with five. Its author wrote none of the product.
 
 **No run found a bundle that was lost, split, landed twice or told in two ways**, but for what an operator had given up. Of 77 runs, 63 passed, 12 missed only a bound on time, and 2 failed a check of safety.
-One of those two is a new known issue, and the other was an error of the check.
+One of those two is a new known issue, and the other was an error of the check. Of eight repeats, six passed, one was late, and one showed a second new issue.
 
 ## Every run
 
@@ -24,6 +24,8 @@ Three replicas had seed 730102, and two builder groups in the trials. Five had s
   Their ledger had later gone on from old disks. It cannot tell since when, so it doubts on purpose every earlier id of which it has no trace. That is cautious and not false, but no document said so. It is now known issue 73, and the check still fails on it.
 - **`archives`, five: an error of the check.** A bundle that was meant to be refused, with its expiry 900 s ahead, was sent again 397 s later. It was then valid, and was saved.
   The record passes when it is judged as valid. Such a bundle is no longer sent so late.
+- **The repeat of `old_history`, three: one send got *in doubt* instead of *expired*.** The bundle had never been saved, and had expired 139 s before. Its gateway had taken a new network file about 10 ms before the answer.
+  By reading, a gateway doubts a builder group's denials until that reports the same revision, and a send that needs the history store passes through this rule. The next read said *never saved*. It is now known issue 74.
 - **`clocks`, both: known issue 20.** One and five ids that were saved while all clocks were behind stayed pending for minutes after their expiry.
 
 ## The waits
@@ -35,13 +37,13 @@ Some of the late runs were repeated with the same seed, five at once, to test wh
 | --- | --- | --- | --- | --- |
 | `answers`, 3 | 1 swap, 2.07 s | 0.60 s | 179 | not run |
 | `archives`, 3 | 5 swaps, 2.55 s | 0.08 s | 267 | not run |
-| `archives`, 5 | 58 singles, 2.58 s | 1.72 to 2.03 s | 127 to 262 | not run |
-| `commands`, 5 | 2 swaps, 2.46 s | 0.97 s | 259 | not run |
-| `evm.py`, 5 | 11 singles, 2.42 s | not recorded | not recorded | not run |
-| `hosts`, 3 | 2 singles, 2.14 s | 0.74 s | 228 | not run |
+| `archives`, 5 | 58 singles, 2.58 s | 1.72 to 2.03 s | 127 to 262 | **late** |
+| `commands`, 5 | 2 swaps, 2.46 s | 0.97 s | 259 | passed |
+| `evm.py`, 5 | 11 singles, 2.42 s | not recorded | not recorded | passed |
+| `hosts`, 3 | 2 singles, 2.14 s | 0.74 s | 228 | passed |
 | `hosts`, 5 | 77 singles, 3.20 s | 0.46 to 1.49 s | 212 to 257 | passed |
 | `mixes`, 5 | 2 singles, 2.20 s; 6 swaps, 2.75 s | 0.90 s; 0.34 s | 202; 267 | passed |
-| `old_history`, 3 | 32 singles, 2.34 s | 1.34 s | 157 | not run |
+| `old_history`, 3 | 32 singles, 2.34 s | 1.34 s | 157 | **failed** |
 | `outages`, 3 | 1 single, 2.05 s | 0.91 s | 212 | not run |
 | `unprotected`, 3 | 9 swaps, 3.50 s | 0.12 s | 277 | passed |
 | `unprotected`, 5 | 1 single, 2.03 s | 0.83 s | 230 | not run |
@@ -50,7 +52,7 @@ Separate networks were late in the same second twice: the swaps of `archives` an
 
 ## The new features
 
-[The promises](../../checks/independent/PROMISES.md) gained U2, G1 and H1 to H4, and A23 gained a check. No breach of safety was found in these.
+[The promises](../../checks/independent/PROMISES.md) gained U2, G1 and H1 to H4, and A23 gained a check. Only issue 74 was found in these.
 
 | trial | over both sizes |
 | --- | --- |
