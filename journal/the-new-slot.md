@@ -91,6 +91,6 @@ drafting and simulating in a job; and calls and `Stage` messages decoded and enc
 
 ## Alternately with the release
 
-Three whole runs each, with 50 million accounts ([the lines](../bench/reports/batches/on-sale-alternated.txt)): 2,195, 4,672 and 4,770 ms with nothing refused, against 2,451, 2,781 and 2,270 with
+Three whole runs each, with 50 million accounts ([the lines](runs/reports/batches/on-sale-alternated.txt)): 2,195, 4,672 and 4,770 ms with nothing refused, against 2,451, 2,781 and 2,270 with
 35,000 to 185,000 bundles refused. The two worst had a quiet host, and their mean slot was told at 490 ms. So the waits are in the line and not in the slot. The builder's thread was 78% busy there, and 68%
 on a quicker machine that gave 1,201. The shortened runs by which the close was chosen all ended before the seats ran out, and so never showed this.

@@ -7,7 +7,7 @@ Whole runs of `on-sale.toml` gave bundles a p99 of 2,195 to 4,770 ms, against a 
 
 Figures are from whole runs on virtual machines of 32 EPYC cores. Each group of runs had a fresh machine. They are single runs unless several are given.
 
-**As built, three runs gave 1,333, 1,600 and 1,088, with nothing refused.** So the target is met only when the machine does not disturb the run. [All runs](../bench/reports/deputy/on-sale.txt) are listed.
+**As built, three runs gave 1,333, 1,600 and 1,088, with nothing refused.** So the target is met only when the machine does not disturb the run. [All runs](runs/reports/deputy/on-sale.txt) are listed.
 The one comparison that alternated with the old code met a stalling disk, and shows no gain: 4,311, 9,877 and 1,715 against 9,207, 2,094 and 3,587. It included the patch below.
 
 ## Four causes

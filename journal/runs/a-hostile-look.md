@@ -32,7 +32,7 @@ Three fresh looks at the result found 22 more: [a stranger's](a-strangers-attack
 
 ## Bugs 2 and 4 on separate machines (measured)
 
-Six machines of 2 cores, with `payments-0` on three of them, and 1,500 tx/s. The nodes are of `08676f7`, and the [reports](../../bench/reports/hostile) are kept.
+Six machines of 2 cores, with `payments-0` on three of them, and 1,500 tx/s. The nodes are of `08676f7`, and the [reports](reports/hostile) are kept.
 
 | fault | what happened |
 | --- | --- |

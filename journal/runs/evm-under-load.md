@@ -1,6 +1,6 @@
 # EVM ledgers under load: the audit, the driver and the first figures
 
-Every run is in [bench/reports/evm/runs.txt](../../bench/reports/evm/runs.txt).
+Every run is in [journal/runs/reports/evm/runs.txt](reports/evm/runs.txt).
 
 ## The audit
 

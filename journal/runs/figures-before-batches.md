@@ -43,7 +43,7 @@ These were last run before there were archives, and have [their own journal page
 **Every figure from here on is from an older build without archives, and was not measured again**, unless it says so. The result depends on which code checks signatures, so there are two:
 
 - **Xeon, with the vector code**, which is **not the default**: it takes `vector_signatures = true` and AVX-512 IFMA, and a signature then costs a quarter
-  ([security.md](../../docs/operating/security.md), [`journal/cpu.md`](../cpu.md)). One run of each, at `de2f4c7` ([reports](../../bench/reports/now)).
+  ([security.md](../../docs/operating/security.md), [`journal/cpu.md`](../cpu.md)). One run of each, at `de2f4c7` ([reports](reports/now)).
 - **EPYC, with `libsecp256k1`**, the default. Its host was sometimes shared with busy neighbours; those runs are marked *contended*.
 
 ![Bundles' p99 wait against load](performance.svg)
@@ -80,7 +80,7 @@ Waits are in ms. With one block a second no p99 can be under 990.
 
 ## Busy wallets
 
-In `busy-wallets.toml` traders spend what they have just received, so their bundles are [chained](../../docs/internals/protocol.md#chains). One run of each on the Xeon, with the vector code ([reports](../../bench/reports/chains)).
+In `busy-wallets.toml` traders spend what they have just received, so their bundles are [chained](../../docs/internals/protocol.md#chains). One run of each on the Xeon, with the vector code ([reports](reports/chains)).
 The other older figures on this page are from before chains.
 
 | | bundles' p99, ms | longest | target |

@@ -18,9 +18,9 @@ driver. Settings are the defaults, so signatures, TLS and fsync are on. Waits ar
 | CPU, µs a transaction | | 323 / 315 / 306 | 292 / 274 / 274 |
 
 The first run was on a fresh virtual machine, whose memory is slow until it has been used once. In the second the disk stalled for seconds, with fsyncs of up to 182 ms.
-[Other runs](../../bench/reports/deputy/on-sale.txt) gave 1,063 when undisturbed, 4,494 on fresh memory, and 9,877 with refusals when fsyncs took 1.7 s.
+[Other runs](reports/deputy/on-sale.txt) gave 1,063 when undisturbed, 4,494 on fresh memory, and 9,877 with refusals when fsyncs took 1.7 s.
 
-The other figures are **one run each**, shortened, with 6 million accounts unless they say so. [Some have reports](../../bench/reports/batches).
+The other figures are **one run each**, shortened, with 6 million accounts unless they say so. [Some have reports](reports/batches).
 
 | | target | measured |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ The other figures are **one run each**, shortened, with 6 million accounts unles
 
 The targets with clients' hints and with vector signatures are not shown to be met. **Leave spare capacity:** on a host whose processors or disk
 were contended, 119,000 tx/s gave bundles a p99 of 6 to 8 s, and `on-sale` gave 5.9 s and refused 317,000.
-The rows for overload and for the hot ledger were [worse there too](../../bench/reports/batches/contended.txt): a single took up to 2,575, and `twice-in-bundles` had an election.
+The rows for overload and for the hot ledger were [worse there too](reports/batches/contended.txt): a single took up to 2,575, and `twice-in-bundles` had an election.
 
 To repeat a row, which prints the time of each step of the slot and how busy each core thread was:
 
@@ -63,7 +63,7 @@ At 119,000 tx/s a transaction costs 158 µs of CPU: ledgers 106, the builder 19,
 
 ## EVM ledgers
 
-On 32 idle cores (AMD EPYC), with three replicas, TLS and fsync. No run broke a promise. [Every run](../../bench/reports/evm/runs.txt) is listed, and [the journal](evm-under-load.md) has what is known of the misses.
+On 32 idle cores (AMD EPYC), with three replicas, TLS and fsync. No run broke a promise. [Every run](reports/evm/runs.txt) is listed, and [the journal](evm-under-load.md) has what is known of the misses.
 
 | `bench/measure.py NAME` | target | measured | |
 | --- | --- | --- | --- |

@@ -120,7 +120,7 @@ four networks at a time. All met their bounds. The soak and the other scenarios 
 
 ### With chains
 
-One run of each at full size on a Xeon, with `libsecp256k1`. None had a violation. All passed, but `builder-outage` only for lack of that bound ([reports](../../bench/reports/chains)).
+One run of each at full size on a Xeon, with `libsecp256k1`. None had a violation. All passed, but `builder-outage` only for lack of that bound ([reports](reports/chains)).
 
 | scenario | commit | longest healthy single, ms | longest bundle, ms | singles refused | bundles refused |
 | --- | --- | --- | --- | --- | --- |
@@ -139,7 +139,7 @@ At d28470c, as at 8c0f706, `attacks` could not start: its four large blocks took
 
 ### After the hostile look
 
-At full size on the EPYC, with `libsecp256k1`. No run had a violation. [`bench/reports/hostile`](../../bench/reports/hostile) has the reports of these.
+At full size on the EPYC, with `libsecp256k1`. No run had a violation. [`journal/runs/reports/hostile`](reports/hostile) has the reports of these.
 
 | scenario | commit | verdict | longest healthy single, ms | longest bundle, ms | singles refused | bundles refused |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -166,7 +166,7 @@ and in `rough-weather` a builder replica panicked, which 44dba1f mends. A run of
 
 Every run of this series is listed, each at the size in its file and from a fresh seed. **None broke a promise that the check judges, lost anything or left anything unchecked**; those in bold
 missed a bound on time. The 32-core machine was busy with other work, and up to four of these networks shared it and its one disk.
-[`bench/reports/faults`](../../bench/reports/faults) has trimmed reports of the soaks and of the misses.
+[`journal/runs/reports/faults`](reports/faults) has trimmed reports of the soaks and of the misses.
 
 | scenario | commit | bounds, run by run | mean load average | longest healthy single, ms | longest bundle, ms |
 | --- | --- | --- | --- | --- | --- |

@@ -36,7 +36,7 @@ but it failed where plain normal priority passed, and it adds a third pool. Norm
 
 **Still open:** which of the two causes struck on the day. A load of 250 on 32 cores is 8 threads a core, and here it took 24. The host may have been taking processor time away as well, and many networks ran at once.
 
-## The two scenarios (read from their [reports](../../bench/reports/hostile), and not reproduced)
+## The two scenarios (read from their [reports](reports/hostile), and not reproduced)
 
 | means, ms | `slow-ledger`, failed | quiet | `builder-outage`, failed | quiet |
 | --- | --- | --- | --- | --- |
