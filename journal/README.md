@@ -100,6 +100,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Share waits and reads fairly](sharing.md) | 222 of 531 honest receipts had been refused, and then none. |
 | [Merge reads of the same thing](shared-reads.md) | 16,384 subscribers make one read, against 1,639. |
 | [Serve the public port ourselves](the-public-port.md) | A waiting client takes 12 KB, against 60. |
+| [Few threads for the public port](the-crowd.md) | With half the cores, a crowd waits 1.8 s, against 4.7. |
 | [Grants, and a cap on the state](state-limits.md) | One empty key had added 5.1 million keys in 50 s. |
 | [Check all that other groups send](other-groups-are-input.md) | One flipped bit had split bundles. Checking votes costs 0.6 µs a bundle. |
 | [A checksum on each value that a builder reads](checksums-on-values.md) | Reasoned: four bytes a key, against a round trip for each failure. |
