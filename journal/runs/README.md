@@ -20,6 +20,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [An independent check of archives, recoveries and restores](independent-check-of-archives.md)
 - [An independent check of the new slot](independent-check-of-the-slot.md)
 - [An independent check of EVM ledgers](independent-check-of-evm-ledgers.md)
+- [The final proof, in short](final-proof.md)
 - [The final independent check](final-independent-check.md)
 
 ## Reviews

@@ -1,6 +1,6 @@
 # Fresh seeds on the final code
 
-**The goal was 20,000 fresh seeds with no failure, and it was missed.** When this was written, 5,555 had run, and 12 had failed. None of those that were traced lost data that the promises cover, split a bundle or gave a wrong answer.
+**The goal was 20,000 fresh seeds with no failure, and it was missed.** When this was written, 8,750 had run, and 12 had failed. None of those that were traced lost data that the promises cover, split a bundle or gave a wrong answer.
 All of them need about 19 core-hours, and the sweep shared its machine with the other final checks.
 
 It goes through the 30 modes of `scripts/sweep` in rounds, from `FROM=3100000000` on, with 10 seeds a round. The eight modes with wrong clocks [cost most](the-cost-of-seeds.md), and get 8 in every fifth round: one seed in 40.
