@@ -57,6 +57,12 @@ fn wait() -> String {
     call("sb_waitForOutcome", json!([id]))
 }
 
+/// A port listens before its gateway has made its threads, whose memory is no client's. It answers only afterwards.
+async fn bytes_when_idle(port: &Port) -> isize {
+    port.until_metric("open_calls", 0.0).await;
+    GATEWAY_BYTES.load(Relaxed)
+}
+
 /// Has clients wait on connections of their own, with TLS. Returns the bytes that each costs.
 async fn cost_of_own_connection(way: &str) -> isize {
     const CLIENTS: isize = 400;
@@ -64,7 +70,7 @@ async fn cost_of_own_connection(way: &str) -> isize {
     #[allow(deprecated, reason = "there is one provider to choose from")]
     let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let (before, mut clients) = (GATEWAY_BYTES.load(Relaxed), Vec::<Box<dyn Any>>::new());
+    let (before, mut clients) = (bytes_when_idle(&port).await, Vec::<Box<dyn Any>>::new());
     for _ in 0..CLIENTS {
         let mut stream =
             connector.connect("gateway.test".try_into().unwrap(), port.connect().await).await.unwrap();
@@ -89,7 +95,7 @@ async fn cost_behind_a_proxy() -> isize {
     const STREAMS: u32 = 1_000;
     let config: RpcConfig = toml::from_str("trusted_proxies = ['127.0.0.0/8']").unwrap();
     let port = Port::at_distance(config, DELAY_MS).await;
-    let (before, mut answers) = (GATEWAY_BYTES.load(Relaxed), Vec::new());
+    let (before, mut answers) = (bytes_when_idle(&port).await, Vec::new());
     for connection in 0..CONNECTIONS {
         let mut sender = http2(port.connect().await).await;
         for stream in 0..STREAMS {
