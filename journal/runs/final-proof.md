@@ -21,3 +21,5 @@ A second reading found each as strict as before.
 
 `a_gateway_holds_200_000_waiting_clients_at_16_kb_each` failed once, with 16,428 bytes for a WebSocket. The test took its baseline while the gateway was still making its threads, and so charged those to the clients.
 It now waits for the gateway's first answer, with the same bounds. Twelve runs side by side gave 14,856 to 16,263 bytes before, and 14,774 to 14,914 after.
+
+The two tests with an S3 server failed when they ran at once. SeaweedFS names some sockets in `/tmp` by port alone, so two servers share them. The tests now take turns.

@@ -113,6 +113,7 @@ async fn old_history_outlasts_the_loss_of_every_host_and_of_its_folder() {
 
 #[tokio::test]
 async fn old_history_is_served_from_s3_whose_outage_raises_an_alarm_and_stops_no_blocks() {
+    let _turn = super::s3::take_turn();
     let mut fleet = Fleet::init(3).await;
     s3::give_credentials(&mut fleet, s3::SECRET);
     let server = s3::start_server(&fleet);

@@ -15,6 +15,14 @@ use crate::fleet::Fleet;
 const KEY_ID: &str = "test-key";
 pub(super) const SECRET: &str = "test-secret";
 
+/// Waits until no other test has a server. SeaweedFS names some sockets in `/tmp` by port alone, so two servers
+/// would call each other's parts even on different addresses.
+pub(super) fn take_turn() -> fs::File {
+    let lock = fs::File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/seaweedfs.lock")).unwrap();
+    lock.lock().unwrap();
+    lock
+}
+
 pub(super) fn start_server(fleet: &Fleet) -> Child {
     let (folder, address) = (fleet.path("store"), fleet.address(50));
     fs::create_dir_all(&folder).unwrap();
@@ -58,6 +66,7 @@ pub(super) fn give_credentials(fleet: &mut Fleet, secret: &'static str) {
 
 #[tokio::test]
 async fn a_network_comes_back_from_an_s3_store() {
+    let _turn = take_turn();
     let mut fleet = Fleet::found(3).await;
     give_credentials(&mut fleet, SECRET);
     assert_refused(fleet.run("backup s3://safe/net").await, "cannot list s3://safe/net");
