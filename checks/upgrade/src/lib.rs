@@ -11,7 +11,7 @@ pub const FIRST_MESSAGE: &str = "a message has come in the next format";
 
 /// It compresses everything.
 pub const NEXT: Format = Format {
-    number: 10,
+    number: 11,
     sent: Some(Packing { pack, unpack: unpack_message }),
     stored: Some(Packing { pack, unpack }),
 };

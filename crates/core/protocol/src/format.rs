@@ -9,7 +9,7 @@ use std::{borrow::Cow, sync::OnceLock};
 use crate::wire::NO_NUMBER;
 
 /// Oldest first. A release keeps the newest format of the release before it.
-const BUILT_IN: &[Format] = &[Format::plain(Format::FIRST)];
+const BUILT_IN: &[Format] = &[Format::plain(Format::FIRST), Format::plain(10)];
 
 static OF_THIS_PROGRAM: OnceLock<Vec<Format>> = OnceLock::new();
 
