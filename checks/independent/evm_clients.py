@@ -222,6 +222,8 @@ class Clients:
             self.record["chains"][ledger] = [
                 await self.insist(ledger, "eth_getBlockByNumber", hex(number), True)
                 | {"receipts": await self.insist(ledger, "eth_getBlockReceipts", hex(number))} for number in range(last + 1)]
+            for number, block in enumerate(self.record["chains"][ledger][1:last], 1):
+                block["own"] = [it["id"] for it in (await self.insist("", "sb_getBlock", ledger, number))["own"]]
         self.record["built_in"] = (await self.insist("", "sb_getBalance", BUILT_IN, ISSUER.address))["value"]
 
 

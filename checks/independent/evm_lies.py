@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 
 import evm_promises as promises
 from evm_promises import Breaches, History
-from evm_wire import SELLING, Json
+from evm_wire import PAYING, SELLING, Json
 
 # A check, and where to put which value.
 Lie = tuple[Callable[[History], Breaches], Json, Json, Json]
@@ -17,6 +17,8 @@ def lies(history: History) -> Iterator[Lie]:
     yield promises.whole_and_once, history.transactions, SELLING, [it for it in history.transactions[SELLING] if it is not sale]
     yield promises.whole_and_once, history.transactions, SELLING, [*history.transactions[SELLING], sale]
     yield promises.no_part_lands_late, sale["step"], "blockNumber", "0x0"
+    busiest = max(history.chains[PAYING], key=lambda it: len(it.get("own", [])))
+    yield promises.signed_blocks_replay, busiest, "own", busiest["own"][::-1]
     yield promises.outcomes_stay, history.statuses[history.answered("sb_sendAndWait")[0]["id"]], "status", 400
     yield promises.each_seat_is_paid_for, mint["topics"], 2, mint["topics"][1]
     yield promises.each_seat_is_paid_for, office, "seats", len(history.mints(office)) - 1

@@ -80,6 +80,20 @@ def no_part_lands_late(history: History) -> Breaches:
         yield from ((ledger, later) for earlier, later in pairwise(held_at) if later[0] < earlier[0])
 
 
+def signed_blocks_replay(history: History) -> Breaches:
+    """Takes `own` in order, as the API says to. Each raw one must have its sender's next nonce, and Ethereum's block must agree."""
+    for ledger, chain in history.chains.items():
+        nonces = Counter[str]()
+        for block in (it for it in chain if "own" in it):
+            ran, own = {it["bundleId"]: it for it in block["transactions"]}, set(block["own"])
+            if block["own"] != [id for id in ran if id in own]:
+                yield "listed in another order than they ran", ledger, block["number"]
+            for it in (ran[id] for id in block["own"] if id in ran and "step" not in ran[id]):
+                if int(it["nonce"], 16) != nonces[it["from"]]:
+                    yield "fails on its nonce", ledger, it["hash"]
+                nonces[it["from"]] += 1
+
+
 def outcomes_stay(history: History) -> Breaches:
     reports = [call["result"] for call in history.answered("sb_sendAndWait")]
     saved = [it["id"] for it in reports] + [call["result"] for call in history.answered("sb_sendBundle")]
@@ -216,6 +230,6 @@ def loops_fail_no_checkout(history: History) -> Breaches:
 
 SAFETY = [whole_and_once, no_part_lands_late, outcomes_stay, each_seat_is_paid_for, raw_answers_are_true, nonces_count, no_read_shows_half,
           blocks_never_change, heads_only_rise, receipts_stay, old_state_is_its_blocks, streams_have_no_gaps, no_node_is_troubled,
-          loops_fail_no_checkout]
+          loops_fail_no_checkout, signed_blocks_replay]
 # Open bugs: see journal/runs/independent-check-of-evm-ledgers.md. They are reported, and leave the exit status alone.
 EXPECTED_TO_FAIL = [loops_delay_no_single]

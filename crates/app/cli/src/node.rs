@@ -31,7 +31,7 @@ fn stop_at_any_panic() {
         // Anyone can send the step that causes it, so it is logged less and less often.
         let count = contained.fetch_add(1, Ordering::Relaxed);
         if count.is_power_of_two() {
-            tracing::error!(%panic, count, "an added kind's rules panicked, which fails the step");
+            tracing::error!(%panic, count, "the EVM or an added kind's rules panicked, which fails the step");
         }
     }));
 }

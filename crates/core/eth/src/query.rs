@@ -16,9 +16,6 @@ pub const MAX_LOG_BLOCKS: u64 = 10_000;
 /// The most logs that [`Query::Logs`] returns from more than one block.
 pub const MAX_LOGS: usize = 20_000;
 
-/// [`Query::HasLanded`] looks among so many of the newest transactions, since it is asked after each failure.
-pub const HAS_LANDED_DEPTH: u64 = 4_000_000;
-
 /// A point in the chain.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {

@@ -35,6 +35,7 @@ pub struct Rejection {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Fault {
+    /// Only a read gets all of long revert data.
     #[error("execution reverted")]
     Reverted(Bytes),
     #[error("{0}")]
@@ -65,6 +66,8 @@ pub enum Fault {
     StateFull,
     #[error("the ledger's genesis names no token as money")]
     NoMoney,
+    #[error("the ledger could not run it, which is a bug in superbuilder")]
+    Panicked,
 }
 
 impl Fault {
@@ -80,7 +83,7 @@ impl Fault {
             | Self::UnsupportedPrecompile(_) => Reason::Reverted,
             Self::InsufficientFunds => Reason::InsufficientFunds,
             Self::NonceTooLow { .. } => Reason::AlreadyExists,
-            Self::NonceTooHigh { .. } | Self::Invalid(_) => Reason::RuleBroken,
+            Self::NonceTooHigh { .. } | Self::Invalid(_) | Self::Panicked => Reason::RuleBroken,
             Self::NoGrant => Reason::NotAuthorised,
             Self::NotIssuer => Reason::NotIssuer,
             Self::StateFull => Reason::StateFull,

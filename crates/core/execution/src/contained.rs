@@ -18,19 +18,19 @@ const NO_KEYS: [Key; 1] = [Key([u8::MAX; 24])];
 const GRANT_KEYS: usize = 2;
 
 thread_local! {
-    static IS_IN_ADDED_RULES: Cell<bool> = const { Cell::new(false) };
+    static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whether a panic on this thread would now be caught, and only fail a step. For a panic hook.
 pub fn is_panic_contained() -> bool {
-    IS_IN_ADDED_RULES.get()
+    IS_CONTAINED.get()
 }
 
-/// Rules are pure, and the effects of a part that fails are dropped, so a panic leaves nothing half done.
-fn unless_it_panics<T>(call: impl FnOnce() -> T) -> Option<T> {
-    IS_IN_ADDED_RULES.set(true);
+/// `None` if `call` panics. The caller must drop whatever that has left half done, and fail the step.
+pub fn unless_it_panics<T>(call: impl FnOnce() -> T) -> Option<T> {
+    IS_CONTAINED.set(true);
     let result = panic::catch_unwind(AssertUnwindSafe(call));
-    IS_IN_ADDED_RULES.set(false);
+    IS_CONTAINED.set(false);
     result.ok()
 }
 

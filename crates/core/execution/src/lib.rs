@@ -28,7 +28,7 @@ pub mod size;
 pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
 pub use authority::{Authority, Governed};
 pub use chained::{Chained, Credits, Loan, Shortfalls};
-pub use contained::is_panic_contained;
+pub use contained::{is_panic_contained, unless_it_panics};
 pub use fates::{Fates, Trial};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};

@@ -132,11 +132,12 @@ impl LinkedSection {
 }
 
 /// A sealed and wholly settled block. Replay `own`, then each of `linked`, in order.
+/// An EVM ledger runs a part only when it is settled, so replay each part where that ledger's Ethereum blocks list it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Block {
     /// Its header, hash and signature.
     pub seal: SignedHeader,
-    /// The singles that succeeded. After an override of the ledger, also the lost parts that it has restored.
+    /// The singles that succeeded, in the order in which they ran. After an override of the ledger, also the lost parts that it has restored.
     pub own: Vec<Arc<CheckedBundle>>,
     /// One section for each of the header's links.
     pub linked: Vec<LinkedSection>,

@@ -98,9 +98,8 @@ impl HashIndex {
             return HashSearch(Progress::Found(number));
         }
         let (turns, shards) = (self.count / self.hashes_per_turn, self.shards.len());
-        let (pages, shard, hashes_per_turn) =
-            (self.pages.reader(store), self.shard_of(&short), self.hashes_per_turn);
-        HashSearch(Progress::OnDisk(Box::new(OnDisk { short, pages, shard, shards, turns, hashes_per_turn })))
+        let (pages, shard) = (self.pages.reader(store), self.shard_of(&short));
+        HashSearch(Progress::OnDisk(Box::new(OnDisk { short, pages, shard, shards, turns })))
     }
 
     /// If that ends a turn, it empties the shard whose turn it was, and returns what that had.
@@ -135,25 +134,17 @@ struct OnDisk {
     shard: usize,
     shards: usize,
     turns: u64,
-    hashes_per_turn: u64,
 }
 
 impl HashSearch {
     /// The hash's number, if it was added and is kept. Blocks.
     pub fn finish(self) -> Result<Option<u64>, StoreError> {
-        self.finish_among_newest(u64::MAX)
-    }
-
-    /// The same, but it may miss a hash that has more than `count` after it. Blocks.
-    pub fn finish_among_newest(self, count: u64) -> Result<Option<u64>, StoreError> {
-        let OnDisk { short, pages, shard, shards, turns, hashes_per_turn } = match self.0 {
+        let OnDisk { short, pages, shard, shards, turns } = match self.0 {
             Progress::Found(number) => return Ok(Some(number)),
             Progress::OnDisk(on_disk) => *on_disk,
         };
-        let oldest_turn = turns.saturating_sub(count.div_ceil(hashes_per_turn) + 1);
         let rounds = turns.saturating_sub(shard as u64).div_ceil(shards as u64);
-        let own_turns = (0..rounds).rev().map(|round| round * shards as u64 + shard as u64);
-        for turn in own_turns.take_while(|&turn| turn >= oldest_turn) {
+        for turn in (0..rounds).rev().map(|round| round * shards as u64 + shard as u64) {
             let page = match pages.get(turn)? {
                 Found::Present(page) => page,
                 Found::Pruned => break,

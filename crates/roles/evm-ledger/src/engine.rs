@@ -111,11 +111,14 @@ impl Engine for EvmEngine {
         self.state.undo.close_block();
         self.blocks.advance_to(block.start_ms + self.slot_ms);
 
-        let mut verdicts = landed.verdicts.into_iter();
-        singles
-            .iter()
-            .map(|single| verdicts.next().map_or(Landing::Waits, |it| self.landing(single, it)))
-            .collect()
+        let mut landings = vec![Landing::Waits; singles.len()];
+        for ((landing, single), verdict) in landings.iter_mut().zip(singles).zip(landed.verdicts) {
+            *landing = self.failure(single, verdict).map_or(Landing::Waits, Landing::Failed);
+        }
+        for (place, given) in landed.order.into_iter().enumerate() {
+            landings[given] = Landing::Landed { place };
+        }
+        landings
     }
 
     fn begin_batch(&mut self, link: LinkAt) {
@@ -260,12 +263,12 @@ impl EvmEngine {
         self.blocks.add_parts(settled.landed, hashes);
     }
 
-    fn landing(&self, single: &Single, verdict: Verdict) -> Landing {
-        let failed = |step, reason| Landing::Failed(Failure::at(step, self.evm.config().ledger, reason));
+    fn failure(&self, single: &Single, verdict: Verdict) -> Option<Failure> {
+        let failed = |step, reason| Some(Failure::at(step, self.evm.config().ledger, reason));
         match verdict {
-            Verdict::Yes => Landing::Landed,
+            Verdict::Yes => None,
             Verdict::No(rejection) => failed(rejection.step, rejection.fault.reason()),
-            _ if single.may_wait => Landing::Waits,
+            _ if single.may_wait => None,
             Verdict::Depends => failed(1, Reason::Held),
             Verdict::Busy => failed(1, Reason::TooBusy),
         }

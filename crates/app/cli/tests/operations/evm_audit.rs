@@ -34,6 +34,12 @@ type Lie = fn(&mut History);
 const LIES: &[(&str, Lie)] = &[
     ("and no eth_ block", |it| drop(it.busy_block(TICKETS).remove(0))),
     ("is void, repeated or not yet", |it| it.first(TICKETS).executed.bundle.0[31] ^= 1),
+    ("at another place than the signed block", |it| {
+        it.chains.blocks.get_mut(&MONEY).unwrap().iter_mut().for_each(|block| block.own.reverse());
+    }),
+    ("a parent that the ledger did not sign", |it| {
+        it.chains.eth.get_mut(&MONEY).unwrap()[1].head.header.parent_hash.0[0] ^= 1
+    }),
     ("is not what was signed", |it| it.first(TICKETS).executed.step.as_mut().unwrap().payment = None),
     ("a receipt for it that the replay does not give", |it| it.first(TICKETS).executed.logs.clear()),
     ("has other receipts than its header", |it| it.first(MONEY).cumulative_gas_used += 1),

@@ -147,7 +147,7 @@ impl Evm {
     ) -> Reading<T> {
         let fuel = (max_work_us.saturating_mul(1000) / NS_PER_FUEL).min(SHARED_BY_SINGLES);
         let mut budget = Budget::new(fuel);
-        let answer = work(&mut Machine::new(&self.config, world, block), &mut budget);
+        let answer = work(&mut Machine::for_read(&self.config, world, block), &mut budget);
         let needs_longer = fuel < SHARED_BY_SINGLES && budget.shared < TRACKED_RATE;
         Reading {
             answer: answer.filter(|_| !needs_longer),

@@ -23,7 +23,9 @@ use crate::{
 pub struct Landed {
     /// One for each single, in the order that they were given. Each *yes* has landed.
     pub verdicts: Vec<Verdict>,
-    /// The steps of those, in the order that they ran.
+    /// The places of those among the singles, in the order that they ran.
+    pub order: Vec<usize>,
+    /// Their steps, in that order.
     pub landed: Vec<Executed>,
     /// What they have changed.
     pub changes: Changes,
@@ -49,6 +51,7 @@ impl Evm {
         let mut budget = Budget::new(SHARED_BY_SINGLES);
         let (mut verdicts, mut landed) =
             (vec![Verdict::Depends; singles.len()], Vec::with_capacity(singles.len()));
+        let mut order = Vec::with_capacity(singles.len());
         let mut early = BTreeMap::<Turn, Vec<usize>>::new();
         let mut line: Vec<usize> = (0..singles.len()).rev().collect();
         // Singles that meet holds come in crowds, and a tracked run costs less than a plain one and a tracked one.
@@ -79,13 +82,14 @@ impl Evm {
                     }
                     machine.land(bundle, transaction, &mut landed);
                     verdicts[place] = Verdict::Yes;
+                    order.push(place);
                     let next = turn.and_then(|turn| early.remove(&Turn { nonce: turn.nonce + 1, ..turn }));
                     line.extend(next.into_iter().flatten().rev());
                 }
             }
         }
         self.holds = holds_of(&self.open, machine.state());
-        Landed { verdicts, landed, changes: machine.into_state().into_changes() }
+        Landed { verdicts, order, landed, changes: machine.into_state().into_changes() }
     }
 }
 

@@ -6,7 +6,9 @@ pub(crate) mod state;
 pub(crate) mod transaction;
 mod watch;
 
-use alloy_primitives::{Address, B256, U256};
+use std::mem;
+
+use alloy_primitives::{Address, B256, Bytes, U256};
 use fuel::Budget;
 use handler::WatchedHandler;
 use revm::{
@@ -19,6 +21,7 @@ use revm::{
     primitives::hardfork::SpecId,
 };
 use sb_eth::{BLOCK_GAS_LIMIT, BlockTime, Executed, StepCall, StepContext, payments};
+use sb_execution::unless_it_panics;
 use sb_protocol::CheckedBundle;
 use state::{State, Writes};
 use transaction::{Form, Message, Role, Transaction};
@@ -30,6 +33,8 @@ use crate::{Claims, Config, Fault, Key, Pin, Rejection, World};
 const FORK: SpecId = SpecId::OSAKA;
 /// How many times as long as a plain run a tracked one takes.
 pub(crate) const TRACKED_RATE: u64 = 2;
+/// A command holds the verdicts on all its transactions at once, and the fuel of each buys over 100 KB of revert data.
+const REVERT_BYTES_IN_VERDICT: usize = 256;
 
 type Context<'w> = revm::Context<BlockEnv, TxEnv, CfgEnv, State<'w>>;
 type Revm<'w> = MainnetEvm<Context<'w>, Watch<'w>>;
@@ -48,20 +53,23 @@ pub(crate) struct Machine<'w> {
     evm: Revm<'w>,
     /// One for each message of the last run that succeeded.
     pub(crate) results: Vec<ExecutionResult>,
+    /// A failure keeps so much of its revert data.
+    max_revert_bytes: usize,
 }
 
 impl<'w> Machine<'w> {
     pub(crate) fn new(config: &'w Config, world: &'w dyn World, block: BlockTime) -> Self {
-        let cfg = CfgEnv::new_with_spec(FORK).with_chain_id(config.chain_id);
         let (beneficiary, basefee) = (config.settings.coinbase, config.settings.base_fee);
-        let context = revm::Context::mainnet()
-            .with_db(State::new(world))
-            .with_cfg(cfg)
-            .with_block(BlockEnv { beneficiary, basefee, gas_limit: BLOCK_GAS_LIMIT, ..BlockEnv::default() });
-        let mut machine =
-            Self { evm: context.build_mainnet_with_inspector(Watch::new(config)), results: Vec::new() };
+        let any_block = BlockEnv { beneficiary, basefee, gas_limit: BLOCK_GAS_LIMIT, ..BlockEnv::default() };
+        let evm = new_revm(config, State::new(world), any_block);
+        let mut machine = Self { evm, results: Vec::new(), max_revert_bytes: REVERT_BYTES_IN_VERDICT };
         machine.enter(block);
         machine
+    }
+
+    /// One whose failures keep all their revert data.
+    pub(crate) fn for_read(config: &'w Config, world: &'w dyn World, block: BlockTime) -> Self {
+        Self { max_revert_bytes: usize::MAX, ..Self::new(config, world, block) }
     }
 
     /// Sets the block that the next runs see.
@@ -130,7 +138,24 @@ impl<'w> Machine<'w> {
 
     /// Runs a part that was held. It keeps its path, so it needs no watching, and it may overshoot the cap.
     pub(crate) fn run_promised(&mut self, transaction: &Transaction) -> Result<(), Rejection> {
-        self.run_messages(transaction, false)
+        self.contained(transaction, |machine| machine.run_messages(transaction, false))
+    }
+
+    /// Fails `transaction` if `work` panics. The transaction is in the log, so the panic would otherwise stop every
+    /// replica, and again at each restart. A run lands nothing, so only revm and the tracker can be left half way.
+    fn contained<T>(
+        &mut self,
+        transaction: &Transaction,
+        work: impl FnOnce(&mut Self) -> Result<T, Rejection>,
+    ) -> Result<T, Rejection> {
+        unless_it_panics(|| work(self)).unwrap_or_else(|| {
+            let (Watch { config, tank, .. }, spare) = (&self.evm.inspector, State::new(self.state().world));
+            let state = mem::replace(&mut self.evm.ctx.journaled_state.database, spare);
+            let mut evm = new_revm(config, state, self.evm.ctx.block.clone());
+            evm.inspector.tank = *tank;
+            self.evm = evm;
+            Err(transaction.rejection(Fault::Panicked))
+        })
     }
 
     /// Gives `work` its fuel, and pays for what it has burnt.
@@ -142,7 +167,7 @@ impl<'w> Machine<'w> {
     ) -> Result<T, Stop> {
         let ration = transaction.ration(if self.evm.inspector.is_tracking { TRACKED_RATE } else { 1 });
         (self.evm.inspector.tank, self.evm.inspector.role) = (budget.fill(ration), transaction.role);
-        let result = work(self);
+        let result = self.contained(transaction, work);
         let tank = self.evm.inspector.tank;
         budget.pay(ration, tank);
         result.map_err(|rejection| match rejection.fault {
@@ -233,7 +258,13 @@ impl<'w> Machine<'w> {
             journal.database.absorb(&mut journal.inner.state);
         }
         journal.inner.state.clear();
-        result
+        result.map_err(|fault| match fault {
+            // A slice would keep all of it in memory.
+            Fault::Reverted(data) if data.len() > self.max_revert_bytes => {
+                Fault::Reverted(Bytes::copy_from_slice(&data[..self.max_revert_bytes]))
+            }
+            fault => fault,
+        })
     }
 
     /// Lands the last run, which was of `transaction` and succeeded, and adds its messages to `executed`.
@@ -271,6 +302,12 @@ impl<'w> Machine<'w> {
             });
         }
     }
+}
+
+fn new_revm<'w>(config: &'w Config, state: State<'w>, block: BlockEnv) -> Revm<'w> {
+    let cfg = CfgEnv::new_with_spec(FORK).with_chain_id(config.chain_id);
+    let context = revm::Context::mainnet().with_db(state).with_cfg(cfg).with_block(block);
+    context.build_mainnet_with_inspector(Watch::new(config))
 }
 
 /// The result of a message, if it counts as a success.

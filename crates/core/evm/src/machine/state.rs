@@ -52,7 +52,7 @@ impl Writes {
 
 /// The state during one command.
 pub(crate) struct State<'w> {
-    world: &'w dyn World,
+    pub(super) world: &'w dyn World,
     landed_accounts: AddressMap<Account>,
     landed_slots: HashMap<(Address, U256), U256>,
     landed_code: BTreeMap<B256, Code>,

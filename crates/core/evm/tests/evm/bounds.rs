@@ -1,10 +1,14 @@
-//! Parts that are made to cost the guards much more than their fuel.
+//! Transactions that are made to cost a ledger much more than their fuel.
 
-use alloy_primitives::U256;
+use alloy_primitives::{Address, B256, U256};
 use revm::bytecode::opcode::*;
-use sb_evm::{Key, Verdict::Yes};
+use sb_eth::{Call, Outcome};
+use sb_evm::{Account, Code, Fault, Key, MemoryWorld, Verdict::Yes, World};
 
-use crate::{holding::with_contract, ledger::CONTRACT};
+use crate::{
+    holding::with_contract,
+    ledger::{CONTRACT, fault},
+};
 
 /// Raises the slot on top of the stack by one, and reads an empty slot in each of 16 columns under it.
 fn drawing_from_a_counter() -> Vec<u8> {
@@ -38,4 +42,63 @@ fn a_part_that_makes_keys_without_end_pins_their_counter() {
         assert_eq!(counter.is_pinned(), is_pinned);
         ledger.settle(&part, true);
     }
+}
+
+#[test]
+fn a_verdict_keeps_little_of_long_revert_data_and_a_read_gets_all() {
+    let mut ledger = with_contract(&[PUSH3, 1, 0, 0, PUSH0, REVERT]);
+    let (part, single) = ([ledger.part([ledger.poke(0, &[])])], [ledger.single([ledger.poke(0, &[])])]);
+    let judged = ledger.evm.judge(&ledger.world, ledger.block, &[&part[0]]);
+    for verdict in [ledger.check(&part), judged, ledger.hold(&part), ledger.land(&single)].concat() {
+        let Fault::Reverted(data) = fault(&verdict) else { panic!("{verdict:?}") };
+        assert_eq!(data.len(), 256);
+    }
+    let call = Call { to: Some(CONTRACT), ..Call::default() };
+    let answer = ledger.evm.call(&ledger.world, ledger.block, &call, u64::MAX).answer;
+    assert_eq!(answer, Some(Outcome::Reverted(vec![0; 1 << 16].into())));
+}
+
+/// Panics in the middle of a run, when that reads the storage of [`CONTRACT`].
+struct Panicking(MemoryWorld);
+
+impl World for Panicking {
+    fn account(&self, address: Address) -> Option<Account> {
+        self.0.account(address)
+    }
+
+    fn slot(&self, address: Address, slot: U256) -> U256 {
+        assert_ne!(address, CONTRACT);
+        self.0.slot(address, slot)
+    }
+
+    fn code(&self, hash: B256) -> Code {
+        self.0.code(hash)
+    }
+
+    fn block_hash(&self, number: u64) -> B256 {
+        self.0.block_hash(number)
+    }
+
+    fn state_bytes(&self) -> u64 {
+        self.0.state_bytes()
+    }
+}
+
+#[test]
+fn a_panic_fails_its_transaction_and_leaves_no_trace_in_the_others() {
+    let mut ledger = with_contract(&[PUSH0, PUSH0, LOG0, PUSH0, SLOAD]);
+    let (world, block) = (Panicking(ledger.world.clone()), ledger.block);
+    let steps = [ledger.pay(0, 1), ledger.poke(0, &[]), ledger.pay(0, 2)];
+    let [before, bad, after] = steps.clone().map(|step| ledger.single([step]));
+    let with = ledger.evm.land(&world, block, &[&before, &bad, &after]);
+    let without = ledger.evm.land(&world, block, &[&before, &after]);
+    assert_eq!(fault(&with.verdicts[1]), Fault::Panicked);
+    assert_eq!((with.landed, with.changes), (without.landed, without.changes));
+
+    let parts = steps.map(|step| ledger.part([step]));
+    let verdicts = ledger.evm.hold(&world, block, &parts.each_ref());
+    assert_eq!((&verdicts[0], fault(&verdicts[1]), &verdicts[2]), (&Yes, Fault::Panicked, &Yes));
+    let call = Call { to: Some(CONTRACT), ..Call::default() };
+    let answer = ledger.evm.call(&world, block, &call, u64::MAX).answer;
+    assert_eq!(answer, Some(Outcome::Failed(Fault::Panicked.to_string())));
 }

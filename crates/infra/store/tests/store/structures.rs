@@ -272,12 +272,11 @@ fn a_hash_index_finds_every_hash_whether_or_not_it_restarts() {
         for number in 0..=newest {
             assert_eq!(steady.search(&steady_store, &hash(number)).finish().unwrap(), Some(number));
             let search = restarted.search(&store, &hash(number));
-            assert_eq!(search.finish_among_newest(newest - number).unwrap(), Some(number));
+            assert_eq!(search.finish().unwrap(), Some(number));
         }
         assert_eq!(restarted.search(&store, &hash(newest + 1)).finish().unwrap(), None);
     }
     assert_eq!(store.digest(), steady_store.digest());
-    assert_eq!(restarted.search(&store, &hash(0)).finish_among_newest(100).unwrap(), None);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Reads of blocks, transactions and logs. The node's thread decides only whether one must wait.
 
 use alloy_primitives::B256;
-use sb_eth::{Answer, At, Detail, HAS_LANDED_DEPTH, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
+use sb_eth::{Answer, At, Detail, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
 use sb_ledger::engine::Reply;
 use sb_protocol::{sabotage::Bug, wire};
 use sb_store::{HashSearch, Store};
@@ -76,8 +76,7 @@ impl EvmEngine {
         }
         let search = self.blocks.search_transaction(store, &hash);
         self.read(store, move |blocks| {
-            let is_indexed = search.finish_among_newest(HAS_LANDED_DEPTH)?.is_some();
-            Ok(Answer::Landed(is_indexed || blocks.find_in_latest(&hash).is_some()))
+            Ok(Answer::Landed(search.finish()?.is_some() || blocks.find_in_latest(&hash).is_some()))
         })
     }
 

@@ -8,7 +8,8 @@ use alloy_trie::root::state_root_ref_unhashed;
 use sb_contracts::{MONEY, Money, tickets_address};
 use sb_eth::{Answer, At, Detail, LogFilter, Query, Transactions, Unanswerable};
 use sb_ledger::engine::{Landing, Single, Workers};
-use sb_protocol::{Failure, Reason};
+use sb_protocol::{Failure, Reason, wire};
+use sb_store::{HashIndex, StoreConfig, StreamId};
 
 use crate::{ledger::*, shop::*};
 
@@ -96,6 +97,23 @@ fn each_block_and_transaction_is_found_by_its_hash_before_and_after_it_is_stored
         }
         ledger.cut(&[]);
     }
+}
+
+#[test]
+fn a_transaction_has_landed_however_many_have_come_after_it() {
+    let mut ledger = Ledger::found_on(StoreConfig::default(), &genesis_file());
+    let payment = raw(0, 0, address(1).into(), &[]);
+    ledger.cut(&[&payment]);
+    ledger.cut(&[]);
+    // To run so many would take minutes, so their hashes go straight into the index.
+    let mut replica = ledger.steady;
+    let mut index = HashIndex::open(&mut replica.store, StreamId(44)).unwrap();
+    for number in 0..7_500_000 {
+        index.add(&mut replica.store, &U256::from(number).to_le_bytes(), u64::MAX);
+    }
+    replica.restart();
+    let question = wire::encode(&Query::HasLanded { hash: hashes(&payment)[0] });
+    assert_eq!(replica.ask_bytes(&question), Ok(Answer::Landed(true)));
 }
 
 #[test]
@@ -217,8 +235,13 @@ fn singles_wait_for_room_and_for_holds_while_they_may() {
         [&held, &also_held, &poor, &good, &extra].map(|bundle| Single { bundle, may_wait: false });
     singles[1].may_wait = true;
     let failed = |reason| Landing::Failed(Failure::at(1, LEDGER, reason));
-    let expected =
-        [failed(Reason::Held), Landing::Waits, failed(Reason::Reverted), Landing::Landed, Landing::Waits];
+    let expected = [
+        failed(Reason::Held),
+        Landing::Waits,
+        failed(Reason::Reverted),
+        Landing::Landed { place: 0 },
+        Landing::Waits,
+    ];
     assert_eq!(ledger.try_cut(&singles, 4), expected);
 }
 

@@ -27,9 +27,15 @@ pub(crate) enum No {
     Because(Unanswerable),
 }
 
+pub(crate) fn kind(file: Vec<u8>, workers: Workers) -> Box<dyn EngineKind> {
+    let genesis = Box::new(move |_: &Genesis| Ok(Box::new(Cursor::new(file.clone())) as _));
+    sb_evm_ledger::kind(Setup { network: NETWORK, slot_ms: 1000, genesis, workers })
+}
+
 pub(crate) struct Replica {
     kind: Box<dyn EngineKind>,
     disk: Arc<MemoryDisk>,
+    config: StoreConfig,
     pub(crate) store: Store,
     pub(crate) engine: Box<dyn Engine>,
     pub(crate) effects: Hash,
@@ -37,18 +43,21 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(crate) fn found(file: Vec<u8>, workers: Workers) -> Result<Self, StoreError> {
-        let genesis = Box::new(move |_: &Genesis| Ok(Box::new(Cursor::new(file.clone())) as _));
-        let kind = sb_evm_ledger::kind(Setup { network: NETWORK, slot_ms: 1000, genesis, workers });
+        Self::found_on(StoreConfig::TINY, file, workers)
+    }
+
+    pub(crate) fn found_on(config: StoreConfig, file: Vec<u8>, workers: Workers) -> Result<Self, StoreError> {
+        let kind = kind(file, workers);
         let disk = Arc::new(MemoryDisk::new());
-        let mut store = Store::create(disk.clone(), StoreConfig::TINY)?;
+        let mut store = Store::create(disk.clone(), config)?;
         let engine = kind.found(LEDGER, &mut store, &Genesis::default())?;
-        Ok(Self { kind, disk, store, engine, effects: Hash::default() })
+        Ok(Self { kind, disk, config, store, engine, effects: Hash::default() })
     }
 
     pub(crate) fn restart(&mut self) {
         let written = self.store.checkpoint("", self.engine.head()()).run().unwrap();
         let manifest = written.manifest().unwrap();
-        self.store = Store::open(self.disk.clone(), StoreConfig::TINY, manifest).unwrap();
+        self.store = Store::open(self.disk.clone(), self.config, manifest).unwrap();
         self.engine = self.kind.restore(LEDGER, &mut self.store, &manifest.head).unwrap();
     }
 
@@ -78,9 +87,13 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn found() -> Self {
+        Self::found_on(StoreConfig::TINY, &genesis_file())
+    }
+
+    pub(crate) fn found_on(config: StoreConfig, file: &[u8]) -> Self {
         let threads = Workers::new(|job| _ = std::thread::spawn(job));
         let [steady, mut restarted] =
-            [threads, Workers::default()].map(|it| Replica::found(genesis_file(), it).unwrap());
+            [threads, Workers::default()].map(|it| Replica::found_on(config, file.into(), it).unwrap());
         restarted.restart();
         Self { steady, restarted, height: 0, start_ms: START_MS }
     }
@@ -112,7 +125,8 @@ impl Ledger {
     /// A cut at which all of `singles` land.
     pub(crate) fn cut(&mut self, singles: &[&CheckedBundle]) {
         let singles = Vec::from_iter(singles.iter().map(|bundle| Single { bundle, may_wait: false }));
-        assert_eq!(self.try_cut(&singles, usize::MAX), vec![Landing::Landed; singles.len()]);
+        let in_order = Vec::from_iter((0..singles.len()).map(|place| Landing::Landed { place }));
+        assert_eq!(self.try_cut(&singles, usize::MAX), in_order);
     }
 
     /// Holds each of `parts` in a batch of its own, and seals the block.

@@ -43,7 +43,8 @@ pub trait EngineKind: Send + Sync {
 /// so far, and must be the same after a restore from a checkpoint, which may come between any two commands.
 pub trait Engine: Send {
     /// Begins a block with these singles, and says what became of each. Once `max_landed` have landed, the rest wait.
-    /// Every held part is sealed, and a single lands only if it succeeds whichever way those go.
+    /// Every held part is sealed, and a single lands only if it succeeds whichever way those go. It may run them in
+    /// another order, but answers in this one.
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing>;
 
     /// Only for a ledger from format 8, just before or after its cut: whether a part that it owes succeeds as a single
@@ -189,7 +190,10 @@ pub struct Turn {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Landing {
     /// It is in the block.
-    Landed,
+    Landed {
+        /// How many singles of this cut landed before it.
+        place: usize,
+    },
     /// It has changed nothing, and is final.
     Failed(Failure),
     /// It goes into the next cut.

@@ -8,6 +8,9 @@ use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, sabotage
 use super::{LedgerState, Unsealed, owed::Filled};
 use crate::engine::{Cut, Landing, Single};
 
+/// From this format on, a block lists its singles in the order in which they ran. Before, it was that of their arrival.
+const SINGLES_AS_THEY_RAN_FROM_FORMAT: u16 = 10;
+
 /// What [`LedgerCommand::Cut`](super::LedgerCommand::Cut) says.
 pub(super) struct CutOrder {
     pub(super) height: u64,
@@ -58,12 +61,11 @@ impl LedgerState {
         let block = Cut { height, start_ms, max_landed, is_of_format_8: self.needs_upgrade() };
         let mut landings = self.engine.cut(change.store, &due, block).into_iter();
 
-        let (mut landed, mut held) = (Vec::with_capacity(owed_first.len() + due.len()), 0);
-        landed.extend(owed_first.iter().map(|part| &**part));
+        let (mut ran, mut held) = (Vec::with_capacity(due.len()), 0);
         for ((&id, single), landing) in singles.iter().zip(not_run) {
             match landing.or_else(|| landings.next()).expect("the engine answers for each single") {
-                Landing::Landed => {
-                    landed.push(&*single.bundle);
+                Landing::Landed { place } => {
+                    ran.push((place, &*single.bundle));
                     change.finish(id, Status::Applied { at: height });
                 }
                 Landing::Failed(failure) => {
@@ -73,6 +75,11 @@ impl LedgerState {
                 Landing::Waits => drop(self.head.singles.insert(id, single.clone())),
             }
         }
+        if change.format >= SINGLES_AS_THEY_RAN_FROM_FORMAT {
+            ran.sort_unstable_by_key(|&(place, _)| place);
+        }
+        let mut landed = Vec::from_iter(owed_first.iter().map(|part| &**part));
+        landed.extend(ran.into_iter().map(|(_, single)| single));
         filled = Filled { count: landed.len(), weight, ..filled };
         let owed_last = if singles.is_empty() { Vec::new() } else { self.retry_owed(change, &mut filled) };
         landed.extend(owed_last.iter().map(|part| &**part));

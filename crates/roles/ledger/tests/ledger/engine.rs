@@ -55,6 +55,7 @@ impl EngineKind for BoxOffice {
 impl Engine for BoxOffice {
     fn cut(&mut self, _: &mut Store, singles: &[Single], _: Cut) -> Vec<Landing> {
         assert_eq!(self.unsealed, 0, "a block was left unsealed");
+        let sold = self.owners.len();
         let mut land = |single: &Single| {
             if !self.has_a_sure_seat() {
                 return Landing::Failed(Failure::at(
@@ -64,7 +65,7 @@ impl Engine for BoxOffice {
                 ));
             }
             self.owners.push(key_of_owner(single.bundle));
-            Landing::Landed
+            Landing::Landed { place: self.owners.len() - sold - 1 }
         };
         singles.iter().map(&mut land).collect()
     }

@@ -143,7 +143,7 @@ impl<'a> Machine<'a> {
 
     /// Runs `message`, and keeps its changes if it succeeds.
     pub(crate) fn send(&mut self, Message { env, is_raw, payment }: Message) -> End {
-        // A ledger lets it wait before it looks at anything else.
+        // Rules 11 and 6 of docs/internals/evm.md: a gap depends, and what depends fails as `held`.
         if is_raw && U256::from(env.nonce) > self.overlay_mut().read(Key::Nonce(env.caller)) {
             return End::Failed(Reason::Held);
         }

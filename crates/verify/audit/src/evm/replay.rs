@@ -6,7 +6,7 @@ use alloy_primitives::{Address, B256, Log};
 use alloy_sol_types::SolEvent;
 use sb_contracts::{Tickets, tickets_address, write_genesis};
 use sb_eth::{BlockHead, BlockTime, Included, Transactions, chain_id, genesis};
-use sb_protocol::{Block, Bundle, BundleId, Name};
+use sb_protocol::{Block, Bundle, BundleId, Hasher, Name};
 
 use super::{Chain, End, History, Landed, Machine, Mark, Message, Rules, roots, ties::Ties};
 use crate::{EthBlocks, Map, Promise, audit::Audit, files::damaged, findings::Gap, index::Watch};
@@ -85,7 +85,10 @@ impl<'a> Replay<'a> {
         self.sealed_height = sealed.seal.header.height;
         self.ties.expect(&sealed.own, self.sealed_height);
         if let Some(block) = self.blocks.next() {
+            let first = self.chain.transactions.len();
             self.eth_block(block?)?;
+            self.check_order_of_own(sealed, &self.chain.transactions[first..]);
+            self.check_effects(sealed);
         }
         for section in &sealed.linked {
             self.ties.expect(&section.committed, self.sealed_height);
@@ -98,6 +101,30 @@ impl<'a> Replay<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Only the `eth_` blocks say where a part ran, so the ledger must have signed them: each in the next header.
+    fn check_effects(&self, sealed: &Block) {
+        let signed =
+            Hasher::new("effects").bytes(&[0; 32]).bytes(&self.last_head.header.parent_hash.0).finish();
+        if sealed.seal.header.effects != signed {
+            self.broken(Promise::Sovereignty, None, "has a parent that the ledger did not sign");
+        }
+    }
+
+    /// The API says to replay `own` in order. What `ran` in the `eth_` block is that replay only if the orders agree.
+    fn check_order_of_own(&self, sealed: &Block, ran: &[Landed]) {
+        let singles = ran.chunk_by(|one, next| one.bundle == next.bundle).map(|steps| steps[0].bundle);
+        let mut pairs = singles.filter(|id| id.single_on().is_some()).zip(&sealed.own);
+        if let Some((id, _)) = pairs.find(|(id, listed)| *id != listed.id)
+            && !self.audit.setting.allowances.singles_by_arrival
+        {
+            self.broken(
+                Promise::NoReverts,
+                Some(id),
+                "runs it at another place than the signed block lists it",
+            );
+        }
     }
 
     /// Takes in the `eth_` blocks that are left, which hold the last sealed parts.

@@ -60,8 +60,8 @@ impl RulesEngine {
                 if landed == block.max_landed {
                     break 'block;
                 }
-                let landing = self.land(store, &mut cutting, single, keys);
-                landed += usize::from(landing == Landing::Landed);
+                let landing = self.land(store, &mut cutting, single, keys, landed);
+                landed += usize::from(matches!(landing, Landing::Landed { .. }));
                 landings.push(landing);
             }
         }
@@ -70,13 +70,20 @@ impl RulesEngine {
         landings
     }
 
-    fn land(&mut self, store: &mut Store, cutting: &mut Cutting, single: &Single, keys: &[Keys]) -> Landing {
+    fn land(
+        &mut self,
+        store: &mut Store,
+        cutting: &mut Cutting,
+        single: &Single,
+        keys: &[Keys],
+        place: usize,
+    ) -> Landing {
         let bundle = &single.bundle.bundle;
         let too_busy = Failure::at(1, self.ledger, Reason::TooBusy);
         match self.judge(bundle, keys, cutting) {
             Some(Verdict::Yes(effects)) => {
                 self.apply(store, cutting, &single.bundle.id, &effects);
-                Landing::Landed
+                Landing::Landed { place }
             }
             Some(Verdict::No(failure)) => Landing::Failed(failure),
             _ if single.may_wait => Landing::Waits,

@@ -1,0 +1,100 @@
+//! The engine under a ledger's real chain, which signs the blocks and tells the time.
+
+use std::sync::Arc;
+
+use sb_group::{Command, Configuration, GroupMachine, OutsideTime, SealCheck, Tidy};
+use sb_host::MemoryDisk;
+use sb_ledger::{LedgerCommand, LedgerSetup, LedgerState, engine::Workers};
+use sb_protocol::{
+    BuilderInfo, Bundle, BundleId, CheckedBundle, Genesis, GroupKey, Header, LedgerInfo, Name, Network,
+    action, root,
+};
+use sb_replica::Machine;
+use sb_store::{Store, StoreConfig};
+
+use crate::{
+    ledger::{START_MS, kind},
+    shop::*,
+};
+
+struct Chain {
+    network: Arc<Network>,
+    store: Store,
+    machine: GroupMachine<LedgerState>,
+    /// By the group's clocks.
+    time_ms: u64,
+    outside_time: OutsideTime,
+}
+
+impl Chain {
+    fn found(format: u16) -> Self {
+        let key = GroupKey::from_secret([1; 32]);
+        let builder = BuilderInfo {
+            name: Name::new("builder-0"),
+            key: key.public(),
+            members: vec![0],
+            from_expiry_s: 0,
+        };
+        let network = Arc::new(Network {
+            name: NETWORK,
+            revision: 1,
+            slot_ms: 1000,
+            delay_ms: 0,
+            max_lifetime_s: 600,
+            retention_s: None,
+            ledgers: vec![LedgerInfo {
+                name: LEDGER,
+                kind: action::kind::EVM,
+                key: key.public(),
+                members: vec![0],
+            }],
+            builders: vec![builder],
+            gateways: vec![0],
+        });
+        let (engine, genesis) =
+            (kind(genesis_file(), Workers::default()), Box::new(|| Ok(Genesis::default())));
+        let setup = LedgerSetup { network: NETWORK, ledger: LEDGER, slot_ms: 1000, key, engine, genesis };
+        let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
+        let machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
+        let file = serde_json::json!({ "format": { "number": format } }).to_string().into();
+        let configuration = Configuration { file, ..network.clone().into() };
+        let mut chain =
+            Self { network, store, machine, time_ms: START_MS, outside_time: OutsideTime::default() };
+        chain.log(Command::Configure(configuration.into()));
+        chain
+    }
+
+    fn log(&mut self, command: Command<LedgerCommand>) {
+        self.machine.run(&mut self.store, self.time_ms, command);
+    }
+
+    fn save(&mut self, single: &CheckedBundle) -> BundleId {
+        let bundle = Bundle { expires_at: (self.time_ms / 1000 + 60) as u32, ..single.bundle.clone() };
+        let id = bundle.id(&self.network).unwrap();
+        self.log(Command::Save(vec![CheckedBundle::new(id, bundle, Default::default()).into()]));
+        id
+    }
+
+    /// Cuts and seals a block, and lets the rest of its slot go by.
+    fn slot(&mut self) -> Header {
+        let (height, slot, outside_time) =
+            (self.machine.core.height() + 1, self.time_ms / 1000, self.outside_time);
+        let cut =
+            LedgerCommand::Cut { height, slot, max_singles: 9, patient_from_ms: u64::MAX, outside_time };
+        self.log(Command::Own(cut));
+        self.log(Command::Own(LedgerCommand::Seal { height, batches: Vec::new() }));
+        self.log(Command::Tidy(Tidy { ran_ms: 1000, changes: 0, outside_time }));
+        self.time_ms += 1000;
+        self.machine.core.tip().unwrap().header.clone()
+    }
+}
+
+#[test]
+fn the_signed_block_lists_singles_as_they_ran_but_a_log_of_format_9_replays_as_it_was() {
+    for (format, order) in [(9, [0, 1, 2, 3]), (10, [1, 2, 0, 3])] {
+        let mut chain = Chain::found(format);
+        let ids = [(0, 1), (1, 0), (0, 0), (2, 0)]
+            .map(|(user, nonce)| chain.save(&raw(user, nonce, address(5).into(), &[])));
+        assert_eq!(chain.slot().own, root(order.map(|place| ids[place])), "format {format}");
+    }
+}
