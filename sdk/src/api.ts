@@ -1197,6 +1197,7 @@ export interface SealedLink {
 }
 /**
  * A sealed and wholly settled block. Replay `own`, then each of `linked`, in order.
+ * An EVM ledger runs a part only when it is settled, so replay each part where that ledger's Ethereum blocks list it.
  */
 export interface Block {
   /**
@@ -1204,7 +1205,7 @@ export interface Block {
    */
   seal: SignedHeader
   /**
-   * The singles that succeeded. After an override of the ledger, also the lost parts that it has restored.
+   * The singles that succeeded, in the order in which they ran. After an override of the ledger, also the lost parts that it has restored.
    */
   own: CheckedBundle[]
   /**
