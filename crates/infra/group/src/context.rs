@@ -334,6 +334,11 @@ impl<L: Leader> Context<'_, L> {
         true
     }
 
+    /// Whether old history leaves the group's disks, by being pruned or by moving to a history store.
+    pub fn drops_history(&self) -> bool {
+        self.network.retention_s.is_some() || self.machine().0.history.is_some()
+    }
+
     /// Has the replica mend what a read found damaged.
     pub fn report(&mut self, error: StoreError) {
         self.replica.report(error);

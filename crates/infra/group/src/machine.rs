@@ -6,7 +6,7 @@ use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::{Format, Medium};
 use sb_protocol::{BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine};
-use sb_store::{Store, StoreError};
+use sb_store::{Needed, Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -69,6 +69,12 @@ pub trait RoleState: Sized + Send + 'static {
     /// The earliest expiry of the ids that may get a status long after they have expired.
     fn earliest_open_expiry_s(&self) -> Option<u32> {
         None
+    }
+
+    /// The history that it still needs for the protocol, and so does not prune. That does not move to the history store
+    /// either, which may fail. This may read the disk. What is not needed now must never be needed again.
+    fn needed_history(&self, _store: &Store) -> Result<Needed, StoreError> {
+        Ok(Needed::default())
     }
 
     /// Does its housekeeping, about once a second, and drops history from before the given record.
@@ -151,6 +157,7 @@ pub struct Change<'a> {
     /// The replica's store.
     pub store: &'a mut Store,
     network: Option<&'a Network>,
+    has_history_store: bool,
     statuses: &'a mut Statuses,
     running: &'a mut RunningTime,
     digest: &'a mut u32,
@@ -235,6 +242,11 @@ impl<'a> Change<'a> {
     /// Whether the group's history is being pruned.
     pub fn has_retention(&self) -> bool {
         self.running.has_retention()
+    }
+
+    /// Whether the network names a history store.
+    pub fn has_history_store(&self) -> bool {
+        self.has_history_store
     }
 
     /// Whether `id` surely has no final status here.
@@ -374,8 +386,9 @@ impl<C: RoleState> GroupMachine<C> {
         let (bounds, outcomes, told) = Default::default();
         let (configuration, format) = (self.configuration.clone(), self.format.number);
         let network = configuration.as_ref().map(|it| &*it.network);
+        let has_history_store = self.history.is_some();
         let mut change =
-            Change { time_ms, format, store, network, statuses, running, digest, bounds, outcomes, told };
+            Change { time_ms, format, store, network, has_history_store, statuses, running, digest, bounds, outcomes, told };
         let (mut event, mut tidied) = (None, false);
         match command {
             Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),

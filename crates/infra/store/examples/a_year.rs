@@ -30,7 +30,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for key in 1..=keys {
         records.put(&mut store, key, Bytes::from_static(&[0]));
         if key % (keys / OBJECTS) == 0
-            && let Some(span) = store.next_to_move(100_000)
+            && let Some(span) = store.next_to_move(100_000, &Default::default())
         {
             store.note_moved(Moved { span, hash: Default::default() }, 100_000);
         }

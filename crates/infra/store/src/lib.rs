@@ -77,7 +77,7 @@ pub use hash_index::{HashIndex, HashSearch};
 pub use hashes::Verdict;
 pub use id_index::{Id, IdIndex, IdIndexReader, PackedStatus};
 pub use manifest::Manifest;
-pub use moved::{Moved, Span, reaching};
+pub use moved::{Moved, Needed, Span, reaching};
 pub use record_log::{Found, RecordLog, RecordLogReader};
 pub use series::Series;
 pub use store::{Store, StoreConfig};

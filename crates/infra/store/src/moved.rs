@@ -41,6 +41,23 @@ pub struct Span {
     end: u64,
 }
 
+/// The history that a group cannot do without: some streams, each from an offset on. It never moves.
+#[derive(Debug, Default)]
+pub struct Needed(pub(crate) Vec<(StreamId, u64)>);
+
+impl Needed {
+    /// The part of `span` that is not needed.
+    fn spare(&self, span: Span) -> Span {
+        let needed = self.0.iter().filter(|(stream, _)| *stream == span.stream);
+        Span { end: needed.fold(span.end, |end, &(_, offset)| end.min(offset)).max(span.start), ..span }
+    }
+
+    /// Whether any of `span` is needed.
+    pub fn overlaps(&self, span: Span) -> bool {
+        self.spare(span) != span
+    }
+}
+
 /// A span, and the hash of the object that holds it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the comment names its fields")]
@@ -106,11 +123,12 @@ impl Store {
         self.movable().map(|span| span.end - span.start).sum()
     }
 
-    /// What should move next, if more than `keep_bytes` are here: the start of the longest stream. So indexes,
-    /// which are short, stay for longest.
-    pub fn next_to_move(&self, keep_bytes: u64) -> Option<Span> {
-        let excess = self.recent_bytes().checked_sub(keep_bytes)?;
-        let (whole, layout) = (self.movable().max_by_key(|span| span.end - span.start)?, self.layout());
+    /// What should move next, if more than `keep_bytes` are here beside what is `needed`: the start of the longest
+    /// stream. So indexes, which are short, stay for longest.
+    pub fn next_to_move(&self, keep_bytes: u64, needed: &Needed) -> Option<Span> {
+        let spare = || self.movable().map(|span| needed.spare(span));
+        let excess = spare().map(|span| span.end - span.start).sum::<u64>().checked_sub(keep_bytes)?;
+        let (whole, layout) = (spare().max_by_key(|span| span.end - span.start)?, self.layout());
         let frames = (keep_bytes / OBJECTS_KEPT / layout.payload_bytes()).max(1);
         let wanted = whole.start + excess.min((whole.end - whole.start) / 2);
         let segment_end = (whole.start + 1).next_multiple_of(layout.segment_payload_bytes());

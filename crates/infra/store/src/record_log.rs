@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::stream::StreamReader;
 use crate::value::take_array;
-use crate::{Store, StoreError, StreamId};
+use crate::{Needed, Store, StoreError, StreamId};
 
 /// The answer to a lookup in history.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -217,13 +217,22 @@ impl RecordLogReader {
     pub fn key_before(&self, key: u64) -> Option<u64> {
         let late = self.directory.late.range(..key).next_back().map(|(&key, _)| key);
         let below = key.checked_sub(1)?;
-        let indexed = self.lines_about(below).map(|(first, lines)| {
+        let indexed = self.lines_about(below).map(|(signpost, lines)| {
             let lines = lines.unwrap_or_default();
-            let mut lines = lines.as_slice();
-            let keys = std::iter::from_fn(|| decode_line(&mut lines)).map(|[key, ..]| key);
-            keys.filter(|&it| it <= below).fold(first, u64::max)
+            decode_lines(&lines).map(|[key, ..]| key).filter(|&it| it <= below).fold(signpost.key, u64::max)
         });
         late.max(indexed).filter(|&key| !self.is_pruned(key))
+    }
+
+    /// All that it takes to look up `key` and every higher one, now or later. Blocks.
+    pub fn needed_from(&self, key: u64) -> Result<Needed, StoreError> {
+        let (mut records_offset, mut index_offset) = (0, 0);
+        if let Some((signpost, lines)) = self.lines_about(key) {
+            let lower = decode_lines(&lines?).take_while(|&[it, ..]| it < key).last();
+            records_offset = lower.map_or(signpost.records_offset, |[.., end]| end);
+            index_offset = signpost.index_offset;
+        }
+        Ok(Needed(vec![(self.records.id(), records_offset), (self.index.id(), index_offset)]))
     }
 
     /// Where all the records of a key that is not pruned are, oldest first.
@@ -232,19 +241,18 @@ impl RecordLogReader {
         Ok(self.look_in_index(key)?.into_iter().chain(late).collect())
     }
 
-    /// The part of the index in which `key` would be, and the first key of that part.
-    fn lines_about(&self, key: u64) -> Option<(u64, Result<Vec<u8>, StoreError>)> {
+    /// The part of the index in which `key` would be, and its signpost.
+    fn lines_about(&self, key: u64) -> Option<(Signpost, Result<Vec<u8>, StoreError>)> {
         let signposts = &self.directory.signposts;
         let next = signposts.partition_point(|signpost| signpost.key <= key);
         let signpost = signposts[next.checked_sub(1)?];
         let end = signposts.get(next).map_or(self.index.end(), |next| next.index_offset);
-        Some((signpost.key, self.index.read(signpost.index_offset..end)))
+        Some((signpost, self.index.read(signpost.index_offset..end)))
     }
 
     fn look_in_index(&self, key: u64) -> Result<Option<Range<u64>>, StoreError> {
         let Some(lines) = self.lines_about(key).map(|(_, lines)| lines).transpose()? else { return Ok(None) };
-        let mut lines = lines.as_slice();
-        let line = std::iter::from_fn(|| decode_line(&mut lines)).find(|[found, ..]| *found == key);
+        let line = decode_lines(&lines).find(|[found, ..]| *found == key);
         Ok(line.map(|[_, start, end]| start..end))
     }
 }
@@ -255,4 +263,8 @@ fn encode_line(line: Line, buffer: &mut Vec<u8>) {
 
 fn decode_line(bytes: &mut &[u8]) -> Option<Line> {
     Some([take_array(bytes)?, take_array(bytes)?, take_array(bytes)?].map(u64::from_le_bytes))
+}
+
+fn decode_lines(mut bytes: &[u8]) -> impl Iterator<Item = Line> {
+    std::iter::from_fn(move || decode_line(&mut bytes))
 }

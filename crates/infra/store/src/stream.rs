@@ -227,6 +227,10 @@ pub(crate) struct StreamReader {
 }
 
 impl StreamReader {
+    pub(crate) fn id(&self) -> StreamId {
+        self.id
+    }
+
     pub(crate) fn start(&self) -> u64 {
         self.start
     }

@@ -3,13 +3,15 @@
 //! The leader writes the object. A majority of the replicas each read it back, and compare it with their own disk.
 //! Only then does the leader log [`Command::Moved`], by which all let go of it. So nothing is dropped on the word of
 //! one machine's memory, or for a copy in a folder that only one machine sees.
+//!
+//! The store may fail, so what the role [still needs](RoleState::needed_history) is neither written nor verified.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use sb_host::{HistoryObject, HistoryStore, HistoryUse, Host, Lane};
 use sb_protocol::{HistorySettings, Network, NodeId, wire};
 use sb_replica::Replica;
-use sb_store::{Moved, Store, StoreError};
+use sb_store::{Moved, Needed, Store, StoreError};
 
 use super::{
     HistoryMessage, Stored,
@@ -82,16 +84,17 @@ impl Mover {
         host: &mut dyn Host,
         replica: &mut Replica<GroupMachine<C>>,
     ) -> u64 {
-        let Some(view) = View::of(replica) else { return u64::MAX };
         let now_ms = host.uptime_ms();
         if now_ms < self.look_at_ms {
             return self.look_at_ms;
         }
+        let needed = if replica.is_leading() { needed_if_due(replica) } else { None };
+        let Some(view) = View::of(replica) else { return u64::MAX };
         if self.revision != view.network.revision {
             *self = Self { revision: view.network.revision, has_job: self.has_job, ..Self::default() };
         }
         self.look_at_ms = now_ms + LOOK_MS;
-        let next = view.store.next_to_move(view.keep_bytes).filter(|_| replica.is_leading());
+        let next = needed.and_then(|needed| view.store.next_to_move(view.keep_bytes, &needed));
         let is_over =
             |it: &mut Offer| !replica.is_leading() || it.term != replica.term() || !view.awaits(it.stored);
         if self.offer.take_if(is_over).is_some() || next.is_none() {
@@ -125,13 +128,15 @@ impl Mover {
     pub(crate) fn verify(
         &mut self,
         host: &mut dyn Host,
-        replica: &Replica<GroupMachine<impl RoleState>>,
+        replica: &mut Replica<GroupMachine<impl RoleState>>,
         stored: Stored,
     ) {
         if self.verified == Some(stored) {
             tell_leader(host, replica, HistoryMessage::Verified(stored));
-        } else if let Some(view) = View::of(replica).filter(|view| !self.has_job && view.awaits(stored))
+        } else if !self.has_job
             && host.uptime_ms() >= self.put_at_ms
+            && needed_if_due(replica).is_some_and(|needed| !needed.overlaps(stored.moved.span))
+            && let Some(view) = View::of(replica).filter(|view| view.awaits(stored))
         {
             let own = view.store.span_reader(stored.moved.span);
             self.spawn(host, &view, HistoryUse::Move, move |history| {
@@ -241,6 +246,15 @@ impl Offer {
         silent.for_each(|&number| request.send(host, NodeId { number, ..me }));
         None
     }
+}
+
+/// What must stay, if there is so much history that some should move. While that cannot be read, nothing moves.
+fn needed_if_due(replica: &mut Replica<GroupMachine<impl RoleState>>) -> Option<Needed> {
+    let (machine, store) = replica.machine()?;
+    if machine.history.is_none() || store.recent_bytes() <= machine.keep_bytes() {
+        return None;
+    }
+    machine.core.needed_history(store).map_err(|error| replica.report(error)).ok()
 }
 
 pub(super) fn tell_leader(

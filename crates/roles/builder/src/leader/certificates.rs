@@ -19,7 +19,7 @@ use crate::{BuilderCommand, Link};
 /// A certificate that a ledger has answered is not sent again within this time: a pulse that still
 /// lists its link is more likely to be old. Nor is a pulse heeded more often than this.
 const REPEAT_AFTER_MS: u64 = 200;
-/// How often to note in the log which links may be pruned.
+/// How often to note in the log which links may be pruned or moved.
 const RELEASE_PERIOD_MS: u64 = 5000;
 /// Only the links of its last two release periods are kept for an honest ledger, and so fewer than this, unless slots are short.
 const USUAL_KEPT: u64 = 64;
@@ -161,7 +161,8 @@ impl Certificates {
 
     /// Rule 4: a link is kept for as long as one of its ledgers may lack the certificate.
     fn release(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
-        if cx.network.retention_s.is_none() || cx.host.uptime_ms() < self.released_ms + RELEASE_PERIOD_MS {
+        let is_forgotten = Bug::MoveUnsettledLink.is_planted() && cx.network.retention_s.is_none();
+        if !cx.drops_history() || is_forgotten || cx.host.uptime_ms() < self.released_ms + RELEASE_PERIOD_MS {
             return;
         }
         self.released_ms = cx.host.uptime_ms();
@@ -202,7 +203,7 @@ pub(crate) fn released(cx: &mut Context, ledger: Name, response: Response) {
 pub(crate) fn is_in_arrears(cx: &Context, ledger: Name) -> bool {
     let usual = USUAL_KEPT.max(4 * RELEASE_PERIOD_MS / cx.network.slot_ms);
     let excess = (cx.core().kept_for(ledger) as u64).saturating_sub(usual);
-    cx.network.retention_s.is_some() && cx.slot() % (TURN_SLOTS + excess * excess) >= TURN_SLOTS
+    cx.drops_history() && cx.slot() % (TURN_SLOTS + excess * excess) >= TURN_SLOTS
 }
 
 fn send(cx: &mut Context, ledgers: &mut Ledgers, ledger: Name, certificate: Certificate) {

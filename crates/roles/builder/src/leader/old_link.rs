@@ -1,4 +1,4 @@
-//! A link that a ledger still has open after so long an outage that it has moved to the history store.
+//! A link that a ledger still has open although it is in the history store. Only release 0.2.0 moved such links.
 
 use std::sync::{Arc, OnceLock};
 

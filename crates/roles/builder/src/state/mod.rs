@@ -18,7 +18,7 @@ use sb_protocol::{
     BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, sabotage::Bug,
     wire,
 };
-use sb_store::{Found, RecordLog, RecordLogReader, Store, StoreError, StreamId};
+use sb_store::{Found, Needed, RecordLog, RecordLogReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -197,6 +197,13 @@ impl RoleState for BuilderState {
     fn last_record(&self) -> u64 {
         let open = self.head.open.keys().next().filter(|_| self.head.replay.is_none());
         open.map_or(self.head.last.0, |number| number - 1)
+    }
+
+    fn needed_history(&self, store: &Store) -> Result<Needed, StoreError> {
+        if Bug::MoveUnsettledLink.is_planted() {
+            return Ok(Needed::default());
+        }
+        self.decided.reader(store).needed_from(self.first_needed_record())
     }
 
     fn tidy(&mut self, change: &mut Change, prune_before: u64) {

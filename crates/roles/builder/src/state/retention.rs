@@ -1,10 +1,11 @@
-//! Rule 4: a link is kept for as long as one of its ledgers may lack the certificate.
+//! Rule 4: a link is kept for as long as one of its ledgers may lack the certificate. Until then it is neither
+//! pruned nor moved to the history store: both stop at [`BuilderState::first_needed_record`].
 //!
 //! A pruned link is void on a ledger that still has it open. So no leader's word lets go of one: the log has each
 //! ledger's own list of its open links, and every replica works out what follows from that.
 //!
-//! The record log is pruned from its start, so one link that must stay would keep all later ones. The links of a ledger
-//! that is late are therefore set aside in the checkpoint's head, and the record log is pruned past them.
+//! The record log is pruned and moved from its start, so one link that must stay would keep all later ones. The links of a ledger
+//! that is late are therefore set aside in the checkpoint's head, and pruning and moving go on past them.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -24,6 +25,9 @@ const LINK_COST: usize = 1024;
 const MAX_READ: usize = 32 * LINK_COST;
 /// More links than can be set aside.
 const MAX_RUNS: usize = 2 * MAX_ASIDE / LINK_COST;
+/// From this format on, links are told apart while history moves, and so can be set aside. Before it, a ledger that is
+/// late keeps all later links on the disks.
+const SETS_ASIDE_FOR_MOVES: u16 = 10;
 
 /// By number.
 pub(super) type Aside = Arc<BTreeMap<u64, Arc<Link>>>;
@@ -32,7 +36,7 @@ pub(super) type Aside = Arc<BTreeMap<u64, Arc<Link>>>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Kept(BTreeMap<u64, Run>);
 
-/// One link, unless there are too many to tell apart, or nothing is being pruned.
+/// One link, unless there are too many to tell apart, or no history leaves the disks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Run {
     last: u64,
@@ -65,7 +69,8 @@ impl Kept {
 impl BuilderState {
     /// Keeps the open link for a ledger that has just joined it.
     pub(super) fn keep_for(&mut self, change: &Change, ledger: Name, at: LinkAt) {
-        let most = if change.has_retention() { MAX_RUNS } else { 1 };
+        let is_moving = change.has_history_store() && change.format >= SETS_ASIDE_FOR_MOVES;
+        let most = if change.has_retention() || is_moving { MAX_RUNS } else { 1 };
         let Kept(runs) = self.head.kept.entry(ledger).or_default();
         let (is_full, new) = (runs.len() >= most, Run { last: at.number, height: at.height, checksum: None });
         match runs.values_mut().next_back().filter(|_| is_full) {
