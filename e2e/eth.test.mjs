@@ -6,6 +6,7 @@ import { sendThroughFailover } from './eth/failover.mjs'
 import { foundry } from './eth/foundry.mjs'
 import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
+import { payThroughOutage, payTwice } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 
 after(() => Promise.all([checker.stop(), network.stop()]))
@@ -15,7 +16,10 @@ describe('an EVM ledger', { concurrency: true }, () => {
   methods()
   libraries()
   foundry()
+  test('two equal payments in a row with the defaults of ethers both arrive', payTwice)
 })
+
+test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)
 
 test('transactions that are sent again while the leader dies land once, and get no wrong answer', sendThroughFailover)
 

@@ -53,7 +53,7 @@ export function libraries() {
   })
 
   test('ethers deploys, writes, reads logs, and understands a revert and a used nonce', async (t) => {
-    const provider = new ethers.JsonRpcProvider(URL, undefined, { cacheTimeout: -1 })
+    const provider = new ethers.JsonRpcProvider(URL)
     t.after(() => provider.destroy())
     const [wallet, to] = [new ethers.Wallet(freshKey(), provider), stranger()]
     const token = await new ethers.ContractFactory(MONEY.abi, MONEY.bytecode, wallet).deploy('Test', wallet.address)

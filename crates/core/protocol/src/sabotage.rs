@@ -83,6 +83,8 @@ pub enum Bug {
     FailWhatDepends,
     /// A reference can be used any number of times.
     ReferenceLandsTwice,
+    /// A builder group moves a link to the history store although a ledger has yet to settle it.
+    MoveUnsettledLink,
     /// A constant minus a slot is given the range of a constant plus it.
     EvmMinusAsPlus,
     /// A part reaches one slot in two ways, and the counter behind either may still move.
@@ -145,7 +147,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 37] = [
+    pub const ALL: [Self; 38] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -183,6 +185,7 @@ impl Bug {
         Self::BelieveAnyVerdict,
         Self::FailWhatDepends,
         Self::ReferenceLandsTwice,
+        Self::MoveUnsettledLink,
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.

@@ -27,14 +27,11 @@ struct ArchivesInFile {
     archives: ArchiveSets,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     history: Option<HistorySettings>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    format: Option<Numbered>,
 }
 
-#[derive(Deserialize)]
-struct FormatInFile {
-    format: Numbered,
-}
-
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Numbered {
     number: u16,
 }
@@ -42,7 +39,7 @@ struct Numbered {
 impl Configuration {
     /// For a host that needs no addresses.
     pub fn with_archives(network: Arc<Network>, archives: ArchiveSets) -> Self {
-        let file = serde_json::to_vec(&ArchivesInFile { archives, history: None })
+        let file = serde_json::to_vec(&ArchivesInFile { archives, ..Default::default() })
             .expect("its keys are strings")
             .into();
         Self { network, has_announcement: false, file }
@@ -55,8 +52,16 @@ impl Configuration {
 
     /// The same host's, with a history store.
     pub fn with_history(self, history: HistorySettings) -> Self {
-        let parts = ArchivesInFile { history: Some(history), ..self.parts() };
-        Self { file: serde_json::to_vec(&parts).expect("its keys are strings").into(), ..self }
+        self.with_parts(ArchivesInFile { history: Some(history), ..self.parts() })
+    }
+
+    /// The same host's, switched to the format with this `number`.
+    pub fn with_format(self, number: u16) -> Self {
+        self.with_parts(ArchivesInFile { format: Some(Numbered { number }), ..self.parts() })
+    }
+
+    fn with_parts(&self, parts: ArchivesInFile) -> Self {
+        Self { file: serde_json::to_vec(&parts).expect("its keys are strings").into(), ..self.clone() }
     }
 
     /// The history store that its file names. This parses the file, so keep the result.
@@ -70,8 +75,8 @@ impl Configuration {
 
     /// The format of a group whose log has come to the revision `logged`.
     pub(crate) fn format_by(logged: Option<&Self>) -> Format {
-        let named = logged.and_then(|it| serde_json::from_slice::<FormatInFile>(&it.file).ok());
-        Format::numbered(named.map_or(Format::FIRST, |it| it.format.number))
+        let named = logged.and_then(|it| it.parts().format);
+        Format::numbered(named.map_or(Format::FIRST, |it| it.number))
             .expect("a node stops before it takes in a format that it lacks")
     }
 

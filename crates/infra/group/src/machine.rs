@@ -387,8 +387,19 @@ impl<C: RoleState> GroupMachine<C> {
         let (configuration, format) = (self.configuration.clone(), self.format.number);
         let network = configuration.as_ref().map(|it| &*it.network);
         let has_history_store = self.history.is_some();
-        let mut change =
-            Change { time_ms, format, store, network, has_history_store, statuses, running, digest, bounds, outcomes, told };
+        let mut change = Change {
+            time_ms,
+            format,
+            store,
+            network,
+            has_history_store,
+            statuses,
+            running,
+            digest,
+            bounds,
+            outcomes,
+            told,
+        };
         let (mut event, mut tidied) = (None, false);
         match command {
             Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),

@@ -549,7 +549,7 @@ impl<L: Leader> Server<L> {
     fn hear_of_history(&mut self, host: &mut dyn Host, peer: u16, message: HistoryMessage) {
         match message {
             HistoryMessage::Verify(_) if self.replica.leader() != Some(peer) => {}
-            HistoryMessage::Verify(stored) => self.mover.verify(host, &self.replica, stored),
+            HistoryMessage::Verify(stored) => self.mover.verify(host, &mut self.replica, stored),
             HistoryMessage::Verified(stored) => self.mover.hear_verified(peer, stored),
             HistoryMessage::ShortOfRoom => self.room.hear_short(peer, host.uptime_ms()),
         }

@@ -13,6 +13,7 @@ use sb_protocol::{
         ANYONE,
         kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
+    format::Format,
     wire,
 };
 
@@ -60,6 +61,9 @@ pub struct Focus {
     /// Have every group move all history but so many bytes to a history store.
     #[arg(long)]
     pub keep_bytes: Option<u64>,
+    /// Run networks of this format, instead of the newest.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(Format::FIRST)..=Format::newest().number.into()))]
+    pub format: Option<u16>,
     /// Draw from only the first so many kinds of fault. A seed then has the plan that it had before
     /// the others were added.
     #[arg(long)]
@@ -119,6 +123,8 @@ pub(crate) struct Plan {
     pub(crate) has_tiny_files: bool,
     /// How much history stays on each disk, if there is a history store.
     pub(crate) keep_bytes: Option<u64>,
+    /// The number of the network's format.
+    pub(crate) format: u16,
     /// Of every builder. No seed has so much load that a link would grow by batches without it.
     pub(crate) min_close_ms: u64,
     /// The longest that a healthy disk takes over a job.
@@ -190,6 +196,7 @@ impl Plan {
             wallets,
             has_tiny_files: dice.percent(85),
             keep_bytes: focus.keep_bytes,
+            format: focus.format.unwrap_or(Format::newest().number),
             min_close_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
@@ -222,6 +229,7 @@ impl Plan {
     pub(crate) fn calm(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self {
             keep_bytes: None,
+            format: Format::newest().number,
             seed,
             archives: archive_sets(&network, 1, |_| 0),
             archive_faults_percent: 0,

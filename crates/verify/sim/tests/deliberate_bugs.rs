@@ -63,6 +63,46 @@ fn release_by_own_file_never_half() {
     assert_no_breach(auditor, &mut story);
 }
 
+/// A ledger is down between its vote and its certificate while later links move, and comes back to a store that is down.
+#[test]
+fn move_unsettled_link_never_half() {
+    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2)]);
+    let mut story = Story::found_with_tiny_files(0, network, Story::genesis(2, 100));
+    let (mut auditor, alice) = (Auditor::default(), Story::user(1));
+    story.wait_ms(3000);
+    story.keep_history(1000);
+    story.wait_ms(1000);
+    story.lose(|_, _, to, message| to.group == NEW && is_certificate(message));
+    let first = story.sign_payment(&alice, 300, &[NEW, CASH]);
+    let id = auditor.send(&mut story, first);
+    story.wait_ms(2000);
+    auditor.ask_status(&mut story, id);
+    story.members(NEW).into_iter().for_each(|node| story.kill(node));
+    story.heal();
+
+    for _ in 0..40 {
+        let later = story.sign_payment(&alice, 300, &[CASH, FEES]);
+        auditor.send(&mut story, later);
+        story.wait_ms(1000);
+    }
+    // So that no builder has the link in memory.
+    for builder in story.members(BUILDER) {
+        story.kill(builder);
+        story.boot(builder);
+        story.wait_ms(5000);
+    }
+    let leader = story.leader(BUILDER);
+    assert!(story.gauge(leader, "history_recent_bytes").unwrap() < 3000, "the later links have moved");
+
+    story.fail_history_store(&story.nodes());
+    story.members(NEW).into_iter().for_each(|node| story.boot(node));
+    story.wait_ms(10_000);
+    // The audit reads certificates from the store, which must not help the ledger any more.
+    story.lose(|_, _, to, message| to.group == NEW && is_certificate(message));
+    story.fail_history_store(&[]);
+    assert_no_breach(auditor, &mut story);
+}
+
 /// Two builder replicas fail a bundle without the third. One of them dies, and the other comes back on an old disk.
 /// So do the archives, which would otherwise stop the group.
 #[test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Debug, thread};
 
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 use sb_host::Point;
-use sb_protocol::Reason;
+use sb_protocol::{Reason, format::Format};
 use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, Tally, run, run_many};
 
 /// Runs `seeds`, all of which must pass.
@@ -61,6 +61,18 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 #[test]
 fn seeds_pass_when_peers_see_a_process_end() {
     pass(400..500, &Focus { hang_ups: true, ..Focus::default() });
+}
+
+#[test]
+fn seeds_pass_in_a_network_that_has_yet_to_be_switched() {
+    pass(500..540, &Focus { format: Some(Format::FIRST), ..Focus::default() });
+}
+
+#[test]
+fn seeds_pass_while_their_history_moves() {
+    for (seeds, format) in [(540..572, None), (572..580, Some(Format::FIRST))] {
+        pass(seeds, &Focus { keep_bytes: Some(1000), format, ..Focus::default() });
+    }
 }
 
 /// The seeds of each line of `failed-seeds.txt`, and the options with which they were found.

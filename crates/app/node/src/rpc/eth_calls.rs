@@ -3,6 +3,8 @@
 //! A contract decides how much it returns or logs. So most reads are first made as short ones, and again as long ones,
 //! which take turns, if the ledger finds the answer too long.
 
+use std::time::Duration;
+
 use jsonrpsee::types::ErrorObjectOwned;
 use sb_client::{
     ApiError,
@@ -15,6 +17,14 @@ use super::{
     json_rpc::{Answer, Json, json},
     session::{Client, Patience},
 };
+
+/// ethers remembers a nonce for 250 ms. If a payment were confirmed sooner, the next would get the same nonce. An equal
+/// one would then be the same transaction, and be confirmed without happening.
+const MIN_SEND_TIME: Duration = Duration::from_millis(300);
+/// How long a read that goes with a send waits for a leader. With slots of a second it outlasts the send, whose own
+/// answer a tool then shows, and ends within the 10 s that viem allows.
+const OUTAGE_PATIENCE: Duration = Duration::from_millis(7500);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Why a call has no result.
 enum CallError {
@@ -29,18 +39,45 @@ impl From<ApiError> for CallError {
 }
 
 pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arrival) -> Answer {
-    let answer = if call.method.is_write() {
-        // An error in place of its answer would say that it had done nothing, so that always has room.
-        call_short(client, *call, arrival).await
+    let is_write = call.method.is_write();
+    let answer = if is_write {
+        send(client, *call, arrival).await
     } else if call.method.is_long_read() {
         read_long(client, *call, arrival).await
+    } else if matches!(
+        call.method,
+        EthMethod::BlockNumber | EthMethod::Receipt(_) | EthMethod::Transaction(_)
+    ) {
+        Box::pin(read_patiently(client, *call, arrival)).await
     } else {
         read(client, *call, arrival).await
     };
     answer.map_err(|error| match error {
-        CallError::Api(error) => eth::error_object(error),
+        CallError::Api(error) if is_write => eth::error_object(error),
+        CallError::Api(error) => eth::read_error_object(error),
         CallError::Eth(error) => error,
     })
+}
+
+async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
+    let arrived_at = arrival.at;
+    // An error in place of its answer would say that it had done nothing, so that always has room.
+    let result = call_short(client, call, arrival).await?;
+    tokio::time::sleep(MIN_SEND_TIME.saturating_sub(arrived_at.elapsed())).await;
+    Ok(result)
+}
+
+/// For the reads that stock tools make beside a send or just after it, and whose failure they report as the send's.
+async fn read_patiently(client: &Client, call: EthCall, mut arrival: Arrival) -> Result<Json, CallError> {
+    let arrived_at = arrival.at;
+    loop {
+        match read(client, call.clone(), arrival).await {
+            Err(CallError::Api(ApiError::Unavailable)) if arrived_at.elapsed() < OUTAGE_PATIENCE => {}
+            answer => return answer,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+        arrival = Arrival::now();
+    }
 }
 
 async fn read(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {

@@ -111,9 +111,26 @@ pub fn error_object(error: ApiError) -> ErrorObjectOwned {
     };
     let message = match error {
         ApiError::OutcomeUnknown => "outcome unknown: the transaction may or may not land, so send the same \
-            signed bytes again"
+            signed bytes again, and do not sign it anew"
             .to_owned(),
         _ => error.to_string(),
     };
     ErrorObject::owned(code, message, Some(error))
+}
+
+/// `error` as a read gets it. A tool reports a failed read as the failure of the payment that it was made for, so
+/// the words must not say that nothing has happened.
+pub fn read_error_object(error: ApiError) -> ErrorObjectOwned {
+    let object = error_object(error.clone());
+    let cause = match error {
+        ApiError::Unavailable => "no leader could be reached in time",
+        ApiError::Refused(Refusal::Overloaded { .. }) => "overloaded",
+        ApiError::InDoubt | ApiError::OverLimit(_) => object.message(),
+        _ => return object,
+    };
+    let message = format!(
+        "{cause}. Only this read has failed: a transaction that you have sent may have landed, so look for it before \
+         you sign another"
+    );
+    ErrorObject::owned(object.code(), message, Some(error))
 }

@@ -222,7 +222,7 @@ impl World {
         if let Some(keep_bytes) = self.keep_bytes {
             file = file.with_history(HistorySettings { keep_bytes, ..HistorySettings::at("in memory") });
         }
-        file
+        file.with_format(self.format)
     }
 
     /// Gives a node the newest revision.

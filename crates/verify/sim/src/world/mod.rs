@@ -107,6 +107,8 @@ pub(crate) struct World {
     pub(crate) history: history::SharedHistory,
     /// What the newest revision says of it.
     pub(crate) keep_bytes: Option<u64>,
+    /// The number of the network's format.
+    format: u16,
     lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
@@ -148,6 +150,7 @@ impl World {
             announced: None,
             history: Default::default(),
             keep_bytes: plan.keep_bytes,
+            format: plan.format,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
             switched_off: BTreeSet::new(),
@@ -322,6 +325,7 @@ impl World {
             disk: &node.disk,
             node: node.id,
             history: &self.history,
+            format: self.format,
             trap: self.trap.filter(|_| !node.conditions.is_disk_failing),
             effects: &mut self.effects,
         }

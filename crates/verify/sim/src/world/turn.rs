@@ -17,6 +17,7 @@ pub(super) struct Turn<'a> {
     pub(super) disk: &'a MemoryDisk,
     pub(super) node: NodeId,
     pub(super) history: &'a SharedHistory,
+    pub(super) format: u16,
     /// The point at which the process is to die.
     pub(super) trap: Option<Point>,
     pub(super) effects: &'a mut Effects,
@@ -90,6 +91,10 @@ impl Host for Turn<'_> {
         if self.is_alive() {
             self.outbox().jobs.push((lane, job));
         }
+    }
+
+    fn format(&self) -> u16 {
+        self.format
     }
 
     fn history_store(&mut self, _: &HistorySettings, _: HistoryUse) -> Option<Arc<dyn HistoryStore>> {

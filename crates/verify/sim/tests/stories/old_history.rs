@@ -2,7 +2,7 @@
 
 use sb_client::{ApiError, api};
 use sb_group::Message;
-use sb_protocol::{BundleId, Name, Refusal, SignedBundle, Status, Step};
+use sb_protocol::{BundleId, Name, PartStatus, Refusal, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis, messages::is_certificate};
@@ -172,7 +172,7 @@ fn an_empty_replica_that_recovers_its_group_from_the_archives_serves_all_history
 }
 
 #[test]
-fn a_ledger_settles_a_link_that_has_moved_while_it_was_cut_off() {
+fn a_ledger_settles_without_a_store_that_was_named_while_it_was_down() {
     let mut story = start();
     story.lose(|_, _, to, message: Option<&Message>| to.group == TICKETS && is_certificate(message));
     let bought = Vec::from_iter((1..20).map(|seat| purchase(&mut story, seat)));
@@ -193,7 +193,8 @@ fn a_ledger_settles_a_link_that_has_moved_while_it_was_cut_off() {
     story.fail_history_store(&story.members(BUILDER));
     story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
     story.wait_ms(10_000);
-    assert_eq!(story.ask(0, api::GetPart { ledger: TICKETS, id }), Err(ApiError::InDoubt));
+    let part = story.ask(0, api::GetPart { ledger: TICKETS, id });
+    assert!(matches!(part, Ok(PartStatus::Included { .. })), "{part:?}");
     story.fail_history_store(&[]);
     story.wait_ms(3000);
 

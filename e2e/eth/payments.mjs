@@ -1,0 +1,41 @@
+// What ethers, with its default settings, tells a customer about a payment.
+
+import assert from 'node:assert/strict'
+import { setTimeout as sleep } from 'node:timers/promises'
+import { ethers } from 'ethers'
+import { replicasOf } from '../network.mjs'
+import { post } from './checker.mjs'
+import { DIRECT_URL, LEDGER, URL, call, freshAccount, freshKey, network, request, sign, stranger } from './ledger.mjs'
+
+export async function payTwice(t) {
+  const provider = new ethers.JsonRpcProvider(URL)
+  t.after(() => provider.destroy())
+  const [wallet, to, pausesMs] = [new ethers.Wallet(freshKey(), provider), stranger(), [0, 780, 830, 880, 920]]
+  const pay = async () => (await wallet.sendTransaction({ to, value: 1n })).wait()
+  for (const pauseMs of pausesMs) {
+    // The last payment has ended at a cut, so this one begins just before the next.
+    await sleep(pauseMs)
+    await pay()
+    await pay()
+  }
+  assert.equal(Number(await call('eth_getBalance', to, 'latest')), 2 * pausesMs.length)
+}
+
+export async function payThroughOutage(t) {
+  // Over a WebSocket, ethers throws the first error of the send and of the read that it makes beside it.
+  const provider = new ethers.WebSocketProvider(DIRECT_URL.replace('http', 'ws'))
+  t.after(() => provider.destroy())
+  await provider.getNetwork()
+  const raw = await sign(freshAccount(), { nonce: 0 })
+  const [told, receipt] = await network.struck('SIGSTOP', replicasOf(LEDGER), () =>
+    Promise.all([
+      provider.broadcastTransaction(raw).catch((thrown) => thrown.error),
+      post(DIRECT_URL, request('eth_getTransactionReceipt', [ethers.keccak256(raw)])),
+      provider.getBlockNumber().catch(() => {}),
+    ]),
+  )
+  assert.equal(told.code, 2001, told.message)
+  assert.equal(receipt.error.code, -32002)
+  assert.match(receipt.error.message, /may have landed/)
+  assert.equal(await call('eth_sendRawTransaction', raw), ethers.keccak256(raw))
+}
