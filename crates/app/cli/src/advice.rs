@@ -137,8 +137,8 @@ impl Survey<'_> {
         let lacks_a_few = (set.majority()..set.members.len()).contains(&self.of(set.name).count());
         (lacks_a_few && serving < set.majority()).then(|| {
             format!(
-                "{0} waits for the archive that does not answer. If that cannot be started, and the others have their \
-                 own disks, run `superbuilder admin vouch {0} --no-disk-is-old`",
+                "{0} waits for the archive that does not answer. Start or replace that one. To go on without it, if the others \
+                 have their own disks, run `superbuilder admin vouch {0} --no-disk-is-old`",
                 set.name
             )
         })

@@ -8,6 +8,7 @@ use sb_archive::export::ExportRequest;
 use sb_archive::{Archive, ArchiveConfig};
 use sb_group::Configuration;
 use sb_host::Host;
+use sb_protocol::Name;
 
 use crate::admin::{ArchiveStatus, ExportJob, Health, Operation, RoleStatus};
 use crate::{Hosted, Node, Stop};
@@ -55,6 +56,11 @@ impl Hosted for Archive {
 
     fn export(&mut self, request: ExportRequest) -> ExportJob {
         self.export(request)
+    }
+
+    fn welcome(&mut self, host: &mut dyn Host, group: Name) -> Result<(), String> {
+        self.operate(host, sb_archive::Operation::Welcome(group));
+        Ok(())
     }
 
     fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {

@@ -48,6 +48,11 @@ pub trait Hosted: Process + 'static {
         Err("this node is not a replica".into())
     }
 
+    /// Learns that `group` is still being added.
+    fn welcome(&mut self, _host: &mut dyn Host, _group: Name) -> Result<(), String> {
+        Err("this node is not an archive".into())
+    }
+
     /// Answers a backup. Only an archive has anything for one.
     fn export(&mut self, _request: ExportRequest) -> ExportJob {
         Box::new(|| ExportAnswer::Lacks("this node is not an archive".into()))

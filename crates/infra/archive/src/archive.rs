@@ -120,6 +120,7 @@ impl Archive {
         self.begin_turn(host);
         match operation {
             Operation::Vouch => (self.shared.is_vouched, self.tick_at_ms) = (true, 0),
+            Operation::Welcome(name) => self.with_group(host, name, |group, _| group.welcome()),
         }
     }
 
@@ -172,8 +173,13 @@ impl Archive {
         if silent.is_empty() {
             return Some(format!("it is catching up with the other archives' logs of {behind}"));
         }
-        let limit =
-            if status.is_serving { "was paused, and takes part in no override" } else { "serves no group" };
+        let limit = match status.groups.iter().find(|(_, group)| !group.is_serving) {
+            None => "was paused, and takes part in no override".into(),
+            Some((name, _)) if status.groups.values().any(|it| it.is_serving) => {
+                format!("does not serve {name}")
+            }
+            Some(_) => "serves no group".into(),
+        };
         Some(format!(
             "it {limit} until it has heard {}, or an operator vouches for its disk",
             silent.join(" and ")

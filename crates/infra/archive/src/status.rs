@@ -58,4 +58,7 @@ pub enum Operation {
     /// Says that this archive's disk is neither new nor from a backup. Until it restarts, it then goes on without
     /// the archives that it cannot hear.
     Vouch,
+    /// Says that this group is still being added, so that no archive can have lost anything of it that a client was
+    /// told. It is a [`Self::Vouch`] for that group alone.
+    Welcome(Name),
 }

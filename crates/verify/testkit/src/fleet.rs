@@ -171,7 +171,8 @@ impl Fleet {
         assert!(output.contains("was left behind, and is not revoked"), "{arguments}: {output}");
     }
 
-    async fn try_change(&mut self, arguments: &str) -> Result<String, String> {
+    /// The same for a command that may fail.
+    pub async fn try_change(&mut self, arguments: &str) -> Result<String, String> {
         let before = self.file().nodes;
         let mut changing = tokio::spawn(self.run_admin(arguments));
         let written = eventually("the new nodes are written", async || {

@@ -4,13 +4,14 @@ use std::fs;
 
 use sb_protocol::{Name, NodeId};
 
+use crate::dead_archives::replace_two_dead_archives;
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::Load;
 use crate::operators::{config_of, found_with_archives_apart, open, ready};
 use crate::{ARCHIVES, PAYMENTS, eventually};
 
 /// Empties every disk of `group` and overrides it, which shows that its archives have all of it.
-async fn lose_and_recover(fleet: &Fleet, group: Name) {
+pub(crate) async fn lose_and_recover(fleet: &Fleet, group: Name) {
     let configs: Vec<_> = fleet.file().group(group).into_iter().map(|id| config_of(fleet, id)).collect();
     configs.iter().for_each(|config| fs::rename(config, config.with_extension("off")).unwrap());
     let has_stopped = async || fleet.statuses().await.iter().all(|it| it.id.group != group).then_some(());
@@ -65,9 +66,7 @@ async fn two_dead_archives_are_replaced_while_their_groups_serve() {
     }
     let meanwhile = fleet.pay(false).await;
 
-    for host in &ARCHIVE_HOSTS[1..] {
-        fleet.change(&format!("replace-host h{host}")).await;
-    }
+    replace_two_dead_archives(&mut fleet).await;
 
     fleet.all_is_well().await;
     lose_and_recover(&fleet, PAYMENTS).await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sb_host::Point;
-use sb_protocol::NodeId;
+use sb_protocol::{Name, NodeId};
 use serde::de::DeserializeOwned;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -113,6 +113,11 @@ impl Admin {
     /// Has a replica begin `operation`. Its status shows when that is done.
     pub async fn operate(&self, node: NodeId, operation: Operation) -> Result<(), AdminError> {
         self.call(node, &Request::Operate(operation)).await
+    }
+
+    /// Lets an archive keep the log of `group`, which is still being added, though another archive is down.
+    pub(crate) async fn welcome(&self, archive: NodeId, group: Name) -> Result<(), AdminError> {
+        self.call(archive, &Request::Welcome(group)).await
     }
 
     /// The singles that a replica's recovery gives up.

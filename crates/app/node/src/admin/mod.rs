@@ -37,6 +37,8 @@ pub enum Request {
     Propose(NetworkFile),
     /// Begins an operation on its group.
     Operate(Operation),
+    /// Tells an archive that this group is still being added: see [`sb_archive::Operation::Welcome`].
+    Welcome(Name),
     /// Turns the connection into one on which a backup reads an archive: see [`ExportConnection`].
     Export,
     /// Answered with some of the singles that a replica's recovery gives up, and with none beyond the last.

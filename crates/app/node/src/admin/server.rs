@@ -69,6 +69,9 @@ impl<P: Hosted> AdminServer<P> {
                 tracing::info!(?operation, "the operator asks");
                 self.remote.call(move |process, host| process.operate(host, operation)).await
             }
+            Request::Welcome(group) => {
+                self.remote.call(move |process, host| process.welcome(host, group)).await
+            }
             Request::Exit => {
                 tracing::info!("stopping, as the operator asks");
                 write_line(&mut stream, &Ok::<_, String>(())).await?;

@@ -45,8 +45,7 @@ impl Deployment {
             from_expiry_s,
         });
         let added = self.grow(name, replicas.into(), hosts)?;
-        self.file.founding.insert(name);
-        self.give_to_archives(name);
+        self.begin_founding(name)?;
         self.file.announcement = Some(Announcement { notice_s });
         let key = self.draw_key(name)?;
         self.file.network.builders.last_mut().expect("it has just been added").key = key;

@@ -71,7 +71,106 @@ impl Deployment {
     pub(super) fn can_spare_archive(&self, set: &ArchiveSet, old: NodeId) -> bool {
         let serves =
             |&group: &Name| self.has_majority(group, None) && !self.estate.overriding.contains_key(&group);
-        self.has_majority(set.name, Some(old)) || set.groups.iter().all(serves)
+        let mut in_service = set.groups.iter().filter(|group| !self.file.founding.contains(group));
+        self.has_majority(set.name, Some(old)) || in_service.all(serves)
+    }
+
+    /// Refuses to revoke the archive `old` if that could lose a log, or would stop bundles that now land.
+    pub(super) fn check_archive_spared(&self, set: &ArchiveSet, old: NodeId) -> Result<()> {
+        ensure!(
+            self.can_spare_archive(set, old),
+            "{0} has no ready majority without {old}, and some of its groups do not serve: start the other \
+             archives, and if they wait for {old}, run `superbuilder admin vouch {0}`",
+            set.name
+        );
+        let needs_it = |&group: &Name| {
+            let keepers = self.keepers(group);
+            keepers.len() == set.majority() && keepers.contains(&old)
+        };
+        // A set of one cannot be moved in any other way.
+        ensure!(
+            set.members.len() == 1 || !set.groups.iter().any(needs_it),
+            "{} has no ready majority without {old}, so bundles would stop: first start or replace the archive \
+             that does not serve",
+            set.name
+        );
+        Ok(())
+    }
+
+    /// The archives that say that they serve `group`.
+    fn keepers(&self, group: Name) -> Vec<NodeId> {
+        let keeper =
+            |it: &NodeStatus| it.role.archive.as_ref()?.groups.get(&group)?.is_serving.then_some(it.id);
+        self.answers.iter().filter_map(keeper).collect()
+    }
+
+    /// Marks a group that has just been placed as being added, unless no archives could protect it.
+    pub(super) fn begin_founding(&mut self, group: Name) -> Result<()> {
+        self.file.founding.insert(group);
+        self.give_to_archives(group);
+        if let Some(set) = self.file.archives.serving(group) {
+            ensure!(
+                set.nodes().filter(|id| !self.silent.contains(id)).count() >= set.majority(),
+                "most archives of {} do not answer, so {group} would be unprotected: first start or replace them",
+                set.name
+            );
+        }
+        Ok(())
+    }
+
+    /// An archive cannot tell a new group from one whose log it has lost, so it waits for all the other archives.
+    /// Its own network file may be old. Only the operator's shows that the group is still being added.
+    pub(super) async fn welcome_new_groups(&self, admin: &Admin) {
+        for &group in &self.file.founding {
+            let waiting = self.answers.iter().filter_map(|status| {
+                let archive = status.role.archive.as_ref()?;
+                (!archive.groups.get(&group)?.is_serving && !archive.silent_peers.is_empty())
+                    .then_some(status.id)
+            });
+            for archive in waiting {
+                let _is_asked_again = admin.welcome(archive, group).await;
+            }
+        }
+    }
+
+    /// What there is to wait for until `group` could lose every disk, in a network that has archives.
+    pub(super) fn protection_awaits(&self, group: Name) -> Option<String> {
+        let set = self.file.archives.serving(group)?;
+        let leader = self.leader(group).and_then(|status| status.role.replica.as_ref());
+        if leader.is_some_and(|it| it.protection == Protection::Protected)
+            && self.keepers(group).len() >= set.majority()
+        {
+            return None;
+        }
+        let mut awaited = format!("{} to have the log of {group}", set.name);
+        awaited.extend(self.dead_archive(set).map(|dead| format!(", but {dead}")));
+        Some(awaited)
+    }
+
+    /// Why a new archive of `set` cannot come to serve unless the operator acts. It must hear all the others.
+    pub(super) fn stranded_archive(&self, set: &ArchiveSet) -> Option<String> {
+        let new = set.nodes().find(|id| self.file.starting.contains(id))?;
+        Some(format!("{new} to hear the other archives, but {}", self.dead_archive(set)?))
+    }
+
+    fn dead_archive(&self, set: &ArchiveSet) -> Option<String> {
+        let dead = set.nodes().find(|id| self.silent.contains(id))?;
+        let remedy = match self.host_of(dead).filter(|host| self.may_be_down(host)) {
+            Some(host) => format!("replace-host {}", host.name),
+            None => format!("replace-replica {dead}"),
+        };
+        Some(format!("{dead} does not answer: start it, or run `superbuilder admin {remedy}`"))
+    }
+
+    /// Whether a file that is held back may go to all nodes. As a rule the first builder group must have archived it.
+    /// If that takes new archives, its commit is enough: they can start only on this file, so any recovery will find it.
+    pub(super) async fn may_release(&self, admin: &Admin) -> bool {
+        let first = self.first_builder();
+        let needs_new_archives = self.file.archives.serving(first).is_some_and(|set| {
+            self.keepers(first).len() < set.majority()
+                && set.nodes().any(|id| self.file.starting.contains(&id))
+        });
+        needs_new_archives && self.has_committed(first) || self.has_archived(admin, first).await
     }
 
     /// Whether a new archive of `set` may start. Nobody who answers may still count on the one that it replaces, or
@@ -90,7 +189,7 @@ impl Deployment {
         if let Some(awaited) = new.iter().find_map(|&id| self.to_start(id)) {
             return Some(awaited);
         }
-        // A new archive must hear all the others. If one is dead too, the next command will replace that.
+        // A new archive must hear all the others. If one is dead too, see `stranded_archive`.
         let lacks_one = set.nodes().any(|id| self.silent.contains(&id));
         if let Some(id) = new.first().filter(|_| !lacks_one) {
             return Some(format!("{id} to serve"));

@@ -92,13 +92,7 @@ impl Deployment {
 
     fn check_spared(&self, old: NodeId) -> Result<()> {
         if let Some(set) = self.file.archives.named(old.group) {
-            ensure!(
-                self.can_spare_archive(set, old),
-                "{0} has no ready majority without {old}, and some of its groups do not serve: start the other \
-                 archives, and if they wait for {old}, run `superbuilder admin vouch {0}`",
-                set.name
-            );
-            return Ok(());
+            return self.check_archive_spared(set, old);
         }
         let is_spared = old.is_gateway() || self.has_majority(old.group, Some(old));
         ensure!(is_spared, "{} has no ready majority without {old}", old.group);
@@ -213,8 +207,7 @@ impl Deployment {
         self.check_kind(kind)?;
         self.file.network.ledgers.push(LedgerInfo { name, kind, key: NO_KEY_YET, members: Vec::new() });
         let added = self.grow(name, replicas.into(), hosts)?;
-        self.file.founding.insert(name);
-        self.give_to_archives(name);
+        self.begin_founding(name)?;
         Ok(added)
     }
 

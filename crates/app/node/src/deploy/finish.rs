@@ -1,14 +1,19 @@
 //! Making the running nodes match the operator's network file.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use sb_protocol::{Name, NodeId};
 use tokio::task::JoinSet;
 
-use super::{Deployment, ELECTION_PATIENCE, EditedMeanwhile, ask, leaders, persist};
+use super::{Deployment, ELECTION_PATIENCE, EditedMeanwhile, UNREADY_PATIENCE, ask, leaders, persist};
 use crate::admin::{Admin, AdminError, Operation, Standing};
+
+/// Whether a command that waits `only` for these nodes, or else for all, waits for `group`.
+fn is_concerned(only: Option<&[NodeId]>, group: Name) -> bool {
+    only.is_none_or(|nodes| nodes.iter().any(|id| id.group == group))
+}
 
 impl Deployment {
     /// Gives every node that answers the newest revision, sees each group that has a leader commit it, and
@@ -19,16 +24,24 @@ impl Deployment {
         self.lock = None;
         let sizes: BTreeMap<Name, usize> =
             nodes.into_iter().flatten().map(|id| (id.group, self.staying(id.group).len())).collect();
-        let mut silent = Vec::new();
+        let (mut silent, mut last_busy) = (Vec::new(), Instant::now());
         let finished = persist(patience, async || {
             let mut turn = Self::take_turn(self.operator.clone())?;
             turn.check_not_undone(&sizes)?;
             turn.survey().await?;
             silent = turn.silent.iter().copied().collect();
-            match turn.take_step(nodes).await {
-                Err(error) if error.is::<EditedMeanwhile>() => Ok(Some("an edit by hand to be read".into())),
-                awaited => awaited,
+            let awaited = match turn.take_step(nodes).await {
+                Err(error) if error.is::<EditedMeanwhile>() => Some("an edit by hand to be read".into()),
+                awaited => awaited?,
+            };
+            if awaited.is_some() {
+                last_busy = Instant::now();
+                return Ok(awaited);
             }
+            let mut sets = turn.file.archives.0.iter().filter(|set| is_concerned(nodes, set.name));
+            let Some(awaited) = sets.find_map(|set| turn.stranded_archive(set)) else { return Ok(None) };
+            ensure!(last_busy.elapsed() < UNREADY_PATIENCE, "gave up waiting for {awaited}");
+            Ok(Some(awaited))
         });
         finished
             .await
@@ -82,7 +95,7 @@ impl Deployment {
 
     /// Returns what there is still to wait for.
     async fn take_step(&mut self, only: Option<&[NodeId]>) -> Result<Option<String>> {
-        let is_concerned = |group: &Name| only.is_none_or(|nodes| nodes.iter().any(|id| id.group == *group));
+        let is_concerned = |group: &Name| is_concerned(only, *group);
         let (admin, revision) = (self.admin()?, self.file.network.revision);
         // The file may have been edited since the last turn.
         if !self.estate.issued.contains(&self.file.revision().digest)
@@ -93,13 +106,14 @@ impl Deployment {
         if self.conclude_overrides()? {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
-        if self.estate.is_held_back && self.has_archived(&admin, self.first_builder()).await {
+        if self.estate.is_held_back && self.may_release(&admin).await {
             self.estate.is_held_back = false;
             self.save()?;
         }
         if self.see_off(&admin).await? {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
+        self.welcome_new_groups(&admin).await;
         if self.file.new_builder().is_some_and(|new| is_concerned(&new)) {
             self.advance_announcement(&admin).await?;
         }
@@ -166,7 +180,9 @@ impl Deployment {
         let behind = self.answers.iter().filter(|status| status.revision != revision);
         let behind: Vec<NodeId> = behind.map(|status| status.id).collect();
         let mut awaited = if self.estate.is_held_back {
-            format!("{} to commit revision {revision}", self.first_builder())
+            let first = self.first_builder();
+            let archives = self.protection_awaits(first).filter(|_| self.has_committed(first));
+            archives.unwrap_or(format!("{first} to commit revision {revision}"))
         } else if !behind.is_empty() {
             format!("the nodes to take revision {revision}")
         } else {
@@ -177,21 +193,39 @@ impl Deployment {
         Some(awaited)
     }
 
-    /// Lists the new replicas and archives that have caught up, and ends the founding of groups whose replicas are all ready.
+    /// Lists the new replicas and archives that have caught up, and ends the founding of groups that lack nothing.
     /// Says whether that changed the file.
     fn put_into_service(&mut self) -> bool {
         let before = (self.file.starting.len(), self.file.founding.len());
-        let is_ready = |id: &NodeId| self.answers.iter().any(|status| status.id == *id && status.role.ready);
         let has_started =
-            |&id: &NodeId| if self.file.is_replica(id) { self.may_vote(id) } else { is_ready(&id) };
+            |&id: &NodeId| if self.file.is_replica(id) { self.may_vote(id) } else { self.is_ready(id) };
         self.file.starting = self.file.starting.iter().copied().filter(|id| !has_started(id)).collect();
-        let mut unready: BTreeSet<Name> =
-            self.file.nodes.keys().filter(|id| !is_ready(id)).map(|id| id.group).collect();
         let new_ledger = self.file.new_ledger();
-        unready.extend(new_ledger.filter(|_| !self.has_committed(self.first_builder())));
-        self.file.founding.retain(|group| unready.contains(group));
+        self.file.founding = self
+            .file
+            .founding
+            .iter()
+            .copied()
+            .filter(|&group| self.founding_awaits(group).is_some())
+            .collect();
         self.estate.is_held_back |= new_ledger != self.file.new_ledger();
         before != (self.file.starting.len(), self.file.founding.len())
+    }
+
+    fn is_ready(&self, id: NodeId) -> bool {
+        self.answers.iter().any(|status| status.id == id && status.role.ready)
+    }
+
+    /// What keeps a group that is being added out of service, if anything. Until then it can be withdrawn.
+    fn founding_awaits(&self, group: Name) -> Option<String> {
+        let first = self.first_builder();
+        if !self.file.group(group).into_iter().all(|id| self.is_ready(id)) {
+            Some(format!("every replica of {group} to be ready"))
+        } else if !self.has_committed(first) {
+            Some(format!("{first} to have a leader"))
+        } else {
+            self.protection_awaits(group).or_else(|| self.protection_awaits(first))
+        }
     }
 
     /// Whether its leader has this new replica in good standing, and has removed those that it replaces.
@@ -232,13 +266,8 @@ impl Deployment {
         let is_founding = self.file.founding.contains(&group);
         let leader = self.leader(group).and_then(|status| status.role.replica.as_ref());
         let Some(leader) = leader.filter(|_| !is_founding) else {
-            let otherwise = match leader {
-                Some(_) => format!(
-                    "every replica of {group} to be ready, and {} to have a leader",
-                    self.first_builder()
-                ),
-                None => format!("{group} to have a leader"),
-            };
+            let otherwise =
+                leader.and(self.founding_awaits(group)).unwrap_or(format!("{group} to have a leader"));
             return wanted.iter().copied().find_map(to_start).or(Some(otherwise));
         };
         let member = |number| leader.members.iter().find(|member| member.number == number);

@@ -7,12 +7,9 @@ use anyhow::{Result, ensure};
 use sb_protocol::{Name, NodeId};
 use tokio::time::Instant;
 
-use super::{POLL, ask, persist};
+use super::{POLL, UNREADY_PATIENCE, ask, persist};
 use crate::NetworkFile;
 use crate::admin::{Admin, NodeStatus, Operation, ReplicaStatus, Standing};
-
-/// A group that is not whole is passed over, if it stays so for this long after the others are done.
-const UNREADY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {

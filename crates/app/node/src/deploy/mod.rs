@@ -63,6 +63,8 @@ const NEXT_NETWORK: &str = "network.next.toml";
 const ROUND_PATIENCE: Duration = Duration::from_secs(1);
 /// Many times what an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
+/// Once all else is done, a command waits this long for a node that it has not touched, and that may only be restarting.
+const UNREADY_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
 /// What the operator knows beyond the network file.

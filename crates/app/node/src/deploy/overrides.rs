@@ -105,6 +105,8 @@ impl Deployment {
         let set = self.file.archives.serving(group).expect("that has just been checked").name;
         ensure!(self.has_majority(set, None), "{set} has no ready majority: start its archives first");
         let added = self.grow(group, 1, &[host])?;
+        // No replica is left to commit a file that is held back. The new one starts on it, and so do the archives.
+        self.estate.is_held_back &= group != self.first_builder();
         self.save_revision().map(|()| added[0])
     }
 

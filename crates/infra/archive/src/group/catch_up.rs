@@ -36,6 +36,8 @@ pub(super) struct CatchUp {
     pub(super) is_forked: bool,
     /// How many rounds with all the other archives this incarnation has tried.
     pub(super) attempts: u64,
+    /// See [`Operation::Welcome`](crate::Operation::Welcome).
+    is_welcomed: bool,
     round: Option<Round>,
     rest_until_ms: u64,
     /// The furthest end among the others at the last look.
@@ -96,6 +98,15 @@ impl CatchUp {
 }
 
 impl Group {
+    pub(crate) fn welcome(&mut self) {
+        self.catch_up.is_welcomed = true;
+    }
+
+    /// Whether the operator has let it go on without the archives that it cannot hear.
+    fn is_vouched(&self, context: &Context) -> bool {
+        context.shared.is_vouched || self.catch_up.is_welcomed
+    }
+
     pub(super) fn advance_catch_up(&mut self, context: &mut Context) {
         let Some(Round { is_deciding, mut step }) =
             self.catch_up.round.take().or_else(|| self.begin_round(context))
@@ -128,7 +139,7 @@ impl Group {
             step = next;
         };
         self.catch_up.attempts += u64::from(is_deciding);
-        if is_deciding && (has_succeeded || context.shared.is_vouched) && !context.shared.must_renew {
+        if is_deciding && (has_succeeded || self.is_vouched(context)) && !context.shared.must_renew {
             (self.catch_up.is_done, self.catch_up.serve_at_ms) = (true, None);
         }
         self.catch_up.rest_until_ms = context.now_ms + REST_MS;
@@ -136,7 +147,8 @@ impl Group {
 
     fn begin_round(&mut self, context: &mut Context) -> Option<Round> {
         let (now_ms, peers) = (context.now_ms, &context.shared.peers);
-        let may_decide = |heard: usize| heard == peers.count() || context.shared.is_vouched;
+        let is_vouched = self.is_vouched(context);
+        let may_decide = |heard: usize| heard == peers.count() || is_vouched;
         let (is_starting, heard) = (!self.catch_up.is_done, peers.holdings(now_ms, context.group));
         if now_ms < self.catch_up.rest_until_ms || self.is_beginning_anew() {
             return None;
@@ -196,7 +208,7 @@ impl Group {
         if others.len() == peers && !self.grant.awaits_first_log {
             self.write_grant(context, Grant { awaits_first_log: true, is_unsure: false, ..self.grant });
         }
-        context.shared.is_vouched || others.into_iter().all(|it| it.awaits_first_log)
+        self.is_vouched(context) || others.into_iter().all(|it| it.awaits_first_log)
     }
 
     /// Whether the log still lacks what another archive had at the last look, or another has long stood still behind it.

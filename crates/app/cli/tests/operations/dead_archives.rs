@@ -1,0 +1,94 @@
+//! Changes while archives are down: none stops the bundles, is called done too soon, or leaves no way on.
+
+use std::fs;
+
+use sb_protocol::Name;
+
+use crate::archives::lose_and_recover;
+use crate::fleet::{ARCHIVE_HOSTS, Fleet};
+use crate::load::Load;
+use crate::operators::{edit, found_with_archives_apart, ready};
+use crate::{ARCHIVES, eventually};
+
+const NEW: Name = Name::new("payments-1");
+
+/// Gives up on `add-ledger` before its replicas have been brought to their hosts.
+async fn begin_to_add_a_ledger(fleet: &Fleet) {
+    fleet.run(&format!("admin add-ledger {NEW} --kind payments --patience-s 1")).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_added_while_an_archive_is_dead_can_be_backed_up_and_recovered() {
+    let mut fleet = found_with_archives_apart(3, "").await;
+    fleet.destroy(ARCHIVE_HOSTS[0]).await;
+
+    fleet.change(&format!("add-ledger {NEW} --kind payments")).await;
+
+    fleet.run("backup safe").await.unwrap();
+    let ended = Load::paying_on(NEW, fleet.client()).await.check().await;
+    lose_and_recover(&fleet, NEW).await;
+    Load::still_stands(&fleet.client(), NEW, &ended).await;
+    fleet.start(ARCHIVE_HOSTS[0], "");
+    fleet.all_is_well().await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_no_archives_protect_stays_out_of_service_and_can_be_withdrawn() {
+    let mut fleet = found_with_archives_apart(3, "").await;
+    begin_to_add_a_ledger(&fleet).await;
+    fleet.stop_all(ARCHIVE_HOSTS[1..].to_vec()).await;
+    (0..3).for_each(|host| fleet.ship(host));
+    eventually("its replicas are ready", async || (ready(&fleet, NEW).await == 3).then_some(())).await;
+
+    let said = fleet.run("admin finish --patience-s 2").await.unwrap_err();
+
+    assert_eq!(fleet.file().new_ledger(), Some(NEW));
+    assert!(said.contains("archive-0 to have the log of"), "{said}");
+    fleet.run_admin(&format!("withdraw-ledger {NEW}")).await.unwrap();
+    let before = fleet.file();
+    let refusal = fleet.run_admin(&format!("add-ledger {NEW} --kind payments")).await.unwrap_err();
+    assert!(refusal.contains("most archives of archive-0 do not answer"), "{refusal}");
+    assert_eq!(fleet.file(), before);
+}
+
+#[tokio::test]
+async fn archives_that_die_while_a_revision_is_held_back_can_be_replaced() {
+    let mut fleet = found_with_archives_apart(3, "").await;
+    for &host in &ARCHIVE_HOSTS[1..] {
+        fleet.destroy(host).await;
+    }
+    // As a command leaves the folder if they die just as it gives a new group its place.
+    edit(&fleet, |_| {});
+    let path = fleet.path("operator/deployment.toml");
+    let estate = fs::read_to_string(&path).unwrap();
+    fs::write(&path, estate.replace("is_held_back = false", "is_held_back = true")).unwrap();
+
+    replace_two_dead_archives(&mut fleet).await;
+
+    fleet.all_is_well().await;
+    fleet.pay(true).await;
+}
+
+/// The first new archive cannot serve without the second, so only the second command may say that it is done.
+pub(crate) async fn replace_two_dead_archives(fleet: &mut Fleet) {
+    let [_, first, second] = ARCHIVE_HOSTS;
+    let said = fleet.try_change(&format!("replace-host h{first}")).await.unwrap_err();
+    assert!(said.contains(&format!("`superbuilder admin replace-host h{second}`")), "{said}");
+    fleet.change(&format!("replace-host h{second}")).await;
+}
+
+#[tokio::test]
+async fn an_archive_that_the_majority_needs_is_not_replaced() {
+    let mut fleet = found_with_archives_apart(3, "").await;
+    let [dead, needed, _] = ARCHIVE_HOSTS;
+    fleet.destroy(dead).await;
+    let (before, old) = (fleet.file(), fleet.node_on(needed, ARCHIVES));
+
+    for command in [format!("replace-replica {old} --on h0"), format!("replace-host h{needed}")] {
+        let refusal = fleet.run(&format!("admin {command} --patience-s 1")).await.unwrap_err();
+        assert!(refusal.contains(&format!("no ready majority without {old}")), "{refusal}");
+    }
+
+    assert_eq!(fleet.file(), before);
+    fleet.pay(true).await;
+}
