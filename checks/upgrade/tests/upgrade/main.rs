@@ -18,7 +18,7 @@ use sb_testkit::{fleet::Fleet, indexer::Indexer, load::Load};
 use sb_upgrade_check::{FIRST_MESSAGE, NEXT};
 use traffic::Traffic;
 
-const NO_WAY_BACK: &str = "has been switched to format 10, and this program's newest is 9";
+const NO_WAY_BACK: &str = "has been switched to format 11, and this program's newest is 10";
 
 async fn lead_all_from(fleet: &Fleet, host: u8) {
     for id in fleet.nodes_on(host).into_iter().filter(|&id| fleet.file().is_replica(id)) {
@@ -75,27 +75,27 @@ async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the
     roll(&fleet, 0, NEW).await;
     lead_all_from(&fleet, 0).await;
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, &format!("format 9 is in use, and {on_first} of 14 nodes have format 10"))
+    until_status_says(&fleet, &format!("format 10 is in use, and {on_first} of 14 nodes have format 11"))
         .await;
     fleet.binary = NEW.into();
-    assert_refused(try_to_switch(&fleet, "").await, "run a program that lacks format 10");
+    assert_refused(try_to_switch(&fleet, "").await, "run a program that lacks format 11");
 
     roll(&fleet, 0, OLD).await;
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, "format 9 is in use on 14 of 14 nodes").await;
+    until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
 
     for host in 0..3 {
         roll(&fleet, host, NEW).await;
         traffic.flows(&fleet).await;
     }
-    until_status_says(&fleet, "14 of 14 nodes have format 10: run `superbuilder admin switch-format`").await;
+    until_status_says(&fleet, "14 of 14 nodes have format 11: run `superbuilder admin switch-format`").await;
     keeps_up(&indexer, &fleet).await;
     fleet.run("backup backups").await.unwrap();
     assert!(nodes.iter().all(|&id| files_in_next_format(&fleet, id).is_empty()));
 
     try_to_switch(&fleet, "").await.unwrap();
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
+    until_status_says(&fleet, "format 11 is in use on 14 of 14 nodes").await;
     for &id in &nodes {
         until_logged(&fleet, id, FIRST_MESSAGE).await;
     }
@@ -138,7 +138,7 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
     fleet.binary = NEW.into();
     roll(&fleet, 0, NEW).await;
     roll(&fleet, 1, NEW).await;
-    assert_refused(try_to_switch(&fleet, "--without h2").await, "run a program that lacks format 10");
+    assert_refused(try_to_switch(&fleet, "--without h2").await, "run a program that lacks format 11");
     fleet.stop(2).await;
     copy(&fleet.path("machine-2"), &fleet.path("as-it-was"));
     assert_refused(try_to_switch(&fleet, "").await, "start it, or give `--without h2`");
@@ -176,5 +176,5 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
 async fn a_new_network_begins_in_the_newest_format() {
     let fleet = found(NEW).await;
     fleet.pay(true).await;
-    until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
+    until_status_says(&fleet, "format 11 is in use on 14 of 14 nodes").await;
 }

@@ -87,8 +87,7 @@ impl Auditor {
         }
         let chains = BothChains { blocks: self.chains, eth: eth.0 };
         let (network, genesis) = (story.world.network.clone(), story.world.plan.genesis.clone());
-        let allowances =
-            Allowances { group_clocks_ms: 1000, singles_by_arrival: true, ..Allowances::default() };
+        let allowances = Allowances { group_clocks_ms: 1000, ..Allowances::default() };
         let options = Options { threads: 1, window_ms: None, liar: None };
         let setting = Setting { network, genesis, allowances };
         let verdict = sb_audit::check(&setting, &self.record, &chains, &options).expect("all is in memory");

@@ -324,7 +324,7 @@ impl Run {
             ]
             .concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
-            singles_by_arrival: true,
+            singles_by_arrival: plan.format == sb_protocol::format::Format::FIRST,
             ..Allowances::default()
         };
         let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };

@@ -82,8 +82,9 @@ fn move_unsettled_link_never_half() {
 
     for _ in 0..40 {
         let later = story.sign_payment(&alice, 300, &[CASH, FEES]);
-        auditor.send(&mut story, later);
-        story.wait_ms(1000);
+        let later = auditor.send(&mut story, later);
+        story.wait_ms(2000);
+        auditor.ask_status(&mut story, later);
     }
     // So that no builder has the link in memory.
     for builder in story.members(BUILDER) {

@@ -498,7 +498,10 @@ async fn a_replica_that_missed_replace_host_rejoins_under_the_new_replica() {
     fleet.stop(3).await;
     fleet.destroy(4).await;
     until_ready(&fleet, [3, 3, 3]).await;
-    fleet.change(&format!("replace-host h4 --address {}", fleet.address(104))).await;
+    // The new archive cannot serve while that of h3 is down.
+    let said =
+        fleet.try_change(&format!("replace-host h4 --address {}", fleet.address(104))).await.unwrap_err();
+    assert!(said.contains("replace-host h3"), "{said}");
     fleet.run_admin(&format!("lead {}", fleet.node_on(4, PAYMENTS))).await.unwrap();
 
     fleet.start(3, "");
