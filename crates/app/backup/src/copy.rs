@@ -8,13 +8,14 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use sb_archive::export::{ExportAnswer, ExportRequest, Listing};
 use sb_archive::restore::{Catalogues, Cut, GroupLog, Kept, Source, Unrestorable};
+use sb_host::HistoryObject;
 use sb_node::NetworkFile;
 use sb_protocol::{Name, PublicKey, wire};
 use sb_store::{FrameRange, Manifest as Checkpointed};
 
 use crate::format::{GroupBackup, Manifest, Piece, StoredRun};
-use crate::pieces;
 use crate::writer::Writer;
+use crate::{needed, pieces};
 
 /// So many of each archive's newest checkpoints are tried.
 const MAX_OFFERS: usize = 3;
@@ -29,6 +30,7 @@ pub(crate) struct Copy<'a, S> {
 pub(crate) struct Copied {
     pub(crate) cut: Cut,
     pub(crate) groups: BTreeMap<Name, GroupBackup>,
+    pub(crate) old_history: Vec<HistoryObject>,
 }
 
 impl<S: Source> Copy<'_, S> {
@@ -54,12 +56,14 @@ impl<S: Source> Copy<'_, S> {
         let sources = |group| Vec::from_iter(holders[&group].iter().map(|&(source, _)| source));
         let cut =
             Cut::of(logs, &self.file.known(), |group, range| confirmed(group, range, &sources(group)).ok())?;
+        let old_history =
+            needed::old_history(&cut, |group, range| Ok(confirmed(group, range, &sources(group))?))?;
         let groups = cut.groups.par_iter().map(|(&group, kept)| Ok((group, self.write_log(kept)?)));
         let mut groups: BTreeMap<_, _> = groups.collect::<Result<_>>()?;
         groups
             .iter_mut()
             .for_each(|(group, backup)| backup.pieces = pieces.remove(group).unwrap_or_default());
-        Ok(Copied { cut, groups })
+        Ok(Copied { cut, groups, old_history })
     }
 
     /// Copies the newest checkpoint whose frames a second archive has too.

@@ -122,6 +122,12 @@ impl Manifest {
         groups.chain([self.setup])
     }
 
+    /// Whether it holds less of some group's log than `other` does.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        let mut pairs = self.groups.iter().filter_map(|(group, own)| Some((own, other.groups.get(group)?)));
+        pairs.any(|(own, other)| own.key == other.key && own.end.rank() < other.end.rank())
+    }
+
     /// The two versions come first, in every version.
     pub(crate) fn encode(&self) -> Vec<u8> {
         [VERSIONS.as_flattened(), &wire::encode(self)].concat()

@@ -11,7 +11,7 @@
 //! | `objects/NUMBER-HASH` | the operator's folder, a checkpoint's manifest, some of its frames, or a signed run of entries |
 //! | `history/` | a copy of the network's history store, unless that is in this very place. See `sb_history` |
 //!
-//! `HASH` is that of the contents, so nothing is ever changed in place. A manifest is written after all its objects,
+//! `HASH` is that of the contents, so only damage is ever overwritten. A manifest is written after all its objects,
 //! and removed before them. Later backups refer to the objects of earlier ones.
 //!
 //! Every function blocks, and must not be called from asynchronous code.
@@ -20,6 +20,7 @@ mod copy;
 mod folder;
 mod format;
 mod live;
+mod needed;
 mod out;
 mod pieces;
 mod repository;

@@ -1,6 +1,7 @@
 //! The objects and manifests of one [`Location`]. Everything here blocks, and may be called from many threads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use rayon::prelude::*;
 use sb_history::briefly;
 use sb_protocol::Hash;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use crate::folder::remove_drafts;
 use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, checksum};
@@ -17,6 +19,8 @@ use crate::{Credentials, Location};
 
 /// Most of a log is signatures and hashes, so a higher level gains little.
 const ZSTD_LEVEL: i32 = 1;
+/// For each page of a listing, with which every command begins. So a store that hangs is soon given up.
+const LIST_PATIENCE: Duration = Duration::from_secs(90);
 
 /// A part of a backup is not as it was written. Any other error says nothing about the backup.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +55,10 @@ impl Repository {
 
     pub(crate) fn read(&self, object: Object) -> Result<Bytes> {
         self.get(object.id.path(), object.id.checksum)
+    }
+
+    pub(crate) fn is_intact(&self, object: Object) -> Result<bool> {
+        self.read(object).map(|_| true).or_else(|error| error.downcast::<Damage>().map(|_| false))
     }
 
     pub(crate) fn write(&self, id: ObjectId, contents: &[u8]) -> Result<Object> {
@@ -88,7 +96,8 @@ impl Repository {
                 Err(error) => match error.downcast()? {
                     // A later backup has pruned since the listing, and may need objects that no manifest here names.
                     Damage::Missing(_) => return Ok(()),
-                    Damage::Altered(_) => {}
+                    // The next read may well succeed, so all stays that it could name.
+                    Damage::Altered(_) => unneeded.retain(|object| object.number > id.number),
                 },
             }
         }
@@ -111,10 +120,14 @@ impl Repository {
 
     /// Whatever has another kind of name is not ours, and is left alone.
     fn list<T: Ord>(&self, folder: &str, parse: fn(&str) -> Option<T>) -> Result<BTreeMap<T, u64>> {
-        let listed =
-            self.runtime.block_on(async { self.store.list(Some(&folder.into())).try_collect().await });
-        let listed: Vec<ObjectMeta> =
-            listed.map_err(briefly).with_context(|| format!("cannot list {}", self.location))?;
+        let listed = self.runtime.block_on(async {
+            let (mut listing, mut listed) = (self.store.list(Some(&folder.into())), Vec::new());
+            while let Some(object) = timeout(LIST_PATIENCE, listing.try_next()).await?.map_err(briefly)? {
+                listed.push(object);
+            }
+            anyhow::Ok(listed)
+        });
+        let listed = listed.with_context(|| format!("cannot list {}", self.location))?;
         let id = |object: &ObjectMeta| parse(object.location.as_ref().split_once('/')?.1);
         Ok(listed.iter().filter_map(|object| Some((id(object)?, object.size))).collect())
     }
@@ -172,5 +185,9 @@ mod tests {
         assert_eq!(Vec::from_iter(repository.manifests().unwrap().iter().map(|id| id.number)), [2, 5, 6]);
         assert_eq!(Vec::from_iter(repository.objects().unwrap().keys().map(|id| id.number)), [1, 3, 6, 7]);
         assert_eq!(others.map(|path| path.exists()), [false, true, true]);
+
+        std::fs::write(folder.path().join(repository.manifests().unwrap()[0].path()), "misread").unwrap();
+        repository.prune(2).unwrap();
+        assert!(repository.read(objects[1]).is_ok(), "a manifest that cannot be read keeps its objects");
     }
 }

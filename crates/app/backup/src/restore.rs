@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use sb_archive::restore::{Cut, Disks, Source, Survivors};
-use sb_history::History;
+use sb_history::{Depth, History, Lacking};
+use sb_host::HistoryObject;
 use sb_node::deploy::{Renewed, Setup};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::Name;
@@ -16,10 +17,12 @@ use crate::repository::Repository;
 use crate::stopped::ArchiveFolder;
 use crate::stored::{FrameSink, Stored};
 use crate::workers::Workers;
-use crate::{Credentials, Location, OutFolder, Summary};
+use crate::{Credentials, Location, OutFolder, Summary, needed};
 
 /// So many ranges of an archive's frames are written with one fsync.
 const RANGES_PER_WRITE: usize = 8;
+const ADVICE: &str =
+    "An earlier backup may have it. To restore without what is lost, add --accept-lost-history";
 
 /// A network that has been read as far as is needed to say what a restore would give up.
 pub struct Restorable {
@@ -96,21 +99,33 @@ impl Restorable {
     /// Reads and checks all that has not been yet, and writes nothing.
     pub fn check(&self, addresses: &BTreeMap<Name, String>) -> Result<()> {
         self.setup.check_addresses(addresses)?;
-        match &self.origin {
-            Origin::Backup(_) => self.read_frames(&|_, _| Ok(())),
-            Origin::Archives(_) => Ok(()),
+        self.setup.check_configs()?;
+        if let Origin::Backup(_) = self.origin {
+            self.read_frames(&|_, _| Ok(()))?;
         }
+        let lacking = self.lacking(self.history.as_ref(), self.needed_history()?);
+        ensure!(lacking.0.is_empty(), "the source is incomplete: {lacking}. {ADVICE}");
+        Ok(())
     }
 
     /// Lays the network out, with new `addresses` for some hosts. Returns false if that has been done already.
-    /// If any part turns out to be damaged, nothing is left in `out`.
-    pub fn lay_out(&self, out: &OutFolder, addresses: &BTreeMap<Name, String>) -> Result<bool> {
+    /// If any part turns out to be damaged, nothing is left in `out`. That goes for old history too, unless it
+    /// `may_lack_history`.
+    pub fn lay_out(
+        &self,
+        out: &OutFolder,
+        addresses: &BTreeMap<Name, String>,
+        may_lack_history: bool,
+    ) -> Result<bool> {
         self.setup.check_addresses(addresses)?;
         let network = self.file()?.network;
         let moves: String =
             addresses.iter().map(|(host, address)| format!("{host} moved to {address}.\n")).collect();
         let note = format!("The network {} was restored here.\n{moves}{}\n", network.name, self.summary());
-        out.fill(&note, |draft| self.write(draft, addresses))
+        out.fill(&note, |draft| {
+            self.write(draft, addresses)?;
+            self.restore_history(draft, may_lack_history)
+        })
     }
 
     fn write(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<()> {
@@ -123,19 +138,48 @@ impl Restorable {
             cut: &self.cut,
         };
         self.read_frames(&|group, frames| Ok(disks.write_frames(group, frames)?))?;
-        // The network can run without it, so a store that is down must not hold up the restore.
-        if let Err(error) = self.fill_history_store(directory) {
-            tracing::warn!("{error:#}. Copy its `history` folder yourself, or old blocks may not be served");
-        }
         self.workers.pool.install(|| file.members().into_par_iter().try_for_each(|id| Ok(disks.finish(id)?)))
     }
 
-    fn fill_history_store(&self, directory: &Path) -> Result<()> {
-        let Some(both) = self.history.clone().zip(self.setup.history_store(directory)?) else {
-            return Ok(());
-        };
+    fn restore_history(&self, directory: &Path, may_lack_history: bool) -> Result<()> {
+        let (needed, store) = (self.needed_history()?, self.setup.history_store(directory)?);
+        let lost = self.lacking(store.as_ref(), self.lacking(self.history.as_ref(), needed.clone()).0);
+        if !lost.0.is_empty() {
+            ensure!(may_lack_history, "the source is incomplete: {lost}. {ADVICE}");
+            tracing::warn!("{lost}. Questions about it will get `unavailable`");
+        }
+        let Some(both) = self.history.clone().zip(store) else { return Ok(()) };
         let [from, to] = <[Location; 2]>::from(both).map(|it| History::new(it, self.credentials));
-        from.copy_to(&to).map(drop)
+        let fill = || {
+            let left = to.fill_from(&from, to.lacking(&needed, Depth::Whole)?)?.lacking;
+            ensure!(left.0.len() <= lost.0.len(), "in the history store, {left}");
+            Ok(())
+        };
+        // The network can run without it, so a store that is down must not hold up the restore.
+        if let Err(error) = fill() {
+            tracing::warn!(
+                "{error:#}. Copy the backup's `history` folder yourself, or old blocks may not be served"
+            );
+        }
+        Ok(())
+    }
+
+    fn needed_history(&self) -> Result<Vec<HistoryObject>> {
+        needed::old_history(&self.cut, |group, range| match &self.origin {
+            Origin::Backup(stored) => {
+                stored.read_range(group, range, &self.cut.groups[&group].log.checkpoint().manifest)
+            }
+            Origin::Archives(archives) => Ok(archives[&group].frames(group, range)?),
+        })
+    }
+
+    /// Those of the `needed` objects that cannot be shown to be intact at `place`.
+    fn lacking(&self, place: Option<&Location>, needed: Vec<HistoryObject>) -> Lacking {
+        let checked =
+            place.map(|it| History::new(it.clone(), self.credentials).lacking(&needed, Depth::Whole));
+        checked
+            .and_then(|it| it.inspect_err(|error| tracing::warn!("{error:#}")).ok())
+            .unwrap_or(Lacking(needed))
     }
 
     fn read_frames(&self, sink: &FrameSink) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Reading a backup back, and checking it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -20,7 +21,7 @@ pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
 pub(crate) type FrameSink<'a> = dyn Fn(Name, &Frames) -> Result<()> + Sync + 'a;
 
 pub(crate) struct Stored {
-    repository: Repository,
+    repository: Arc<Repository>,
     manifest: Manifest,
     pub(crate) number: u64,
     /// What is said if it turns out to be damaged.
@@ -29,7 +30,9 @@ pub(crate) struct Stored {
 
 impl Stored {
     /// Reads all of the backup with this `number`, or of the newest, but for its frames.
+    /// Backups that overlapped can share a number, which then means the one with the latest cut.
     pub(crate) fn open(repository: Repository, number: Option<u64>) -> Result<(Self, Setup, Cut)> {
+        let repository = Arc::new(repository);
         let (manifests, location) = (repository.manifests()?, &repository.location);
         ensure!(!manifests.is_empty(), "{location} holds no complete backup: none has a manifest");
         let numbers =
@@ -42,10 +45,31 @@ impl Stored {
         if let Some(earlier) = manifests.iter().rfind(|earlier| earlier.number < id.number) {
             refusal += &format!(" (`--number {}` tries the one before)", earlier.number);
         }
-        let manifest = repository.read_manifest(id).context(refusal.clone())?;
-        let stored = Self { repository, manifest, number: id.number, refusal };
-        let (setup, cut) = stored.read_logs().context(stored.refusal.clone())?;
-        Ok((stored, setup, cut))
+        let read = |&id: &ManifestId| {
+            let manifest = repository.read_manifest(id)?;
+            let stored = Self {
+                repository: repository.clone(),
+                manifest,
+                number: id.number,
+                refusal: refusal.clone(),
+            };
+            stored.read_logs().map(|(setup, cut)| (stored, setup, cut))
+        };
+        let (mut intact, mut failures) = (Vec::new(), Vec::new());
+        for twin in manifests.iter().filter(|twin| twin.number == id.number) {
+            match read(twin) {
+                Ok(backup) => intact.push(backup),
+                Err(error) if error.is::<Damage>() => failures.push(error),
+                Err(error) => return Err(error.context(refusal)),
+            }
+        }
+        let reach = |cut: &Cut| (cut.time_ms(), cut.groups.values().map(|kept| kept.index).sum::<u64>());
+        let latest = intact.into_iter().max_by_key(|(.., cut)| reach(cut));
+        let latest = latest.ok_or_else(|| failures.remove(0).context(refusal))?;
+        failures
+            .iter()
+            .for_each(|error| tracing::warn!("another backup {} is passed over: {error:#}", id.number));
+        Ok(latest)
     }
 
     fn read_logs(&self) -> Result<(Setup, Cut)> {
@@ -64,21 +88,27 @@ impl Stored {
         let logs = logs.collect::<Result<BTreeMap<_, _>>>()?;
         let manifests =
             BTreeMap::from_iter(logs.iter().map(|(&group, log)| (group, log.checkpoint().manifest.clone())));
-        let frames = |group, range| self.read_range(group, range, &manifests[&group]);
+        // Damage is reported later, when all the frames are read.
+        let frames = |group, range| self.read_range(group, range, &manifests[&group]).ok();
         Ok((setup, Cut::of(logs, &file.known(), frames)?))
     }
 
-    /// Damage is reported later, when all the frames are read.
-    fn read_range(&self, group: Name, range: FrameRange, manifest: &Checkpointed) -> Option<Bytes> {
+    pub(crate) fn read_range(
+        &self,
+        group: Name,
+        range: FrameRange,
+        manifest: &Checkpointed,
+    ) -> Result<Bytes> {
         let has_some =
             |piece: &&Piece| manifest.ranges(piece.stream, piece.frames.clone()).any(|it| it.overlaps(range));
         let mut frames = Vec::new();
         for piece in self.manifest.groups[&group].pieces.iter().filter(has_some) {
-            for (part, bytes) in self.read_piece(piece, manifest).ok()? {
+            for (part, bytes) in self.read_piece(piece, manifest).context(self.refusal.clone())? {
                 frames.extend_from_slice(part.pick(&bytes, range));
             }
         }
-        range.is_whole(&frames).then(|| frames.into())
+        ensure!(range.is_whole(&frames), "{}: it lacks {range} of {group}", self.refusal);
+        Ok(frames.into())
     }
 
     fn read_log(&self, group: Name, backup: &GroupBackup, network: &Network) -> Result<GroupLog> {

@@ -24,9 +24,9 @@ struct Row {
 }
 
 impl Summary {
-    /// How far the longest log goes beyond the cut.
-    pub fn lag_ms(&self) -> u64 {
-        self.groups.values().map(|row| row.beyond_ms).max().unwrap_or(0)
+    /// How far the longest log goes beyond the cut, or the time at which the backup was begun, if that is further.
+    pub fn lag_ms(&self, begun_ms: u64) -> u64 {
+        self.groups.values().map(|row| row.beyond_ms).fold(begun_ms.saturating_sub(self.time_ms), u64::max)
     }
 
     pub(crate) fn of(cut: &Cut) -> Self {
@@ -64,4 +64,16 @@ impl fmt::Display for Summary {
 fn time(since_1970_ms: u64) -> String {
     let time = since_1970_ms.try_into().ok().and_then(DateTime::from_timestamp_millis);
     time.map_or(since_1970_ms.to_string(), |time| time.to_rfc3339_opts(SecondsFormat::Millis, true))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_lags_even_if_the_archived_logs_stand_still_with_it() {
+        let row = Row { index: 7, time_ms: 1_000, entries_beyond: 0, beyond_ms: 0 };
+        let summary = Summary { time_ms: 1_000, groups: [("payments-0".parse().unwrap(), row)].into() };
+        assert_eq!([500, 71_000].map(|begun_ms| summary.lag_ms(begun_ms)), [0, 70_000]);
+    }
 }

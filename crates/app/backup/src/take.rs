@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sb_archive::restore::{Cut, Source, Unrestorable};
-use sb_history::History;
+use sb_history::{Depth, Filled, History};
+use sb_host::HistoryObject;
 use sb_node::OperatorFolder;
 use sb_node::deploy::Setup;
 use sb_protocol::{Name, NodeId, wire};
@@ -86,35 +87,34 @@ pub fn take_from<S: Source>(
     let Workers { runtime, pool } = Workers::start()?;
     let repository = Repository::open(location, options.credentials, runtime.handle())?;
     pool.install(|| {
-        for _ in 0..MAX_TRIES {
+        for round in 0..MAX_TRIES {
             let manifests = repository.manifests()?;
             let base = newest_intact(&repository, &manifests)?;
             let is_ours =
                 base.as_ref().is_none_or(|it| it.manifest.network_key == file.network.builders[0].key);
             ensure!(is_ours, "{location} holds the backups of another network");
             let number = manifests.last().map_or(1, |last| last.number + 1);
+            // The first round settles all damage. Reading everything again would only get it overtaken again.
+            let options = BackupOptions { verify: options.verify && round == 0, ..options };
             let writer =
                 Writer::new(&repository, number, base.as_ref().map(|it| &it.manifest), options.verify)?;
-            let backup = Backup { operator, repository: &repository, writer, number, base };
+            let backup = Backup {
+                operator,
+                repository: &repository,
+                options,
+                writer,
+                number,
+                base,
+                earlier: manifests,
+            };
             if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
-                // Only now, so that it has all that the checkpoints name.
-                let copied = copy_history(operator, location, options.credentials);
                 let pruned = repository.prune(options.keep);
-                let copied = copied
-                    .with_context(|| format!("backup {number} is complete, but may lack old history"))?;
                 pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
-                return Ok(Taken { written_bytes: taken.written_bytes + copied, ..taken });
+                return Ok(taken);
             }
         }
         bail!("other backups to {location} keep overtaking this one")
     })
-}
-
-/// Returns how much it has written.
-fn copy_history(operator: &OperatorFolder, location: &Location, credentials: Credentials) -> Result<u64> {
-    let store = Setup::read(operator)?.history_store(operator.path().parent().unwrap_or(operator.path()))?;
-    let copy = |store| History::new(store, credentials).copy_to(&History::new(location.clone(), credentials));
-    store.map_or(Ok(0), copy)
 }
 
 fn newest_intact(repository: &Repository, manifests: &[ManifestId]) -> Result<Option<Base>> {
@@ -136,13 +136,23 @@ struct Backup<'a> {
     writer: Writer<'a>,
     number: u64,
     base: Option<Base>,
+    options: BackupOptions,
+    /// The backups that there were when it began.
+    earlier: Vec<ManifestId>,
+}
+
+/// A backup whose own objects are written.
+struct Written {
+    manifest: Manifest,
+    summary: Summary,
+    old_history: Vec<HistoryObject>,
 }
 
 impl Backup<'_> {
-    /// `None` if later backups have meanwhile been taken, and may have removed its objects.
+    /// `None` if another backup has overtaken it. One that lacks old history is kept for its state, but is an error.
     fn take<S: Source>(mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Taken>> {
         let mut tries = 0;
-        let (manifest, summary) = loop {
+        let Written { manifest, summary, old_history } = loop {
             tries += 1;
             match self.write_objects(&connect) {
                 Ok(Some(written)) => break written,
@@ -155,29 +165,62 @@ impl Backup<'_> {
             }
         };
         let Self { repository, number, .. } = self;
-        let id =
-            repository.write_manifest(number, self.base.map_or(number, |base| base.id.series), &manifest)?;
-        if repository.manifests()?.last().is_some_and(|newest| newest.number > number) {
+        let copied = self.copy_history(&old_history);
+        let id = repository.write_manifest(
+            number,
+            self.base.as_ref().map_or(number, |base| base.id.series),
+            &manifest,
+        )?;
+        self.writer.settle_damage()?;
+        let is_overtaken = self.is_overtaken(id, &manifest)?;
+        let copied =
+            copied.with_context(|| format!("backup {number} is incomplete, so all older ones stay"))?;
+        let bytes =
+            BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
+        let written_bytes = self.writer.written_bytes() + copied;
+        Ok((!is_overtaken).then_some(Taken { number, summary, bytes, written_bytes }))
+    }
+
+    /// Fails unless the destination then has all that is `needed`. Returns how much it has written.
+    fn copy_history(&self, needed: &[HistoryObject]) -> Result<u64> {
+        let (BackupOptions { verify, credentials, .. }, folder) = (self.options, self.operator.path());
+        let own = History::new(self.repository.location.clone(), credentials);
+        let lacking = own.lacking(needed, if verify { Depth::Whole } else { Depth::Table })?;
+        if lacking.0.is_empty() {
+            return Ok(0);
+        }
+        // The store may have been changed since this backup began.
+        let store = Setup::read(self.operator)?.history_store(folder.parent().unwrap_or(folder))?;
+        let store = store.with_context(|| format!("the network file has no `[history]`, and {lacking}"))?;
+        let Filled { bytes, lacking } = own.fill_from(&History::new(store.clone(), credentials), lacking)?;
+        ensure!(lacking.0.is_empty(), "in {store}, {lacking}");
+        Ok(bytes)
+    }
+
+    /// Whether there is now a backup with a higher number, which may have removed the objects of this one, or one with
+    /// a lower number that holds more, which this one would hide.
+    fn is_overtaken(&self, id: ManifestId, manifest: &Manifest) -> Result<bool> {
+        let (repository, manifests) = (self.repository, self.repository.manifests()?);
+        if manifests.last().is_some_and(|newest| newest.number > id.number) {
             let listed = repository.objects()?;
             if manifest.objects().any(|object| !listed.contains_key(&object.id)) {
                 repository.remove(id.path())?;
             }
-            return Ok(None);
+            return Ok(true);
         }
-        let bytes =
-            BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
-        Ok(Some(Taken { number, summary, bytes, written_bytes: self.writer.written_bytes() }))
+        let mut late =
+            manifests.iter().filter(|other| other.number < id.number && !self.earlier.contains(other));
+        Ok(late
+            .any(|&other| repository.read_manifest(other).map_or(true, |other| manifest.is_behind(&other))))
     }
 
     /// `None` if the logs turn out not to extend those of the base, which is then given up.
-    fn write_objects<S: Source>(
-        &mut self,
-        connect: impl Fn(NodeId) -> S,
-    ) -> Result<Option<(Manifest, Summary)>> {
+    fn write_objects<S: Source>(&mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Written>> {
         let setup = Setup::read(self.operator)?;
+        setup.check_configs()?;
         let (file, base) = (&setup.file()?, self.base.as_ref().map(|base| &base.manifest));
         let sources = &Vec::from_iter(file.archives.nodes().map(connect));
-        let Copied { cut, groups } = Copy { file, sources, base, writer: &self.writer }.run()?;
+        let Copied { cut, groups, old_history } = Copy { file, sources, base, writer: &self.writer }.run()?;
         if let Some(base) = &self.base
             && !base.is_extended_by(&cut)?
         {
@@ -191,7 +234,8 @@ impl Backup<'_> {
             return Ok(None);
         }
         let setup = self.writer.write(&wire::encode(&setup))?;
-        Ok(Some((Manifest { network_key: file.network.builders[0].key, setup, groups }, Summary::of(&cut))))
+        let manifest = Manifest { network_key: file.network.builders[0].key, setup, groups };
+        Ok(Some(Written { manifest, summary: Summary::of(&cut), old_history }))
     }
 }
 

@@ -11,7 +11,7 @@ use sb_protocol::{Hash, Name};
 use sb_store::StreamId;
 
 use crate::format::{Manifest, Object, ObjectId, Piece, checksum};
-use crate::repository::{Damage, Repository};
+use crate::repository::Repository;
 
 /// Orders pieces by where they end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +27,8 @@ pub(crate) struct Writer<'a> {
     /// The objects that it may refer to, by their contents.
     objects: Mutex<BTreeMap<Hash, Object>>,
     pieces: Mutex<BTreeMap<PieceKey, Piece>>,
+    /// Those of earlier backups that are missing or damaged.
+    damaged: Vec<Object>,
     written_bytes: AtomicU64,
 }
 
@@ -43,22 +45,23 @@ impl<'a> Writer<'a> {
         let left =
             listed.iter().filter(|(id, _)| id.number == number).map(|(&id, &bytes)| Object { id, bytes });
         let is_intact = |object: Object| match listed.get(&object.id) == Some(&object.bytes) {
-            true if verify => {
-                repository.read(object).map(|_| true).or_else(|it| it.downcast::<Damage>().map(|_| false))
-            }
+            true if verify => repository.is_intact(object),
             is_listed => Ok(is_listed),
         };
         let candidates = Vec::from_iter(base.into_iter().flat_map(Manifest::objects).chain(left));
         let verdicts: Vec<bool> =
             candidates.par_iter().map(|&object| is_intact(object)).collect::<Result<_>>()?;
-        let mut objects = BTreeMap::new();
+        let (mut objects, mut damaged) = (BTreeMap::new(), Vec::new());
         for (object, is_intact) in candidates.into_iter().zip(verdicts) {
             match is_intact {
                 true => _ = objects.entry(object.id.checksum).or_insert(object),
-                false => tracing::warn!(
-                    "{} is missing or damaged, so this backup does without it",
-                    object.id.path()
-                ),
+                false => {
+                    tracing::warn!(
+                        "{} is missing or damaged, so this backup does without it",
+                        object.id.path()
+                    );
+                    damaged.push(object);
+                }
             }
         }
         let mut pieces = BTreeMap::new();
@@ -74,6 +77,7 @@ impl<'a> Writer<'a> {
             number,
             objects: objects.into(),
             pieces: pieces.into(),
+            damaged,
             written_bytes: 0.into(),
         })
     }
@@ -106,6 +110,20 @@ impl<'a> Writer<'a> {
         let piece = Piece { stream, frames, object: self.write(&fetch()?)? };
         lock(&self.pieces).insert(key, piece.clone());
         Ok(piece)
+    }
+
+    /// Mends each damaged object whose contents it has, and removes the others. A backup that overlaps this one may
+    /// name them still, and those that build on it would go on trusting them.
+    pub(crate) fn settle_damage(&self) -> Result<()> {
+        self.damaged.par_iter().try_for_each(|&damaged| {
+            let sound = lock(&self.objects).get(&damaged.id.checksum).copied();
+            match sound.and_then(|sound| self.repository.read(sound).ok()) {
+                Some(contents) => self.repository.write(damaged.id, &contents).map(drop),
+                // One bad read is no reason to remove it.
+                None if self.repository.is_intact(damaged)? => Ok(()),
+                None => self.repository.remove(damaged.id.path()),
+            }
+        })
     }
 
     /// For a backup of another history, in which the same places hold other frames.

@@ -1,6 +1,7 @@
 //! `superbuilder backup`
 
 use std::process::ExitCode;
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use rustix::fs::Mode;
@@ -51,6 +52,7 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     // The store's library has no way to set a file's mode.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let options = BackupOptions { keep, verify, credentials: store.credentials() };
+    let begun_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let Taken { number, summary, bytes, written_bytes } =
         sb_backup::take(&operator.open()?, &destination, options)?;
     let [all_mb, written_mb] = [bytes, written_bytes].map(|bytes| bytes as f64 / 1e6);
@@ -63,10 +65,11 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
             "{destination} holds every secret key of the network, unencrypted: keep it as safe as the operator's folder."
         );
     }
-    if summary.lag_ms() > MAX_LAG_MS {
+    let lag_ms = summary.lag_ms(begun_ms);
+    if lag_ms > MAX_LAG_MS {
         note!(
-            "The cut is {} s behind the logs: one group has heard of more than the archives that answered have of another. See `superbuilder status`.",
-            summary.lag_ms() / 1000
+            "The cut is {} s behind: the archives that answered lack the newest entries of some group, or this machine's clock is ahead. See `superbuilder status`.",
+            lag_ms / 1000
         );
         return Ok(ExitCode::FAILURE);
     }

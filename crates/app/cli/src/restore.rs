@@ -36,6 +36,11 @@ pub(crate) struct Arguments {
     /// Go on, and give up what came after the cut. Without this, the source is only checked.
     #[arg(long)]
     accept_data_loss: bool,
+    // Gain: none; it is the operator's consent. Off because another backup may have what this one lacks. Turn it on
+    // if none has. Journal: journal/bugs/103-incomplete-backup-called-intact.md.
+    /// Go on even if some old blocks, statuses and receipts are neither in the source nor in the history store.
+    #[arg(long, requires = "accept_data_loss")]
+    accept_lost_history: bool,
     #[command(flatten)]
     store: Store,
     #[command(flatten)]
@@ -60,7 +65,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         network.check(&addresses)?;
         bail!("the source is intact, and nothing has been written. To go on, give --accept-data-loss");
     }
-    if !network.lay_out(&out, &addresses)? {
+    if !network.lay_out(&out, &addresses, arguments.accept_lost_history)? {
         say!("This restore had been done already.")?;
     }
     advise(&arguments.out).map(|()| ExitCode::SUCCESS)

@@ -9,10 +9,12 @@
 //!
 //! Every function blocks, and must not be called from asynchronous code.
 
+mod copy;
 mod location;
 mod object;
 mod store;
 mod visit;
 
+pub use copy::{Depth, Filled, Lacking};
 pub use location::{Credentials, Location, briefly};
 pub use store::History;

@@ -11,11 +11,14 @@ use anyhow::{Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
 /// A store that does not answer is given up after a few seconds. The command can be repeated.
 const MAX_RETRIES: usize = 5;
 const RETRY_PATIENCE: Duration = Duration::from_secs(60);
+/// For one whole request. A command has up to 256 MiB under way, which takes 36 minutes at 1 Mbit/s.
+/// Nodes set shorter deadlines of their own.
+const REQUEST_PATIENCE: &str = "40m";
 
 /// A place for objects.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -95,7 +98,11 @@ impl Location {
             }
             Self::Bucket { name, prefix } => (name, prefix),
         };
-        let builder = configure(AmazonS3Builder::from_env(), credentials)?.with_bucket_name(name);
+        let mut builder = configure(AmazonS3Builder::from_env(), credentials)?.with_bucket_name(name);
+        if std::env::var_os("AWS_TIMEOUT").is_none() {
+            builder =
+                builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_PATIENCE);
+        }
         #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
         let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
         Ok(Box::new(PrefixStore::new(builder.build()?, prefix.as_str())))

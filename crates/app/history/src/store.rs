@@ -1,31 +1,27 @@
 //! One history store, as a process keeps it open.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use hashlink::LruCache;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::ObjectStore;
 use sb_host::{HistoryObject, HistoryStore, HistoryUse};
 use sb_protocol::Hash;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::object::{self, FOLDER, Table};
+use crate::object::{FOLDER, Table};
 use crate::visit::Visit;
-use crate::{Credentials, Location, briefly};
+use crate::{Credentials, Location};
 
 /// 32 MiB of pieces, and 3 MiB of tables.
 const CACHED_PIECES: usize = 128;
 const CACHED_TABLES: usize = 256;
-/// Each is held in memory whole.
-const COPIED_AT_ONCE: usize = 4;
 
 /// The old history at one [`Location`]. Nothing is opened until it is first used.
 pub struct History {
-    location: Location,
+    pub(crate) location: Location,
     credentials: Credentials,
     objects: OnceLock<Box<dyn ObjectStore>>,
     pub(crate) tables: Mutex<LruCache<HistoryObject, Arc<Table>>>,
@@ -52,28 +48,6 @@ impl History {
         Arc::new(Visit::new(self.clone(), purpose))
     }
 
-    /// Gives `other` the objects that it lacks, and returns their size. One that is damaged holds up no other.
-    pub fn copy_to(&self, other: &Self) -> Result<u64> {
-        if self.location == other.location {
-            return Ok(0);
-        }
-        other.create()?;
-        self.check_folder()?;
-        let (from, to) = (self.objects()?, other.objects()?);
-        let copy = async |(path, bytes): &(Path, u64)| {
-            let stored = async { from.get(path).await?.bytes().await }.await.map_err(briefly)?;
-            ensure!(object::is_intact(path, &stored), "{path} is damaged");
-            to.put(path, stored.into()).await.map(|_| *bytes).map_err(briefly)
-        };
-        let copied = runtime()?.block_on(async {
-            let (wanted, present) = (list(from).await?, list(to).await?);
-            let copies = stream::iter(wanted.difference(&present)).map(&copy);
-            copies.buffer_unordered(COPIED_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum::<Result<u64>>()
-        });
-        copied
-            .with_context(|| format!("cannot copy old history from {} to {}", self.location, other.location))
-    }
-
     /// Makes its folder, if it is one. No node may: where a mount is missing, it would make one on its own disk.
     pub fn create(&self) -> Result<()> {
         self.location.create(&[FOLDER]).with_context(|| format!("cannot create {}", self.location))
@@ -98,16 +72,6 @@ impl History {
         let opened = opened.with_context(|| format!("cannot open {}", self.location))?;
         Ok(self.objects.get_or_init(|| opened))
     }
-}
-
-/// With their lengths.
-async fn list(objects: &dyn ObjectStore) -> Result<BTreeSet<(Path, u64)>> {
-    objects
-        .list(Some(&FOLDER.into()))
-        .map_ok(|it| (it.location, it.size))
-        .try_collect()
-        .await
-        .map_err(briefly)
 }
 
 /// Drives the sockets of all stores. It is never dropped, since that would wait for any call that hangs.

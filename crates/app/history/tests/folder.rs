@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use sb_history::{Credentials, History, Location};
+use sb_history::{Credentials, Depth, History, Location};
 use sb_host::{HistoryObject, HistoryUse};
 
 const PIECE: u64 = 256 << 10;
@@ -85,10 +85,19 @@ fn a_copy_takes_each_intact_object_once_and_names_a_damaged_one() {
     let stored = fs::read(file_of(from.path(), damaged)).unwrap();
     fs::write(file_of(from.path(), damaged), &stored[..stored.len() - 1]).unwrap();
 
-    assert!(format!("{:#}", source.copy_to(&copy).unwrap_err()).contains("is damaged"));
+    let fill = |depth| copy.fill_from(&source, copy.lacking(&[damaged, intact], depth).unwrap()).unwrap();
+    assert_eq!(fill(Depth::Table).lacking.0, [damaged]);
     assert!(copy.visit(HistoryUse::Answer).read(intact, 0..intact.bytes).unwrap() == contents);
     assert!(!file_of(to.path(), damaged).exists());
 
     fs::write(file_of(from.path(), damaged), &stored).unwrap();
-    assert_eq!([(); 2].map(|()| source.copy_to(&copy).unwrap()), [stored.len() as u64, 0]);
+    assert_eq!([(); 2].map(|()| fill(Depth::Table).bytes), [stored.len() as u64, 0]);
+
+    let (last, most) = stored.split_last().unwrap();
+    for (wrong, depth) in
+        [(vec![], Depth::Table), (most.to_vec(), Depth::Table), ([most, &[!last]].concat(), Depth::Whole)]
+    {
+        fs::write(file_of(to.path(), damaged), wrong).unwrap();
+        assert_eq!(fill(depth).bytes, stored.len() as u64);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sb_host::HistoryObject;
 use sb_protocol::format::{Format, Medium};
 use sb_protocol::wire;
 
@@ -17,6 +18,8 @@ pub struct Reached {
     pub time_ms: u64,
     /// The revisions of the network that it has logged of late. Only a seal shows that one is the operator's.
     pub revisions: Vec<Arc<Configuration>>,
+    /// The objects to which the commands after the checkpoint have moved history.
+    pub moved: Vec<HistoryObject>,
 }
 
 impl Reached {
@@ -25,12 +28,13 @@ impl Reached {
         let head = &Format::unpack(Medium::Stored, head).unwrap_or_default();
         let (time_ms, _, configuration): (_, RunningTime, Option<Arc<Configuration>>) =
             wire::decode_start(head).unwrap_or_default();
-        let mut reached = Self { time_ms, revisions: Vec::from_iter(configuration) };
+        let mut reached = Self { time_ms, revisions: Vec::from_iter(configuration), moved: Vec::new() };
         for command in commands {
             let command = &Format::unpack(Medium::Stored, command).unwrap_or_default();
             let Ok((time_ms, place)) = wire::decode_start::<(u64, u32)>(command) else { continue };
             match (place != SAVE).then(|| wire::decode::<(u64, Command<()>)>(command)) {
                 Some(Ok((_, Command::Configure(next)))) => reached.revisions.push(next),
+                Some(Ok((_, Command::Moved(stored)))) => reached.moved.push(stored.moved.object()),
                 Some(Ok((_, Command::Lost { .. } | Command::Unfenced(_)))) => {}
                 _ => reached.time_ms = time_ms,
             }

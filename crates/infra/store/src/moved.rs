@@ -13,7 +13,7 @@ use sb_protocol::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::value::take_array;
-use crate::{Store, StoreError, StreamId};
+use crate::{FrameRange, Manifest, Store, StoreError, StreamId};
 
 /// The last stream that is not one of hashes.
 const CATALOG: StreamId = StreamId(63);
@@ -114,6 +114,24 @@ impl MovedSpans {
             offsets.start = end;
         }
         Ok(())
+    }
+}
+
+impl Manifest {
+    /// The objects of the history store that this checkpoint still needs, unless its catalog cannot be read.
+    /// `frames` gives all those of a range.
+    pub fn needed_objects<F: AsRef<[u8]>>(
+        &self,
+        mut frames: impl FnMut(FrameRange) -> Option<F>,
+    ) -> Option<Vec<HistoryObject>> {
+        let Some(summary) = self.streams.get(CATALOG.index()) else { return Some(Vec::new()) };
+        let catalog =
+            self.read_stream(CATALOG, summary.start..summary.end, |range| frames(range).ok_or(())).ok()??;
+        let (mut rest, mut objects) = (&catalog[..], Vec::new());
+        while !rest.is_empty() {
+            objects.push(Moved::decode(&mut rest)?.object());
+        }
+        Some(objects)
     }
 }
 

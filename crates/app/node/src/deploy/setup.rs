@@ -24,6 +24,8 @@ const OPERATOR: &str = "operator";
 const HOSTS: &str = "hosts";
 /// The one host of a network that `superbuilder up` has made.
 const LOCAL_HOST: &str = "host";
+/// What commands keep in the operator's folder: keys, opening files, and the lists of overrides.
+const OPERATOR_PARTS: [&str; 5] = ["groups", "balances", "evm", "lost", "landed"];
 
 /// The operator's folder, secrets included, and the configs in the hosts' folders beside it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,23 +71,22 @@ impl Setup {
             Deployment::settle_next(operator, &files::read_toml(&path.join(ESTATE))?)?;
         }
         let mut setup = Self { files: BTreeMap::new() };
-        for file in entries(path).into_iter().chain(entries(&path.join("groups"))) {
+        let mut own = entries(path)?;
+        for part in OPERATOR_PARTS {
+            own.extend(entries(&path.join(part))?);
+        }
+        for file in own {
             setup.add(Path::new(OPERATOR).join(file.strip_prefix(path)?), &file)?;
         }
         let directory = path.parent().unwrap_or(path);
         let local = HostFolder::at(&directory.join(LOCAL_HOST));
         let (hosts, mut wanted) = match setup.is_local() {
             true => (vec![local.path().to_owned()], vec![local.genesis_file()]),
-            false => (entries(&directory.join(HOSTS)), Vec::new()),
+            false => (entries(&directory.join(HOSTS))?, Vec::new()),
         };
         for host in hosts.iter().map(|path| HostFolder::at(path)) {
             wanted.push(host.network_file());
             wanted.extend(host.nodes().into_iter().flatten().map(|id| host.config_file(id)));
-        }
-        // An opening file may be very large, and only a ledger that is being added has no checkpoint in the archives.
-        let file = setup.file()?;
-        if let Some(opening) = file.new_ledger().and_then(|ledger| file.opening_file(ledger)) {
-            setup.add(opening.path(Path::new(OPERATOR)), &opening.path(path))?;
         }
         for file in wanted {
             setup.add(file.strip_prefix(directory)?.to_owned(), &file)?;
@@ -105,6 +106,18 @@ impl Setup {
     pub fn history_store(&self, directory: &Path) -> Result<Option<Location>> {
         let store = self.file()?.history.map(|it| it.store.parse::<Location>()).transpose()?;
         Ok(store.map(|it| it.within(&directory.join(LOCAL_HOST))))
+    }
+
+    /// Refuses a host's config or network file that a restore could not read.
+    pub fn check_configs(&self) -> Result<()> {
+        for path in self.files.keys().filter(|path| !path.starts_with(OPERATOR)) {
+            if path.ends_with(NETWORK) {
+                self.parse::<NetworkFile>(path)?;
+            } else if path.extension().is_some_and(|it| it == "toml") {
+                self.parse::<NodeConfig>(path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Refuses `addresses` unless they are possible ones, for hosts that the network has.
@@ -148,13 +161,14 @@ impl Setup {
             let folder = deployment.folder(host.name);
             let old_folder = HostFolder::at(&Path::new(HOSTS).join(host.name.as_str()));
             for id in deployment.nodes_on(host) {
-                let old =
-                    predecessors.get(&id).and_then(|&old| self.parse(&old_folder.config_file(old)).ok());
+                let old = predecessors
+                    .get(&id)
+                    .map_or(Ok(None), |&old| self.parse_if_there(&old_folder.config_file(old)))?;
                 NodeConfig::edit(&folder.config_file(id), |config| inherit(config, old, stays(id)))?;
                 hosts.insert(id, folder.clone());
             }
             // A host may reach the others by addresses and ports of its own.
-            if let Ok(mut edited) = self.parse::<NetworkFile>(&old_folder.network_file()) {
+            if let Some(mut edited) = self.parse_if_there::<NetworkFile>(&old_folder.network_file())? {
                 let mut file = deployment.file.clone();
                 let staying = predecessors.iter().filter(|&(&id, _)| stays(id));
                 file.nodes.extend(staying.filter_map(|(&id, old)| Some((id, edited.nodes.remove(old)?))));
@@ -169,7 +183,7 @@ impl Setup {
         let host = HostFolder::at(&operator.path().with_file_name(LOCAL_HOST));
         let old_host = HostFolder::at(Path::new(LOCAL_HOST));
         for (id, predecessor) in renumber(&mut file, &mut BTreeMap::new())? {
-            let old = self.parse(&old_host.config_file(predecessor)).ok();
+            let old = self.parse_if_there(&old_host.config_file(predecessor))?;
             operator.provision(&host, &file, id, |config| inherit(config, old, true))?;
             hosts.insert(id, host.clone());
         }
@@ -198,7 +212,12 @@ impl Setup {
     }
 
     fn parse<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
-        Ok(toml::from_slice(self.bytes(path)?).in_file(path)?)
+        let text = sb_protocol::text::decode(self.bytes(path)?).in_file(path)?;
+        Ok(toml::from_str(&text).in_file(path)?)
+    }
+
+    fn parse_if_there<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>> {
+        self.files.contains_key(path).then(|| self.parse(path)).transpose()
     }
 }
 
@@ -278,6 +297,9 @@ fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: b
     }
 }
 
-fn entries(folder: &Path) -> Vec<PathBuf> {
-    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+    if !folder.is_dir() {
+        return Ok(Vec::new());
+    }
+    fs::read_dir(folder).in_file(folder)?.map(|entry| Ok(entry.in_file(folder)?.path())).collect()
 }

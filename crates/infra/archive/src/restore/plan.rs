@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sb_group::{Reached, SealCheck};
+use sb_host::HistoryObject;
 use sb_protocol::{Name, Network, PublicKey, sabotage::Bug};
 use sb_replica::restore::History;
 use sb_store::{FrameRange, fetch};
@@ -178,6 +179,16 @@ fn longest_log<S: Source>(
 }
 
 impl Kept {
+    /// The objects of the history store that the group needs at the cut. `frames` reads those of its checkpoint.
+    pub fn needed_objects(
+        &self,
+        frames: impl FnMut(FrameRange) -> Option<Bytes>,
+    ) -> Option<Vec<HistoryObject>> {
+        let mut objects = self.log.checkpoint.manifest.needed_objects(frames)?;
+        objects.extend(reached(&self.log, self.index).moved);
+        Some(objects)
+    }
+
     /// Begins the log at the newest checkpoint before the cut whose frames are all there. Returns who has them.
     fn move_to_intact_checkpoint<'a, S: Source>(
         &mut self,

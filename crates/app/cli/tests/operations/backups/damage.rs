@@ -79,3 +79,49 @@ async fn mistaken_sources_and_destinations_are_refused_with_the_reason() {
     assert_refused(fleet.run("backup safe").await, "no archive");
     assert!(files_in(&fleet.path("safe")) == before && !fleet.path("new").exists());
 }
+
+#[tokio::test]
+async fn verifying_leaves_no_rotten_object_for_an_overlapping_backup_to_hand_on() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    let mut rotten = files_in(&fleet.path("safe/objects"));
+    for (file, bytes) in &mut rotten {
+        bytes.reverse();
+        fs::write(file, bytes).unwrap();
+    }
+    fleet.run("backup safe --verify").await.unwrap();
+    assert!(rotten.iter().all(|(file, bytes)| fs::read(file).ok().as_ref() != Some(bytes)));
+}
+
+#[tokio::test]
+async fn a_restore_brings_back_the_opening_files_and_the_lists_of_overrides() {
+    let fleet = Fleet::found(3).await;
+    let parts = ["balances", "evm", "lost", "landed"];
+    for part in parts {
+        fs::create_dir_all(fleet.path(&format!("operator/{part}"))).unwrap();
+        fs::write(fleet.path(&format!("operator/{part}/file")), part).unwrap();
+    }
+    fleet.run("backup safe").await.unwrap();
+    fleet.run(RESTORE).await.unwrap();
+    let read = |part| fs::read_to_string(fleet.path(&format!("new/restored/operator/{part}/file"))).unwrap();
+    assert_eq!(parts.map(read), parts);
+}
+
+#[tokio::test]
+async fn a_config_in_utf_16_is_restored_and_one_that_cannot_be_read_is_refused() {
+    let fleet = Fleet::found(3).await;
+    let configs = |folder| {
+        Vec::from_iter(files_in(&fleet.path(folder)).into_keys().filter(|it| it.ends_with("node.toml")))
+    };
+    for config in configs("hosts") {
+        sb_node::NodeConfig::edit(&config, |config| config.reserve_bytes = Some(7_654_321)).unwrap();
+        let text = format!("\u{feff}{}", fs::read_to_string(&config).unwrap());
+        fs::write(config, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    }
+    fleet.run("backup safe").await.unwrap();
+    fleet.run(RESTORE).await.unwrap();
+    assert!(fs::read_to_string(&configs("new/restored/hosts")[0]).unwrap().contains("7654321"));
+
+    fs::write(&configs("hosts")[0], "[policy").unwrap();
+    assert_refused(fleet.run("backup safe").await, "node.toml");
+}

@@ -81,3 +81,18 @@ async fn backups_that_are_repeated_and_overlap_stay_intact_and_do_not_pile_up() 
         bytes("alone")
     );
 }
+
+#[tokio::test]
+async fn of_backups_with_one_number_the_latest_is_restored() {
+    let fleet = Fleet::found(3).await;
+    // None of these sees another's manifest, as if they had all begun at once.
+    let (mut manifests, mut cuts) = (Vec::new(), Vec::new());
+    while manifests.is_sorted() {
+        fleet.pay(true).await;
+        cuts.push(cut_in(&fleet.run("backup safe").await.unwrap()));
+        manifests.extend(files_in(&fleet.path("safe/manifests")));
+        std::fs::remove_file(&manifests.last().unwrap().0).unwrap();
+    }
+    manifests.iter().for_each(|(file, bytes)| std::fs::write(file, bytes).unwrap());
+    assert_eq!(Some(cut_in(&fleet.run(CHECK).await.unwrap_err())), cuts.into_iter().max());
+}

@@ -7,7 +7,7 @@ use sb_node::NodeConfig;
 use sb_protocol::{Block, BundleId, HistorySettings, Receipt, Refusal, Status};
 
 use super::buyers::Buyers;
-use super::{lose_everything, restore_and_start, s3};
+use super::{assert_refused, cut_in, files_in, lose_everything, restore_and_start, s3};
 use crate::fleet::Fleet;
 use crate::indexer::Indexer;
 use crate::load::{merchant, transaction};
@@ -109,6 +109,50 @@ async fn old_history_outlasts_the_loss_of_every_host_and_of_its_folder() {
         holdings.contains(&format!(":{takings}")).then_some(())
     })
     .await;
+}
+
+/// Alters the last byte of every file in `folder`.
+fn rot(folder: &std::path::Path) {
+    for (file, mut bytes) in files_in(folder) {
+        bytes.last_mut().into_iter().for_each(|byte| *byte = byte.wrapping_add(1));
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_backup_is_complete_and_prunes_only_if_it_has_all_old_history_intact() {
+    let mut fleet = Fleet::found(3).await;
+    let store = fleet.path("store");
+    fs::create_dir_all(store.join("history")).unwrap();
+    name_store(&fleet, store.to_str().unwrap()).await;
+    let (begun, past) = (std::time::SystemTime::now(), Past::make(&fleet).await);
+    fleet.run("backup early").await.unwrap();
+    let buyers = Buyers::start(&fleet).await;
+    past.grow_old(&fleet).await;
+    buyers.stop();
+
+    assert!(cut_in(&fleet.run("backup safe").await.unwrap()) > begun);
+    rot(&fleet.path("safe/history"));
+    assert_refused(fleet.run("restore safe --out new").await, "the source is incomplete");
+    fs::write(store.join("history/.keep"), "").unwrap();
+    fleet.run("backup safe --verify").await.unwrap();
+    assert_refused(fleet.run("restore safe --out new").await, "the source is intact");
+
+    // Only what the backup has is harmed, since the nodes may be writing more.
+    for (file, bytes) in files_in(&fleet.path("safe/history")) {
+        fs::write(store.join(file.strip_prefix(fleet.path("safe")).unwrap()), vec![0; bytes.len()]).unwrap();
+    }
+    for _ in 0..3 {
+        assert_refused(fleet.run("backup early").await, "is incomplete");
+    }
+    lose_everything(&mut fleet, 0..3).await;
+    assert_refused(fleet.run("restore early --number 1 --out new").await, "the source is intact");
+    assert_refused(fleet.run("restore early --out new --accept-data-loss").await, "--accept-lost-history");
+    assert!(!fleet.path("new").exists());
+    fleet.run("restore early --out new --accept-data-loss --accept-lost-history").await.unwrap();
+
+    restore_and_start(&mut fleet, "safe").await;
+    past.assert_is_served(&fleet).await;
 }
 
 #[tokio::test]

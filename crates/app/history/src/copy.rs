@@ -1,0 +1,117 @@
+//! Checking that a store has the objects that a network needs, and copying them there. No listing is trusted.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{GetOptions, ObjectStoreExt};
+use sb_host::HistoryObject;
+
+use crate::object::{self, Table};
+use crate::store::runtime;
+use crate::{History, briefly};
+
+/// Each is held in memory whole.
+const OBJECTS_AT_ONCE: usize = 4;
+const TABLES_AT_ONCE: usize = 64;
+/// For an answer to begin.
+const PATIENCE: Duration = Duration::from_secs(90);
+const MAX_NAMED: usize = 3;
+
+/// How much of an object is read to check it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// Its table, which has the hash that names the object, and says how long the rest must be.
+    Table,
+    /// Every byte.
+    Whole,
+}
+
+/// Objects that are missing or damaged.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Lacking(pub Vec<HistoryObject>);
+
+impl fmt::Display for Lacking {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = Vec::from_iter(self.0.iter().take(MAX_NAMED).map(|it| object::path(it.hash).to_string()));
+        write!(formatter, "old history is missing or damaged: {} ({} in all)", names.join(", "), self.0.len())
+    }
+}
+
+/// What a copy has achieved.
+#[derive(Debug, Default)]
+pub struct Filled {
+    /// The size of the objects that it has written.
+    pub bytes: u64,
+    /// What neither store has.
+    pub lacking: Lacking,
+}
+
+impl History {
+    /// Those of the `needed` objects that it does not have intact. An error says nothing about them.
+    pub fn lacking(&self, needed: &[HistoryObject], depth: Depth) -> Result<Lacking> {
+        let at_once = if depth == Depth::Table { TABLES_AT_ONCE } else { OBJECTS_AT_ONCE };
+        let check = async |&object: &HistoryObject| {
+            anyhow::Ok(self.intact(object, depth).await?.is_none().then_some(object))
+        };
+        let verdicts: Vec<_> =
+            runtime()?.block_on(stream::iter(needed).map(&check).buffered(at_once).try_collect())?;
+        Ok(Lacking(verdicts.into_iter().flatten().collect()))
+    }
+
+    /// Takes what it is `lacking` from `source`. An object that is lost there holds up no other.
+    pub fn fill_from(&self, source: &Self, lacking: Lacking) -> Result<Filled> {
+        if self.location == source.location {
+            return Ok(Filled { bytes: 0, lacking });
+        }
+        self.create()?;
+        let copy = async |&object: &HistoryObject| {
+            let Some(stored) = source.intact(object, Depth::Whole).await? else { return Ok(Err(object)) };
+            let (path, bytes) = (object::path(object.hash), stored.len() as u64);
+            let written = self.objects()?.put(&path, stored.into()).await.map_err(briefly);
+            written.map(|_| Ok(bytes)).with_context(|| format!("cannot write {path} to {}", self.location))
+        };
+        let copies = stream::iter(&lacking.0).map(&copy).buffered(OBJECTS_AT_ONCE);
+        let mut filled = Filled::default();
+        for outcome in runtime()?.block_on(copies.try_collect::<Vec<_>>())? {
+            match outcome {
+                Ok(bytes) => filled.bytes += bytes,
+                Err(object) => filled.lacking.0.push(object),
+            }
+        }
+        Ok(filled)
+    }
+
+    /// What is stored for `object`, as far as `depth` goes, unless that is missing or damaged.
+    async fn intact(&self, object: HistoryObject, depth: Depth) -> Result<Option<Bytes>> {
+        if self.check_folder().is_err() {
+            return Ok(None);
+        }
+        let (objects, path, table_bytes) =
+            (self.objects()?, object::path(object.hash), Table::bytes(object.bytes));
+        let begin = async {
+            let range = (depth == Depth::Table).then(|| (0..table_bytes).into());
+            match objects.get_opts(&path, GetOptions { range, ..GetOptions::default() }).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                // No range can be read of an empty object.
+                Err(_) if objects.head(&path).await.is_ok_and(|it| it.size == 0) => Ok(None),
+                answer => answer.map(Some).map_err(briefly),
+            }
+        };
+        let read = async {
+            let begun = tokio::time::timeout(PATIENCE, begin).await.context("it does not answer in time");
+            let Some(answer) = begun?? else { return anyhow::Ok(None) };
+            let (size, stored) = (answer.meta.size, answer.bytes().await.map_err(briefly)?);
+            let ends_there =
+                |Table(pieces)| pieces.last().map_or(table_bytes, |last| last.offsets.end) == size;
+            let is_intact = match depth {
+                Depth::Table => Table::decode(object, &stored).is_ok_and(ends_there),
+                Depth::Whole => object::is_intact(&path, &stored),
+            };
+            Ok(is_intact.then_some(stored))
+        };
+        read.await.with_context(|| format!("cannot read {path} from {}", self.location))
+    }
+}
