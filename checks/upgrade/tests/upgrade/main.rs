@@ -150,7 +150,10 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
     until_all(&fleet, "all are ready in the next format", |it| it.role.ready && it.format == NEXT.number)
         .await;
     fleet.stop(2).await;
-    assert_eq!(NetworkFile::load(&machine(&fleet, 2).network_file()).unwrap().format, None);
+    assert_eq!(
+        NetworkFile::load(&machine(&fleet, 2).network_file()).unwrap().format.map(|it| it.number),
+        Some(10)
+    );
     assert_no_way_back(&mut fleet, 2).await;
 
     // Had it come back with the old release, that would have stopped as soon as it heard.
