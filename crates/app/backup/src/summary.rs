@@ -26,7 +26,13 @@ struct Row {
 impl Summary {
     /// How far the longest log goes beyond the cut, or the time at which the backup was begun, if that is further.
     pub fn lag_ms(&self, begun_ms: u64) -> u64 {
-        self.groups.values().map(|row| row.beyond_ms).fold(begun_ms.saturating_sub(self.time_ms), u64::max)
+        // A group that has just been founded has logged no time yet.
+        let ages_ms = self
+            .groups
+            .values()
+            .filter(|row| row.time_ms > 0)
+            .map(|row| begun_ms.saturating_sub(row.time_ms));
+        self.groups.values().map(|row| row.beyond_ms).chain(ages_ms).max().unwrap_or(0)
     }
 
     pub(crate) fn of(cut: &Cut) -> Self {

@@ -87,9 +87,10 @@ impl Deployment {
             let keepers = self.keepers(group);
             keepers.len() == set.majority() && keepers.contains(&old)
         };
-        // A set of one cannot be moved in any other way.
+        // A set of one cannot be moved in any other way, nor can several hosts be replaced at once.
+        let is_being_replaced = set.nodes().any(|id| self.file.starting.contains(&id));
         ensure!(
-            set.members.len() == 1 || !set.groups.iter().any(needs_it),
+            set.members.len() == 1 || is_being_replaced || !set.groups.iter().any(needs_it),
             "{} has no ready majority without {old}, so bundles would stop: first start or replace the archive \
              that does not serve",
             set.name
