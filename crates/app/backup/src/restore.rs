@@ -136,6 +136,7 @@ impl Restorable {
             keys: &keys,
             disks: &disks,
             cut: &self.cut,
+            random: rand::random(),
         };
         self.read_frames(&|group, frames| Ok(disks.write_frames(group, frames)?))?;
         self.workers.pool.install(|| file.members().into_par_iter().try_for_each(|id| Ok(disks.finish(id)?)))

@@ -84,12 +84,20 @@ impl Configuration {
     /// Addresses do not count, since hosts may reach each other by different ones.
     pub(crate) fn may_follow(&self, logged: &Self) -> bool {
         let (network, earlier) = (&self.network, &logged.network);
-        let confirmed = |it: &Self| it.network.builders.len().saturating_sub(it.has_announcement.into());
         network == earlier
             || Bug::any_planted([Bug::DecideByOwnFile, Bug::MoveReplica, Bug::ReleaseByOwnFile])
             || network.revision > earlier.revision
-                && confirmed(self) >= confirmed(logged)
-                && network.extends(earlier, earlier.ledgers.len(), confirmed(logged))
+                && self.confirmed_builders() >= logged.confirmed_builders()
+                && logged.has_its_groups_in(network)
+    }
+
+    /// Whether `later` has its ledgers and builder groups, each in the same place.
+    pub fn has_its_groups_in(&self, later: &Network) -> bool {
+        later.extends(&self.network, self.network.ledgers.len(), self.confirmed_builders())
+    }
+
+    fn confirmed_builders(&self) -> usize {
+        self.network.builders.len().saturating_sub(self.has_announcement.into())
     }
 }
 

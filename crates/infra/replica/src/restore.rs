@@ -7,12 +7,15 @@ use sb_host::{Disk, Fatal};
 use sb_store::{FrameRange, fetch};
 
 use crate::{
-    Checkpoint, Entry, Fingerprint, Generation, Mark, Membership, ReplicaConfig,
+    Checkpoint, Entry, Fingerprint, Generation, Mark, Membership, Position, ReplicaConfig,
     archive::End,
     fingerprint::{FINGERPRINTS, Tails},
     log::SnapshotMeta,
     wal,
 };
+
+/// A restore begins in one of the first so many terms of its generation, which leaves three times as many.
+const DRAWN_TERMS: u32 = 1 << 30;
 
 /// What a committed log says about itself.
 #[derive(Debug, Clone)]
@@ -85,23 +88,47 @@ impl History {
         self.accounts_for(mark) && !self.meta.lineage.is_too_old(mark)
     }
 
-    /// How far this log must be kept for a group that has heard `mark`. `None` if it lacks what is marked.
-    pub fn needed_for(&self, mark: &Mark) -> Option<u64> {
+    /// The entry of its last restore, or the default if it has had none.
+    pub fn restored_at(&self) -> Position {
+        self.meta.archival.restored_at
+    }
+
+    /// The term that its last restore has drawn for all groups. Those of earlier releases drew none.
+    fn drawn_term(&self) -> Option<u64> {
+        Some(self.restored_at().term % Generation::first_term(1)).filter(|&term| term > 0)
+    }
+
+    /// How far this log must be kept for the `hearer` of `mark`. `None` if it lacks what is marked.
+    ///
+    /// What a restore has given up is of no account only to the groups that went back with it.
+    pub fn needed_for(&self, mark: &Mark, hearer: &Self) -> Option<u64> {
         let SnapshotMeta { members, archival, .. } = &self.meta;
-        if mark.progress.epoch < members.epoch || archival.disowns(mark) && !self.contains(mark) {
+        let went_back_together = self.drawn_term().is_some() && self.drawn_term() == hearer.drawn_term();
+        let is_disowned =
+            archival.forged.contains(&mark.lead) || went_back_together && archival.disowns(mark);
+        if mark.progress.epoch < members.epoch || is_disowned && !self.contains(mark) {
             return Some(0);
         }
         self.accounts_for(mark).then_some(mark.progress.position.index)
     }
 
     /// The entry with which these `voters`, and no earlier member, go on in the generation `number`.
-    pub fn next_generation(&self, number: u64, voters: BTreeSet<u16>, commands: Vec<Bytes>) -> Entry {
+    /// Two restores of one backup get the same number, so the `random` one picks a term that tells them apart.
+    pub fn next_generation(
+        &self,
+        number: u64,
+        random: u32,
+        voters: BTreeSet<u16>,
+        commands: Vec<Bytes>,
+    ) -> Entry {
         let old = &self.meta.members;
         let retired =
             old.all().chain(old.retired.iter().copied()).filter(|it| !voters.contains(it)).collect();
         let members = Membership { voters, learners: BTreeSet::new(), retired, ..old.clone() };
-        Generation { number, members, forged: Vec::new(), commands, is_restore: true }
-            .into_entry(self.meta.position, 0)
+        Generation { number, members, forged: Vec::new(), commands, is_restore: true }.into_entry(
+            self.meta.position,
+            Generation::first_term(number) + 1 + u64::from(random % DRAWN_TERMS),
+        )
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Disks<'a> {
     pub disks: &'a BTreeMap<NodeId, Arc<dyn Disk>>,
     /// What they are to hold.
     pub cut: &'a Cut,
+    /// Drawn for this restore, to tell its logs from those of any other.
+    pub random: u32,
 }
 
 impl Disks<'_> {
@@ -109,7 +111,8 @@ impl Disks<'_> {
         let kept @ Kept { log, index, .. } = &self.cut.groups[&group];
         let (voters, commands) =
             (self.members(group).iter().copied().collect(), vec![sb_group::restored_command().into()]);
-        let last = log.history_to(*index).next_generation(self.next_generation(kept), voters, commands);
+        let last =
+            log.history_to(*index).next_generation(self.next_generation(kept), self.random, voters, commands);
         log.entries_to(*index).cloned().chain([last]).collect()
     }
 

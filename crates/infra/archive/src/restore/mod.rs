@@ -39,7 +39,8 @@ pub enum Unrestorable {
     /// The logs are of times too far apart.
     #[error(
         "the logs have no consistent cut: {group} would have to go back to entry {index} or earlier, and its oldest \
-         intact checkpoint is later than that. The copies of all sets of archives must be of about the same time"
+         intact checkpoint is later than that. The copies of all sets of archives must be of about the same time, \
+         with no restore between them"
     )]
     NoCut {
         /// The group that has heard too much.
@@ -47,6 +48,22 @@ pub enum Unrestorable {
         /// The last entry that it could keep.
         index: u64,
     },
+    /// Two sources have logs of one group that a restore has parted.
+    #[error(
+        "{one} and {other} did not run together: a restore lies between them. Give the archives of one network"
+    )]
+    Parted {
+        /// One source's name.
+        one: String,
+        /// The other's.
+        other: String,
+    },
+    /// The network file and a log are from either side of a restore.
+    #[error(
+        "{0} has logged a network with other groups than the operator's folder has. Use the folder with which these \
+         archives ran"
+    )]
+    OtherGroups(Name),
     /// The network file is older than a log.
     #[error(
         "the operator's folder is out of date: {group} has logged revision {logged} of the network file, and the \

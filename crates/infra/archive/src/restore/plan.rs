@@ -61,7 +61,9 @@ impl Cut {
             }
         }
         let mut spans = BTreeMap::from_iter(network.groups().map(|group| (group, LogSpan::default())));
-        spans.extend(logs.iter().map(|(&group, log)| (group, span(log, &histories, network))));
+        spans.extend(
+            logs.iter().map(|(&group, log)| (group, span(log, &histories[&group], &histories, network))),
+        );
         let (cut, mut groups) = (greatest_cut(&spans), BTreeMap::new());
         for (group, log) in logs {
             let index = cut[&group];
@@ -72,6 +74,10 @@ impl Cut {
             let mut later = kept.revisions.iter().filter(|it| it.network.revision > network.revision);
             if let Some(logged) = later.rfind(|it| seal_check.0(it)).map(|it| it.network.revision) {
                 return Err(Unrestorable::OldFile { group, logged, own: network.revision });
+            }
+            let last = kept.revisions.iter().rfind(|it| seal_check.0(it));
+            if last.is_some_and(|logged| !logged.has_its_groups_in(network)) {
+                return Err(Unrestorable::OtherGroups(group));
             }
             groups.insert(group, Kept { log, index, time_ms: kept.time_ms, end_time_ms: all.time_ms });
         }
@@ -93,9 +99,9 @@ fn heard_in(log: &GroupLog) -> impl Iterator<Item = (u64, &sb_replica::Heard)> {
     )
 }
 
-fn span(log: &GroupLog, histories: &BTreeMap<Name, History>, network: &Network) -> LogSpan {
+fn span(log: &GroupLog, own: &History, histories: &BTreeMap<Name, History>, network: &Network) -> LogSpan {
     let heard = heard_in(log).filter_map(|(at, &sb_replica::Heard { group, mark, signature })| {
-        let needed = histories.get(&group).and_then(|history| history.needed_for(&mark));
+        let needed = histories.get(&group).and_then(|history| history.needed_for(&mark, own));
         // No length of a log is enough for a mark that it lacks, unless its group never made that mark.
         let is_signed = |key: &PublicKey| key.signed(&mark.digest(network.name, group), &signature);
         let index = needed.or_else(|| network.key(group).filter(is_signed).map(|_| u64::MAX))?;
@@ -133,6 +139,7 @@ impl<'a, S: Source> Survivors<'a, S> {
             if candidates.is_empty() && known.founding.contains(&group) {
                 continue;
             }
+            check_same_restore(group, key, &candidates)?;
             let (log, shortfall) = longest_log(group, key, &candidates)?;
             damage.extend(shortfall);
             logs.insert(group, log);
@@ -145,6 +152,26 @@ impl<'a, S: Source> Survivors<'a, S> {
             sources.insert(group, kept.move_to_intact_checkpoint(group, &holders[&group])?);
         }
         Ok(Self { cut, sources, damage })
+    }
+}
+
+/// Refuses logs that a restore has parted. Neither length nor generation says which of them was given up.
+fn check_same_restore<S: Source>(
+    group: Name,
+    key: PublicKey,
+    holders: &[(&S, &Listing)],
+) -> Result<(), Unrestorable> {
+    if holders.len() < 2 {
+        return Ok(());
+    }
+    let mut restores = holders.iter().filter_map(|&holder| match longest_log(group, key, &[holder]) {
+        Ok((whole, None)) => Some((holder.0.name(), whole.history_to(u64::MAX).restored_at())),
+        _damaged => None,
+    });
+    let Some((one, restored_at)) = restores.next() else { return Ok(()) };
+    match restores.find(|it| it.1 != restored_at) {
+        Some((other, _)) => Err(Unrestorable::Parted { one, other }),
+        None => Ok(()),
     }
 }
 

@@ -49,7 +49,14 @@ impl World {
         let new = BTreeMap::from_iter(self.all_ids().into_iter().map(|id| (id, Arc::new(MemoryDisk::new()))));
         let disks = &new.iter().map(|(&id, disk)| (id, disk.clone() as Arc<dyn Disk>)).collect();
         let keys = &network.groups().map(|group| (group, group_key(group))).collect();
-        let disks = Disks { network, archives, keys, disks, cut: &cut };
+        let disks = Disks {
+            network,
+            archives,
+            keys,
+            disks,
+            cut: &cut,
+            random: (self.now_ms as u32 ^ u32::from(first)).reverse_bits() >> 2,
+        };
         for (&group, kept) in &cut.groups {
             for range in fetch::ranges(&kept.log.checkpoint().manifest) {
                 let frames = [(range, sources[&group].frames(group, range)?)];

@@ -237,6 +237,56 @@ fn a_restored_network_can_be_recovered_and_restored_again() {
     shop.restore(&[shop.copy(Story::ARCHIVES, 1)]).unwrap();
 }
 
+/// One copy of each set, of a network whose cash ledger has a set of its own.
+fn copy_both(shop: &Shop) -> [MemoryDisk; 2] {
+    [Story::ARCHIVES, set_of(CASH)].map(|set| shop.copy(set, 0))
+}
+
+/// Restores from `copies`, whatever was told before, and says whether that has left a bundle half applied.
+fn splits(shop: &mut Shop, copies: &[MemoryDisk]) -> Result<bool, Unrestorable> {
+    let story = &mut shop.story;
+    story.restore(copies)?;
+    shop.sent.clear();
+    story.wait_ms(u64::from(LIFETIME_S) * 1000 + 4000);
+    let event = story.ask(0, api::GetEvent { ledger: TICKETS, event: GIG }).unwrap().value.unwrap();
+    Ok(story.balance(CASH, SHOP).unwrap() != event.seats - event.seats_left)
+}
+
+#[test]
+fn sets_from_either_side_of_a_restore_or_from_two_restores_split_nothing() {
+    for (is_other_restored, is_cash_earlier) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut shop = Shop::open(8, &[CASH]);
+        shop.trade(3000);
+        let early = copy_both(&shop);
+        shop.trade(3000);
+        let mut other = copy_both(&shop);
+        if is_other_restored {
+            shop.story.restore(&other).unwrap();
+            other = copy_both(&shop);
+        }
+        shop.story.restore(&early).unwrap();
+        let ([rest, cash], [other_rest, other_cash]) = (copy_both(&shop), other);
+
+        let mixed = if is_cash_earlier { [other_rest, cash] } else { [rest, other_cash] };
+
+        assert_ne!(splits(&mut shop, &mixed), Ok(true), "{is_other_restored}, {is_cash_earlier}");
+    }
+}
+
+#[test]
+fn archives_of_one_set_from_either_side_of_a_restore_are_refused() {
+    let mut shop = Shop::open(9, &[]);
+    shop.trade(3000);
+    let before = shop.copy(Story::ARCHIVES, 0);
+    shop.restore(&[before.copy()]).unwrap();
+    let after = [0, 1].map(|place| shop.copy(Story::ARCHIVES, place));
+
+    let refusal = shop.story.restore(&[before, after[0].copy()]).unwrap_err().to_string();
+
+    assert!(refusal.contains("did not run together"), "{refusal}");
+    shop.restore(&after).unwrap();
+}
+
 /// Its logs then end with the restore's own entries, which no leader has written.
 #[test]
 fn an_archive_that_is_first_reached_long_after_a_restore_stops_no_group() {

@@ -7,6 +7,7 @@ mod indexes;
 mod interruptions;
 mod liars;
 mod old_history;
+mod repeats;
 mod s3;
 
 use std::fs;
