@@ -42,7 +42,7 @@ def describe(options: argparse.Namespace) -> None:
             leads[chosen[0]] += 1
             placement[group] += chosen
 
-    print('[hosts]\nexpose = ["rpc", "monitor"]')
+    print('[network]\nretention_s = 604_800\n\n[hosts]\nexpose = ["rpc", "monitor"]')
     for (site, hosts), replicas in zip(sites.items(), REPLICAS_BY_SITE, strict=True):
         for host in hosts:
             print(f'\n[[host]]\nname = "{host}"\naddress = "{host}"\nsite = "{site}"')

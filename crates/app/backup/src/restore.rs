@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use sb_archive::restore::{Cut, Disks, Source, Survivors};
-use sb_history::{Depth, History, Lacking};
+use sb_history::{Copies, Depth, History};
 use sb_host::HistoryObject;
 use sb_node::deploy::{Renewed, Setup};
 use sb_node::{NetworkFile, OperatorFolder};
@@ -30,7 +30,7 @@ pub struct Restorable {
     cut: Cut,
     origin: Origin,
     /// Where the history is that had left the nodes.
-    history: Option<Location>,
+    history: Copies,
     credentials: Credentials,
     workers: Workers,
 }
@@ -47,7 +47,7 @@ impl Restorable {
         let workers = Workers::start()?;
         let repository = Repository::open(location, credentials, workers.runtime.handle())?;
         let (stored, setup, cut) = workers.pool.install(|| Stored::open(repository, number))?;
-        let history = Some(location.clone());
+        let history = Copies(vec![History::new(location.clone(), credentials)]);
         Ok(Self { setup, cut, origin: Origin::Backup(stored), history, credentials, workers })
     }
 
@@ -59,7 +59,8 @@ impl Restorable {
         let archives: Vec<_> = folders.iter().map(|path| ArchiveFolder::open(path)).collect::<Result<_>>()?;
         let operator = operator()?;
         let setup = Setup::read(&operator)?;
-        let history = setup.history_store(operator.path().parent().unwrap_or(operator.path()))?;
+        let history = setup
+            .history_stores(operator.path().parent().unwrap_or(operator.path()), Credentials::Environment)?;
         let file = setup.file()?;
         let read = Survivors::read(&archives, &file.known());
         let Survivors { cut, sources, damage } = read.with_context(|| {
@@ -103,7 +104,7 @@ impl Restorable {
         if let Origin::Backup(_) = self.origin {
             self.read_frames(&|_, _| Ok(()))?;
         }
-        let lacking = self.lacking(self.history.as_ref(), self.needed_history()?);
+        let lacking = self.history.lost(self.needed_history()?);
         ensure!(lacking.0.is_empty(), "the source is incomplete: {lacking}. {ADVICE}");
         Ok(())
     }
@@ -143,21 +144,21 @@ impl Restorable {
     }
 
     fn restore_history(&self, directory: &Path, may_lack_history: bool) -> Result<()> {
-        let (needed, store) = (self.needed_history()?, self.setup.history_store(directory)?);
-        let lost = self.lacking(store.as_ref(), self.lacking(self.history.as_ref(), needed.clone()).0);
+        let (needed, stores) =
+            (self.needed_history()?, self.setup.history_stores(directory, self.credentials)?);
+        let all = Copies([&self.history.0[..], &stores.0].concat());
+        let lost = all.lost(needed.clone());
         if !lost.0.is_empty() {
             ensure!(may_lack_history, "the source is incomplete: {lost}. {ADVICE}");
             tracing::warn!("{lost}. Questions about it will get `unavailable`");
         }
-        let Some(both) = self.history.clone().zip(store) else { return Ok(()) };
-        let [from, to] = <[Location; 2]>::from(both).map(|it| History::new(it, self.credentials));
-        let fill = || {
-            let left = to.fill_from(&from, to.lacking(&needed, Depth::Whole)?)?.lacking;
+        let fill = |store: &History| {
+            let left = all.fill(store, store.lacking(&needed, Depth::Whole)?)?.lacking;
             ensure!(left.0.len() <= lost.0.len(), "in the history store, {left}");
             Ok(())
         };
         // The network can run without it, so a store that is down must not hold up the restore.
-        if let Err(error) = fill() {
+        for error in stores.0.iter().filter_map(|store| fill(store).err()) {
             tracing::warn!(
                 "{error:#}. Copy the backup's `history` folder yourself, or old blocks may not be served"
             );
@@ -172,15 +173,6 @@ impl Restorable {
             }
             Origin::Archives(archives) => Ok(archives[&group].frames(group, range)?),
         })
-    }
-
-    /// Those of the `needed` objects that cannot be shown to be intact at `place`.
-    fn lacking(&self, place: Option<&Location>, needed: Vec<HistoryObject>) -> Lacking {
-        let checked =
-            place.map(|it| History::new(it.clone(), self.credentials).lacking(&needed, Depth::Whole));
-        checked
-            .and_then(|it| it.inspect_err(|error| tracing::warn!("{error:#}")).ok())
-            .unwrap_or(Lacking(needed))
     }
 
     fn read_frames(&self, sink: &FrameSink) -> Result<()> {

@@ -190,10 +190,11 @@ impl Backup<'_> {
             return Ok(0);
         }
         // The store may have been changed since this backup began.
-        let store = Setup::read(self.operator)?.history_store(folder.parent().unwrap_or(folder))?;
-        let store = store.with_context(|| format!("the network file has no `[history]`, and {lacking}"))?;
-        let Filled { bytes, lacking } = own.fill_from(&History::new(store.clone(), credentials), lacking)?;
-        ensure!(lacking.0.is_empty(), "in {store}, {lacking}");
+        let stores =
+            Setup::read(self.operator)?.history_stores(folder.parent().unwrap_or(folder), credentials)?;
+        ensure!(!stores.0.is_empty(), "the network file has no `[history]`, and {lacking}");
+        let Filled { bytes, lacking } = stores.fill(&own, lacking)?;
+        ensure!(lacking.0.is_empty(), "in the history store, {lacking}");
         Ok(bytes)
     }
 

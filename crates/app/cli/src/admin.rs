@@ -136,6 +136,9 @@ enum Change {
         /// Hosts that are down. Their nodes come back only with a program that has the format.
         #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
         without: Vec<Name>,
+        /// A second bucket or folder for old history. A deployment with a history store needs one from format 10.
+        #[arg(long, value_name = "PLACE")]
+        history_mirror: Option<String>,
     },
     /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
     Finish,
@@ -264,7 +267,9 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::AddArchives { sets, on } => deployment.add_archives(sets, &on)?,
         Change::Override(arguments) => return overriding::run(arguments, deployment, patience).await,
         Change::WriteNode { node } => return deployment.write_node(node),
-        Change::SwitchFormat { without } => deployment.switch_format(&without).map(|()| Vec::new())?,
+        Change::SwitchFormat { without, history_mirror } => {
+            deployment.switch_format(&without, history_mirror).map(|()| Vec::new())?
+        }
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());

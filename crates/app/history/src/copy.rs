@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{GetOptions, ObjectStoreExt};
-use sb_host::HistoryObject;
+use sb_host::{Depth, HistoryObject};
 
 use crate::object::{self, Table};
 use crate::store::runtime;
@@ -19,15 +19,6 @@ const TABLES_AT_ONCE: usize = 64;
 /// For an answer to begin.
 const PATIENCE: Duration = Duration::from_secs(90);
 const MAX_NAMED: usize = 3;
-
-/// How much of an object is read to check it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Depth {
-    /// Its table, which has the hash that names the object, and says how long the rest must be.
-    Table,
-    /// Every byte.
-    Whole,
-}
 
 /// Objects that are missing or damaged.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -63,7 +54,7 @@ impl History {
 
     /// Takes what it is `lacking` from `source`. An object that is lost there holds up no other.
     pub fn fill_from(&self, source: &Self, lacking: Lacking) -> Result<Filled> {
-        if self.location == source.location {
+        if std::ptr::eq(self, source) {
             return Ok(Filled { bytes: 0, lacking });
         }
         self.create()?;

@@ -9,12 +9,15 @@
 //!
 //! Every function blocks, and must not be called from asynchronous code.
 
+mod copies;
 mod copy;
 mod location;
 mod object;
 mod store;
 mod visit;
 
-pub use copy::{Depth, Filled, Lacking};
+pub use copies::Copies;
+pub use copy::{Filled, Lacking};
 pub use location::{Credentials, Location, briefly};
+pub use sb_host::Depth;
 pub use store::History;

@@ -1,5 +1,6 @@
 //! Where backups and old history are kept: a folder, or an S3-compatible store.
 
+use std::ffi::OsString;
 use std::fmt;
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -92,20 +93,37 @@ impl Location {
 
     /// A folder must exist. Nothing is asked of a bucket yet.
     pub fn open(&self, credentials: Credentials) -> Result<Box<dyn ObjectStore>> {
+        self.open_with(credentials, "")
+    }
+
+    /// The same. If there are `AWS_` variables with `variables` before their names, only those are used.
+    pub(crate) fn open_with(
+        &self,
+        credentials: Credentials,
+        variables: &str,
+    ) -> Result<Box<dyn ObjectStore>> {
         let (name, prefix) = match self {
             Self::Folder(path) => {
                 return Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
             }
             Self::Bucket { name, prefix } => (name, prefix),
         };
-        let mut builder = configure(AmazonS3Builder::from_env(), credentials)?.with_bucket_name(name);
-        if std::env::var_os("AWS_TIMEOUT").is_none() {
-            builder =
-                builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_PATIENCE);
-        }
+        let text =
+            |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
+        let builder = by_variables(&Vec::from_iter(std::env::vars_os().filter_map(text)), variables);
+        let builder = configure(builder, credentials)?.with_bucket_name(name);
         #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
         let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
         Ok(Box::new(PrefixStore::new(builder.build()?, prefix.as_str())))
+    }
+
+    /// Whether they are in one bucket, or one folder is within the other.
+    pub fn fails_with(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Folder(one), Self::Folder(other)) => one.starts_with(other) || other.starts_with(one),
+            (Self::Bucket { name: one, .. }, Self::Bucket { name: other, .. }) => one == other,
+            _ => false,
+        }
     }
 
     /// The same place, with a relative folder counted from `base`.
@@ -120,6 +138,20 @@ pub fn briefly(error: object_store::Error) -> anyhow::Error {
     let (text, cause) =
         (error.to_string().replace('\n', " "), error.root_cause().to_string().replace('\n', " "));
     if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
+}
+
+/// Takes the `AWS_` variables that have `prefix` before their names, or if there are none, the plain ones.
+fn by_variables(environment: &[(String, String)], prefix: &str) -> AmazonS3Builder {
+    let named = |prefix| {
+        let own = environment.iter().filter_map(|(name, value)| Some((name.strip_prefix(prefix)?, value)));
+        Vec::from_iter(own.filter(|(name, _)| name.starts_with("AWS_")))
+    };
+    let chosen = Some(named(prefix)).filter(|it| !it.is_empty()).unwrap_or_else(|| named(""));
+    let known =
+        chosen.into_iter().filter_map(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
+    let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+    let usual = AmazonS3Builder::new().with_config(timeout, REQUEST_PATIENCE);
+    known.fold(usual, |builder, (key, value)| builder.with_config(key, value))
 }
 
 /// Without keys, the client would wait for a cloud's metadata service, which may well not be there.
@@ -163,6 +195,22 @@ mod tests {
         for (text, expected) in table {
             assert_eq!(text.parse().ok(), expected, "{text}");
         }
+    }
+
+    #[test]
+    fn a_place_with_variables_of_its_own_uses_no_others() {
+        let environment = [
+            ("AWS_ACCESS_KEY_ID", "plain"),
+            ("AWS_SESSION_TOKEN", "token"),
+            ("MIRROR_AWS_ACCESS_KEY_ID", "own"),
+        ];
+        let environment = environment.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let values = |prefix| {
+            [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::Token]
+                .map(|key| by_variables(&environment, prefix).get_config_value(&key))
+        };
+        assert_eq!(values("MIRROR_"), [Some("own".into()), None]);
+        assert_eq!(values("HISTORY_"), [Some("plain".into()), Some("token".into())]);
     }
 
     /// No client is built here, so nothing is ever asked of anyone.

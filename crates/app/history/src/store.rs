@@ -23,6 +23,7 @@ const CACHED_TABLES: usize = 256;
 pub struct History {
     pub(crate) location: Location,
     credentials: Credentials,
+    variables: &'static str,
     objects: OnceLock<Box<dyn ObjectStore>>,
     pub(crate) tables: Mutex<LruCache<HistoryObject, Arc<Table>>>,
     pub(crate) pieces: Mutex<LruCache<Hash, Bytes>>,
@@ -33,9 +34,19 @@ pub struct History {
 impl History {
     /// It does no I/O.
     pub fn new(location: Location, credentials: Credentials) -> Arc<Self> {
+        Self::with_variables(location, credentials, "")
+    }
+
+    /// See [`Location::open_with`].
+    pub(crate) fn with_variables(
+        location: Location,
+        credentials: Credentials,
+        variables: &'static str,
+    ) -> Arc<Self> {
         Arc::new(Self {
             location,
             credentials,
+            variables,
             objects: OnceLock::new(),
             tables: LruCache::new(CACHED_TABLES).into(),
             pieces: LruCache::new(CACHED_PIECES).into(),
@@ -68,7 +79,7 @@ impl History {
             return Ok(objects);
         }
         self.check_folder()?;
-        let opened = self.location.open(self.credentials);
+        let opened = self.location.open_with(self.credentials, self.variables);
         let opened = opened.with_context(|| format!("cannot open {}", self.location))?;
         Ok(self.objects.get_or_init(|| opened))
     }

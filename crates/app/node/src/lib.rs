@@ -37,6 +37,7 @@ mod disk_trend;
 mod evm_genesis;
 mod files;
 mod format;
+mod history_rules;
 mod host;
 mod listener;
 mod mailbox;

@@ -437,9 +437,7 @@ impl NetworkFile {
         if network.retention_s == Some(0) {
             return Err("`network.retentionS` of 0 would erase all history: leave it out to keep all".into());
         }
-        if let Some(history) = &self.history {
-            history.store.parse::<sb_history::Location>().map_err(|why| format!("`history.store`: {why}"))?;
-        }
+        self.check_history()?;
         if self.confirmed_builders().first().is_none_or(|first| first.from_expiry_s != 0) {
             return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
         }
@@ -499,6 +497,9 @@ impl NetworkFile {
     /// since a replica with another address would be a second machine with the same number.
     pub(crate) fn allows_edit(&self, edited: &Self) -> Result<(), String> {
         self.allows(edited)?;
+        if edited.history != self.history {
+            edited.check_new_history()?;
+        }
         let Network { revision, retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
         let network = Network { revision, retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
         if *edited == (Self { network, history: edited.history.clone(), ..self.clone() }) {

@@ -8,7 +8,12 @@ use sb_node::{Announcement, NetworkFile, NodeConfig};
 use sb_protocol::{BuilderInfo, Genesis, Name, NodeId};
 
 fn lay_out(description: &str) -> Result<Deployment, String> {
-    let description: Description = toml::from_str(description).map_err(|error| error.to_string())?;
+    let mut description: Description = toml::from_str(description).map_err(|error| error.to_string())?;
+    description.network.retention_s.get_or_insert(604_800);
+    create(description)
+}
+
+fn create(description: Description) -> Result<Deployment, String> {
     let directory = tempfile::tempdir().unwrap();
     Deployment::create(directory.path(), description, &Genesis::default(), None)
         .map_err(|error| format!("{error:#}"))
@@ -23,7 +28,25 @@ fn hosts(count: usize) -> String {
 #[test]
 fn the_example_is_a_valid_description() {
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../deploy/example.toml");
-    lay_out(&std::fs::read_to_string(example).unwrap()).unwrap();
+    create(toml::from_str(&std::fs::read_to_string(example).unwrap()).unwrap()).unwrap();
+}
+
+#[test]
+fn a_deployment_on_several_machines_needs_a_retention_or_two_places_for_old_history() {
+    let table = [
+        ("", Some("until they are full")),
+        ("retention_s = 60", None),
+        ("history = { store = 's3://one/a' }", Some("the only copy")),
+        ("history = { store = 's3://one/a', mirror = 's3://one/b' }", Some("must not share")),
+        ("history = { store = '/mnt/one', mirror = '/mnt/one/b' }", Some("must not share")),
+        ("history = { store = 's3://one/a', mirror = 'two' }", Some("the whole path")),
+        ("history = { store = 's3://one/a', mirror = 's3://two/a' }", None),
+    ];
+    for (setting, refusal) in table {
+        let error = create(toml::from_str(&format!("[network]\n{setting}\n{}", hosts(3))).unwrap()).err();
+        assert_eq!(error.is_some(), refusal.is_some(), "{setting}: {error:?}");
+        assert!(error.unwrap_or_default().contains(refusal.unwrap_or_default()), "{setting}");
+    }
 }
 
 #[test]
@@ -147,8 +170,10 @@ fn groups_are_dealt_round_the_sets_of_archives_or_go_to_that_of_their_region() {
 fn vector_code_fault_switches_and_open_ports_must_each_be_asked_for() {
     let all = "hosts = { vector_signatures = true, client_hints = true, lab = true, expose = ['rpc', 'monitor'] }\n";
     for (settings, expected) in [("", false), (all, true)] {
-        let (description, directory) =
-            (toml::from_str(&(settings.to_owned() + &hosts(3))), tempfile::tempdir());
+        let (description, directory) = (
+            toml::from_str(&format!("network.retention_s = 60\n{settings}{}", hosts(3))),
+            tempfile::tempdir(),
+        );
         let directory = directory.unwrap();
         let deployment =
             Deployment::create(directory.path(), description.unwrap(), &Genesis::default(), None).unwrap();

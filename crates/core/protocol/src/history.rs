@@ -16,6 +16,10 @@ pub struct HistorySettings {
     /// Whether a node with no `AWS_` keys uses the role of its machine.
     #[serde(default)]
     pub instance_credentials: bool,
+    /// A second place for every object, which does not fail with the first. Left out if there is none, so that the seals
+    /// of format 9 still fit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror: Option<String>,
 }
 
 impl HistorySettings {
@@ -26,7 +30,17 @@ impl HistorySettings {
 
     /// The usual ones for this `store`.
     pub fn at(store: &str) -> Self {
-        Self { store: store.into(), keep_bytes: usual_keep_bytes(), instance_credentials: false }
+        Self {
+            store: store.into(),
+            keep_bytes: usual_keep_bytes(),
+            instance_credentials: false,
+            mirror: None,
+        }
+    }
+
+    /// The store, and then any mirror.
+    pub fn places(&self) -> impl Iterator<Item = &str> {
+        std::iter::once(self.store.as_str()).chain(self.mirror.as_deref())
     }
 }
 

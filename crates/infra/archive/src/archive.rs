@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use sb_group::{Configuration, SealCheck};
+use sb_group::{Configuration, HistoryMessage, Message, SealCheck};
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
 use sb_protocol::{ArchiveSets, Name, NodeId, wire};
 use sb_replica::{
@@ -58,6 +58,8 @@ pub struct Archive {
     clocks_ms: [u64; 2],
     tick_at_ms: u64,
     prune_at_ms: u64,
+    /// While its disk is nearly full, when it next tells its groups so.
+    warn_at_ms: Option<u64>,
     kept_bytes: u64,
     is_measuring: bool,
 }
@@ -96,6 +98,7 @@ impl Archive {
             clocks_ms: [host.uptime_ms(), host.wall_ms()],
             tick_at_ms: 0,
             prune_at_ms: 0,
+            warn_at_ms: None,
             kept_bytes: 0,
             is_measuring: false,
         };
@@ -300,6 +303,20 @@ impl Archive {
         }
     }
 
+    /// An archive stops at its first failed write, so its groups must stop taking transactions before that.
+    fn warn_of_full_disk(&mut self, host: &mut dyn Host, now_ms: u64) {
+        if !host.is_short_of_room() {
+            self.warn_at_ms = None;
+        } else if self.warn_at_ms.is_none_or(|at_ms| now_ms >= at_ms) {
+            self.warn_at_ms = Some(now_ms + HistoryMessage::SHORT_OF_ROOM_EVERY_MS);
+            for &group in self.groups.keys() {
+                for &number in self.shared.file.network.members(group).unwrap_or_default() {
+                    Message::History(HistoryMessage::ShortOfRoom).send(host, NodeId { group, number });
+                }
+            }
+        }
+    }
+
     /// Tells the other sets how far its logs go, and drops what the consistent cut has left behind.
     fn prune(&mut self, host: &mut dyn Host) {
         let (set, network) = (self.shared.id.group, self.shared.file.network.clone());
@@ -389,6 +406,7 @@ impl Process for Archive {
         if now_ms >= self.tick_at_ms {
             self.tick_at_ms = now_ms + TICK_MS;
             self.stirred.extend(self.groups.keys());
+            self.warn_of_full_disk(host, now_ms);
         }
         if now_ms >= self.prune_at_ms {
             self.prune_at_ms = now_ms + PRUNE_EVERY_MS;

@@ -44,6 +44,8 @@ const LINGER_MS: u64 = 4;
 const TIDY_OFFSET_MS: u64 = 650;
 /// The most seconds of expiry that one housekeeping closes.
 const MAX_CLOSED_AT_ONCE: usize = 256;
+/// The first format that has [`Command::Untold`].
+const HAS_UNTOLD: u16 = 10;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
@@ -120,6 +122,8 @@ pub(crate) struct Leadership<L> {
     tidied_second: u64,
     /// The uptime up to which the log has been told of the running time.
     tidied_ms: u64,
+    /// The last entry that had been applied by then.
+    tidied_index: u64,
     /// The seconds of expiry that the next housekeeping is to close.
     to_close: BTreeSet<u32>,
     /// The core's pulse in a state that may be told, and the next, which waits for that.
@@ -151,6 +155,7 @@ impl<L: Leader> Leadership<L> {
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
             tidied_ms: cx.host.uptime_ms(),
+            tidied_index: cx.applied_index(),
             to_close: BTreeSet::new(),
             confirmed_pulse: Pulse::default(),
             next_pulse: None,
@@ -586,11 +591,12 @@ impl<L: Leader> Leadership<L> {
             }
             let now_ms = cx.host.uptime_ms();
             self.latecomers.forget_before(now_ms.saturating_sub(2 * cx.network.slot_ms));
-            cx.propose_any(&Command::Tidy(Tidy {
-                ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
-                outside_time: cx.outside_time(),
-                changes: 0,
-            }));
+            let ran_ms = now_ms - mem::replace(&mut self.tidied_ms, now_ms);
+            let was_silent = cx.confirmed_index() < mem::replace(&mut self.tidied_index, cx.applied_index());
+            if was_silent && cx.network.retention_s.is_some() && cx.machine().0.format.number >= HAS_UNTOLD {
+                cx.propose_any(&Command::Untold(ran_ms));
+            }
+            cx.propose_any(&Command::Tidy(Tidy { ran_ms, outside_time: cx.outside_time(), changes: 0 }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }

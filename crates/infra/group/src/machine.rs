@@ -119,6 +119,9 @@ pub enum Command<C> {
     Compressed(bytes::Bytes),
     /// Lets go of some history, which a majority has found in the history store. Its time is not used.
     Moved(Stored),
+    /// From format 10: no new outcome could be told for so many milliseconds of the next [`Command::Tidy`]'s running
+    /// time. They do not count towards the retention.
+    Untold(u64),
 }
 
 /// Shorter commands are not worth compressing.
@@ -435,6 +438,10 @@ impl<C: RoleState> GroupMachine<C> {
                 let latest_ms = time_ms.max(change.bounds.witnessed_ms);
                 network.into_iter().for_each(|network| self.given_up.end(latest_ms, network));
                 tidied = true;
+            }
+            Command::Untold(untold_ms) => {
+                change.running.postpone_pruning(untold_ms);
+                change.statuses.postpone_pruning(untold_ms);
             }
             Command::Close(seconds) => {
                 seconds.into_iter().for_each(|second| change.statuses.close(change.store, second));

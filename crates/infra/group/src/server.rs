@@ -519,8 +519,8 @@ impl<L: Leader> Server<L> {
             Message::WitnessMessage(witness_message) => {
                 return self.hear_witness(host, &route, &witness_message);
             }
-            Message::History(message) if from.group == self.group && route.relays() == 0 => {
-                return self.hear_of_history(host, from.number, message);
+            Message::History(message) if route.relays() == 0 => {
+                return self.hear_of_history(host, from, message);
             }
             Message::Recovery(message) => return self.hear_recovery(host, from, message),
             Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
@@ -546,12 +546,13 @@ impl<L: Leader> Server<L> {
         }
     }
 
-    fn hear_of_history(&mut self, host: &mut dyn Host, peer: u16, message: HistoryMessage) {
+    fn hear_of_history(&mut self, host: &mut dyn Host, from: NodeId, message: HistoryMessage) {
         match message {
-            HistoryMessage::Verify(_) if self.replica.leader() != Some(peer) => {}
+            HistoryMessage::ShortOfRoom => self.room.hear_short(from, host.uptime_ms()),
+            _ if from.group != self.group => {}
+            HistoryMessage::Verify(_) if self.replica.leader() != Some(from.number) => {}
             HistoryMessage::Verify(stored) => self.mover.verify(host, &mut self.replica, stored),
-            HistoryMessage::Verified(stored) => self.mover.hear_verified(peer, stored),
-            HistoryMessage::ShortOfRoom => self.room.hear_short(peer, host.uptime_ms()),
+            HistoryMessage::Verified(stored) => self.mover.hear_verified(from.number, stored),
         }
     }
 

@@ -59,6 +59,11 @@ impl Statuses {
         }
     }
 
+    /// Keeps all late statuses for so much longer.
+    pub(crate) fn postpone_pruning(&mut self, by_ms: u64) {
+        Arc::make_mut(&mut self.late).values_mut().for_each(|(_, since_ms)| *since_ms += by_ms);
+    }
+
     /// Drops the late statuses that have been kept since before that running time.
     pub(crate) fn prune_late(&mut self, before_ms: u64) {
         if self.late.values().any(|&(_, since_ms)| since_ms < before_ms) {

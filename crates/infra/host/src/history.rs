@@ -13,13 +13,32 @@ pub struct HistoryObject {
     pub bytes: u64,
 }
 
-/// Objects that are named by their contents, and never change. Both methods block.
+/// Objects that are named by their contents, and never change. It may keep several copies. Every method blocks.
 pub trait HistoryStore: Send + Sync {
-    /// Stores `contents` durably.
+    /// Stores every copy of `contents` durably.
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject>;
 
     /// Exactly the bytes that were put at these `offsets` of `object`, or an error.
     fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>>;
+
+    /// The same, and an error unless every copy has them.
+    fn read_every_copy(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
+        self.read(object, offsets)
+    }
+
+    /// Checks every copy of `object`, and replaces a bad one from a good one. Returns whether it had to.
+    fn mend(&self, object: HistoryObject, _depth: Depth) -> io::Result<bool> {
+        self.read(object, 0..object.bytes).map(|_| false)
+    }
+}
+
+/// How much of an object is read to check it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// Its table, which has the hash that names the object, and says how long the rest must be.
+    Table,
+    /// Every byte.
+    Whole,
 }
 
 /// What one job wants of a [`HistoryStore`], which decides how long it may wait.

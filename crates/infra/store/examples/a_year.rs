@@ -47,7 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let _records = RecordLog::open(&mut store, StreamId(0))?;
     let took = began.elapsed();
     let read_bytes: usize = sb_store::fetch::ranges(&manifest.live_state()).map(|range| range.bytes()).sum();
-    let (objects, files) = (store.moved_count(), disk.list()?.len());
+    let (objects, files) = (store.moved_objects(&store.unpruned()?).count(), disk.list()?.len());
     println!(
         "{objects} objects, {SIGNPOSTS} signposts, {files} files: read {} MB in {took:.2?}",
         read_bytes / 1_000_000

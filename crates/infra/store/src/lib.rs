@@ -67,6 +67,7 @@ mod series;
 mod store;
 mod stream;
 mod table;
+mod unpruned;
 mod value;
 mod writer;
 
@@ -83,5 +84,6 @@ pub use series::Series;
 pub use store::{Store, StoreConfig};
 pub use stream::StreamId;
 pub use table::{Key, Table};
+pub use unpruned::MovedObjects;
 pub use value::Value;
 pub use writer::{StoreJob, Written};

@@ -13,10 +13,10 @@ use sb_protocol::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::value::take_array;
-use crate::{FrameRange, Manifest, Store, StoreError, StreamId};
+use crate::{Store, StoreError, StreamId};
 
 /// The last stream that is not one of hashes.
-const CATALOG: StreamId = StreamId(63);
+pub(crate) const CATALOG: StreamId = StreamId(63);
 /// An object is a whole segment, unless that is more than this part of what is kept.
 const OBJECTS_KEPT: u64 = 32;
 
@@ -36,12 +36,12 @@ pub fn reaching<T>(history: Arc<dyn HistoryStore>, read: impl FnOnce() -> T) -> 
 /// Some bytes of one stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    stream: StreamId,
+    pub(crate) stream: StreamId,
     start: u64,
-    end: u64,
+    pub(crate) end: u64,
 }
 
-/// The history that a group cannot do without: some streams, each from an offset on. It never moves.
+/// History that is still needed, for the protocol or for clients: some streams, each from an offset on.
 #[derive(Debug, Default)]
 pub struct Needed(pub(crate) Vec<(StreamId, u64)>);
 
@@ -78,7 +78,7 @@ impl Moved {
         buffer.extend_from_slice(&self.hash.0);
     }
 
-    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+    pub(crate) fn decode(bytes: &mut &[u8]) -> Option<Self> {
         let stream = StreamId(*bytes.split_off_first().filter(|&&id| id < CATALOG.0)?);
         let [start, end] = [take_array(bytes)?, take_array(bytes)?].map(u64::from_le_bytes);
         Some(Self { span: Span { stream, start, end }, hash: Hash(take_array(bytes)?) })
@@ -90,7 +90,7 @@ impl Moved {
 pub(crate) struct MovedSpans(Arc<RwLock<Vec<Moved>>>);
 
 impl MovedSpans {
-    fn all(&self) -> RwLockReadGuard<'_, Vec<Moved>> {
+    pub(crate) fn all(&self) -> RwLockReadGuard<'_, Vec<Moved>> {
         self.0.read().expect("a panic stops the process")
     }
 
@@ -114,24 +114,6 @@ impl MovedSpans {
             offsets.start = end;
         }
         Ok(())
-    }
-}
-
-impl Manifest {
-    /// The objects of the history store that this checkpoint still needs, unless its catalog cannot be read.
-    /// `frames` gives all those of a range.
-    pub fn needed_objects<F: AsRef<[u8]>>(
-        &self,
-        mut frames: impl FnMut(FrameRange) -> Option<F>,
-    ) -> Option<Vec<HistoryObject>> {
-        let Some(summary) = self.streams.get(CATALOG.index()) else { return Some(Vec::new()) };
-        let catalog =
-            self.read_stream(CATALOG, summary.start..summary.end, |range| frames(range).ok_or(())).ok()??;
-        let (mut rest, mut objects) = (&catalog[..], Vec::new());
-        while !rest.is_empty() {
-            objects.push(Moved::decode(&mut rest)?.object());
-        }
-        Some(objects)
     }
 }
 
@@ -179,32 +161,12 @@ impl Store {
         }
     }
 
-    /// How many spans have moved.
-    pub fn moved_count(&self) -> u64 {
-        self.moved_spans().map(|spans| spans.all().len() as u64).sum()
-    }
-
-    /// The object that a random `draw` picks among theirs.
-    pub fn draw_moved(&self, draw: u64) -> Option<HistoryObject> {
-        let mut place = draw.checked_rem(self.moved_count())? as usize;
-        self.moved_spans().find_map(|spans| {
-            let all = spans.all();
-            let found = all.get(place).map(Moved::object);
-            place = place.saturating_sub(all.len());
-            found
-        })
-    }
-
     pub(crate) fn read_catalog(&mut self) -> Result<(), StoreError> {
         self.reader(CATALOG).scan("catalog", |_, bytes| {
             let moved = Moved::decode(bytes)?;
             self.stream(moved.span.stream).moved.get_or_insert_default().push(moved);
             Some(())
         })
-    }
-
-    fn moved_spans(&self) -> impl Iterator<Item = &MovedSpans> {
-        self.streams().filter_map(|(_, stream)| stream.moved.as_ref())
     }
 
     fn movable(&self) -> impl Iterator<Item = Span> {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::stream::StreamReader;
 use crate::value::take_array;
-use crate::{Needed, Store, StoreError, StreamId};
+use crate::{Layout, Needed, Store, StoreError, StreamId};
 
 /// The answer to a lookup in history.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -65,6 +65,7 @@ struct Signpost {
 /// A key and two offsets: a record's start and end, or a signpost's in the records and the index.
 type Line = [u64; 3];
 
+const LINE_BYTES: u64 = size_of::<Line>() as u64;
 const SIGNPOST: u8 = 0;
 const LATE: u8 = 1;
 
@@ -228,8 +229,7 @@ impl RecordLogReader {
     pub fn needed_from(&self, key: u64) -> Result<Needed, StoreError> {
         let (mut records_offset, mut index_offset) = (0, 0);
         if let Some((signpost, lines)) = self.lines_about(key) {
-            let lower = decode_lines(&lines?).take_while(|&[it, ..]| it < key).last();
-            records_offset = lower.map_or(signpost.records_offset, |[.., end]| end);
+            records_offset = end_of_keys_below(key, &lines?).unwrap_or(signpost.records_offset);
             index_offset = signpost.index_offset;
         }
         Ok(Needed(vec![(self.records.id(), records_offset), (self.index.id(), index_offset)]))
@@ -255,6 +255,31 @@ impl RecordLogReader {
         let line = decode_lines(&lines).find(|[found, ..]| *found == key);
         Ok(line.map(|[_, start, end]| start..end))
     }
+}
+
+/// Where the records and the index begin that are not pruned, for the record log at `records` that has this `note`.
+/// `read` gives some bytes of a stream as far as it goes, and none if they have moved.
+pub(crate) fn first_unpruned<E>(
+    layout: Layout,
+    (records, note): (StreamId, &[u8]),
+    directory_start: u64,
+    mut read: impl FnMut(StreamId, Range<u64>) -> Result<Vec<u8>, E>,
+) -> Result<[(StreamId, u64); 2], E> {
+    let (index, Bounds { pruned_below, .. }) =
+        (records.next(), postcard::from_bytes(note).unwrap_or_default());
+    if pruned_below == 0 {
+        return Ok([(records, 0), (index, 0)]);
+    }
+    // A directory always begins with a signpost.
+    let first = read(index.next(), directory_start..directory_start + 1 + LINE_BYTES)?;
+    let [_, records_offset, index_offset] =
+        first.get(1..).and_then(|mut line| decode_line(&mut line)).unwrap_or_default();
+    let lines = read(index, index_offset..index_offset + layout.payload_bytes() + LINE_BYTES)?;
+    Ok([(records, end_of_keys_below(pruned_below, &lines).unwrap_or(records_offset)), (index, index_offset)])
+}
+
+fn end_of_keys_below(key: u64, lines: &[u8]) -> Option<u64> {
+    decode_lines(lines).take_while(|&[it, ..]| it < key).last().map(|[.., end]| end)
 }
 
 fn encode_line(line: Line, buffer: &mut Vec<u8>) {

@@ -61,6 +61,9 @@ pub struct Focus {
     /// Have every group move all history but so many bytes to a history store.
     #[arg(long)]
     pub keep_bytes: Option<u64>,
+    /// Have that store fail from the middle of the faults until the groups have come to rest without it.
+    #[arg(long, requires = "keep_bytes")]
+    pub failing_store: bool,
     /// Run networks of this format, instead of the newest.
     #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(Format::FIRST)..=Format::newest().number.into()))]
     pub format: Option<u16>,
@@ -123,6 +126,7 @@ pub(crate) struct Plan {
     pub(crate) has_tiny_files: bool,
     /// How much history stays on each disk, if there is a history store.
     pub(crate) keep_bytes: Option<u64>,
+    pub(crate) has_failing_store: bool,
     /// The number of the network's format.
     pub(crate) format: u16,
     /// Of every builder. No seed has so much load that a link would grow by batches without it.
@@ -196,6 +200,7 @@ impl Plan {
             wallets,
             has_tiny_files: dice.percent(85),
             keep_bytes: focus.keep_bytes,
+            has_failing_store: focus.failing_store,
             format: focus.format.unwrap_or(Format::newest().number),
             min_close_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
@@ -229,6 +234,7 @@ impl Plan {
     pub(crate) fn calm(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self {
             keep_bytes: None,
+            has_failing_store: false,
             format: Format::newest().number,
             seed,
             archives: archive_sets(&network, 1, |_| 0),

@@ -207,6 +207,8 @@ impl Run {
         while self.world.now_ms < self.world.plan.storm_ms {
             self.tick_with_traffic();
             self.faults.tick(&mut self.world);
+            let world = &mut self.world;
+            world.history.is_down = world.plan.has_failing_store && 2 * world.now_ms >= world.plan.storm_ms;
         }
         self.faults.heal(&mut self.world);
         Liar::stop(&mut self.world);
@@ -217,6 +219,10 @@ impl Run {
             run.operator.unfinished().or(is_idle.then(|| "the new builder group's turn".into()))
         };
         self.wait(Self::tick_with_traffic, is_changing);
+        if self.world.history.is_down {
+            self.wait(Self::tick, |run| monitor::unrest(&run.world));
+            self.world.history.is_down = false;
+        }
     }
 
     /// Everything becomes final, nothing stays held, replicas are level, and a fresh bundle lands.

@@ -75,6 +75,11 @@ fn seeds_pass_while_their_history_moves() {
     }
 }
 
+#[test]
+fn seeds_come_to_rest_while_their_history_store_fails() {
+    pass(580..612, &Focus { keep_bytes: Some(1000), failing_store: true, ..Focus::default() });
+}
+
 /// The seeds of each line of `failed-seeds.txt`, and the options with which they were found.
 fn failed_seeds() -> impl Iterator<Item = (Vec<u64>, Vec<&'static str>)> {
     include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#')).map(|line| {

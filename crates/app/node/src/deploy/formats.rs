@@ -1,6 +1,6 @@
 //! Switching a network to a later format, which is the one step of an upgrade that cannot be taken back.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_protocol::format::Format;
 use sb_protocol::{Name, NodeId};
 
@@ -8,13 +8,19 @@ use super::Deployment;
 
 impl Deployment {
     /// Names this program's newest format in the next revision, for [`Deployment::finish`]. Every node must run a
-    /// program that has it, except those on the hosts `without` that do not answer.
+    /// program that has it, except those on the hosts `without` that do not answer. The same revision names
+    /// any `mirror` of the history store.
     ///
     /// A node may yet be started with an older program before it hears of the switch. It stops when it does.
-    pub fn switch_format(&mut self, without: &[Name]) -> Result<()> {
+    pub fn switch_format(&mut self, without: &[Name], mirror: Option<String>) -> Result<()> {
         let number = Format::newest().number;
         without.iter().try_for_each(|&name| self.host(name).map(drop))?;
         if self.file.format_number() == number {
+            let named = self.file.history.as_ref().and_then(|it| it.mirror.clone());
+            ensure!(
+                mirror.is_none() || mirror == named,
+                "the switch is done: set `history.mirror` in the network file"
+            );
             tracing::info!("the network file names format {number} already, which is this program's newest");
             return Ok(());
         }
@@ -45,6 +51,11 @@ impl Deployment {
             bail!("most nodes of {group} must be ready for a switch");
         }
         self.file.format = self.operator.switch_to_newest_format()?;
+        if mirror.is_some() {
+            self.file.history.as_mut().context("this network has no history store to mirror")?.mirror =
+                mirror;
+        }
+        self.file.check_new_history().map_err(|why| anyhow!("{why}. Give it as `--history-mirror`"))?;
         self.save_revision()
     }
 }

@@ -53,6 +53,7 @@ pub use sites::{SiteRisk, Sites};
 
 use crate::admin::{Admin, NodeStatus, Operation};
 use crate::files::{self, InFile};
+use crate::history_rules;
 use crate::operator::SAVED_NETWORK;
 use crate::{Endpoint, HostFolder, NetworkFile, OperatorFolder, Revision};
 
@@ -138,10 +139,15 @@ impl Deployment {
     ) -> Result<Self> {
         let Description { network: mut shape, hosts, host, placement, .. } = description;
         description::check_hosts(&host)?;
-        ensure!(
-            shape.history.as_ref().is_none_or(|it| it.store.starts_with('/') || it.store.contains("://")),
-            "`history.store` must be s3://BUCKET/PREFIX, or the whole path of a folder that all hosts share"
-        );
+        let is_trial = history_rules::are_one_machine(host.iter().map(|it| it.address.as_str()));
+        match &shape.history {
+            Some(history) => history_rules::check_choice(history, !is_trial).map_err(anyhow::Error::msg)?,
+            None => ensure!(
+                is_trial || shape.retention_s.is_some(),
+                "all history would stay on the disks, until they are full: name a store in `[network.history]`, as \
+                 deploy/example.toml does, or set `network.retention_s` to delete it"
+            ),
+        }
         let is_taken = directory.join("hosts").exists() && !directory.join("operator/network.toml").exists();
         ensure!(!is_taken, "{} holds the hosts of a network already", directory.display());
         let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;

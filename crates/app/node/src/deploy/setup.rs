@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use sb_history::Location;
+use sb_history::{Copies, Credentials};
 use sb_host::Disk;
 use sb_protocol::{GroupKey, Name, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -103,9 +103,9 @@ impl Setup {
     }
 
     /// Where the network keeps its old history, if its folders are in `directory`.
-    pub fn history_store(&self, directory: &Path) -> Result<Option<Location>> {
-        let store = self.file()?.history.map(|it| it.store.parse::<Location>()).transpose()?;
-        Ok(store.map(|it| it.within(&directory.join(LOCAL_HOST))))
+    pub fn history_stores(&self, directory: &Path, credentials: Credentials) -> Result<Copies> {
+        let open = |settings| Copies::of(&settings, &directory.join(LOCAL_HOST), credentials);
+        self.file()?.history.map_or(Ok(Copies::default()), open)
     }
 
     /// Refuses a host's config or network file that a restore could not read.

@@ -22,7 +22,7 @@ pub use read_only::ReadOnlyDisk;
 use room::Reserve;
 use rustix::time::{ClockId, clock_gettime};
 use sb_group::SLOT_LOG;
-use sb_history::{Credentials, History, Location};
+use sb_history::{Copies, Credentials};
 use sb_host::{Bytes, Channel, Done, Encode, Fatal, HistoryStore, HistoryUse, Host, Job, Lane, Point};
 use sb_protocol::{HistorySettings, NodeId, SignatureCode};
 
@@ -42,7 +42,7 @@ pub(crate) struct RealHost {
     /// The folder of its network file, from which a history store's relative path counts.
     folder: PathBuf,
     /// The history store that was last asked for.
-    history: Option<(HistorySettings, Arc<History>)>,
+    history: Option<(HistorySettings, Copies)>,
     lanes: Lanes,
     done: Mailbox<Done>,
     /// The number of the format that the data directory has noted.
@@ -186,10 +186,9 @@ impl Host for RealHost {
         purpose: HistoryUse,
     ) -> Option<Arc<dyn HistoryStore>> {
         if self.history.as_ref().is_none_or(|(last, _)| last != settings) {
-            let location = settings.store.parse::<Location>().ok()?.within(&self.folder);
             let credentials =
                 if settings.instance_credentials { Credentials::Instance } else { Credentials::Environment };
-            self.history = Some((settings.clone(), History::new(location, credentials)));
+            self.history = Some((settings.clone(), Copies::of(settings, &self.folder, credentials).ok()?));
         }
         self.history.as_ref().map(|(_, history)| history.visit(purpose))
     }

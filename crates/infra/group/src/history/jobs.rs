@@ -18,6 +18,8 @@ pub(crate) enum HistoryDone {
     Verified(Stored, Result<(), StoreError>),
     /// The object that was to be read, unless not even the probe could be written.
     Probed(Option<HistoryObject>, io::Result<()>),
+    /// Whether a copy of that object had to be mended.
+    Scrubbed(HistoryObject, io::Result<bool>),
     /// A role's own read, which has left its result with the role.
     ReadAhead,
 }
@@ -39,7 +41,7 @@ pub(super) fn verify(
 ) -> Result<(), StoreError> {
     for start in (0..object.bytes).step_by(COMPARED_BYTES as usize) {
         let offsets = start..object.bytes.min(start + COMPARED_BYTES);
-        if own(offsets.clone())? != history.read(object, offsets).map_err(StoreError::History)? {
+        if own(offsets.clone())? != history.read_every_copy(object, offsets).map_err(StoreError::History)? {
             let problem = format!("{} differs from this replica's history", object.hash);
             return Err(StoreError::History(io::Error::other(problem)));
         }
@@ -52,7 +54,7 @@ pub(super) fn probe(history: &dyn HistoryStore, object: Option<HistoryObject>, d
     match object.map_or_else(|| history.put(PROBE), Ok) {
         Ok(object) => {
             let offset = draw % object.bytes;
-            HistoryDone::Probed(Some(object), history.read(object, offset..offset + 1).map(drop))
+            HistoryDone::Probed(Some(object), history.read_every_copy(object, offset..offset + 1).map(drop))
         }
         Err(error) => HistoryDone::Probed(None, Err(error)),
     }

@@ -3,6 +3,7 @@
 pub(crate) mod jobs;
 pub(crate) mod mover;
 pub(crate) mod room;
+mod scrubber;
 
 use sb_store::Moved;
 use serde::{Deserialize, Serialize};
@@ -14,13 +15,18 @@ pub struct Stored {
     pub(crate) revision: u64,
 }
 
-/// Between a leader and its followers.
+/// Between a leader and its followers, and from archives.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum HistoryMessage {
     /// The leader asks a follower to compare what is stored with its own disk.
     Verify(Stored),
     /// The follower has found them the same.
     Verified(Stored),
-    /// The follower's disk is nearly full.
+    /// The disk of a follower, or of an archive, is nearly full.
     ShortOfRoom,
+}
+
+impl HistoryMessage {
+    /// A node that is short of room says so this often.
+    pub const SHORT_OF_ROOM_EVERY_MS: u64 = 500;
 }

@@ -1,6 +1,6 @@
 //! Moves a group's oldest history to the history store, one object at a time.
 //!
-//! The leader writes the object. A majority of the replicas each read it back, and compare it with their own disk.
+//! The leader writes the object. A majority of the replicas each read every copy of it back, and compare it with their own disk.
 //! Only then does the leader log [`Command::Moved`], by which all let go of it. So nothing is dropped on the word of
 //! one machine's memory, or for a copy in a folder that only one machine sees.
 //!
@@ -16,6 +16,7 @@ use sb_store::{Moved, Needed, Store, StoreError};
 use super::{
     HistoryMessage, Stored,
     jobs::{self, HistoryDone},
+    scrubber::Scrubber,
 };
 use crate::{Command, Gauge, GroupMachine, Message, RoleState};
 
@@ -34,6 +35,10 @@ pub(crate) struct Mover {
     /// The revision that all the rest is about.
     revision: u64,
     has_job: bool,
+    /// What was not pruned when it last looked, and when it looks again.
+    unpruned: Needed,
+    unpruned_at_ms: u64,
+    scrubber: Scrubber,
     look_at_ms: u64,
     put_at_ms: u64,
     probe_at_ms: u64,
@@ -89,10 +94,26 @@ impl Mover {
             return self.look_at_ms;
         }
         let needed = if replica.is_leading() { needed_if_due(replica) } else { None };
-        let Some(view) = View::of(replica) else { return u64::MAX };
-        if self.revision != view.network.revision {
-            *self = Self { revision: view.network.revision, has_job: self.has_job, ..Self::default() };
+        if let Some(revision) =
+            View::of(replica).map(|it| it.network.revision).filter(|&it| it != self.revision)
+        {
+            *self = Self {
+                revision,
+                has_job: self.has_job,
+                scrubber: self.scrubber.renewed(),
+                ..Self::default()
+            };
         }
+        if now_ms >= self.unpruned_at_ms
+            && let Some(read) = replica.machine().map(|(_, store)| store.unpruned())
+        {
+            self.unpruned_at_ms = now_ms + PROBE_MS;
+            self.unpruned = read.map_err(|error| replica.report(error)).unwrap_or_default();
+        }
+        let Some(view) = View::of(replica) else { return u64::MAX };
+        let objects = view.store.moved_objects(&self.unpruned);
+        self.suspect.take_if(|it| objects.is_pruned(*it));
+        self.scrubber.advance(host, view.settings, &objects, (self.suspect, replica.is_leading()));
         self.look_at_ms = now_ms + LOOK_MS;
         let next = needed.and_then(|needed| view.store.next_to_move(view.keep_bytes, &needed));
         let is_over =
@@ -105,7 +126,8 @@ impl Mover {
         }
         if self.has_job {
         } else if now_ms >= self.probe_at_ms {
-            let object = self.suspect.or(view.store.draw_moved(host.random())).or(self.probed);
+            let last = || self.probed.filter(|&it| !objects.is_pruned(it));
+            let object = self.suspect.or(objects.get(host.random())).or_else(last);
             let draw = host.random();
             self.spawn(host, &view, HistoryUse::Probe, move |history| jobs::probe(history, object, draw));
         } else if let Some(span) = next.filter(|_| self.offer.is_none() && now_ms >= self.put_at_ms) {
@@ -162,6 +184,10 @@ impl Mover {
         let now_ms = host.uptime_ms();
         match done {
             HistoryDone::ReadAhead => return,
+            HistoryDone::Scrubbed(object, result) => {
+                self.look_at_ms = 0;
+                return self.scrubber.complete(now_ms, object, result);
+            }
             HistoryDone::Put(Ok(stored)) => {
                 let (term, verified_by) = (replica.term(), [replica.id().number].into());
                 self.offer = Some(Offer { stored, term, since_ms: now_ms, verified_by, is_proposed: false });
@@ -176,7 +202,7 @@ impl Mover {
             }
             HistoryDone::Probed(object, Err(error)) => {
                 // If only the probe's own object is missing, the next probe writes it again.
-                let has_moved = replica.machine().is_some_and(|(_, store)| store.moved_count() > 0);
+                let has_moved = replica.machine().is_some_and(|(_, store)| self.object_count(store) > 0);
                 self.suspect = object.filter(|_| has_moved).or(self.suspect);
                 (self.probed, self.probe_at_ms) = (None, now_ms + RETRY_MS);
                 note_failure(&mut self.read_failure, &error);
@@ -206,18 +232,22 @@ impl Mover {
         let (machine, store) = replica.machine()?;
         let trouble = match &machine.history {
             Some(HistorySettings { store, .. }) => {
-                (self.read_failure.as_ref().or(self.move_failure.as_ref()))
+                (self.read_failure.as_deref().or(self.move_failure.as_deref()).or(self.scrubber.trouble()))
                     .map(|why| format!("the history store {store} fails: {why}"))
             }
-            None => (store.moved_count() > 0)
+            None => (self.object_count(store) > 0)
                 .then(|| "old history cannot be read: put `[history]` back into the network file".into()),
         };
         gauges.extend([
             Gauge::new("history_recent_bytes", store.recent_bytes()),
-            Gauge::new("history_objects", store.moved_count()),
+            Gauge::new("history_objects", self.object_count(store)),
             Gauge::new("history_store_fails", trouble.is_some().into()),
         ]);
         trouble
+    }
+
+    fn object_count(&self, store: &Store) -> u64 {
+        store.moved_objects(&self.unpruned).count()
     }
 
     fn spawn(

@@ -225,6 +225,11 @@ impl RunningTime {
         Some(self.notes[0].1)
     }
 
+    /// Keeps all the history that there is for so much longer.
+    pub(crate) fn postpone_pruning(&mut self, by_ms: u64) {
+        self.notes.iter_mut().for_each(|(at_ms, _)| *at_ms += by_ms);
+    }
+
     pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64) -> Deadline {
         Deadline(self.now_ms + (u64::from(id.expiry_s()) * 1000).saturating_sub(time_ms))
     }

@@ -21,8 +21,13 @@ impl<M: Machine> Replica<M> {
         self.consensus.archives().is_some()
     }
 
+    /// Those that it has been given.
+    pub fn archive_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.consensus.archives().into_iter().flat_map(|archives| archives.nodes())
+    }
+
     pub(super) fn receive_from_archive(&mut self, host: &mut dyn Host, from: NodeId, message: &[u8]) {
-        if !self.consensus.archives().is_some_and(|archives| archives.nodes().any(|id| id == from)) {
+        if !self.archive_nodes().any(|id| id == from) {
             return;
         }
         self.is_stirred = true;

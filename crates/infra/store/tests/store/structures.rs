@@ -5,7 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use sb_host::{Disk, MemoryDisk};
-use sb_store::{Found, HashIndex, Id, IdIndex, RecordLog, Store, StoreConfig, StoreError, StreamId, Table};
+use sb_protocol::Hash;
+use sb_store::{
+    Found, HashIndex, Id, IdIndex, Moved, Needed, RecordLog, Store, StoreConfig, StoreError, StreamId, Table,
+};
 
 use crate::machine::{Random, id, key};
 use crate::replica::all_ranges;
@@ -292,5 +295,33 @@ fn a_hash_index_that_is_pruned_keeps_all_later_numbers_and_stops_growing() {
         }
         assert!(first < 200 || index.search(&store, &hash(0)).finish().unwrap().is_none());
         assert!(disk_bytes(&disk) < 30_000);
+    }
+}
+
+#[test]
+fn a_store_and_its_checkpoint_need_exactly_the_objects_that_hold_unpruned_records() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let mut record_log = RecordLog::open(&mut store, STREAM).unwrap();
+    (0..100).for_each(|key| record_log.put(&mut store, key, vec![1; 100].into()));
+    let (mut ends, mut end) = (Vec::new(), 0);
+    while let Some(span) = store.next_to_move(6000, &Needed::default()) {
+        let moved = Moved { span, hash: Hash([ends.len() as u8; 32]) };
+        store.note_moved(moved, 6000);
+        end += moved.object().bytes;
+        ends.push((moved.object(), end));
+    }
+    assert!(ends.len() > 3);
+
+    for key in 0..100 {
+        record_log.prune_below(&mut store, key);
+        let expected = Vec::from_iter(ends.iter().filter(|(_, end)| *end > key * 100).map(|(it, _)| *it));
+        let written = store.checkpoint("", "").run().unwrap();
+        store.finish(&written);
+        let objects = store.moved_objects(&store.unpruned().unwrap());
+        assert_eq!(Vec::from_iter((0..objects.count()).filter_map(|place| objects.get(place))), expected);
+        assert_eq!(
+            written.manifest().unwrap().needed_objects(|range| sb_store::fetch::serve(&*disk, range).ok()),
+            Some(expected)
+        );
     }
 }

@@ -13,7 +13,9 @@ use sb_protocol::{Hash, Hasher, NodeId};
 #[derive(Default)]
 pub(crate) struct SharedHistory {
     objects: Arc<Objects>,
-    /// The nodes for which it fails.
+    /// Whether it fails for all nodes. To a node, an object that is missing or has rotted is the same error.
+    pub(crate) is_down: bool,
+    /// The nodes for which it fails anyway.
     pub(crate) is_down_for: BTreeSet<NodeId>,
 }
 
@@ -28,7 +30,7 @@ impl SharedHistory {
     }
 
     pub(super) fn seen_by(&self, node: NodeId) -> Arc<dyn HistoryStore> {
-        if self.is_down_for.contains(&node) { Arc::new(Down) } else { self.all() }
+        if self.is_down || self.is_down_for.contains(&node) { Arc::new(Down) } else { self.all() }
     }
 }
 

@@ -201,3 +201,23 @@ fn a_ledger_settles_without_a_store_that_was_named_while_it_was_down() {
     let receipt = story.ask(0, api::GetReceipt { id }).unwrap();
     assert_eq!(receipt.verify(&Story::network(&CASH_AND_TICKETS)), Ok(id));
 }
+
+#[test]
+fn an_outcome_is_kept_for_the_retention_from_when_the_archives_let_it_be_told() {
+    let mut story = start();
+    story.revise(|network| network.retention_s = Some(5));
+    story.wait_ms(2000);
+    story.wait_until_slot_age(500);
+    let bought = purchase(&mut story, 1);
+    let id = story.send(&bought).unwrap();
+    for (is_frozen, for_ms) in [(true, 70_000), (false, 2000)] {
+        story.archives()[..2].iter().for_each(|&archive| story.freeze(archive, is_frozen));
+        story.wait_ms(for_ms);
+    }
+
+    let status = story.status(id);
+    assert!(matches!(status, Status::Applied { .. } | Status::Failed(_)), "{status:?}");
+    story.wait_ms(30_000);
+    story.forget_outcomes();
+    assert_eq!(story.status(id), Status::Pruned);
+}

@@ -1,10 +1,12 @@
 //! History that has left the nodes for a folder or an S3 store, and disks that are nearly full.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use sb_client::{ApiError, CallError, Connection, api};
-use sb_node::NodeConfig;
-use sb_protocol::{Block, BundleId, HistorySettings, Receipt, Refusal, Status};
+use sb_node::{NetworkFile, NodeConfig};
+use sb_protocol::{Block, BundleId, HistorySettings, NodeId, Receipt, Refusal, Status};
 
 use super::buyers::Buyers;
 use super::{assert_refused, cut_in, files_in, lose_everything, restore_and_start, s3};
@@ -73,11 +75,73 @@ async fn impatient(fleet: &Fleet) -> Connection {
 }
 
 async fn name_store(fleet: &Fleet, store: &str) {
+    revise(fleet, |file| {
+        file.history = Some(HistorySettings { keep_bytes: KEEP_BYTES, ..HistorySettings::at(store) })
+    })
+    .await;
+}
+
+async fn revise(fleet: &Fleet, edit: impl FnOnce(&mut NetworkFile)) {
     let mut file = fleet.file();
-    file.history = Some(HistorySettings { keep_bytes: KEEP_BYTES, ..HistorySettings::at(store) });
+    edit(&mut file);
     file.network.revision += 1;
     file.save(&fleet.path("operator/network.toml")).unwrap();
     fleet.run_admin("finish").await.unwrap();
+}
+
+/// A network that has moved its past to the folder `store`.
+async fn moved_to_a_folder() -> (Fleet, Past) {
+    let fleet = Fleet::found(3).await;
+    fs::create_dir_all(fleet.path("store/history")).unwrap();
+    name_store(&fleet, fleet.path("store").to_str().unwrap()).await;
+    let (past, buyers) = (Past::make(&fleet).await, Buyers::start(&fleet).await);
+    past.grow_old(&fleet).await;
+    buyers.stop();
+    (fleet, past)
+}
+
+#[tokio::test]
+async fn a_store_and_its_mirror_fill_each_other_and_either_can_be_lost() {
+    let (fleet, past) = moved_to_a_folder().await;
+    let [store, mirror] = ["store", "mirror"].map(|name| fleet.path(name));
+    let objects_in = |place: &Path| {
+        // Others are drafts, which may vanish at any moment, or the probes' own short object.
+        let is_object =
+            |file: &PathBuf| file.file_name().unwrap().len() == 64 && file.metadata().unwrap().len() > 100;
+        let entries = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        let files = entries(place.join("history")).flat_map(entries).filter(is_object);
+        BTreeSet::from_iter(files.map(|file| file.strip_prefix(place).unwrap().to_owned()))
+    };
+    let moved = objects_in(&store);
+    let is_filled = async |place| {
+        eventually("it is filled", async || objects_in(place).is_superset(&moved).then_some(())).await
+    };
+    fs::create_dir_all(mirror.join("history")).unwrap();
+    revise(&fleet, |file| file.history.as_mut().unwrap().mirror = mirror.to_str().map(Into::into)).await;
+    is_filled(&mirror).await;
+
+    // Each loss would be final if the last had not been mended.
+    for place in [&store, &mirror] {
+        objects_in(place).iter().for_each(|file| fs::remove_file(place.join(file)).unwrap());
+        past.assert_is_served(&fleet).await;
+        is_filled(place).await;
+        fleet.all_is_well().await;
+    }
+}
+
+#[tokio::test]
+async fn objects_that_a_retention_has_pruned_are_missed_neither_by_status_nor_by_backups() {
+    let (fleet, _) = moved_to_a_folder().await;
+    revise(&fleet, |file| file.network.retention_s = Some(3)).await;
+    for group in fleet.file().network.groups() {
+        let needed = async || fleet.leader(group).await.role.gauges["history_objects"];
+        eventually("no object is needed", async || (needed().await == 0.0).then_some(())).await;
+    }
+    revise(&fleet, |file| file.history = None).await;
+    fs::rename(fleet.path("store"), fleet.path("gone")).unwrap();
+    fleet.all_is_well().await;
+    eventually("the archives' checkpoints need none either", async || fleet.run("backup safe").await.ok())
+        .await;
 }
 
 #[tokio::test]
@@ -196,13 +260,22 @@ async fn old_history_is_served_from_s3_whose_outage_raises_an_alarm_and_stops_no
 
 #[tokio::test]
 async fn a_group_whose_disks_are_nearly_full_refuses_bundles_and_can_still_be_given_a_store() {
+    refuses_and_takes_a_store(|_, _| true).await;
+}
+
+#[tokio::test]
+async fn a_group_whose_archives_are_nearly_full_does_the_same() {
+    refuses_and_takes_a_store(|file, id| file.archives.has_node(id)).await;
+}
+
+async fn refuses_and_takes_a_store(is_short: impl Fn(&NetworkFile, NodeId) -> bool) {
     let mut fleet = Fleet::found(3).await;
     let past = Past::make(&fleet).await;
     for host in 0..2 {
         // One replica that is short of room holds nothing up.
         fleet.pay(true).await;
         fleet.stop(host).await;
-        for id in fleet.nodes_on(host) {
+        for id in fleet.nodes_on(host).into_iter().filter(|&id| is_short(&fleet.file(), id)) {
             let config = fleet.path(&format!("machine-{host}/nodes/{}.{}/node.toml", id.group, id.number));
             NodeConfig::edit(&config, |config| config.reserve_bytes = Some(1 << 60)).unwrap();
         }

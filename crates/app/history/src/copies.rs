@@ -1,0 +1,114 @@
+//! Several places that should each hold all old history: as a rule the store and its mirror.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use sb_host::{Depth, HistoryObject, HistoryStore, HistoryUse};
+use sb_protocol::HistorySettings;
+
+use crate::store::lock;
+use crate::{Credentials, Filled, History, Lacking, Location};
+
+/// What may stand before the `AWS_` variables of the store, and of the mirror.
+const VARIABLES: [&str; 2] = ["HISTORY_", "MIRROR_"];
+
+/// The places, in the order in which they are asked.
+#[derive(Clone, Default)]
+pub struct Copies(pub Vec<Arc<History>>);
+
+impl Copies {
+    /// Those that `settings` name, with a relative folder counted from `base`. It does no I/O.
+    pub fn of(settings: &HistorySettings, base: &Path, credentials: Credentials) -> Result<Self> {
+        let open = |(place, variables): (&str, _)| {
+            Ok(History::with_variables(place.parse::<Location>()?.within(base), credentials, variables))
+        };
+        settings.places().zip(VARIABLES).map(open).collect::<Result<_>>().map(Self)
+    }
+
+    /// All of them for one job, whose time begins now. It does no I/O.
+    pub fn visit(&self, purpose: HistoryUse) -> Arc<dyn HistoryStore> {
+        let mut copies = self.clone();
+        // One that hangs would use up a client's time.
+        copies.0.sort_by_cached_key(|it| lock(&it.silent_since).is_some());
+        Arc::new(Visits { visits: copies.0.iter().map(|it| it.visit(purpose)).collect(), copies })
+    }
+
+    /// Those of the `needed` objects that cannot be shown to be intact in any of them.
+    pub fn lost(&self, needed: Vec<HistoryObject>) -> Lacking {
+        self.0.iter().fold(Lacking(needed), |left, place| {
+            let checked = place.lacking(&left.0, Depth::Whole);
+            checked.inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or(left)
+        })
+    }
+
+    /// Gives `target` what it is `lacking`. A place that fails is an error only if the others do not make up for it.
+    pub fn fill(&self, target: &History, lacking: Lacking) -> Result<Filled> {
+        let (mut filled, mut failure) = (Filled { bytes: 0, lacking }, None);
+        for source in &self.0 {
+            match target.fill_from(source, filled.lacking.clone()) {
+                Ok(Filled { bytes, lacking }) => filled = Filled { bytes: filled.bytes + bytes, lacking },
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        failure.filter(|_| !filled.lacking.0.is_empty()).map_or(Ok(filled), Err)
+    }
+
+    fn mend(&self, object: HistoryObject, depth: Depth) -> Result<bool> {
+        let mut has_mended = false;
+        for place in &self.0 {
+            place.check_folder()?;
+            let lacking = place.lacking(&[object], depth)?;
+            if !lacking.0.is_empty() {
+                let left = self.fill(place, lacking)?.lacking;
+                ensure!(left.0.is_empty(), "{left}");
+                has_mended = true;
+            }
+        }
+        Ok(has_mended)
+    }
+}
+
+struct Visits {
+    copies: Copies,
+    visits: Vec<Arc<dyn HistoryStore>>,
+}
+
+impl Visits {
+    /// Asks each place in turn, as its result is wanted.
+    fn each<T>(
+        &self,
+        request: impl Fn(&dyn HistoryStore) -> io::Result<T>,
+    ) -> impl Iterator<Item = io::Result<T>> {
+        self.visits.iter().zip(&self.copies.0).map(move |(visit, place)| {
+            request(&**visit).map_err(|error| io::Error::other(format!("at {}, {error}", place.location)))
+        })
+    }
+
+    /// Objects are named by their hashes, so all results that are no errors are the same.
+    fn all<T>(&self, request: impl Fn(&dyn HistoryStore) -> io::Result<T>) -> io::Result<T> {
+        self.each(request).try_fold(None, |_, result| result.map(Some))?.ok_or(io::ErrorKind::NotFound.into())
+    }
+}
+
+impl HistoryStore for Visits {
+    fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
+        self.all(|visit| visit.put(contents))
+    }
+
+    fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut results = self.each(|visit| visit.read(object, offsets.clone()));
+        let first = results.next().ok_or(io::ErrorKind::NotFound)?;
+        first.or_else(|error| results.find_map(Result::ok).ok_or(error))
+    }
+
+    fn read_every_copy(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
+        self.all(|visit| visit.read(object, offsets.clone()))
+    }
+
+    fn mend(&self, object: HistoryObject, depth: Depth) -> io::Result<bool> {
+        self.copies.mend(object, depth).map_err(|error| io::Error::other(format!("{error:#}")))
+    }
+}
