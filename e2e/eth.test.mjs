@@ -8,6 +8,7 @@ import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
 import { payThroughOutage, payTwice } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
+import { listenThroughOutage } from './eth/subscriptions.mjs'
 
 after(() => Promise.all([checker.stop(), network.stop()]))
 
@@ -20,6 +21,8 @@ describe('an EVM ledger', { concurrency: true }, () => {
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)
+
+test('subscriptions outlast an outage of their ledger, and can be made during it', listenThroughOutage)
 
 test('transactions that are sent again while the leader dies land once, and get no wrong answer', sendThroughFailover)
 

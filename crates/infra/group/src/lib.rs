@@ -81,6 +81,7 @@ pub use rpc::{
     caller::{CallEvent, CallId, Caller},
     complaints::Complaint,
     message::{CancelOutcome, Message, NoStatus, OpenLinks, PartVerdict, Request, Response, Stamp, Trouble},
+    pieces::{Piece, PieceId},
     responder::Call,
     route::Route,
     shipped::Shipped,

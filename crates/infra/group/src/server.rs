@@ -716,8 +716,12 @@ impl<L: Leader> Server<L> {
                 cx.resources.responder.accept(Call { from, serial }, route, &request);
                 lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
             }
+            Message::Received { piece, is_wanted } => {
+                cx.resources.responder.received(cx.host, &route, (piece, is_wanted), cx.network.delay_ms)
+            }
             Message::Ping { awaited, .. } => {
                 lead.role.heard(cx, from);
+                cx.resources.responder.tend_deliveries(cx.host, &route, cx.network.delay_ms);
                 lead.pong(
                     cx,
                     &route,

@@ -15,7 +15,7 @@ use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, Status, eip712};
 
 use crate::{
-    CallId, Counts, FeedId, Map, Origin, Output, Seed,
+    CallId, Counts, FeedId, Map, Origin, Output, Seed, Work,
     eth::RawSends,
     feeds::Feeds,
     group::Group,
@@ -54,7 +54,6 @@ pub(crate) enum Purpose {
 
 /// The result of a job.
 pub(crate) enum Finished {
-    Computed(CallId, Box<Result<Reply, ApiError>>),
     Written(io::Result<()>),
     PageRead(io::Result<PageRead>),
 }
@@ -82,6 +81,7 @@ pub struct Gateway {
     latest_marks: LatestMarks,
     teller: TimeTeller,
     outputs: Vec<Output>,
+    pub(crate) work: Vec<(CallId, Work)>,
     seed: Seed,
     pub(crate) advanced_ms: u64,
 }
@@ -112,6 +112,7 @@ impl Gateway {
             latest_marks: LatestMarks::default(),
             teller: TimeTeller::default(),
             outputs: Vec::new(),
+            work: Vec::new(),
             seed,
             advanced_ms: now_ms,
         };
@@ -175,8 +176,14 @@ impl Gateway {
         self.waste.hang_up(origin);
     }
 
-    /// All that has come up for clients since the last time.
+    /// The calls for which only [`Work`] is left. The host answers them itself, as its time and memory allow.
+    pub fn take_work(&mut self) -> Vec<(CallId, Work)> {
+        std::mem::take(&mut self.work)
+    }
+
+    /// All that has come up for clients since the last time. Work that the host has not taken is done now.
     pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.outputs.extend(self.work.drain(..).map(|(call, work)| Output::Answer(call, work.run())));
         self.feeds.flush(&mut self.outputs);
         std::mem::take(&mut self.outputs)
     }
@@ -339,7 +346,11 @@ impl Gateway {
             && deadline_ms <= host.uptime_ms()
         {
             self.deadlines.pop();
-            if let Some((why, was_sent)) = self.caller.cancel(call) {
+            let next_piece_by_ms = (self.caller.last_piece_ms(call))
+                .map(|last_ms| self.groups[&group].deadline_ms(last_ms, &self.config.network));
+            if let Some(later_ms) = next_piece_by_ms.filter(|&it| it > host.uptime_ms()) {
+                self.deadlines.push(Reverse((later_ms, group, call)));
+            } else if let Some((why, was_sent)) = self.caller.cancel(call) {
                 self.counts.given_up += 1;
                 self.conclude(host, group, why, None, was_sent);
             }
@@ -353,6 +364,7 @@ impl Process for Gateway {
             && let Ok(message) = Message::decode(&message, from)
             && let Some((route, message)) =
                 Route::receive(host, &self.config.network, NodeId::GATEWAYS, from, message)
+            && let Some(message) = self.caller.assemble(host, &route, message)
         {
             let group = route.peer.group;
             if !self.notes.admit(&self.config.network, group, &message) {
@@ -395,7 +407,6 @@ impl Process for Gateway {
 
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
         match *done.downcast().expect("a gateway's own job") {
-            Finished::Computed(call, answer) => self.answer(call, *answer),
             Finished::Written(result) => result.map(|()| self.notes.written())?,
             Finished::PageRead(read) => {
                 self.notes.send_page(host, &self.config.network, &self.witness, read?)

@@ -5,7 +5,8 @@
 //! ledger tells it while that cannot reach its archives, and the fences that recoveries set.
 //!
 //! Its host passes in each [`Gateway::call`], calls [`Process::advance`](sb_host::Process::advance),
-//! and delivers [`Gateway::take_outputs`]. Every call gets exactly one [`Output::Answer`].
+//! and delivers [`Gateway::take_outputs`]. Every call gets exactly one [`Output::Answer`], unless the host
+//! [takes the last of its work](Gateway::take_work).
 //!
 //! - **Sends** are checked as far as is cheap, and go to their home in batches. The leader checks
 //!   signatures and time. A refusal that depends on the moment is passed on only if
@@ -43,6 +44,7 @@ mod watches;
 use std::net::{IpAddr, Ipv6Addr};
 
 pub use gateway::{Gateway, GatewayConfig};
+pub use plans::Work;
 use sb_client::{ApiError, Notice, api::Reply};
 pub use status::{Counts, GatewayStatus};
 

@@ -2,12 +2,12 @@
 
 use sb_client::ApiError;
 use sb_group::{Response, Trouble};
-use sb_host::{Host, Lane, Point};
+use sb_host::{Host, Point};
 use sb_protocol::Name;
 
 use crate::{
     CallId, Gateway, Origin,
-    gateway::{Finished, Purpose},
+    gateway::Purpose,
     group::Group,
     merged_reads::{Merged, Share},
     plans::{Heard, Plan, Sequel},
@@ -45,9 +45,7 @@ impl Gateway {
                 let plan = judge(&|ledger| pulse(ledger).map(|it| it.time_ms));
                 self.pursue(host, call, origin, plan);
             }
-            Ok(Plan::Compute(job)) => {
-                host.spawn(Lane::Read, Box::new(move || Box::new(Finished::Computed(call, Box::new(job())))))
-            }
+            Ok(Plan::Compute(work)) => self.work.push((call, work)),
             Ok(Plan::Ask(questions, sequel)) => {
                 let heard = questions.iter().map(|_| Err(ApiError::Unavailable)).collect();
                 let query = Query { origin, heard, missing: questions.len(), sequel };
@@ -56,7 +54,7 @@ impl Gateway {
                     let cost = request.read_cost(host.wall_ms());
                     let topic = Topic::of(&request, self.sealed_height(name));
                     let question = Question { request, topic, cost, deadline_ms };
-                    self.group(name).reads.push(origin, question, Place { call, index });
+                    self.group(name).reads_of(cost).push(origin, question, Place { call, index });
                 }
                 self.resume(host, call, query);
             }
@@ -68,10 +66,12 @@ impl Gateway {
     pub(crate) fn send_reads(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
         let time_ms = host.wall_ms();
-        for (name, Group { reads, reach, .. }) in self.groups.stirred() {
-            let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
-            sent.extend(reads.start(now_ms, time_ms).into_iter().map(|started| (name, started)));
-            failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
+        for (name, Group { reads, long_reads, reach, .. }) in self.groups.stirred() {
+            for reads in [reads, long_reads] {
+                let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
+                sent.extend(reads.start(now_ms, time_ms).into_iter().map(|started| (name, started)));
+                failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
+            }
         }
         for (name, (request, purpose)) in sent {
             self.ask(host, name, request, purpose);
@@ -102,7 +102,7 @@ impl Gateway {
         read: Read,
         response: Option<Response>,
     ) {
-        let places = self.group(group).reads.finish(read);
+        let places = self.group(group).reads_of(read.cost).finish(read);
         for (response, place) in std::iter::repeat_n(response, places.len()).zip(places) {
             self.take_answer(host, group, &place, response);
         }

@@ -33,8 +33,8 @@ pub(crate) enum Topic {
     Keys([Option<Key>; FEW_KEYS]),
     Header(u64),
     Block(u64),
-    /// By the hash of the question.
-    Query(Hash),
+    /// By the hash of the question, and by its cost, which decides how long the answer may be.
+    Query(Hash, u16),
 }
 
 impl Topic {
@@ -42,8 +42,8 @@ impl Topic {
     pub(crate) fn of(request: &Request, sealed_height: u64) -> Option<Self> {
         match *request {
             Request::Header(None) => Some(Self::Head),
-            Request::Query { ref question, .. } => {
-                Some(Self::Query(Hasher::new("query").bytes(question).finish()))
+            Request::Query { ref question, cost } => {
+                Some(Self::Query(Hasher::new("query").bytes(question).finish(), cost))
             }
             Request::Look { ref keys, patient: true } if keys.len() <= FEW_KEYS => {
                 Some(Self::Keys(std::array::from_fn(|place| keys.get(place).copied())))
@@ -57,7 +57,7 @@ impl Topic {
     /// If it does, a call may join its read only until that is sent. The leader might otherwise have read it
     /// before the call was made, and so have missed a write that the caller knows of.
     fn changes(self) -> bool {
-        matches!(self, Self::Head | Self::Keys(_) | Self::Query(_))
+        matches!(self, Self::Head | Self::Keys(_) | Self::Query(..))
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) struct Question {
 
 /// A read that has had its turn and has no answer yet.
 pub(crate) struct Read {
-    cost: usize,
+    pub(crate) cost: usize,
     askers: Askers,
 }
 

@@ -13,7 +13,7 @@ use sb_client::{
     ApiError, Notice,
     api::{Reply, Request},
 };
-use sb_gateway::{CallId, FeedId, Gateway, Origin, Output};
+use sb_gateway::{CallId, FeedId, Gateway, Origin, Output, Work};
 use sb_group::Rule;
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::NodeId;
@@ -21,7 +21,10 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::{
     faults::Cause,
-    overload::call_queue::{CallQueue, cost_of},
+    overload::{
+        call_queue::{CallQueue, cost_of},
+        memory::Claim,
+    },
     proxies::{Forwarded, is_forwarded},
     server::Server,
     session::Client,
@@ -32,7 +35,18 @@ use crate::Remote;
 /// An outcome subscription whose reader is this many notifications behind is ended.
 const MAX_NOTIFICATIONS_UNSENT: usize = 1_024;
 
-type Answer = Result<Reply, ApiError>;
+/// What the gateway has for a call.
+#[allow(clippy::large_enum_variant, reason = "most are replies, which a box would slow")]
+pub(super) enum Fetched {
+    Reply(Reply),
+    /// With the room that its answer holds.
+    Work(Work, Claim),
+}
+
+type Answer = Result<Fetched, ApiError>;
+/// Outcomes for a subscription, with the room that they hold until its reader takes them.
+type Notification = Result<(Vec<Notice>, Claim), ApiError>;
+type Held = Arc<dyn Send + Sync>;
 
 /// How a call came.
 #[derive(Clone)]
@@ -40,11 +54,18 @@ pub(super) struct Arrival {
     pub(super) at: Instant,
     /// It is given back once the gateway's thread has taken the call.
     pub(super) place_in_line: Option<Arc<OwnedSemaphorePermit>>,
+    /// It is given back once the gateway has ended the call, even if the client has hung up before.
+    held: Option<Held>,
 }
 
 impl Arrival {
     pub(super) fn now() -> Self {
-        Self { at: Instant::now(), place_in_line: None }
+        Self { at: Instant::now(), place_in_line: None, held: None }
+    }
+
+    /// Has the call keep `more`, such as memory or a turn, for as long as the gateway works on it.
+    pub(super) fn holding(self, more: impl Send + Sync + 'static) -> Self {
+        Self { held: Some(Arc::new((self.held, more))), ..self }
     }
 }
 
@@ -54,6 +75,8 @@ struct Caller {
     client: Client,
     /// Whether it was told to stop waiting before the gateway had it.
     is_hurried: bool,
+    is_write: bool,
+    _held: Option<Held>,
 }
 
 /// A call that the gateway has yet to take.
@@ -70,7 +93,7 @@ pub(super) struct Bridge {
     queue: CallQueue<Queued>,
     callers: HashMap<CallId, Caller>,
     answers: BTreeMap<Worker, Vec<(Caller, Answer)>>,
-    feeds: HashMap<FeedId, mpsc::Sender<Result<Vec<Notice>, ApiError>>>,
+    feeds: HashMap<FeedId, (Origin, mpsc::Sender<Notification>)>,
     forwarded: Forwarded,
 }
 
@@ -130,11 +153,19 @@ impl Bridge {
     /// Waking a task from this thread may cost a system call, and a slot's outcomes come by the thousand. So one
     /// task is woken on each worker, and it wakes the others.
     fn deliver(&mut self) {
+        for (call, work) in self.gateway.take_work() {
+            let Caller { client, is_write, .. } = &self.callers[&call];
+            let held = self.server.port.memory.fetched.take_for_answer(client.origin, work.bytes());
+            let held = held.ok_or_else(|| client.no_room_for_result(*is_write));
+            self.answer(call, held.map(|held| Fetched::Work(work, held)));
+        }
         for output in self.gateway.take_outputs() {
             match output {
-                Output::Answer(call, answer) => self.answer(call, answer),
+                Output::Answer(call, answer) => self.answer(call, answer.map(Fetched::Reply)),
                 Output::Outcomes(feed, reports) => {
-                    if self.feeds.get(&feed).is_some_and(|reader| reader.try_send(Ok(reports)).is_err()) {
+                    let Some((origin, reader)) = self.feeds.get(&feed) else { continue };
+                    let held = self.server.port.memory.unanswered.take(*origin, size_of_val(&reports[..]));
+                    if held.is_none_or(|held| reader.try_send(Ok((reports, held))).is_err()) {
                         self.close_feed(feed);
                     }
                 }
@@ -174,7 +205,7 @@ impl Process for Bridge {
         self.deliver();
         for feed in self.gateway.stranded_feeds() {
             // A reader with no room for the reason still sees the end.
-            let _ = self.feeds[&feed].try_send(Err(ApiError::Unavailable));
+            let _ = self.feeds[&feed].1.try_send(Err(ApiError::Unavailable));
             self.close_feed(feed);
         }
         Ok(if self.queue.is_empty() { wake_at_ms } else { 0 })
@@ -190,12 +221,18 @@ impl BridgeHandle {
         &self,
         client: Client,
         request: Box<Request>,
-        arrival: Arrival,
+        mut arrival: Arrival,
     ) -> (CallId, oneshot::Receiver<Answer>) {
         static CALLS: AtomicU64 = AtomicU64::new(0);
         let (call, (answer, answered)) = (CallId(CALLS.fetch_add(1, Relaxed)), oneshot::channel());
-        let (caller, queued) =
-            (Caller { answer, client, is_hurried: false }, Queued { call, request, arrival });
+        let caller = Caller {
+            answer,
+            client,
+            is_hurried: false,
+            is_write: request.is_write(),
+            _held: arrival.held.take(),
+        };
+        let queued = Queued { call, request, arrival };
         self.0.send(move |bridge, host| bridge.arrive(host, caller, queued));
         (call, answered)
     }
@@ -205,10 +242,11 @@ impl BridgeHandle {
         self.0.send(move |bridge, _| bridge.hurry(call));
     }
 
-    pub(super) fn open_feed(&self, id: FeedId) -> Feed {
+    pub(super) fn open_feed(&self, origin: Origin, subscription: u64) -> Feed {
+        let id = FeedId { connection: origin.connection, subscription };
         let (reader, outcomes) = mpsc::channel(MAX_NOTIFICATIONS_UNSENT);
         self.0.send(move |bridge, _| {
-            bridge.feeds.insert(id, reader);
+            bridge.feeds.insert(id, (origin, reader));
             bridge.gateway.open_feed(id);
         });
         Feed { id, outcomes, bridge: self.clone() }
@@ -222,7 +260,7 @@ impl BridgeHandle {
 /// The reading end of an outcome subscription, which closes when dropped.
 pub(super) struct Feed {
     id: FeedId,
-    pub(super) outcomes: mpsc::Receiver<Result<Vec<Notice>, ApiError>>,
+    pub(super) outcomes: mpsc::Receiver<Notification>,
     bridge: BridgeHandle,
 }
 

@@ -1,9 +1,6 @@
 //! Carries out one JSON-RPC message: a call, or a batch whose calls all start together.
 
-use std::{
-    sync::{Arc, LazyLock},
-    time::Instant,
-};
+use std::sync::{Arc, LazyLock};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use jsonrpsee::types::error::reject_too_big_batch_response;
@@ -19,7 +16,7 @@ use super::{
     eth_calls,
     faults::Cause,
     json_rpc::{self, Action, Answer, Entry, Json, Parsed, Parser, json},
-    overload::memory::LEAST_CALL_BYTES,
+    overload::{memory::LEAST_CALL_BYTES, turns::off_the_workers},
     session::{Charge, Client, Patience},
     subscriptions::{Opening, Subscriptions},
 };
@@ -37,7 +34,7 @@ pub(super) struct Message {
 
 impl Message {
     pub(super) fn new(text: Vec<u8>) -> Self {
-        Self { text, arrival: Arrival { at: Instant::now(), place_in_line: None } }
+        Self { text, arrival: Arrival::now() }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -64,8 +61,11 @@ pub(super) async fn handle(
     message: Message,
     subscriptions: Option<&Subscriptions>,
 ) -> Handled {
-    let Message { text, arrival } = message;
-    let (parsed, _charge) = Box::pin(admit(client, text)).await;
+    let Message { text, mut arrival } = message;
+    let (parsed, charge) = Box::pin(admit(client, text)).await;
+    if let Some(charge) = &charge {
+        arrival = charge.lend_to(arrival);
+    }
     let Entry { id, action } = match *parsed {
         Parsed::One(entry) => entry,
         Parsed::Batch(entries) => return Box::pin(run_batch(client, entries, arrival, subscriptions)).await,
@@ -91,7 +91,9 @@ async fn admit(client: &Client, text: Vec<u8>) -> (Box<Parsed>, Option<Charge<'_
             return (parser.parse(&text, None).into(), Some(charge));
         }
         Ok(charge) => match port.cores.wait(client.origin, cost).await {
-            Ok(turn) => return (turn.spend(move || parser.parse(&text, None).into()).await, Some(charge)),
+            Ok(turn) => {
+                return (off_the_workers(turn, move || parser.parse(&text, None).into()).await, Some(charge));
+            }
             Err(refusal) => refusal,
         },
         Err(refusal) => refusal,
@@ -137,13 +139,10 @@ async fn call(
     arrival: Arrival,
     patience: Patience,
 ) -> Result<Json, ApiError> {
-    if let Some(group) = request.long_read_of() {
-        return Box::pin(client.read_long(group, false, request, arrival, Ok)).await;
-    }
-    let changes_something = request.is_write();
-    let result = json(&client.call(request, arrival, patience).await?);
-    // An error in place of a write's answer would say that it had done nothing.
-    if !changes_something {
+    // A long read has waited for its room. An error in place of a write's answer would say that it had done nothing.
+    let has_room = request.long_read_of().is_some() || request.is_write();
+    let result = client.result(request, arrival, (patience, false), Ok::<_, ApiError>).await?;
+    if !has_room {
         client.check_room_for(&result)?;
     }
     Ok(result)

@@ -10,9 +10,11 @@ use sb_protocol::{Name, SignedHeader};
 use serde_json::value::RawValue;
 
 /// The pause before asking again for a block that a ledger could not give.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A subscription ends once its next block has been out of reach for this long, since another gateway may have it.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// The same for a client that cannot resume, and so misses blocks if its subscription ends.
+pub(super) const GIVE_UP_LAST_AFTER: Duration = Duration::from_secs(120);
 
 /// Where a subscription begins.
 pub(super) struct Start {
@@ -23,6 +25,9 @@ pub(super) struct Start {
 
 /// The gateway and the client between which a chain is passed on.
 pub(super) trait Ends {
+    /// Whether the client can go on elsewhere from the height that it has reached.
+    const CAN_RESUME: bool = true;
+
     async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError>;
 
     /// Makes a call whose result is sent on if it passes `check`. It `is_doubted` if it was in doubt or out of reach
@@ -39,8 +44,8 @@ pub(super) trait Ends {
 
 /// Reads one height after another, at the client's pace, so that there is no gap and no queue.
 /// All that it sends is of one chain.
-pub(super) async fn pass_on<M: Method>(
-    ends: &impl Ends,
+pub(super) async fn pass_on<M: Method, E: Ends>(
+    ends: &E,
     Start { mut height, is_from_head }: Start,
     ledger: Name,
     read: impl Fn(u64) -> M,
@@ -80,14 +85,17 @@ pub(super) async fn pass_on<M: Method>(
             }
             Err(error @ (ApiError::Pruned | ApiError::Forked)) => return Err(error),
             Err(error) => {
+                let patience = if E::CAN_RESUME { GIVE_UP_AFTER } else { GIVE_UP_LAST_AFTER };
                 if error == ApiError::Unavailable
-                    && unavailable_since.insert(since.unwrap_or_else(Instant::now)).elapsed() >= GIVE_UP_AFTER
+                    && unavailable_since.insert(since.unwrap_or_else(Instant::now)).elapsed() >= patience
                 {
                     return Err(error);
                 }
                 tokio::time::sleep(RETRY_AFTER).await;
                 // A gateway that hears no leader at all is probably cut off, while the chain goes on.
-                ends.call(Ping {}).await?;
+                if E::CAN_RESUME {
+                    ends.call(Ping {}).await?;
+                }
             }
         }
     }

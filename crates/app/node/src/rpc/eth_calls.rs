@@ -14,8 +14,8 @@ use sb_client::{
 
 use super::{
     bridge::Arrival,
-    json_rpc::{Answer, Json, json},
-    session::{Client, Patience},
+    json_rpc::{Answer, Json},
+    session::{Client, NO_ROOM, Patience},
 };
 
 /// ethers remembers a nonce for 250 ms. If a payment were confirmed sooner, the next would get the same nonce. An equal
@@ -43,7 +43,7 @@ pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arri
     let answer = if is_write {
         send(client, *call, arrival).await
     } else if call.method.is_long_read() {
-        read_long(client, *call, arrival).await
+        result(client, *call, arrival).await
     } else if matches!(
         call.method,
         EthMethod::BlockNumber | EthMethod::Receipt(_) | EthMethod::Transaction(_)
@@ -62,7 +62,7 @@ pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arri
 async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
     let arrived_at = arrival.at;
     // An error in place of its answer would say that it had done nothing, so that always has room.
-    let result = call_short(client, call, arrival).await?;
+    let result = result(client, call, arrival).await?;
     tokio::time::sleep(MIN_SEND_TIME.saturating_sub(arrived_at.elapsed())).await;
     Ok(result)
 }
@@ -81,27 +81,22 @@ async fn read_patiently(client: &Client, call: EthCall, mut arrival: Arrival) ->
 }
 
 async fn read(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
-    match call_short(client, call.clone(), arrival).await {
+    match result(client, call.clone(), arrival).await {
         Ok(result) => Ok(client.check_room_for(&result).map(|()| result)?),
         Err(CallError::Eth(error)) => {
             error.data().map_or(Ok(()), |data| client.check_room_for(data))?;
             Err(CallError::Eth(error))
         }
-        Err(CallError::Api(ApiError::OverLimit(_))) => {
+        Err(CallError::Api(ApiError::OverLimit(why))) if why != NO_ROOM => {
             let call = EthCall { ledger: call.ledger, method: EthMethod::AtLength(call.method.into()) };
-            read_long(client, call, Arrival::now()).await
+            result(client, call, Arrival::now()).await
         }
         Err(error) => Err(error),
     }
 }
 
-async fn call_short(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
-    let reply = client.call(Request::Eth(call).into(), arrival, Patience::Clients).await?;
-    result_in(reply).map(|result| json(&result))
-}
-
-async fn read_long(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
-    Box::pin(client.read_long(call.ledger, false, Request::Eth(call).into(), arrival, result_in)).await
+async fn result(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
+    client.result(Request::Eth(call).into(), arrival, (Patience::Clients, false), result_in).await
 }
 
 fn result_in(reply: Reply) -> Result<Reply, CallError> {

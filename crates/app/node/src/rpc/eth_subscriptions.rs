@@ -14,11 +14,17 @@ use sb_eth::Unanswerable;
 use sb_protocol::Name;
 use serde_json::value::RawValue;
 
-use super::{chains::Ends, json_rpc::Json, session::Client};
+use super::{
+    bridge::Arrival,
+    chains::Ends,
+    json_rpc::Json,
+    session::{Client, Patience},
+    subscriptions::Subscriber,
+};
 
 /// Stands between [`pass_on`](super::chains::pass_on) and a subscriber.
-pub(super) struct EthFollower<'a, S> {
-    pub(super) subscriber: &'a S,
+pub(super) struct EthFollower<'a> {
+    pub(super) subscriber: &'a Subscriber<'a>,
     pub(super) client: &'a Client,
     pub(super) ledger: Name,
     pub(super) wanted: EthSubscription,
@@ -26,7 +32,9 @@ pub(super) struct EthFollower<'a, S> {
     pub(super) next: AtomicU64,
 }
 
-impl<S: Ends> Ends for EthFollower<'_, S> {
+impl Ends for EthFollower<'_> {
+    const CAN_RESUME: bool = false;
+
     async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
         self.subscriber.call(call).await
     }
@@ -45,7 +53,7 @@ impl<S: Ends> Ends for EthFollower<'_, S> {
             Reply::Eth(Err(_) | Ok(EthReply::Null)) => Err(ApiError::Unavailable),
             reply => Ok(reply),
         };
-        self.client.read_for_subscriber(request.into(), is_doubted, check).await
+        self.client.result(request.into(), Arrival::now(), (Patience::Own, is_doubted), check).await
     }
 
     async fn send(&self, item: Json) {
@@ -54,8 +62,9 @@ impl<S: Ends> Ends for EthFollower<'_, S> {
             return self.subscriber.send(item).await;
         }
         let logs: Vec<&RawValue> = serde_json::from_str(item.get()).expect("logs are written as an array");
-        for log in logs {
-            self.subscriber.send(log.to_owned()).await;
-        }
+        // They are all handed over before any wait, since only then do they count as unread.
+        logs.into_iter().for_each(|log| self.subscriber.tell(Ok(log.to_owned())));
+        drop(item);
+        self.client.session.until_flowing().await;
     }
 }

@@ -24,6 +24,7 @@ use crate::monitor;
 
 /// The longest that a request's headers may be. It is what nginx lets through.
 pub(super) const MAX_HEADER_BYTES: usize = 32 << 10;
+const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 const JSON: &str = "application/json; charset=utf-8";
 
 /// The answer to a plain `GET`.
@@ -73,6 +74,8 @@ pub(super) fn client_of<B>(session: &Arc<Session>, request: &Request<B>) -> Clie
 pub(super) async fn read(client: &Client, request: Request<Incoming>) -> Result<Errand, Fault> {
     let errand = match *request.method() {
         _ if request.version() == Version::HTTP_11 && is_upgrade_request(&request) => upgrade(&request),
+        // Load balancers check with all kinds of methods, and go by the status alone.
+        _ if PROBES.contains(&request.uri().path()) => Errand::Page(request.uri().path().to_owned()),
         Method::POST if is_json(&request) => return read_call(client, request.into_body()).await,
         Method::POST => Errand::Refuse(StatusCode::UNSUPPORTED_MEDIA_TYPE),
         Method::GET | Method::HEAD => Errand::Page(request.uri().path().to_owned()),
@@ -177,6 +180,21 @@ async fn page(client: &Client, path: &str) -> Page {
         return page;
     }
     // The metrics are for the monitor port, which an operator may keep from strangers.
-    let (status, body) = monitor::page(if path == "/metrics" { "" } else { path }, &port.bridge.0).await;
+    let (status, body) = match PROBES.into_iter().find(|&it| it == path) {
+        Some(path) => probe(client, path).await,
+        None => monitor::page("", &port.bridge.0).await,
+    };
     Page { status, content_type: monitor::CONTENT_TYPE, body }
+}
+
+/// Asks the gateway's thread how it is. The turn lasts until that has answered, even if the client hangs up.
+async fn probe(client: &Client, path: &'static str) -> (StatusCode, String) {
+    let (port, busy) = (&client.session.port, (StatusCode::SERVICE_UNAVAILABLE, "too many checks\n".into()));
+    let Ok(turn) = port.probes.wait(client.origin, 1).await else { return busy };
+    let remote = port.bridge.0.clone();
+    let asking = tokio::spawn(async move {
+        let _turn = turn;
+        monitor::page(path, &remote).await
+    });
+    asking.await.unwrap_or(busy)
 }

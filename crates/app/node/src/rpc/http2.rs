@@ -1,12 +1,22 @@
 //! HTTP/2, for a client that has chosen it in its TLS handshake, or that simply begins with it.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use http_body_util::Full;
-use hyper::{Method, Request, Response, body::Incoming, server::conn::http2::Builder, service::service_fn};
+use hyper::{
+    Method, Request, Response,
+    body::{Body, Frame, Incoming, SizeHint},
+    server::conn::http2::Builder,
+    service::service_fn,
+};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     faults::{Cause, Fault},
@@ -25,6 +35,7 @@ const SPARE_STREAMS: usize = 128;
 /// A connection is closed if more requests than this were given up before they were read. After a pause of the gateway
 /// a proxy has many, and at the library's 20 all its other calls would fail and come again.
 const MAX_GIVEN_UP_UNREAD: usize = 1_024;
+const FRAME_BYTES: usize = 16 << 10;
 
 pub(super) async fn has_preface(wire: &mut Wire) -> Result<bool, Fault> {
     while wire.unused.len() < PREFACE.len() && PREFACE.starts_with(&wire.unused) {
@@ -52,6 +63,7 @@ pub(super) async fn serve(wire: Wire, session: &Arc<Session>) -> Result<(), Faul
     let ended = tokio::select! {
         biased;
         ended = connection.as_mut() => ended,
+        () = until_stalled(session), if !session.is_proxy => return Err(Cause::Stalled.into()),
         () = session.until_leaving() => {
             connection.as_mut().graceful_shutdown();
             connection.await
@@ -62,15 +74,50 @@ pub(super) async fn serve(wire: Wire, session: &Arc<Session>) -> Result<(), Faul
     })
 }
 
+/// A client can read its socket and still take nothing, by giving its streams no window. Behind a proxy that may be
+/// one client of many, whom the proxy cuts off itself.
+async fn until_stalled(session: &Session) {
+    let stall = Duration::from_millis(session.port.limits.stall_ms);
+    while let Some(left) = stall.checked_sub(session.stalled_for()) {
+        sleep(left).await;
+    }
+}
+
 /// An error resets the stream, and leaves the connection open.
-async fn answer(
-    session: Arc<Session>,
-    request: Box<Request<Incoming>>,
-) -> Result<Response<Full<Bytes>>, Fault> {
+async fn answer(session: Arc<Session>, request: Box<Request<Incoming>>) -> Result<Response<Outgoing>, Fault> {
     let _busy = session.begin_request();
     let (client, wants_body) = (http::client_of(&session, &*request), request.method() != Method::HEAD);
+    client.check_room_for_stream().inspect_err(|it| session.note(it.clone()))?;
     let errand = Box::pin(http::read(&client, *request)).await.inspect_err(|it| session.note(it.clone()))?;
-    Ok(http::respond(&client, errand)
-        .await
-        .map(|body| if wants_body { Full::new(body) } else { Full::default() }))
+    let response = http::respond(&client, errand).await;
+    Ok(response
+        .map(|body| Outgoing { rest: if wants_body { body } else { Bytes::new() }, session: client.session }))
+}
+
+/// An answer's body. The library takes it a frame at a time as the client makes room, which shows that it moves.
+struct Outgoing {
+    rest: Bytes,
+    session: Arc<Session>,
+}
+
+impl Body for Outgoing {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        self.session.note_flow();
+        let length = self.rest.len().min(FRAME_BYTES);
+        Poll::Ready((length > 0).then(|| Ok(Frame::data(self.rest.split_to(length)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.rest.len() as u64)
+    }
 }

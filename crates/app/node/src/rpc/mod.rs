@@ -26,6 +26,7 @@ mod json_rpc;
 mod live_page;
 mod overload;
 mod proxies;
+mod results;
 mod role;
 mod server;
 mod session;

@@ -43,8 +43,9 @@ const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// The JSON that may wait for each core. It takes about a quarter of a second to parse.
 const QUEUED_BYTES_PER_CORE: usize = 16 << 20;
-/// The blocks that may wait to be written: one for each subscriber that a gateway has room for.
-const MAX_QUEUED_BLOCKS: usize = 1 << 15;
+/// The checks of health that may be before the gateway's thread at a time, and those that may wait for that.
+const PROBES_AT_A_TIME: usize = 4;
+const MAX_QUEUED_PROBES: usize = 1_024;
 const BUSY: &[u8] =
     b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 1\r\naccess-control-allow-origin: *\r\n\
     connection: close\r\ncontent-length: 0\r\n\r\n";
@@ -59,8 +60,11 @@ pub(super) struct Port {
     pub(super) memory: Memory,
     /// For parsing long messages.
     pub(super) cores: Arc<Turns>,
-    /// For writing blocks as JSON. A short call can ask for one, so they get only a part of the cores.
-    pub(super) block_writers: Arc<Turns>,
+    /// For decoding long answers and writing them as JSON. A short call can ask for one, so they get only a part of the
+    /// cores. The memory that those who wait have claimed bounds them.
+    pub(super) writers: Arc<Turns>,
+    /// For asking the gateway's thread how it is.
+    pub(super) probes: Arc<Turns>,
     pub(super) lanes: Lanes,
     pub(super) faults: Faults,
 }
@@ -81,7 +85,8 @@ impl Port {
             bridge,
             memory: Memory::default(),
             cores: Turns::new(cores.get(), cores.get() * QUEUED_BYTES_PER_CORE),
-            block_writers: Turns::new((cores.get() / 8).max(2), MAX_QUEUED_BLOCKS),
+            writers: Turns::new((cores.get() / 4).max(2), usize::MAX),
+            probes: Turns::new(PROBES_AT_A_TIME, MAX_QUEUED_PROBES),
             lanes: Lanes::default(),
             faults: Faults::default(),
         }

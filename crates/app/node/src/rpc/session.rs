@@ -13,17 +13,13 @@ use sb_client::{
 use sb_gateway::{CallId, Origin};
 use sb_protocol::{Name, Status};
 use serde_json::value::RawValue;
-use tokio::{sync::Notify, time::sleep};
+use tokio::sync::Notify;
 
 use super::{
-    bridge::Arrival,
+    bridge::{Arrival, Fetched},
     calls::Message,
     faults::{Cause, Fault},
-    json_rpc::{Json, json},
-    overload::{
-        memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
-        turns::Lane,
-    },
+    overload::memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
     server::Port,
     workers::Worker,
 };
@@ -34,10 +30,7 @@ const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(650);
 /// A WebSocket with more than this unwritten is not read, and given no long answers.
 const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 const CHUNK_BYTES: usize = 16 << 10;
-/// What a block is taken to weigh before it has been read.
-const USUAL_BLOCK_BYTES: usize = 1 << 20;
-/// How often a call for a block looks whether its address has read enough.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+pub(super) const NO_ROOM: &str = "too many answers to this address are unread";
 
 /// What a connection speaks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +76,8 @@ struct State {
     requests: usize,
     unanswered_bytes: usize,
     unwritten_bytes: usize,
+    /// When it last took some of those, or last had none.
+    flowed_at: Instant,
     /// The calls that wait and have not been hurried, oldest first.
     waits: BTreeSet<CallId>,
     feeds: usize,
@@ -103,6 +98,7 @@ impl Session {
             requests: 0,
             unanswered_bytes: 0,
             unwritten_bytes: 0,
+            flowed_at: opened_at,
             waits: BTreeSet::new(),
             feeds: 0,
             since: opened_at,
@@ -193,7 +189,18 @@ impl Session {
         }
     }
 
-    fn is_flowing(&self) -> bool {
+    /// Notes that the client has taken some of an answer.
+    pub(super) fn note_flow(&self) {
+        self.state().flowed_at = Instant::now();
+    }
+
+    /// For how long it has had answers, and taken nothing of any.
+    pub(super) fn stalled_for(&self) -> Duration {
+        let state = self.state();
+        if state.unwritten_bytes == 0 { Duration::ZERO } else { state.flowed_at.elapsed() }
+    }
+
+    pub(super) fn is_flowing(&self) -> bool {
         self.state().unwritten_bytes <= MAX_UNWRITTEN_BYTES
     }
 
@@ -246,12 +253,12 @@ impl Client {
     }
 
     /// Puts a call to the gateway.
-    pub(super) async fn call(
+    pub(super) async fn fetch(
         &self,
         request: Box<Request>,
         arrival: Arrival,
         patience: Patience,
-    ) -> Result<Reply, ApiError> {
+    ) -> Result<Fetched, ApiError> {
         let (is_wait, is_write) = (request.is_wait(), request.is_write());
         let (call, answer) = self.session.port.bridge.call(self.clone(), request, arrival);
         self.session.state().has_sent |= is_write && self.origin.connection == self.session.origin.connection;
@@ -262,8 +269,10 @@ impl Client {
         if patience == Patience::Clients {
             let is_pending = |report: &Report| matches!(report.status, Status::Pending(_));
             let mut state = self.session.state();
-            state.is_kept_waiting =
-                matches!(&reply, Ok(Reply::SendAndWait(it) | Reply::WaitForOutcome(it)) if is_pending(it));
+            state.is_kept_waiting = matches!(
+                &reply,
+                Ok(Fetched::Reply(Reply::SendAndWait(it) | Reply::WaitForOutcome(it))) if is_pending(it)
+            );
             if !state.is_kept_waiting {
                 state.since = Instant::now();
             }
@@ -289,56 +298,18 @@ impl Client {
         Wait { session: &self.session, call, is_over: false }
     }
 
-    /// Reads a block or a certificate of `group` and, if it passes `check`, writes it as JSON on another thread.
-    /// It `is_doubted` if it was in doubt or out of reach when last asked for.
-    pub(super) async fn read_long<E: From<ApiError>>(
-        &self,
-        group: Name,
-        is_doubted: bool,
-        request: Box<Request>,
-        arrival: Arrival,
-        check: impl FnOnce(Reply) -> Result<Reply, E>,
-    ) -> Result<Json, E> {
-        let (port, lane) = (&self.session.port, Lane { address: self.origin.address, group, is_doubted });
-        let _turn = loop {
-            // A client that does not read must hold no turn meanwhile.
-            self.session.until_flowing().await;
-            let turn = port.lanes.get(lane).wait(self.origin, 1).await?;
-            while self.session.is_flowing() && !port.memory.unread.has_room(self.origin, USUAL_BLOCK_BYTES) {
-                sleep(LOOK_AGAIN_AFTER).await;
-            }
-            if self.session.is_flowing() {
-                break turn;
-            }
-        };
-        let reply = check(self.call(request, arrival, Patience::Own).await?)?;
-        Ok(port.block_writers.wait(self.origin, 1).await?.spend(move || json(&reply)).await)
-    }
-
-    /// Makes a subscription's next read, and writes the result as JSON if it passes `check`.
-    pub(super) async fn read_for_subscriber(
-        &self,
-        request: Box<Request>,
-        is_doubted: bool,
-        check: impl FnOnce(Reply) -> Result<Reply, ApiError>,
-    ) -> Result<Json, ApiError> {
-        match request.long_read_of() {
-            Some(group) => self.read_long(group, is_doubted, request, Arrival::now(), check).await,
-            None => {
-                self.call(request, Arrival::now(), Patience::Own).await.and_then(check).map(|it| json(&it))
-            }
+    /// Refuses a request of HTTP/2 whose answer would find no room. Any other connection is simply not read meanwhile.
+    pub(super) fn check_room_for_stream(&self) -> Result<(), Fault> {
+        match self.session.port.memory.unread.has_room(self.origin, LEAST_CALL_BYTES) {
+            true => Ok(()),
+            false => Err(Cause::NoMemory.because("too many answers are unread")),
         }
     }
 
     /// Begins to take in a message.
     pub(super) fn begin_message(&self) -> Result<PartialMessage<'_>, Fault> {
-        let (memory, is_stream) =
-            (&self.session.port.memory, self.session.state().protocol == Protocol::Http2);
-        // A connection that is not read holds nothing more, but one of HTTP/2 has no such pause.
-        if is_stream && !memory.unread.has_room(self.origin, LEAST_CALL_BYTES) {
-            return Err(Cause::NoMemory.because("too many answers are unread"));
-        }
-        let claim = memory.incoming.claim(self.origin);
+        let is_stream = self.session.state().protocol == Protocol::Http2;
+        let claim = self.session.port.memory.incoming.claim(self.origin);
         let mut message =
             PartialMessage { client: self, full: Vec::new(), last: Vec::new(), claim, is_stream };
         message.extend(&[]).map(|()| message)
@@ -355,7 +326,11 @@ impl Client {
             return Err(ApiError::OverLimit("too many unanswered calls on this connection".into()));
         }
         state.unanswered_bytes += bytes;
-        Ok(Charge { session: &self.session, bytes, _shared: shared })
+        Ok(Charge {
+            session: &self.session,
+            bytes,
+            shared: (bytes > LEAST_CALL_BYTES).then(|| shared.into()),
+        })
     }
 
     /// Refuses a long result to a client that does not read those that it has.
@@ -364,22 +339,31 @@ impl Client {
         if bytes <= LEAST_CALL_BYTES || self.session.port.memory.unread.has_room(self.origin, bytes) {
             return Ok(());
         }
-        let refusal = ApiError::OverLimit("too many answers to this address are unread".into());
+        Err(self.no_room_for_result(false))
+    }
+
+    /// A write hears no refusal, which would say that it had done nothing.
+    pub(super) fn no_room_for_result(&self, is_write: bool) -> ApiError {
+        let refusal = ApiError::OverLimit(NO_ROOM.into());
         self.note(Cause::CallRefused.because(&refusal));
-        Err(refusal)
+        if is_write { ApiError::OutcomeUnknown } else { refusal }
     }
 
     /// Counts `bytes` as unread, until the result is dropped.
     pub(super) fn unread(&self, bytes: impl Into<Vec<u8>>) -> Unread {
-        let (bytes, mut claim) = (bytes.into(), self.session.port.memory.unread.claim(self.origin));
+        let (mut bytes, mut claim) = (bytes.into(), self.session.port.memory.unread.claim(self.origin));
+        bytes.shrink_to_fit();
         let mut state = self.session.state();
+        if state.unwritten_bytes == 0 {
+            state.flowed_at = Instant::now();
+        }
         state.unwritten_bytes += Unread::weight(&bytes);
         let protocol = state.protocol;
         drop(state);
         claim.add(match protocol {
             Protocol::Http1 => bytes.len().saturating_sub(RESERVE_BYTES),
             Protocol::Http2 => bytes.len() + LEAST_CALL_BYTES,
-            Protocol::WebSocket => bytes.len(),
+            Protocol::WebSocket => Unread::weight(&bytes),
         });
         Unread { bytes, session: self.session.clone(), _claim: claim }
     }
@@ -405,7 +389,17 @@ impl Drop for Wait<'_> {
 pub(super) struct Charge<'a> {
     session: &'a Session,
     bytes: usize,
-    _shared: Claim,
+    shared: Option<Arc<Claim>>,
+}
+
+impl Charge<'_> {
+    /// Keeps a long call counted against its address for as long as the gateway has it.
+    pub(super) fn lend_to(&self, arrival: Arrival) -> Arrival {
+        match &self.shared {
+            Some(claim) => arrival.holding(claim.clone()),
+            None => arrival,
+        }
+    }
 }
 
 impl Drop for Charge<'_> {
@@ -482,6 +476,7 @@ impl AsRef<[u8]> for Unread {
 impl Drop for Unread {
     fn drop(&mut self) {
         let mut state = self.session.state();
+        state.flowed_at = Instant::now();
         let was_full = state.unwritten_bytes > MAX_UNWRITTEN_BYTES;
         state.unwritten_bytes -= Self::weight(&self.bytes);
         if was_full && state.unwritten_bytes <= MAX_UNWRITTEN_BYTES {

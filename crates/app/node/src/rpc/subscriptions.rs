@@ -1,6 +1,7 @@
 //! Serves the API's subscriptions.
 //!
-//! One that cannot go on ends with a notification that has an `error` in place of its `result`.
+//! One that cannot go on ends with a notification that has an `error` in place of its `result`. Ethereum's
+//! clients know no such notification, so theirs end by closing the connection.
 
 use std::{
     collections::BTreeMap,
@@ -19,21 +20,22 @@ use sb_client::{
     },
     eth::{EthCall, EthMethod, EthSubscription},
 };
-use sb_gateway::FeedId;
 use sb_protocol::{Name, SignedHeader, text};
 use serde::Deserialize;
 use serde_json::from_str;
 use tokio::sync::oneshot;
 
 use super::{
-    bridge::Arrival,
-    chains::{Ends, Start, pass_on},
+    bridge::{Arrival, Fetched},
+    chains::{Ends, GIVE_UP_LAST_AFTER, RETRY_AFTER, Start, pass_on},
     eth_subscriptions::EthFollower,
     json_rpc::{self, Answer, Json, json},
     overload::memory::Claim,
     session::Patience,
     websocket::Outbox,
 };
+
+const ETH_NOTIFICATION: &str = "eth_subscription";
 
 /// A call that opens a subscription.
 pub(super) enum Subscribe {
@@ -140,7 +142,7 @@ struct Chain {
     from_height: Option<u64>,
 }
 
-struct Subscriber<'a> {
+pub(super) struct Subscriber<'a> {
     outbox: &'a Outbox,
     number: u64,
     /// The same, as the client sees it.
@@ -172,7 +174,7 @@ impl<'a> Subscriber<'a> {
             outbox,
             number,
             name,
-            notification: "eth_subscription",
+            notification: ETH_NOTIFICATION,
             closer,
             unanswered: Mutex::new(Some(id)),
         }
@@ -194,8 +196,17 @@ impl<'a> Subscriber<'a> {
             _ = closed => {}
             ending = serving => {
                 self.outbox.subscriptions.close(self.closer);
-                ending.unwrap_or_else(|error| self.tell(Err(error.into())));
+                ending.unwrap_or_else(|error| self.fail(error));
             }
+        }
+    }
+
+    fn fail(&self, error: ApiError) {
+        let is_accepted = self.unanswered.lock().expect("a panic stops the process").is_none();
+        if is_accepted && self.notification == ETH_NOTIFICATION {
+            self.outbox.client.session.make_way();
+        } else {
+            self.tell(Err(error.into()));
         }
     }
 
@@ -215,7 +226,7 @@ impl<'a> Subscriber<'a> {
     }
 
     /// The first thing told is the answer to the call, and the rest are notifications.
-    fn tell(&self, item: Answer) {
+    pub(super) fn tell(&self, item: Answer) {
         self.outbox.client.session.note_progress();
         self.outbox.send(match self.unanswered.lock().expect("a panic stops the process").take() {
             Some(id) => json_rpc::response(&id, item),
@@ -224,20 +235,21 @@ impl<'a> Subscriber<'a> {
     }
 
     async fn call_as<M: Method>(&self, call: M, arrival: Arrival) -> Result<M::Output, ApiError> {
-        self.outbox.client.call(Box::new(call.into()), arrival, Patience::Own).await.map(M::output)
+        match self.outbox.client.fetch(Box::new(call.into()), arrival, Patience::Own).await? {
+            Fetched::Reply(reply) => Ok(M::output(reply)),
+            Fetched::Work(work, _held) => work.run().map(M::output),
+        }
     }
 
     async fn tell_outcomes(&self, watch: WatchOutcomes, arrival: Arrival) -> Result<(), ApiError> {
         let session = &self.outbox.client.session;
         let _listening = session.begin_feed();
-        let mut feed = session
-            .port
-            .bridge
-            .open_feed(FeedId { connection: session.origin.connection, subscription: self.number });
+        let mut feed = session.port.bridge.open_feed(self.outbox.client.origin, self.number);
         self.call_as(watch, arrival).await?;
         self.accept();
         while let Some(reports) = feed.outcomes.recv().await {
-            self.send(json(&reports?)).await;
+            let item = json(&reports?.0);
+            self.send(item).await;
         }
         Err(ApiError::OverLimit("the subscription's reader fell too far behind".into()))
     }
@@ -262,10 +274,31 @@ impl<'a> Subscriber<'a> {
         let client = &self.outbox.client;
         // This fails for any other kind of ledger.
         let chain_id = Request::Eth(EthCall { ledger, method: EthMethod::ChainId });
-        client.call(chain_id.into(), Arrival::now(), Patience::Own).await?;
-        let (start, _room) = self.begin_following(Chain { ledger, from_height: None }, arrival).await?;
+        client.fetch(chain_id.into(), arrival, Patience::Own).await?;
+        let _room = self.room_to_follow()?;
+        // A client that subscribes again after losing its connection tries only once.
+        let head = tokio::time::timeout(GIVE_UP_LAST_AFTER, async {
+            loop {
+                match self.call(GetHead { ledger }).await {
+                    Err(ApiError::Unavailable) => tokio::time::sleep(RETRY_AFTER).await,
+                    head => return head,
+                }
+            }
+        });
+        let Ok(head) = head.await else {
+            client.session.make_way();
+            return Ok(());
+        };
+        let start = Start { height: head?.height + 1, is_from_head: true };
+        self.accept();
         let follower = EthFollower { subscriber: self, client, ledger, wanted, next: start.height.into() };
         pass_on(&follower, start, ledger, |height| GetHeader { ledger, height }, |seal| seal).await
+    }
+
+    fn room_to_follow(&self) -> Result<Claim, ApiError> {
+        let client = &self.outbox.client;
+        let room = client.session.port.memory.followers.take(client.origin, 1);
+        room.ok_or_else(|| ApiError::OverLimit("too many subscriptions to blocks and headers".into()))
     }
 
     /// Accepts the subscription. Returns where it begins, and the room that it holds.
@@ -274,10 +307,7 @@ impl<'a> Subscriber<'a> {
         Chain { ledger, from_height }: Chain,
         arrival: Arrival,
     ) -> Result<(Start, Claim), ApiError> {
-        let client = &self.outbox.client;
-        let room = client.session.port.memory.followers.take(client.origin, 1);
-        let room =
-            room.ok_or_else(|| ApiError::OverLimit("too many subscriptions to blocks and headers".into()))?;
+        let room = self.room_to_follow()?;
         let height = match from_height {
             Some(0) => return Err(ApiError::InvalidRequest("heights count from 1".into())),
             Some(height) => {
@@ -301,12 +331,11 @@ impl Ends for Subscriber<'_> {
         is_doubted: bool,
         check: impl FnOnce(M::Output) -> Result<M::Output, ApiError>,
     ) -> Result<Json, ApiError> {
-        let request: Box<Request> = Box::new(call.clone().into());
-        let Some(group) = request.long_read_of() else {
-            return self.call(call).await.and_then(check).map(|output| json(&output));
-        };
         let check = |reply| check(M::output(reply)).map(M::reply);
-        self.outbox.client.read_long(group, is_doubted, request, Arrival::now(), check).await
+        self.outbox
+            .client
+            .result(Box::new(call.into()), Arrival::now(), (Patience::Own, is_doubted), check)
+            .await
     }
 
     async fn send(&self, item: Json) {

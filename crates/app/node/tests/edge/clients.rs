@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::crypto::{CryptoProvider, ring};
 use sb_client::api::{GetTraffic, WaitForHeight};
 use sb_node::rpc::{Limits, RpcConfig};
@@ -273,4 +274,35 @@ async fn each_failure_is_counted_by_its_cause() {
     let _both = (open(&port).await.unwrap(), open(&port).await.unwrap());
     assert!(hear(&mut port.connect().await, "\r\n\r\n").await.starts_with("HTTP/1.1 503"));
     port.until_fault("full").await;
+}
+
+#[tokio::test]
+async fn a_client_of_http2_that_gives_its_answers_no_window_is_refused_more_and_cut_off() {
+    let port = Port::with_limits(Limits { stall_ms: 5_000, ..Limits::default() }).await;
+    let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+    let handshake = builder.initial_stream_window_size(0).handshake(TokioIo::new(port.connect().await));
+    let (mut sender, connection) = handshake.await.unwrap();
+    let (connection, mut unread) = (tokio::spawn(connection), Vec::new());
+    while unread.iter().all(Result::is_ok) {
+        assert!(unread.len() < 30_000, "the gateway keeps an answer to each");
+        let page = |_| sender.send_request(hyper::Request::get("http://test/").body(String::new()).unwrap());
+        unread.extend(at_last(futures_util::future::join_all((0..1_000).map(page))).await);
+    }
+    port.until_fault("no_memory").await;
+    port.until_fault("stalled").await;
+    let _ = at_last(connection).await;
+}
+
+#[tokio::test]
+async fn hanging_up_does_not_free_the_turn_of_a_read_that_goes_on() {
+    let port = far_port(Limits::default()).await;
+    let blocks = vec![call("sb_getBlock", json!([LEDGER, 1])); 8].join(",");
+    for waits in [1.0, 2.0, 3.0] {
+        let mut socket = port.connect().await;
+        socket.write_all(post(&format!("[{blocks},{}]", wait())).as_bytes()).await.unwrap();
+        at_last(async { while port.metric("calls_total").await < 8.0 + waits {} }).await;
+        drop(socket);
+        assert_eq!(port.metric("calls_total").await, 8.0 + waits);
+        port.until_metric("open_calls", 8.0).await;
+    }
 }

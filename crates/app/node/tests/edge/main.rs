@@ -25,6 +25,9 @@ async fn pages_and_json_rpc_share_the_port_and_any_origin_may_call() {
     let table = [
         ("GET /", "200 OK", "<p>hello"),
         ("GET /healthz", "503 Service Unavailable", "no leader"),
+        ("OPTIONS /readyz", "503 Service Unavailable", "not ready"),
+        ("POST /readyz", "503 Service Unavailable", "not ready"),
+        ("HEAD /readyz", "503 Service Unavailable", ""),
         ("GET /metrics", "404 Not Found", "monitor port"),
         ("GET /nothing", "404 Not Found", ""),
         ("OPTIONS /", "204 No Content", "access-control-allow-headers: content-type"),

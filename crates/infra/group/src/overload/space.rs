@@ -75,6 +75,11 @@ impl<P: Ord + Copy> Space<P> {
         self.held
     }
 
+    /// Whether less than half of the total is held.
+    pub fn is_mostly_free(&self) -> bool {
+        self.held < self.total / 2
+    }
+
     /// What this `flow` and its `party` hold.
     pub fn holding(&self, party: P, flow: u64) -> Holding {
         let narrow = |held: Option<usize>| held.unwrap_or(0).try_into().unwrap_or(u32::MAX);

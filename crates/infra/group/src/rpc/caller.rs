@@ -15,6 +15,7 @@ use crate::{
     rpc::{
         answers,
         complaints::{LossCount, is_far, is_too_long},
+        pieces::{Assemblies, Progress},
     },
 };
 
@@ -38,8 +39,14 @@ const SERIALS_PER_CALL: u64 = 1 << 16;
 /// Names a call until it is answered or cancelled.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId {
-    group: Name,
+    pub(super) group: Name,
     number: u64,
+}
+
+impl CallId {
+    pub(super) fn of_attempt(group: Name, serial: u64) -> Self {
+        Self { group, number: serial - serial % SERIALS_PER_CALL }
+    }
 }
 
 /// What a [`Caller`] has heard.
@@ -150,6 +157,7 @@ pub struct Caller<T> {
     /// The groups that may have `watches_lost`.
     stirred: BTreeSet<Name>,
     sweeps: Sweeps,
+    assemblies: Assemblies,
 }
 
 impl<T> Caller<T> {
@@ -165,6 +173,7 @@ impl<T> Caller<T> {
             events: VecDeque::new(),
             stirred: BTreeSet::new(),
             sweeps: Sweeps::default(),
+            assemblies: Assemblies::default(),
         };
         caller.set_network(network);
         caller
@@ -250,6 +259,7 @@ impl<T> Caller<T> {
     pub fn cancel(&mut self, id: CallId) -> Option<(T, bool)> {
         let group = self.groups.get_mut(&id.group)?;
         let call = group.calls.remove(&id.number)?;
+        self.assemblies.forget(id);
         call.serial.map(|serial| group.attempts.remove(&serial));
         group.losing_since_ms.take_if(|_| group.calls.is_empty());
         Some((call.tag, call.attempts > 0))
@@ -315,19 +325,55 @@ impl<T> Caller<T> {
         })
     }
 
+    /// Keeps a [`Message::Piece`], and returns its answer once that is whole. Any other message is given back.
+    pub fn assemble(&mut self, host: &mut dyn Host, route: &Route, message: Message) -> Option<Message> {
+        let Message::Piece(piece) = message else { return Some(message) };
+        let (id, call) = (piece.id, CallId::of_attempt(route.peer.group, piece.id.serial));
+        let is_open = self.groups.get(&call.group)?.calls.contains_key(&call.number);
+        let progress =
+            if is_open { self.assemblies.add(call, piece, host.uptime_ms()) } else { Progress::Unwanted };
+        route.send(host, &Message::Received { piece: id, is_wanted: matches!(progress, Progress::Partial) });
+        let answer = match progress {
+            Progress::Partial | Progress::Unwanted => return None,
+            Progress::Whole(bytes) => Message::decode(&bytes, route.peer).ok(),
+            Progress::NoRoom => None,
+        };
+        if !matches!(answer, Some(Message::Answer { .. })) {
+            let request = self.groups[&call.group].calls[&call.number].request.clone();
+            let (tag, _) = self.cancel(call)?;
+            let (group, response) = (call.group, Response::Trouble(Trouble::Unavailable));
+            self.events.push_back(CallEvent::Answer {
+                group,
+                tag,
+                request,
+                response,
+                repeated: true,
+                mark: None,
+            });
+            return None;
+        }
+        answer
+    }
+
+    /// When the last piece of an unfinished answer to this call came, if any has.
+    pub fn last_piece_ms(&self, id: CallId) -> Option<u64> {
+        self.assemblies.grown_ms(id)
+    }
+
     /// Takes a message. One that is not for a caller is dropped.
     pub fn receive(&mut self, host: &mut dyn Host, route: Route, message: Message) {
         let (from, overdue_ms, search_after_ms) = (route.peer, self.overdue_ms(), self.search_after_ms());
         let was_missing = self.leader(host, from.group).is_none();
         let Some(group) = self.groups.get_mut(&from.group) else { return };
-        let now_ms = host.uptime_ms();
-        let mut again = Vec::new();
+        let (now_ms, mut again) = (host.uptime_ms(), Vec::new());
         self.stirred.insert(from.group);
         match message {
             Message::Answer { serial, stamp, response } => {
                 // Any attempt's answer will do. If only the last counted, pongs that overtook the
                 // answers could keep a call open for ever.
-                let Some(call) = group.calls.remove(&(serial - serial % SERIALS_PER_CALL)) else { return };
+                let id = CallId::of_attempt(from.group, serial);
+                let Some(call) = group.calls.remove(&id.number) else { return };
+                self.assemblies.forget(id);
                 self.events.push_back(group.answered(&self.network, from, call, (stamp, response), now_ms));
             }
             Message::Notice { stamp, outcomes } => {
@@ -353,7 +399,7 @@ impl<T> Caller<T> {
                         leader.take(&route, now_ms);
                     }
                     let pinged_ms = pinged_ms.unwrap_or(now_ms);
-                    let trip_ms = 2 * self.network.delay_ms * (1 + route.relays() as u64);
+                    let trip_ms = route.round_trip_ms(self.network.delay_ms);
                     if now_ms <= pinged_ms + PING_MS + trip_ms {
                         leader.weigh(&route, pinged_ms, (now_ms, PING_MS + overdue_ms));
                     }
@@ -612,7 +658,8 @@ impl<T> Group<T> {
         self.losing_since_ms = None;
         self.leader.iter_mut().for_each(|leader| leader.losses.answered());
         // A notice that overtook this answer may have been about a bundle that it names.
-        self.watches_lost |= self.hear(stamp, now_ms) != Some(stamp.notices);
+        let is_in_order = |seen| seen == stamp.notices || seen > stamp.notices && !response.tells_statuses();
+        self.watches_lost |= !self.hear(stamp, now_ms).is_some_and(is_in_order);
         let repeated = attempts > 1;
         if !response.fits(&request, network) {
             tracing::warn!(%from, "an answer does not fit its question");

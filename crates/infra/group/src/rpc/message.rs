@@ -63,6 +63,10 @@ pub enum Message {
     Complaint { session: u64, complaint: crate::Complaint },
     /// Between a leader and its followers, about old history and the room on their disks.
     History(crate::HistoryMessage),
+    /// A part of a long answer to a gateway's read.
+    Piece(crate::Piece),
+    /// The gateway has had that `piece`, and says whether the rest of its answer `is_wanted`.
+    Received { piece: crate::PieceId, is_wanted: bool },
 }
 
 impl Message {

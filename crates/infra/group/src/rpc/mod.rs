@@ -6,6 +6,7 @@ pub(crate) mod complaints;
 pub(crate) mod contacts;
 pub(crate) mod early_calls;
 pub(crate) mod message;
+pub(crate) mod pieces;
 pub(crate) mod responder;
 pub(crate) mod route;
 pub(crate) mod shipped;

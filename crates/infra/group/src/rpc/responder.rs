@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::{HashMap, HashSet};
 use sb_host::{Host, Point};
-use sb_protocol::{BundleId, NodeId, Status};
+use sb_protocol::{BundleId, NodeId, Status, wire};
 use smallvec::SmallVec;
 
 use crate::{
-    Message, Pulse, Request, Response, Route, SignedMark, Stamp,
+    Message, PieceId, Pulse, Request, Response, Route, SignedMark, Stamp,
     overload::reads::CALLER_ALLOWANCE,
+    rpc::pieces::{Delivery, PIECES_FORMAT, SHORT_ANSWER_BYTES},
     signed_mark::{OwnMarks, Tellable},
 };
 
@@ -86,6 +87,8 @@ pub(crate) struct Responder {
     notices: BTreeMap<NodeId, u64>,
     /// The way by which each caller's last call came, which is the one that it has found to work.
     routes: BTreeMap<NodeId, Route>,
+    /// The long answers that are on their way to each gateway. Such a call is still open, and still charged.
+    deliveries: BTreeMap<NodeId, Delivery>,
 }
 
 impl Responder {
@@ -102,6 +105,7 @@ impl Responder {
             watchers: HashMap::new(),
             notices: BTreeMap::new(),
             routes: BTreeMap::new(),
+            deliveries: BTreeMap::new(),
         }
     }
 
@@ -154,10 +158,59 @@ impl Responder {
     }
 
     fn send_answer(&mut self, host: &mut dyn Host, index: u64, call: Call, response: Response) {
-        if let Some(Open { notices, .. }) = self.close(call) {
-            let mut stamp = self.stamp(call.from, index);
-            stamp.notices = notices.unwrap_or(stamp.notices);
-            self.routes[&call.from].hand_over(host, Message::Answer { serial: call.serial, stamp, response });
+        let Some(&Open { notices, .. }) = self.open.get(&call) else { return };
+        let mut stamp = self.stamp(call.from, index);
+        stamp.notices = notices.unwrap_or(stamp.notices);
+        let can_wait = call.from.is_gateway() && !response.tells_statuses() && host.format() >= PIECES_FORMAT;
+        let answer = Message::Answer { serial: call.serial, stamp, response };
+        match can_wait.then(|| wire::encode(&answer)) {
+            Some(bytes) if bytes.len() > SHORT_ANSWER_BYTES => {
+                let delivery = self.deliveries.entry(call.from).or_default();
+                delivery.add(call.serial, bytes.into(), host.uptime_ms());
+                delivery.send(host, &self.routes[&call.from], self.session);
+            }
+            _ => {
+                self.close(call);
+                self.routes[&call.from].hand_over(host, answer);
+            }
+        }
+    }
+
+    /// Takes a [`Message::Received`], in a network whose nodes are `delay_ms` apart.
+    pub(crate) fn received(
+        &mut self,
+        host: &mut dyn Host,
+        route: &Route,
+        (piece, is_wanted): (PieceId, bool),
+        delay_ms: u64,
+    ) {
+        let Some(delivery) = self.deliveries.get_mut(&route.peer).filter(|_| piece.session == self.session)
+        else {
+            return;
+        };
+        let has_ended =
+            delivery.acknowledge(piece, is_wanted, host.uptime_ms(), route.round_trip_ms(delay_ms));
+        delivery.send(host, route, self.session);
+        if has_ended {
+            self.close(Call { from: route.peer, serial: piece.serial });
+        }
+    }
+
+    /// Sends the caller who has `pinged` its lost pieces again, and drops the answers to gateways that have gone.
+    pub(crate) fn tend_deliveries(&mut self, host: &mut dyn Host, pinged: &Route, delay_ms: u64) {
+        let (now_ms, mut dropped) = (host.uptime_ms(), Vec::new());
+        for (&from, delivery) in &mut self.deliveries {
+            let trip_ms = self.routes[&from].round_trip_ms(delay_ms);
+            dropped.extend(
+                delivery.end_if_gone(now_ms, trip_ms).into_iter().map(|serial| Call { from, serial }),
+            );
+            // The way by which the last call came may have been cut since.
+            if from == pinged.peer && delivery.take_back_lost(now_ms, trip_ms) {
+                delivery.send(host, pinged, self.session);
+            }
+        }
+        for call in dropped {
+            self.close(call);
         }
     }
 

@@ -37,6 +37,11 @@ impl Route {
         self.relays.len()
     }
 
+    /// How long it takes there and back, among nodes that are `delay_ms` apart.
+    pub(crate) fn round_trip_ms(&self, delay_ms: u64) -> u64 {
+        2 * delay_ms * (1 + self.relays() as u64)
+    }
+
     pub(crate) fn nearest_relay(&self) -> Option<NodeId> {
         self.relays.first().copied()
     }

@@ -11,12 +11,10 @@ use sb_group::{Request, Response};
 use sb_protocol::wire;
 
 use super::{Chain, done, views};
-use crate::plans::{Heard, MISFIT, Plan};
+use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
 
 /// A ledger waits at least this long for a block that is yet to come, before it has a query asked again.
 const LEDGERS_WAIT_MS: u64 = 500;
-/// A longer answer is decoded on another thread.
-const SHORT_ANSWER_BYTES: usize = 8 << 10;
 /// A transaction is encoded in fewer than 64 [pieces](wire::decode_within), and fuel keeps a block far below 2^18 of them.
 const MAX_ANSWER_PIECES: usize = 64 << 18;
 
@@ -96,12 +94,17 @@ pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
 
 /// The receipt of a transaction that is known to have landed. Whatever goes wrong, the answer says that much.
 pub(super) fn receipt_of_landed(chain: Chain, hash: B256) -> Plan {
-    chain.ask_patiently(request(&Query::Transaction { hash }), chain.attempts(), move |heard| {
-        let located: Option<Located> = match answer_in(heard) {
-            Ok(Answer::Transaction(located)) => Some(*located),
-            _ => None,
-        };
-        Ok(done(located.and_then(views::located_receipt).ok_or(EthError::NoReceiptYet(hash))))
+    chain.ask_patiently(chain.request(&Query::Transaction { hash }), chain.attempts(), move |heard| {
+        if matches!(heard, Err(ApiError::OverLimit(_))) && !chain.is_read_at_length {
+            return Ok(receipt_of_landed(Chain { is_read_at_length: true, ..chain }, hash));
+        }
+        Plan::compute(encoded_bytes(&heard), move || {
+            let located: Option<Located> = match answer_in(heard) {
+                Ok(Answer::Transaction(located)) => Some(*located),
+                _ => None,
+            };
+            Ok(Reply::Eth(located.and_then(views::located_receipt).ok_or(EthError::NoReceiptYet(hash))))
+        })
     })
 }
 
@@ -118,13 +121,13 @@ impl Chain {
             };
             Ok(Reply::Eth(result))
         };
-        let cost = if self.is_read_at_length { Request::LONG_READ_COST } else { cost_of(&query) };
-        self.ask_patiently(request_at(cost, &query), self.attempts(), |heard| match &heard {
-            Ok(Response::Queried { answer, .. }) if answer.len() > SHORT_ANSWER_BYTES => {
-                Ok(Plan::Compute(Box::new(|| conclude(heard))))
-            }
-            _ => Ok(Plan::Reply(conclude(heard)?.into())),
+        self.ask_patiently(self.request(&query), self.attempts(), |heard| {
+            Plan::compute(encoded_bytes(&heard), || conclude(heard))
         })
+    }
+
+    fn request(self, query: &Query) -> Request {
+        if self.is_read_at_length { request_at(Request::LONG_READ_COST, query) } else { request(query) }
     }
 
     /// A read whose result is `null` if there is no such thing.

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     CallId, Gateway, Map, Origin, Seed,
-    plans::{Heard, Plan},
+    plans::{Heard, Plan, encoded_bytes},
     sends::Sending,
 };
 
@@ -172,6 +172,7 @@ impl RawSend {
         let queries = [Query::HasLanded { hash }].into_iter().chain(details);
         let questions = queries.map(|query| (self.chain.ledger, request(&query))).collect();
         let judge = move |heard: Vec<Heard>| {
+            let bytes = heard.iter().map(encoded_bytes).sum();
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
             match answers.next().flatten() {
                 Some(Answer::Landed(true)) => return Ok(self.landed()),
@@ -180,7 +181,7 @@ impl RawSend {
                 _ if reason == Reason::Reverted => {}
                 _ => return Err(ApiError::OutcomeUnknown),
             }
-            Ok(done(Err(self.explain(reason, answers.next().flatten()))))
+            Plan::compute(bytes, move || Ok(Reply::Eth(Err(self.explain(reason, answers.next().flatten())))))
         };
         Plan::Ask(questions, Box::new(judge))
     }

@@ -127,10 +127,10 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
         });
         Ok(Plan::ask(ledgers[place.unwrap_or(0)], request, move |heard| {
             let Response::Certificate(certificate) = heard? else { return Err(MISFIT) };
-            Ok(Plan::Compute(Box::new(move || {
+            super::chain::of_certificate(*certificate, move |certificate| {
                 let commit = Some(CommitProof::of(&certificate, id).ok_or(MISFIT)?);
                 Ok(Reply::GetReceipt(Receipt { bundle, parts, commit }))
-            })))
+            })
         }))
     };
     Plan::Ask(questions, Box::new(sequel))

@@ -53,9 +53,9 @@ pub(super) fn header(network: &Network, call: &GetHeader) -> Result<Plan, ApiErr
 
 pub(super) fn block(network: &Network, call: &GetBlock) -> Result<Plan, ApiError> {
     ask_ledger(network, call.ledger, Request::Block(call.height), |heard| match heard? {
-        Response::Block(bytes) => Ok(Plan::Compute(Box::new(move || {
+        Response::Block(bytes) => Plan::compute(bytes.len(), move || {
             wire::decode_within(&bytes, MAX_BLOCK_PIECES).map(Reply::GetBlock).or(Err(MISFIT))
-        }))),
+        }),
         _ => Err(MISFIT),
     })
 }
@@ -64,7 +64,7 @@ pub(super) fn encoded_block(network: &Network, call: &GetEncodedBlock) -> Result
     ask_ledger(network, call.ledger, Request::Block(call.height), |heard| match heard? {
         // Many calls may share these bytes, and each gets a copy.
         Response::Block(bytes) => {
-            Ok(Plan::Compute(Box::new(move || Ok(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))))))
+            Plan::compute(bytes.len(), move || Ok(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))))
         }
         _ => Err(MISFIT),
     })
@@ -88,7 +88,7 @@ pub(super) fn certificate(network: &Arc<Network>, call: &GetCertificate) -> Resu
     let network = network.clone();
     Ok(Plan::ask(group, Request::Certificate { number, ledger }, move |heard| {
         let Ok(Response::AskLedgerAt(height)) = heard else {
-            return reply(Reply::GetCertificate(certificate_in(heard)?));
+            return of_certificate(certificate_in(heard)?, |it| Ok(Reply::GetCertificate(it)));
         };
         Ok(Plan::ask(ledger, Request::SettledCertificate { height, group, disowned: false }, move |heard| {
             let certificate = certificate_in(heard)?;
@@ -98,10 +98,10 @@ pub(super) fn certificate(network: &Arc<Network>, call: &GetCertificate) -> Resu
                 return Err(ApiError::NotFound);
             }
             // The caller asked for the builder group's word, and a ledger may lie.
-            Ok(Plan::Compute(Box::new(move || {
+            of_certificate(certificate, move |certificate| {
                 certificate.verify(&network).ok_or(MISFIT)?;
                 Ok(Reply::GetCertificate(certificate))
-            })))
+            })
         }))
     }))
 }
@@ -109,8 +109,16 @@ pub(super) fn certificate(network: &Arc<Network>, call: &GetCertificate) -> Resu
 pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificate) -> Result<Plan, ApiError> {
     let GetSettledCertificate { group, height, ledger, disowned } = *call;
     ask_ledger(network, ledger, Request::SettledCertificate { height, group, disowned }, |heard| {
-        reply(Reply::GetSettledCertificate(certificate_in(heard)?))
+        of_certificate(certificate_in(heard)?, |it| Ok(Reply::GetSettledCertificate(it)))
     })
+}
+
+/// Has `job` make the reply of a certificate, which is about as long as its parts.
+pub(super) fn of_certificate(
+    certificate: Certificate,
+    job: impl FnOnce(Certificate) -> Result<Reply, ApiError> + Send + 'static,
+) -> Result<Plan, ApiError> {
+    Plan::compute(size_of_val(&certificate.parts[..]), move || job(certificate))
 }
 
 fn certificate_in(heard: Heard) -> Result<Certificate, ApiError> {

@@ -27,6 +27,9 @@ pub(crate) type TimedSequel = Box<dyn FnOnce(&LedgerTimes<'_>) -> Result<Plan, A
 /// A leader's answer that does not fit the question is as good as none.
 pub(crate) const MISFIT: ApiError = ApiError::Unavailable;
 
+/// A reply that is made of no more than this takes about as much memory as its call did.
+const SHORT_ANSWER_BYTES: usize = 2 << 10;
+
 /// The next step towards a reply.
 pub(crate) enum Plan {
     Reply(Box<Reply>),
@@ -35,10 +38,48 @@ pub(crate) enum Plan {
     /// Go on by the times that the ledgers' leaders have just told. The gateway's own clock may be wrong.
     Time(TimedSequel),
     /// Work that is too slow for the gateway's thread.
-    Compute(Box<dyn FnOnce() -> Result<Reply, ApiError> + Send>),
+    Compute(Work),
+}
+
+/// All that is left to do for a call: making its reply of a leader's long answer, which other calls may share.
+pub struct Work {
+    bytes: usize,
+    job: Box<dyn FnOnce() -> Result<Reply, ApiError> + Send>,
+}
+
+impl Work {
+    /// The length of that answer. The time and the memory that the work takes are in proportion.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Does it. Any thread may.
+    pub fn run(self) -> Result<Reply, ApiError> {
+        (self.job)()
+    }
+}
+
+/// The length of an answer that is still encoded.
+pub(crate) fn encoded_bytes(heard: &Heard) -> usize {
+    match heard {
+        Ok(Response::Block(bytes) | Response::Queried { answer: bytes, .. }) => bytes.len(),
+        _ => 0,
+    }
 }
 
 impl Plan {
+    /// Has `job` make the reply of an answer of so many `bytes`: at once if they are few.
+    pub(crate) fn compute(
+        bytes: usize,
+        job: impl FnOnce() -> Result<Reply, ApiError> + Send + 'static,
+    ) -> Result<Self, ApiError> {
+        if bytes <= SHORT_ANSWER_BYTES {
+            reply(job()?)
+        } else {
+            Ok(Self::Compute(Work { bytes, job: Box::new(job) }))
+        }
+    }
+
     pub(crate) fn ask(
         group: Name,
         request: Request,

@@ -10,7 +10,7 @@ use sb_execution::{Footprint, PartKeys, Rules, Verdict};
 use sb_group::{Request, Response};
 use sb_protocol::{AsOf, Bundle, Failure, Name, Reason};
 
-use super::{Heard, LedgerTimes, MISFIT, Plan, evm, reply};
+use super::{Heard, MISFIT, Plan, encoded_bytes, evm};
 use crate::GatewayConfig;
 
 /// Who runs a part.
@@ -39,24 +39,25 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
     let parts: Vec<_> =
         bundle.ledgers().into_iter().map(|ledger| Part::new(config, &bundle, ledger)).collect();
     let questions = parts.iter().map(|part| (part.ledger, part.request(&bundle))).collect();
-    let sequel = move |heard| Ok(Plan::Time(Box::new(move |time_ms| judge(&bundle, parts, heard, time_ms))));
+    let sequel = move |heard: Vec<Heard>| {
+        Ok(Plan::Time(Box::new(move |time_ms| {
+            let parts = parts.into_iter().map(|part| (time_ms(part.ledger), part)).collect();
+            Plan::compute(heard.iter().map(encoded_bytes).sum(), move || judge(&bundle, parts, heard))
+        })))
+    };
     Ok(Plan::Ask(questions, Box::new(sequel)))
 }
 
 /// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
-fn judge(
-    bundle: &Bundle,
-    parts: Vec<Part>,
-    heard: Vec<Heard>,
-    time_ms: &LedgerTimes<'_>,
-) -> Result<Plan, ApiError> {
+/// Each part comes with its ledger's time, if that is known.
+fn judge(bundle: &Bundle, parts: Vec<(Option<u64>, Part)>, heard: Vec<Heard>) -> Result<Reply, ApiError> {
     let (mut whole, mut trouble) = (Simulation::default(), None);
-    for (part, heard) in parts.into_iter().zip(heard) {
+    for ((time_ms, part), heard) in parts.into_iter().zip(heard) {
         let ledger = part.ledger;
         let result = heard.and_then(|response| {
             let Ran { as_of, result } = part.run(bundle, response)?;
             whole.as_of.insert(ledger, as_of);
-            if time_ms(ledger).ok_or(ApiError::Unavailable)? > u64::from(bundle.expires_at) * 1000 {
+            if time_ms.ok_or(ApiError::Unavailable)? > u64::from(bundle.expires_at) * 1000 {
                 return Ok(failing(Failure::whole(Reason::Expired)));
             }
             result.ok_or(ApiError::InDoubt)
@@ -68,7 +69,7 @@ fn judge(
     }
     match trouble {
         Some(error) if whole.failure.is_none() => Err(error),
-        _ => reply(Reply::Simulate(whole)),
+        _ => Ok(Reply::Simulate(whole)),
     }
 }
 

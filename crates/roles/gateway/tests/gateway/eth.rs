@@ -250,3 +250,35 @@ fn each_repeat_gets_its_hash_though_one_cut_ends_more_than_the_queue_of_reads_ho
     (0..20).for_each(|_| scene.respond(|_| Some(said(&Answer::Landed(true)))));
     assert!(calls.into_iter().all(|call| matches!(scene.stage.reply(call), Some(Ok(Reply::Eth(Ok(_)))))));
 }
+
+fn is_long(asked: &Asked) -> bool {
+    matches!(asked.request, Request::Query { cost: Request::LONG_READ_COST, .. })
+}
+
+#[test]
+fn a_read_at_length_does_not_join_an_equal_short_one() {
+    let mut scene = Scene::new(EthMethod::ChainId);
+    let mut read = |method| {
+        scene.stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }));
+    };
+    let receipt = |number: usize| EthMethod::Receipt(U256::from(number).into());
+    let at_length = |number| EthMethod::AtLength(receipt(number).into());
+    // The last of these is still queued, so that another could join it.
+    let last = Request::READ_WINDOW / usize::from(Request::LOOK_UP_COST);
+    (0..=last).map(receipt).chain([at_length(last)]).for_each(&mut read);
+
+    let mut asked = scene.stage.all_asked(MONEY);
+    while !asked.iter().any(is_long) {
+        assert!(!asked.is_empty(), "it was told that its answer is too long");
+        asked.iter().for_each(|it| scene.stage.respond(it, Response::Trouble(Trouble::TooLong)));
+        asked = scene.stage.all_asked(MONEY);
+    }
+}
+
+#[test]
+fn a_send_that_waits_for_a_long_receipt_asks_for_it_at_length() {
+    let mut scene = Scene::after_cut(EthMethod::SendForReceipt(transaction().into()), APPLIED);
+    scene.respond(|_| Some(Response::Trouble(Trouble::TooLong)));
+    assert_eq!(scene.answer(), None);
+    assert!(is_long(&scene.stage.asked(MONEY)));
+}

@@ -83,9 +83,12 @@ fn so_is_a_block() {
 #[test]
 fn new_subscribers_share_a_read_of_the_head_while_it_is_queued() {
     let mut stage = stage_with_chain();
-    let blocks = fill_window(&mut stage, 16);
+    for height in 1..=Request::READ_WINDOW.div_ceil(Request::Header(None).read_cost(0)) as u64 {
+        stage.call(GetHeader { ledger: MONEY, height });
+    }
+    let headers = stage.all_asked(MONEY);
     let calls = all_subscribers_call(&mut stage, &GetHead { ledger: MONEY });
-    stage.respond(&blocks[0], Response::Trouble(Trouble::Pruned));
+    stage.respond(&headers[0], Response::Trouble(Trouble::Pruned));
     let asked = stage.asked(MONEY);
     stage.respond(&asked, header_response(SEALED));
     assert!(calls.iter().all(|call| stage.answer(call).unwrap().is_ok_and(|head| head.height == SEALED)));
@@ -139,4 +142,12 @@ fn a_shared_read_that_fails_does_so_for_all_and_the_next_is_made_afresh() {
         stage.call(GetEncodedBlock { ledger: MONEY, height });
         stage.asked(MONEY);
     }
+}
+
+#[test]
+fn a_short_read_does_not_wait_for_long_ones() {
+    let mut stage = stage_with_chain();
+    fill_window(&mut stage, SEALED);
+    stage.call(GetHead { ledger: MONEY });
+    assert!(matches!(stage.asked(MONEY).request, Request::Header(None)));
 }

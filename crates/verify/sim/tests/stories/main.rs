@@ -20,6 +20,7 @@ mod instalments;
 mod late_calls;
 mod late_statuses;
 mod link_numbers;
+mod long_reads;
 mod lost_decisions;
 mod lost_failures;
 mod lost_groups;

@@ -20,6 +20,8 @@ pub(crate) struct Memory {
     pub(crate) incoming: Pool,
     /// The bytes of unanswered calls, beyond what the smallest holds. The gateway bounds their number.
     pub(crate) unanswered: Pool,
+    /// The bytes of leaders' long answers that have yet to become JSON. Each call that shares one counts all of it.
+    pub(crate) fetched: Pool,
     /// The bytes of answers that their clients have yet to read.
     pub(crate) unread: Pool,
     /// Subscriptions to blocks or headers, each of which costs two calls and a notification in every slot.
@@ -35,6 +37,7 @@ impl Default for Memory {
         Self {
             incoming: Pool::new(bytes(128 << 20, 96)),
             unanswered: Pool::new(bytes(512 << 20, 128)),
+            fetched: Pool::new(bytes(256 << 20, 64)),
             unread: Pool::new(bytes(256 << 20, 192)),
             followers: Pool::new(Space::new(16_384, 0)),
         }
@@ -59,6 +62,18 @@ impl Pool {
     pub(crate) fn take(&self, origin: Origin, amount: usize) -> Option<Claim> {
         let mut claim = self.claim(origin);
         claim.grow_to(amount).then_some(claim)
+    }
+
+    /// The same for an answer, which may be longer than any share. An address that holds nothing else can have one such
+    /// while most of the pool is free.
+    pub(crate) fn take_for_answer(&self, origin: Origin, amount: usize) -> Option<Claim> {
+        let (Origin { address, connection }, mut space) = (origin, self.space());
+        let is_alone =
+            space.holding(address, connection).party as usize <= RESERVE_BYTES && space.is_mostly_free();
+        (is_alone || space.has_room(address, connection, amount)).then(|| {
+            space.take(address, connection, amount);
+            Claim { pool: self.clone(), origin, amount }
+        })
     }
 
     pub(crate) fn has_room(&self, origin: Origin, more: usize) -> bool {

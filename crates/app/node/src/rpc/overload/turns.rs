@@ -55,18 +55,20 @@ impl Turns {
     }
 }
 
-impl Turn {
-    /// Does `work` on a thread where it holds up no socket. The turn lasts as long, even if the client hangs up.
-    pub(crate) async fn spend<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let done = spawn_blocking(move || {
-            let _turn = self;
-            work()
-        });
-        match done.await {
-            Ok(output) => output,
-            // The workers are being stopped, and the process is on its way out.
-            Err(_) => std::future::pending().await,
-        }
+/// Does `work` on a thread where it holds up no socket. What was `taken` for it, such as a turn, lasts as long, even
+/// if the client hangs up.
+pub(crate) async fn off_the_workers<T: Send + 'static>(
+    taken: impl Send + 'static,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let done = spawn_blocking(move || {
+        let _taken = taken;
+        work()
+    });
+    match done.await {
+        Ok(output) => output,
+        // The workers are being stopped, and the process is on its way out.
+        Err(_) => std::future::pending().await,
     }
 }
 
