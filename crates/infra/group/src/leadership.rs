@@ -413,12 +413,17 @@ impl<L: Leader> Leadership<L> {
         let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), cx.doubts(id))).collect();
         ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
+        let can_fail_alone = cx.host.format() >= NoStatus::UNAVAILABLE_FORMAT;
         self.tell(cx, call, ids, watch, move |statuses| {
-            let mut statuses = statuses.collect::<Result<Vec<_>, _>>()?.into_iter();
+            let alone = |read: Result<_, _>| match read {
+                Err(StoreError::History(_)) if can_fail_alone => Ok(Err(NoStatus::Unavailable)),
+                read => read.map(Ok),
+            };
+            let mut statuses = statuses.map(alone).collect::<Result<Vec<_>, _>>()?.into_iter();
             let told =
                 asked.iter().map(|&(is_home, is_doubted)| match is_home.then(|| statuses.next()).flatten() {
-                    Some(Status::Unknown) if is_doubted => Err(NoStatus::InDoubt),
-                    status => status.ok_or(NoStatus::NotItsHome),
+                    Some(Ok(Status::Unknown)) if is_doubted => Err(NoStatus::InDoubt),
+                    status => status.unwrap_or(Err(NoStatus::NotItsHome)),
                 });
             Ok(Response::Statuses(told.collect()))
         });

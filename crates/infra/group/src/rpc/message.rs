@@ -332,6 +332,13 @@ pub enum NoStatus {
     NotItsHome,
     /// The group has no trace of it, and may have lost the log of a time in which it was alive.
     InDoubt,
+    /// Its status has moved to the history store, which does not answer.
+    Unavailable,
+}
+
+impl NoStatus {
+    /// The first format that has [`Self::Unavailable`].
+    pub(crate) const UNAVAILABLE_FORMAT: u16 = 10;
 }
 
 /// Why a request has no answer.

@@ -63,6 +63,7 @@ pub(crate) fn error_of(why: NoStatus) -> ApiError {
     match why {
         NoStatus::NotItsHome => ApiError::UnknownHome,
         NoStatus::InDoubt => ApiError::InDoubt,
+        NoStatus::Unavailable => ApiError::Unavailable,
     }
 }
 

@@ -221,3 +221,22 @@ fn an_outcome_is_kept_for_the_retention_from_when_the_archives_let_it_be_told() 
     story.forget_outcomes();
     assert_eq!(story.status(id), Status::Pruned);
 }
+
+#[test]
+fn an_old_id_fails_alone_among_the_statuses_of_a_call_while_the_store_is_down() {
+    let mut story = start();
+    story.keep_history(KEEP_BYTES);
+    let past = past(&mut story);
+    story.fail_history_store(&story.nodes());
+    let fresh = [payment(&mut story, 1), purchase(&mut story, 3)];
+    let new = story.send_all(&fresh);
+    story.wait_ms(2000);
+
+    let ids = vec![id_of(&past[0]), new[0], id_of(&past[1]), new[1]];
+    let answers = story.ask(0, api::GetStatuses { ids }).unwrap();
+
+    for [old, new] in answers.as_chunks().0 {
+        assert_eq!(old.0, Err(ApiError::Unavailable));
+        assert!(new.0.as_ref().is_ok_and(|it| matches!(it.status, Status::Applied { .. })), "{new:?}");
+    }
+}
