@@ -102,7 +102,7 @@ pub enum Detail {
 pub struct LogFilter {
     /// The first block.
     pub from: At,
-    /// The last block. A number beyond the newest block means [`At::Latest`].
+    /// The last block.
     pub to: At,
     /// Any of these contracts, or any at all if it is empty.
     pub addresses: Vec<Address>,
@@ -170,8 +170,8 @@ pub enum Unanswerable {
     /// The search, or its answer, would be too large.
     #[error("the query is too large: ask for fewer blocks, or for fewer kinds of log")]
     TooLarge,
-    /// The first block of a range comes after its last.
-    #[error("invalid block range")]
+    /// The first block of a range comes after its last, or either does not exist yet.
+    #[error("invalid block range: it must run upwards, and end at the newest block or before")]
     BadRange,
     /// The genesis names no token as money, or the token does not answer.
     #[error("this ledger has no money")]

@@ -6,7 +6,7 @@ use sb_ledger::engine::Reply;
 use sb_protocol::{sabotage::Bug, wire};
 use sb_store::{HashSearch, Store};
 
-use super::now;
+use super::{now, refuse};
 use crate::{
     blocks::{BlockReader, Miss, Place},
     engine::EvmEngine,
@@ -80,20 +80,17 @@ impl EvmEngine {
         })
     }
 
-    pub(super) fn logs(&self, store: &Store, mut filter: LogFilter) -> Reply {
-        if matches!(filter.to, At::Number(number) if number > self.heads().latest) {
-            filter.to = At::Latest;
+    pub(super) fn logs(&self, store: &Store, filter: LogFilter) -> Reply {
+        let (first, last) = (self.name(store, filter.from), self.name(store, filter.to));
+        // Whoever got a part of the range would take it for all, and never ask for the rest.
+        if matches!((&first, &last), (Named::Future, _) | (_, Named::Future)) {
+            return refuse(Unanswerable::BadRange);
         }
         if let Some(wait) = self.wait_for_logs(&filter) {
             return wait;
         }
-        let (first, last) = (self.name(store, filter.from), self.name(store, filter.to));
-        if matches!((&first, filter.to), (Named::Future, At::Latest)) {
-            return now(Answer::Logs(Vec::new()));
-        }
         self.read(store, move |blocks| {
-            let first = if let Named::Future = first { u64::MAX } else { first.number(blocks)? };
-            let last = last.number(blocks)?;
+            let (first, last) = (first.number(blocks)?, last.number(blocks)?);
             if last.checked_sub(first).ok_or(Unanswerable::BadRange)? >= MAX_LOG_BLOCKS {
                 return Err(Unanswerable::TooLarge.into());
             }

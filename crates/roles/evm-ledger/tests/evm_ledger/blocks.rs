@@ -162,8 +162,7 @@ fn logs_are_found_by_contract_and_topic_with_their_places() {
     let from = [3, 6].map(|user| address(user).into_word()).to_vec();
     let topics = [vec![Money::Transfer::SIGNATURE_HASH], from, vec![address(0).into_word()], Vec::new()];
     let expected = (0..20).step_by(3).map(|it| (2, 4 + 2 * it, 4 + it)).chain([(3, 0, 0)]);
-    assert_eq!(search(LogFilter { topics, to: At::Number(99), ..all.clone() }), Ok(expected.collect()));
-    assert_eq!(search(LogFilter { from: At::Number(4), ..all.clone() }), Ok(Vec::new()));
+    assert_eq!(search(LogFilter { topics, to: At::Number(3), ..all.clone() }), Ok(expected.collect()));
     assert_eq!(
         search(LogFilter { from: At::Latest, to: At::Number(1), ..all }),
         Err(No::Because(Unanswerable::BadRange))
@@ -251,4 +250,14 @@ fn a_bad_genesis_or_question_is_refused() {
         Replica::found(b"{\"alloc\":\n{\"0x1\": {}}}".into(), Workers::default()).err().unwrap().to_string();
     assert!(error.contains("0x1 is no address") && error.contains("line 2"), "{error}");
     assert_eq!(Ledger::found().steady.ask_bytes(&[0xff; 3]), Err(No::Because(Unanswerable::Malformed)));
+}
+
+#[test]
+fn logs_are_not_searched_for_in_blocks_that_do_not_exist_yet() {
+    let (ledger, _) = busy_ledger();
+    let [first, next, later] = [0, ledger.heads().latest + 1, 99].map(At::Number);
+    for (from, to) in [(first, next), (next, At::Latest), (next, later), (later, next)] {
+        let search = Query::Logs(LogFilter { from, to, ..LogFilter::default() });
+        assert_eq!(ledger.ask(search), Err(No::Because(Unanswerable::BadRange)));
+    }
 }

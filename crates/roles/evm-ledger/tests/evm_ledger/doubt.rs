@@ -35,7 +35,7 @@ fn a_part_is_in_doubt_while_it_is_open_and_is_then_never_absent() {
         assert_eq!(count_logs(&ledger, tickets_address(GIG), at), Err(No::InDoubt));
     }
     assert_eq!(ledger.word(Query::MoneyBalance { account: address(SELLER) }), Err(No::InDoubt));
-    assert_eq!(count_logs(&ledger, MONEY, At::Number(99)), Err(No::InDoubt));
+    assert_eq!(count_logs(&ledger, MONEY, At::Latest), Err(No::InDoubt));
 
     ledger.settle(link, &[committed(0, &sale)]);
     assert_eq!(block_of(&ledger, hashes(&sale)[1]), Err(No::NotYet));
