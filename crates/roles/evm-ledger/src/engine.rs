@@ -108,7 +108,9 @@ impl Engine for EvmEngine {
 
         let closing = Closing { singles: landed.landed, changes: self.state.take_unhashed() };
         self.stored = Some(self.blocks.close(store, &self.evm.config().settings, closing));
-        self.state.undo.close_block();
+        self.state
+            .undo
+            .close_block(&Vec::from_iter(self.links.heights()), |it| self.blocks.tip().recent_time(it));
         self.blocks.advance_to(block.start_ms + self.slot_ms);
 
         let mut landings = vec![Landing::Waits; singles.len()];

@@ -88,8 +88,13 @@ impl Links {
 
     /// The lowest height at which a part is open or owed.
     pub(crate) fn oldest_height(&self) -> Option<u64> {
+        self.heights().min()
+    }
+
+    /// Every such height.
+    pub(crate) fn heights(&self) -> impl Iterator<Item = u64> {
         let owed = self.owed.iter().map(|part| part.block.number - 1);
-        self.open.first().map(|it| it.link.height).into_iter().chain(owed).min()
+        self.open.iter().map(|it| it.link.height).chain(owed)
     }
 
     /// The alarm about the parts that are owed, if any is.

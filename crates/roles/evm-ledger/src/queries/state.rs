@@ -80,9 +80,7 @@ impl EvmEngine {
             At::Hash(hash) => self.blocks.recent_number(hash),
         };
         match number.and_then(|number| self.past(number)) {
-            Some((past, block)) => {
-                self.read_past(Scene { evm: &self.evm_of_past, world: &past, block }, read)
-            }
+            Some((past, block)) => read_past(&self.evm_of_past, &past, block, read),
             None => Queried { reply: self.refuse_state(store, at), work_us: 0 },
         }
     }
@@ -91,22 +89,23 @@ impl EvmEngine {
     fn read_finalized(&self, read: impl FnOnce(Scene) -> Queried) -> Queried {
         let heads = self.heads();
         let wait = if heads.finalized < heads.latest { Reply::InDoubt } else { Reply::NotYet };
-        let Some((past, block)) = self.past(heads.finalized) else {
+        let Some((past, block)) =
+            self.past(heads.finalized).or_else(|| Past::pinned(self.present(), heads.finalized))
+        else {
             return Queried { reply: wait, work_us: 0 };
         };
-        let queried = self.read_past(Scene { evm: &self.evm, world: &past, block }, read);
-        if past.has_undone_part() { Queried { reply: wait, ..queried } } else { queried }
+        let queried = read_past(&self.evm, &past, block, read);
+        if past.is_in_doubt() { Queried { reply: wait, ..queried } } else { queried }
     }
 
     fn past(&self, number: u64) -> Option<(Past<'_>, BlockTime)> {
         Past::new(self.present(), number).zip(self.blocks.tip().recent_time(number))
     }
+}
 
-    fn read_past(&self, scene: Scene, read: impl FnOnce(Scene) -> Queried) -> Queried {
-        let age = self.blocks.tip().latest.number - scene.block.number;
-        let Queried { reply, work_us } = read(scene);
-        Queried { reply, work_us: work_us * (1 + age / BLOCKS_PER_LOOKUP) }
-    }
+fn read_past(evm: &Evm, past: &Past, block: BlockTime, read: impl FnOnce(Scene) -> Queried) -> Queried {
+    let Queried { reply, work_us } = read(Scene { evm, world: past, block });
+    Queried { reply, work_us: work_us * (1 + past.depth() / BLOCKS_PER_LOOKUP) }
 }
 
 fn queried<T>(reading: Reading<T>, answer: impl FnOnce(T) -> Answer) -> Queried {

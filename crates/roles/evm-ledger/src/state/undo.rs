@@ -5,6 +5,7 @@
 use std::{cell::Cell, collections::VecDeque, hash::Hash};
 
 use alloy_primitives::{Address, B256, U256, map::HashMap};
+use sb_eth::BlockTime;
 use sb_evm::{Account, Changes, Code, World};
 
 use super::Present;
@@ -12,6 +13,7 @@ use super::Present;
 /// The most blocks that can be gone back over.
 pub(crate) const MAX_BLOCKS: usize = 64;
 /// Fewer blocks are kept if they have overwritten more values than this, which take about 150 MB.
+/// The pinned blocks have as much again.
 const MAX_VALUES: usize = 1_000_000;
 
 /// What has made a change.
@@ -28,12 +30,21 @@ pub(crate) struct Undo {
     blocks: VecDeque<BlockUndo>,
     /// Of this block and those before it, some changes were made before the restart.
     last_partial: u64,
+    /// The older blocks that are the finalized one, or may become it, oldest first. Each comes with all that was
+    /// overwritten between it and the next of them, or else the first of `blocks`.
+    pinned: VecDeque<(BlockTime, BlockUndo)>,
 }
 
 #[derive(Default)]
 pub(super) struct BlockUndo {
     pub(super) accounts: Overwritten<Address, Option<Account>>,
     pub(super) slots: Overwritten<(Address, U256), U256>,
+}
+
+impl BlockUndo {
+    fn values(&self) -> usize {
+        self.accounts.0.len() + self.slots.0.len()
+    }
 }
 
 /// The values that keys had before a block.
@@ -50,13 +61,24 @@ impl<K: Hash + Eq, V> Overwritten<K, V> {
         let before = self.0.entry(key).or_insert(Before { value, is_changed_by_part: false });
         before.is_changed_by_part |= author == Author::Parts;
     }
+
+    fn absorb(&mut self, later: Self) {
+        for (key, Before { value, is_changed_by_part }) in later.0 {
+            self.note(key, value, if is_changed_by_part { Author::Parts } else { Author::Singles });
+        }
+    }
 }
 
 impl Undo {
     /// One that begins after the block `latest`, unless the state `has_moved_on` since.
     pub(crate) fn new(latest: u64, has_moved_on: bool) -> Self {
         let last_partial = latest + u64::from(has_moved_on);
-        Self { first: latest + 1, blocks: [BlockUndo::default()].into(), last_partial }
+        Self {
+            first: latest + 1,
+            blocks: [BlockUndo::default()].into(),
+            last_partial,
+            pinned: VecDeque::new(),
+        }
     }
 
     /// The oldest block whose state can be read. It may be the next one.
@@ -64,11 +86,25 @@ impl Undo {
         self.last_partial.max(self.first - 1)
     }
 
-    pub(crate) fn close_block(&mut self) {
-        let values = |block: &BlockUndo| block.accounts.0.len() + block.slots.0.len();
-        while self.blocks.len() > MAX_BLOCKS || self.blocks.iter().map(values).sum::<usize>() > MAX_VALUES {
-            self.blocks.pop_front();
+    /// Keeps the way back to each of the `open_heights`, at which parts are undecided, however old it is.
+    pub(crate) fn close_block(&mut self, open_heights: &[u64], time_of: impl Fn(u64) -> Option<BlockTime>) {
+        while self.blocks.len() > MAX_BLOCKS
+            || self.blocks.iter().map(BlockUndo::values).sum::<usize>() > MAX_VALUES
+        {
+            let (parent, undo) = (self.first - 1, self.blocks.pop_front().expect("there are too many"));
+            let is_pinned = open_heights.contains(&parent) && parent >= self.last_partial;
+            if let Some(block) = time_of(parent).filter(|_| is_pinned) {
+                self.pinned.push_back((block, undo));
+            } else if let Some((_, since)) = self.pinned.back_mut() {
+                since.accounts.absorb(undo.accounts);
+                since.slots.absorb(undo.slots);
+            }
             self.first += 1;
+        }
+        while self.pinned.front().is_some_and(|(block, _)| !open_heights.contains(&block.number))
+            || self.pinned.iter().map(|(_, undo)| undo.values()).sum::<usize>() > MAX_VALUES
+        {
+            self.pinned.pop_front();
         }
         self.blocks.push_back(BlockUndo::default());
     }
@@ -85,29 +121,43 @@ impl Undo {
 /// The state as it was at the end of a block.
 pub(crate) struct Past<'a> {
     present: Present<'a>,
-    /// The place in the undo of the block after it.
-    first_undone: usize,
-    has_undone_part: Cell<bool>,
+    /// How many of the undo's entries come after it, pinned ones included.
+    undone: usize,
+    is_in_doubt: Cell<bool>,
 }
 
 impl<'a> Past<'a> {
     /// `None` if the block with this `number`, which must be closed, is too old.
     pub(crate) fn new(present: Present<'a>, number: u64) -> Option<Self> {
         let undo = &present.state.undo;
-        let first_undone = (number >= undo.oldest()).then(|| (number + 1 - undo.first) as usize)?;
-        Some(Self { present, first_undone, has_undone_part: Cell::new(false) })
+        let undone =
+            (number >= undo.oldest()).then(|| undo.blocks.len() - (number + 1 - undo.first) as usize)?;
+        Some(Self { present, undone, is_in_doubt: Cell::new(false) })
     }
 
-    /// Whether a part has since changed something that was read here.
-    pub(crate) fn has_undone_part(&self) -> bool {
-        self.has_undone_part.get()
+    /// The same for an older block at which parts are undecided, with its time.
+    pub(crate) fn pinned(present: Present<'a>, number: u64) -> Option<(Self, BlockTime)> {
+        let Undo { blocks, pinned, .. } = &present.state.undo;
+        let place = pinned.iter().position(|(block, _)| block.number == number)?;
+        let undone = blocks.len() + pinned.len() - place;
+        Some((Self { present, undone, is_in_doubt: Cell::new(false) }, pinned[place].0))
+    }
+
+    /// How many closed blocks a look-up goes back over. Those after a pinned one count as one.
+    pub(crate) fn depth(&self) -> u64 {
+        self.undone as u64 - 1
+    }
+
+    /// Whether a part has since changed something that was read here, or a block's hash was no longer known.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.get()
     }
 
     fn before<K: Hash + Eq, V: Copy>(&self, key: K, kind: fn(&BlockUndo) -> &Overwritten<K, V>) -> Option<V> {
-        let mut oldest = None;
-        for block in self.present.state.undo.blocks.range(self.first_undone..).rev() {
+        let (Undo { blocks, pinned, .. }, mut oldest) = (&self.present.state.undo, None);
+        for block in pinned.iter().map(|(_, undo)| undo).chain(blocks).rev().take(self.undone) {
             if let Some(before) = kind(block).0.get(&key) {
-                self.has_undone_part.set(self.has_undone_part() || before.is_changed_by_part);
+                self.is_in_doubt.set(self.is_in_doubt() || before.is_changed_by_part);
                 oldest = Some(before.value);
             }
         }
@@ -129,7 +179,9 @@ impl World for Past<'_> {
     }
 
     fn block_hash(&self, number: u64) -> B256 {
-        self.present.block_hash(number)
+        let hash = self.present.block_hash(number);
+        self.is_in_doubt.set(self.is_in_doubt() || hash.is_zero());
+        hash
     }
 
     fn state_bytes(&self) -> u64 {

@@ -48,3 +48,31 @@ fn a_call_sees_the_time_of_the_block_whose_state_it_reads() {
     ledger.settle(link, &[committed(0, &swap)]);
     assert_eq!([At::Number(2), At::Latest].map(|at| seen(&ledger, at)), [1, 2].map(U256::from));
 }
+
+#[test]
+fn the_finalized_state_can_be_read_however_long_parts_stay_open() {
+    let (mut ledger, stuck, landed) = (Ledger::found(), swap(0, 1, 5), swap(4, 5, 5));
+    // Deploys code that returns `blockhash(0)`.
+    ledger.cut(&[&raw(SELLER, 0, Default::default(), &hex!("67 5f405f5260205ff3 5f52 6008 6018 f3"))]);
+    let older = ledger.link(&[&stuck]);
+    (0..3).for_each(|_| ledger.cut(&[&pay(2, 3, 1)]));
+    ledger.link(&[&swap(1, 0, 5)]);
+    (0..3).for_each(|_| ledger.cut(&[&pay(2, 3, 1)]));
+    let link = ledger.link(&[&landed]);
+    ledger.settle(link, &[committed(0, &landed)]);
+    (0..330).for_each(|_| ledger.cut(&[]));
+    ledger.cut(&[&pay(2, 3, 1)]);
+
+    assert_eq!(ledger.money(3, At::Finalized), Ok(OPENING_MONEY));
+    assert_eq!([0, 5].map(|user| ledger.money(user, At::Finalized)), [Err(No::InDoubt), Err(No::InDoubt)]);
+    let call = Box::new(Call { to: Some(address(SELLER).create(0)), ..Call::default() });
+    assert_eq!(
+        ledger.word(Query::Call { call, at: At::Finalized }),
+        Err(No::InDoubt),
+        "the hash is forgotten"
+    );
+
+    ledger.settle(older, &[void(0, &stuck)]);
+    ledger.cut(&[]);
+    assert_eq!(ledger.money(3, At::Finalized), Ok(OPENING_MONEY + 3));
+}
