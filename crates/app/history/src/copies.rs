@@ -83,7 +83,8 @@ impl Visits {
         request: impl Fn(&dyn HistoryStore) -> io::Result<T>,
     ) -> impl Iterator<Item = io::Result<T>> {
         self.visits.iter().zip(&self.copies.0).map(move |(visit, place)| {
-            request(&**visit).map_err(|error| io::Error::other(format!("at {}, {error}", place.location)))
+            request(&**visit)
+                .map_err(|error| io::Error::new(error.kind(), format!("at {}, {error}", place.location)))
         })
     }
 
@@ -99,9 +100,20 @@ impl HistoryStore for Visits {
     }
 
     fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
-        let mut results = self.each(|visit| visit.read(object, offsets.clone()));
-        let first = results.next().ok_or(io::ErrorKind::NotFound)?;
-        first.or_else(|error| results.find_map(Result::ok).ok_or(error))
+        let mut errors = Vec::new();
+        for result in self.each(|visit| visit.read(object, offsets.clone())) {
+            match result {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => errors.push(error),
+            }
+        }
+        // If any place answers, asking for less would help.
+        let telling = errors.into_iter().min_by_key(|error| error.kind() != io::ErrorKind::QuotaExceeded);
+        Err(telling.unwrap_or(io::ErrorKind::NotFound.into()))
+    }
+
+    fn together(&self, threads: usize, worker: &(dyn Fn() + Sync)) {
+        self.visits.first().map_or_else(worker, |visit| visit.together(threads, worker));
     }
 
     fn read_every_copy(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {

@@ -1,14 +1,16 @@
 //! One job's use of a history store, which ends at a deadline whatever the store does.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use sb_host::{HistoryObject, HistoryStore, HistoryUse};
+use sb_protocol::Hash;
 
 use crate::object::{self, PIECE_BYTES, Piece, Table};
 use crate::store::{lock, runtime};
@@ -19,11 +21,15 @@ const HUNG_AFTER: Duration = Duration::from_secs(1);
 /// ...and then clients' reads fail at once for this long, or until a probe is answered. Otherwise they would fill the
 /// gateways' windows, and hold up the reads of recent blocks.
 const SHUNNED_FOR: Duration = Duration::from_secs(3);
+/// The most requests that one job has under way.
+const MAX_TOGETHER: usize = 32;
 
 pub(crate) struct Visit {
     history: Arc<History>,
     is_for_client: bool,
     deadline: Instant,
+    answered_at: Mutex<Option<Instant>>,
+    turns: Mutex<BTreeMap<Hash, Arc<Mutex<()>>>>,
 }
 
 impl Visit {
@@ -34,7 +40,13 @@ impl Visit {
             HistoryUse::Probe => 10_000,
             HistoryUse::Move => 120_000,
         });
-        Self { history, is_for_client: purpose == HistoryUse::Answer, deadline: Instant::now() + patience }
+        Self {
+            history,
+            is_for_client: purpose == HistoryUse::Answer,
+            deadline: Instant::now() + patience,
+            answered_at: Mutex::default(),
+            turns: Mutex::default(),
+        }
     }
 
     fn ask<T>(&self, request: impl AsyncFnOnce(&dyn ObjectStore) -> object_store::Result<T>) -> Result<T> {
@@ -45,16 +57,32 @@ impl Visit {
         let objects = self.history.objects()?;
         let in_time = async { tokio::time::timeout_at(self.deadline.into(), request(objects)).await };
         let Ok(answer) = runtime()?.block_on(in_time) else {
-            if began.elapsed() >= HUNG_AFTER {
+            if began.elapsed() >= HUNG_AFTER && !self.has_asked_too_much() {
                 *lock(silent_since) = Some(Instant::now());
             }
             bail!("it does not answer in time");
         };
-        answer.inspect(|_| *lock(silent_since) = None).map_err(briefly)
+        let answer = answer.map_err(briefly)?;
+        *lock(silent_since) = None;
+        *lock(&self.answered_at) = Some(Instant::now());
+        Ok(answer)
+    }
+
+    /// Whether its time has run out while the store was answering.
+    fn has_asked_too_much(&self) -> bool {
+        Instant::now() >= self.deadline
+            && lock(&self.answered_at).is_some_and(|it| it + HUNG_AFTER > self.deadline)
     }
 
     fn fetch(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Bytes> {
         self.ask(async |objects| objects.get_range(&object::path(object.hash), offsets).await)
+    }
+
+    /// Threads that want what has this `hash` take turns, so that one fetches it and the others find it cached.
+    fn in_turn<T>(&self, hash: Hash, get: impl FnOnce() -> T) -> T {
+        let turn = lock(&self.turns).entry(hash).or_default().clone();
+        let _turn = lock(&turn);
+        get()
     }
 
     fn table(&self, object: HistoryObject) -> Result<Arc<Table>> {
@@ -87,10 +115,13 @@ impl Visit {
     }
 
     fn try_read(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Vec<u8>> {
-        let (table, first) = (self.table(object)?, offsets.start / PIECE_BYTES);
+        let (table, first) = (self.in_turn(object.hash, || self.table(object))?, offsets.start / PIECE_BYTES);
         let pieces = table.0.get(first as usize..offsets.end.div_ceil(PIECE_BYTES) as usize);
+        let pieces = pieces.context("it is too short")?;
+        let contents =
+            self.in_turn(pieces.last().map_or(object.hash, |it| it.hash), || self.contents(object, pieces))?;
         let mut bytes = Vec::new();
-        for (number, piece) in (first..).zip(self.contents(object, pieces.context("it is too short")?)?) {
+        for (number, piece) in (first..).zip(contents) {
             let place = |offset: u64| (offset.saturating_sub(number * PIECE_BYTES) as usize).min(piece.len());
             bytes.extend_from_slice(&piece[place(offsets.start)..place(offsets.end)]);
         }
@@ -111,8 +142,20 @@ impl HistoryStore for Visit {
     }
 
     fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
-        let failure =
-            |error| io::Error::other(format!("cannot read {}: {error:#}", object::path(object.hash)));
-        self.try_read(object, offsets).map_err(failure)
+        self.try_read(object, offsets).map_err(|error| {
+            let kind =
+                if self.has_asked_too_much() { io::ErrorKind::QuotaExceeded } else { io::ErrorKind::Other };
+            io::Error::new(kind, format!("cannot read {}: {error:#}", object::path(object.hash)))
+        })
+    }
+
+    fn together(&self, threads: usize, worker: &(dyn Fn() + Sync)) {
+        std::thread::scope(|scope| {
+            for _ in 1..threads.min(MAX_TOGETHER) {
+                // If no more can be started, the others do the work.
+                let _ = std::thread::Builder::new().spawn_scoped(scope, worker);
+            }
+            worker();
+        });
     }
 }

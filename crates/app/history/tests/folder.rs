@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use sb_history::{Credentials, Depth, History, Location};
+use sb_history::{Copies, Credentials, Depth, History, Location};
 use sb_host::{HistoryObject, HistoryUse};
 
 const PIECE: u64 = 256 << 10;
@@ -100,4 +100,20 @@ fn a_copy_takes_each_intact_object_once_and_names_a_damaged_one() {
         fs::write(file_of(to.path(), damaged), wrong).unwrap();
         assert_eq!(fill(depth).bytes, stored.len() as u64);
     }
+}
+
+#[test]
+fn a_job_reads_on_many_threads_and_hears_when_it_has_asked_for_too_much() {
+    let folder = tempfile::tempdir().unwrap();
+    let history = open(folder.path());
+    // More than the cache holds.
+    let put = |number: u32| history.visit(HistoryUse::Move).put(&number.to_le_bytes()).unwrap();
+    let objects = Vec::from_iter((0..300).map(put));
+    let (visit, all_run) =
+        (Copies(vec![history.clone()]).visit(HistoryUse::Answer), std::sync::Barrier::new(3));
+    visit.together(3, &|| {
+        all_run.wait();
+        let error = objects.iter().cycle().find_map(|&object| visit.read(object, 0..4).err());
+        assert_eq!(error.unwrap().kind(), std::io::ErrorKind::QuotaExceeded);
+    });
 }

@@ -18,8 +18,14 @@ pub trait HistoryStore: Send + Sync {
     /// Stores every copy of `contents` durably.
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject>;
 
-    /// Exactly the bytes that were put at these `offsets` of `object`, or an error.
+    /// Exactly the bytes that were put at these `offsets` of `object`, or an error. Its kind is
+    /// [`io::ErrorKind::QuotaExceeded`] if the store answers, but the job has asked for more than its time allows.
     fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>>;
+
+    /// Runs `worker` on at least one thread and at most so many, and waits for all.
+    fn together(&self, _threads: usize, worker: &(dyn Fn() + Sync)) {
+        worker();
+    }
 
     /// The same, and an error unless every copy has them.
     fn read_every_copy(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {

@@ -78,7 +78,7 @@ pub use hash_index::{HashIndex, HashSearch};
 pub use hashes::Verdict;
 pub use id_index::{Id, IdIndex, IdIndexReader, PackedStatus};
 pub use manifest::Manifest;
-pub use moved::{Moved, Needed, Span, reaching};
+pub use moved::{Moved, Needed, Span, reaching, read_each};
 pub use record_log::{Found, RecordLog, RecordLogReader};
 pub use series::Series;
 pub use store::{Store, StoreConfig};

@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 use sb_host::{HistoryObject, HistoryStore};
 use sb_protocol::Hash;
@@ -19,6 +19,8 @@ use crate::{Store, StoreError, StreamId};
 pub(crate) const CATALOG: StreamId = StreamId(63);
 /// An object is a whole segment, unless that is more than this part of what is kept.
 const OBJECTS_KEPT: u64 = 32;
+/// How far [`read_each`] reads ahead of its caller.
+const READ_AHEAD: usize = 128;
 
 thread_local! {
     static IN_REACH: RefCell<Option<Arc<dyn HistoryStore>>> = const { RefCell::new(None) };
@@ -31,6 +33,24 @@ pub fn reaching<T>(history: Arc<dyn HistoryStore>, read: impl FnOnce() -> T) -> 
     let result = read();
     IN_REACH.set(outer);
     result
+}
+
+/// What `read` gives for each of `keys`, in order. Within [`reaching`], many are read at a time, since each may take a
+/// round trip to the history store.
+pub fn read_each<T: Send>(
+    mut keys: impl Iterator<Item = u64>,
+    read: impl Fn(u64) -> T + Sync,
+) -> impl Iterator<Item = T> {
+    let next_lot = move || {
+        let Some(history) = IN_REACH.with_borrow(Clone::clone) else { return Some(vec![read(keys.next()?)]) };
+        let mut lot = Vec::from_iter(keys.by_ref().take(READ_AHEAD).map(|key| (key, None)));
+        let (count, unread) = (lot.len(), Mutex::new(lot.iter_mut()));
+        let take_next = || unread.lock().expect("a panic stops the process").next();
+        let read_all = || std::iter::from_fn(take_next).for_each(|(key, result)| *result = Some(read(*key)));
+        history.together(count, &|| reaching(history.clone(), read_all));
+        (count > 0).then(|| lot.into_iter().map(|(_, result)| result.expect("all have been read")).collect())
+    };
+    std::iter::from_fn(next_lot).flatten()
 }
 
 /// Some bytes of one stream.

@@ -1,6 +1,13 @@
 //! Reads blocks, transactions and logs on a reading thread. Everything here blocks.
 
-use std::{cell::Cell, ops::RangeInclusive, sync::Arc};
+use std::{
+    io::ErrorKind,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use alloy_primitives::B256;
 use bytes::Bytes;
@@ -9,7 +16,7 @@ use sb_eth::{
 };
 use sb_ledger::engine::Task;
 use sb_protocol::wire;
-use sb_store::{Found, HashSearch, RecordLogReader, Store, StoreError};
+use sb_store::{Found, HashSearch, RecordLogReader, Store, StoreError, read_each};
 
 use super::{
     Blocks, Place,
@@ -47,7 +54,24 @@ pub(crate) struct BlockReader {
     records: RecordLogReader,
     latest_number: u64,
     latest: Task<Arc<HashedBlock>>,
-    bytes_left: Cell<usize>,
+    bytes_read: Count,
+}
+
+/// What one try of a query has used so far, on all its threads.
+#[derive(Default)]
+struct Count(AtomicUsize);
+
+impl Clone for Count {
+    fn clone(&self) -> Self {
+        Self(self.0.load(Relaxed).into())
+    }
+}
+
+impl Count {
+    fn add(&self, more: usize, most: usize) -> Result<(), Unanswerable> {
+        let before = self.0.fetch_add(more, Relaxed);
+        if before.saturating_add(more) > most { Err(Unanswerable::TooLarge) } else { Ok(()) }
+    }
 }
 
 impl Blocks {
@@ -58,7 +82,7 @@ impl Blocks {
             records: self.records.reader(store),
             latest_number: self.tip.latest.number,
             latest: self.latest.clone(),
-            bytes_left: Cell::new(MAX_READ_BYTES),
+            bytes_read: Count::default(),
         }
     }
 }
@@ -97,7 +121,7 @@ impl BlockReader {
     /// Up to `count` heads that end with `newest`, as far as they are kept.
     pub(crate) fn heads(&self, newest: u64, count: u64) -> Result<Vec<BlockHead>, Miss> {
         let first = (newest + 1).saturating_sub(count).max(self.oldest.min(newest));
-        (first..=newest).map(|number| self.head(number)).collect()
+        read_blocks(first..=newest, |number| self.head(number)).collect()
     }
 
     pub(crate) fn block(&self, block: u64, detail: Detail) -> Result<Block, Miss> {
@@ -133,25 +157,26 @@ impl BlockReader {
         blocks: RangeInclusive<u64>,
         filter: &LogFilter,
     ) -> Result<Vec<LocatedLog>, Miss> {
-        let (may_match, mut found) = (filter.bloom_test(), Vec::new());
+        let (may_match, count) = (filter.bloom_test(), Count::default());
         // Nobody could ask for less than one block.
         let most = if blocks.start() == blocks.end() { usize::MAX } else { MAX_LOGS };
-        for number in blocks {
-            let head = self.head(number)?;
+        let search = |number| {
+            let (head, mut found) = (self.head(number)?, Vec::new());
             if head.header.logs_bloom.is_zero() || !may_match(&head.header.logs_bloom) {
-                continue;
+                return Ok(found);
             }
             for page in self.pages(&head) {
                 let logs = page?.into_iter().flat_map(|transaction| logs_of(transaction, &head));
                 let before = found.len();
                 found.extend(logs.filter(|it| filter.matches(&it.log)));
                 self.spend((found.len() - before) * size_of::<LocatedLog>())?;
-                if found.len() > most {
-                    return Err(Unanswerable::TooLarge.into());
-                }
+                count.add(found.len() - before, most)?;
             }
-        }
-        Ok(found)
+            Ok(found)
+        };
+        let mut all = Vec::new();
+        read_blocks(blocks, search).try_for_each(|found| found.map(|found| all.extend(found)))?;
+        Ok(all)
     }
 
     fn pages(&self, head: &BlockHead) -> impl Iterator<Item = Result<Vec<Included>, Miss>> {
@@ -166,8 +191,7 @@ impl BlockReader {
     }
 
     fn spend(&self, bytes: usize) -> Result<(), Unanswerable> {
-        self.bytes_left.set(self.bytes_left.get().checked_sub(bytes).ok_or(Unanswerable::TooLarge)?);
-        Ok(())
+        self.bytes_read.add(bytes, MAX_READ_BYTES)
     }
 
     /// A record that its block has, if the block is kept.
@@ -184,6 +208,22 @@ impl BlockReader {
             },
         }
     }
+}
+
+/// If the history store is too slow for so many `blocks`, asking again would not help, but asking for fewer would.
+fn read_blocks<T: Send>(
+    blocks: RangeInclusive<u64>,
+    read: impl Fn(u64) -> Result<T, Miss> + Sync,
+) -> impl Iterator<Item = Result<T, Miss>> {
+    let are_several = blocks.start() < blocks.end();
+    read_each(blocks, read).map(move |result| match result {
+        Err(Miss::Store(StoreError::History(error)))
+            if are_several && error.kind() == ErrorKind::QuotaExceeded =>
+        {
+            Err(Unanswerable::TooLarge.into())
+        }
+        result => result,
+    })
 }
 
 fn logs_of(transaction: Included, head: &BlockHead) -> impl Iterator<Item = LocatedLog> {

@@ -4,5 +4,6 @@ mod blocks;
 mod chain;
 mod doubt;
 mod ledger;
+mod moved;
 mod past;
 mod shop;
