@@ -137,7 +137,7 @@ async def the_restored_folders_are_copied_again(scene: Scene) -> Faults:
     await asyncio.sleep(60)  # So that the logs of the restore are pruned.
     await wipeouts.a_ledger_is_emptied(scene)
     for node in scene.network.nodes:
-        for data in scene.network.operator.parent.glob(f"hosts/*/nodes/{node.config.parent.name}/data"):
+        for data in scene.network.operator.parent.glob(f"hosts/*/nodes/{node.config.parent.name}/*/"):
             await (await asyncio.create_subprocess_exec("cp", "-a", "--remove-destination", data, node.config.parent)).wait()
     await asyncio.sleep(3)
     await disks.restart(scene.network.nodes)

@@ -96,9 +96,9 @@ fn advise(out: &Path) -> Result<()> {
     say!("2. Copy each folder in {} to its host, with its permissions. The data is in it.", hosts.display())?;
     say!("3. There, run `superbuilder host FOLDER`, without --found.")?;
     say!(
-        "   Then delete your own copies of the nodes' `data`, or the next copy of a folder overwrites live data."
+        "4. From now on use {} as the operator's folder. Run `superbuilder status`, and take a backup.",
+        operator.display()
     )?;
-    say!("4. From now on use {} as the operator's folder, and take a backup.", operator.display())?;
     if !file.founding.is_empty() || file.announcement.is_some() {
         say!("5. A group was being added: run `superbuilder admin finish`.")?;
     }

@@ -67,6 +67,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     {
         note!("warning: a copy of a host's folder could found this network again: {error}");
     }
+    if let Err(error) = operator.discard_laid_out_data(statuses.values().flatten()) {
+        note!("warning: a copy of a host's folder could give a new machine old data: {error}");
+    }
     let sites = Sites::of(&operator, &file)?;
     let troubles: Vec<String> = statuses
         .iter()

@@ -9,12 +9,11 @@ use std::io;
 use sb_host::Disk;
 use sb_protocol::format::{Format, MissingFormat};
 use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, PublicKey};
-use sb_replica::record;
 use serde::{Deserialize, Serialize};
 
+use crate::note;
+
 const FILE: &str = "format";
-const DRAFT_FILE: &str = "format.draft";
-const COPIES: usize = 2;
 
 /// The operator's word that a network uses a format after the first. Its encodings are the same in every format.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,24 +52,13 @@ impl FormatSwitch {
 
     /// The last that a data directory has noted. Fails if this program must keep off that directory.
     pub(crate) fn noted_on(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| file == FILE) else {
-            return Ok(None);
-        };
-        let mut bytes = vec![0; length as usize];
-        disk.salvage(FILE, 0, &mut bytes)?;
-        let noted = record::scan::<Self>(&bytes, 0).flatten().next();
+        let noted = note::read(disk, FILE)?;
         noted.iter().try_for_each(Self::check).map_err(io::Error::other)?;
         Ok(noted)
     }
 
     pub(crate) fn note_on(&self, disk: &dyn Disk) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        (0..COPIES).for_each(|_| record::append(&mut bytes, 0, self));
-        disk.remove(DRAFT_FILE)?;
-        disk.write(DRAFT_FILE, 0, &bytes)?;
-        disk.sync(DRAFT_FILE)?;
-        disk.rename(DRAFT_FILE, FILE)?;
-        disk.sync_directory()
+        note::write(disk, FILE, self)
     }
 }
 

@@ -22,8 +22,8 @@
 //!
 //! # What it persists
 //!
-//! Nothing of its own but the network file, when the operator publishes a new one, and the last [`FormatSwitch`].
-//! The rest of the data directory is the role's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
+//! Nothing of its own but the network file, when the operator publishes a new one, the last [`FormatSwitch`], and
+//! whose its data directory is. The rest is the role's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
 
 pub mod admin;
 mod archive;
@@ -45,9 +45,11 @@ mod metrics;
 mod monitor;
 mod network_file;
 mod node;
+mod note;
 mod opening_file;
 mod operator;
 mod policy;
+mod restored;
 mod roles;
 pub mod rpc;
 mod switches;

@@ -17,6 +17,8 @@ use crate::files::InFile;
 use crate::host::RealHost;
 use crate::listener::bind;
 use crate::policy::{PolicySource, standard_policy};
+use crate::restored::Owner;
+use crate::tls::authority_digest;
 use crate::transport::Transport;
 use crate::{
     Credentials, Endpoint, FileDisk, FormatSwitch, Hosted, Identity, NetworkFile, NodeConfig, Remote,
@@ -46,11 +48,12 @@ pub struct Node {
     /// The kinds of ledger that its program has rules for.
     pub(crate) kinds: Vec<Name>,
     credentials: Credentials,
+    owner: Owner,
     disk: Arc<FileDisk>,
 }
 
 impl Node {
-    /// Reads the config and what it points to, and locks the data directory.
+    /// Reads the config and what it points to, and locks the data directory. A restored node first fills that.
     pub fn open(config_file: &Path) -> Result<Self, SetupError> {
         let config = NodeConfig::load(config_file)?;
         let file = NetworkFile::load(&config.network)?;
@@ -68,6 +71,13 @@ impl Node {
             return Err(SetupError::new(config_file, problem));
         }
         let disk = Arc::new(FileDisk::open(&config.data)?);
+        let owner = Owner {
+            id: config.id,
+            network: file.sealing_key(),
+            authority: authority_digest(&config.authority)?,
+        };
+        owner.check(&*disk).in_file(&config.data)?;
+        owner.take_in(config_file.parent().unwrap_or(Path::new("")), &config.data, &*disk)?;
         let policy = PolicySource {
             group: config.id.group,
             maker: standard_policy,
@@ -81,6 +91,7 @@ impl Node {
             file: Arc::new(file),
             kinds: Vec::new(),
             credentials,
+            owner,
             disk,
         })
     }
@@ -131,6 +142,7 @@ impl Node {
         if let Some(switches) = self.config.lab.clone() {
             host.switch(switches).expect("a lab node has switches");
         }
+        self.owner.claim(&*self.disk)?;
         let process = start(&mut host, &remote)?;
         side.spawn(AdminServer::serve(
             admin_port,

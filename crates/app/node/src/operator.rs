@@ -18,9 +18,11 @@ use std::path::{Path, PathBuf};
 use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair};
 use sb_protocol::{Genesis, GroupKey, Hasher, Name, NodeId, PublicKey, wire};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, NodeStatus};
 use crate::files::{self, InFile, SetupError};
+use crate::restored::LAID_OUT;
 use crate::rpc::RpcConfig;
+use crate::tls::authority_digest;
 use crate::{Credentials, FormatSwitch, Identity, Listen, NetworkFile, NodeConfig};
 
 pub(crate) const NETWORK: &str = "network.toml";
@@ -74,9 +76,35 @@ impl OperatorFolder {
 
     /// Notes in each host's folder beside it that the network has begun, so that no copy of one founds it again.
     pub fn note_founding(&self, file: &NetworkFile) -> Result<(), SetupError> {
+        self.host_folders().try_for_each(|it| it.note_founding(file))
+    }
+
+    /// Removes from those folders what a restore has laid out for nodes that now serve. It would be an old disk.
+    pub fn discard_laid_out_data<'a>(
+        &self,
+        answers: impl IntoIterator<Item = &'a NodeStatus>,
+    ) -> Result<(), SetupError> {
+        let serving = Vec::from_iter(answers.into_iter().filter(|it| it.role.ready).map(|it| it.id));
+        let mut hosts = self.host_folders().filter(|_| self.is_restored());
+        hosts.try_for_each(|host| serving.iter().try_for_each(|&id| host.discard_laid_out_data(id)))
+    }
+
+    fn host_folders(&self) -> impl Iterator<Item = HostFolder> {
         let hosts = fs::read_dir(self.path.with_file_name("hosts")).into_iter().flatten().flatten();
-        let folders = hosts.map(|entry| HostFolder::at(&entry.path()));
-        folders.filter(|it| it.network_file().exists()).try_for_each(|it| it.note_founding(file))
+        hosts.map(|entry| HostFolder::at(&entry.path())).filter(|it| it.network_file().exists())
+    }
+
+    pub(crate) fn is_restored(&self) -> bool {
+        self.path.join(SEALER_KEY).exists()
+    }
+
+    /// The name of a node's data directory on a volume, where a network that was given up may have used its number.
+    pub(crate) fn data_name(&self, id: NodeId) -> Result<String, SetupError> {
+        let name = format!("{}.{}", id.group, id.number);
+        if !self.is_restored() {
+            return Ok(name);
+        }
+        Ok(format!("{name}.{}", const_hex::encode(&authority_digest(&self.path.join(AUTHORITY))?.0[..4])))
     }
 
     /// The folder of an existing network.
@@ -309,6 +337,23 @@ impl HostFolder {
         self.log_file(id).exists() || self.node_folder(id).join(DATA).exists()
     }
 
+    /// Where a restore puts the node's data, until the node first starts.
+    pub(crate) fn laid_out_data(&self, id: NodeId) -> PathBuf {
+        self.node_folder(id).join(LAID_OUT)
+    }
+
+    fn discard_laid_out_data(&self, id: NodeId) -> Result<(), SetupError> {
+        let path = self.laid_out_data(id);
+        // No node must be given a part of it.
+        let doomed = path.with_extension("discarded");
+        for outcome in [fs::rename(&path, &doomed), fs::remove_dir_all(&doomed)] {
+            if !outcome.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
+                outcome.in_file(&path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Removes the node's config and keys, if they are here. Its data directory and its log stay.
     pub(crate) fn discard_keys(&self, id: NodeId) -> Result<(), SetupError> {
         let folder = self.node_folder(id);
@@ -316,6 +361,7 @@ impl HostFolder {
             for file in [self.config_file(id), folder.join(IDENTITY), folder.join(GROUP_KEY)] {
                 files::remove_with_drafts(&file)?;
             }
+            self.discard_laid_out_data(id)?;
             let _may_not_be_empty = fs::remove_dir(&folder);
         }
         Ok(())

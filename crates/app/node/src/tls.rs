@@ -90,6 +90,15 @@ fn own_versions() -> String {
     format!("version {} of the wire format", numbers.join(" or "))
 }
 
+fn read_authority(path: &Path) -> Result<CertificateDer<'static>, SetupError> {
+    CertificateDer::from_pem_slice(files::read_text(path)?.as_bytes()).in_file(path)
+}
+
+/// Names the authority whose certificate is at `path`.
+pub(crate) fn authority_digest(path: &Path) -> Result<sb_protocol::Hash, SetupError> {
+    Ok(sb_protocol::Hasher::new("authority").bytes(&read_authority(path)?).finish())
+}
+
 /// A certificate with its secret key, and the authority whose other certificates it trusts.
 #[derive(Clone)]
 pub struct Credentials {
@@ -103,9 +112,7 @@ impl Credentials {
     /// Reads the authority's certificate, and the private file with the holder's own and its key.
     pub fn load(network: Name, authority: &Path, identity: &Path) -> Result<Self, SetupError> {
         let mut roots = RootCertStore::empty();
-        let root =
-            CertificateDer::from_pem_slice(files::read_text(authority)?.as_bytes()).in_file(authority)?;
-        roots.add(root).in_file(authority)?;
+        roots.add(read_authority(authority)?).in_file(authority)?;
 
         let secret = files::read_secret(identity)?;
         let unreadable = |_| SetupError::new(identity, "expected a certificate and its key, in PEM");

@@ -125,13 +125,14 @@ impl Deployment {
             }
         }
         for id in nodes {
+            let data_name = self.operator.data_name(id)?;
             self.operator.provision(folder, &self.file, id, |config| {
                 config.listen = settings.listen(host);
                 config.vector_signatures = settings.vector_signatures;
                 config.client_hints = settings.client_hints;
                 config.lab = settings.lab.then(Switches::default);
                 if let Some(root) = &settings.data {
-                    config.data = root.join(format!("{}.{}", id.group, id.number));
+                    config.data = root.join(data_name);
                 }
             })?;
             tracing::debug!("wrote {}", folder.node_folder(id).display());

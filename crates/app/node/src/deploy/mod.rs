@@ -189,6 +189,7 @@ impl Deployment {
             deployment.survey().await?;
         }
         deployment.conclude_overrides()?;
+        deployment.operator.discard_laid_out_data(&deployment.answers)?;
         deployment.warn_of_missing_configs();
         Ok(deployment)
     }

@@ -1,7 +1,7 @@
 //! All of a network that is not in its logs, and the folders of a restored network that are made from that.
 //!
 //! A restored network keeps its name, its groups' keys and its ports. It has a new authority, so that no old node
-//! can join it, and new numbers for all its nodes, so that none can be started on an old data directory.
+//! can join it, and numbers for its nodes that the backup had not given out.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -40,7 +40,7 @@ pub struct Renewed {
     pub file: NetworkFile,
     /// The secret key of each group.
     pub keys: BTreeMap<Name, GroupKey>,
-    /// The data directory of each node.
+    /// Where each node's data is laid out.
     pub disks: BTreeMap<NodeId, Arc<dyn Disk>>,
 }
 
@@ -55,7 +55,7 @@ impl Renewed {
             renewed.keys.insert(group, read_group_key(&operator.group_key_file(group))?);
         }
         for (id, host) in hosts {
-            renewed.disks.insert(id, Arc::new(FileDisk::open(&host.node_folder(id).join(DATA))?));
+            renewed.disks.insert(id, Arc::new(FileDisk::open(&host.laid_out_data(id))?));
         }
         Ok(renewed)
     }
@@ -276,7 +276,7 @@ fn renumber(file: &mut NetworkFile, given_out: &mut BTreeMap<Name, u16>) -> Resu
     Ok(predecessors)
 }
 
-/// Keeps the operator's edits of the `old` config. The data is laid out in the node's own folder.
+/// Keeps the operator's edits of the `old` config. The data stays in the node's own folder.
 fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: bool) {
     config.data = DATA.into();
     let Some(old) = old else {

@@ -2,6 +2,7 @@
 
 mod buyers;
 mod damage;
+mod data_directories;
 mod disasters;
 mod indexes;
 mod interruptions;

@@ -5,7 +5,7 @@ use crate::ARCHIVES;
 use crate::fleet::Fleet;
 
 /// Destroys the network, and restores the backup `safe`.
-async fn go_back(fleet: &mut Fleet) {
+pub(super) async fn go_back(fleet: &mut Fleet) {
     lose_everything(fleet, 0..3).await;
     restore_and_start(fleet, "safe").await;
 }
