@@ -35,6 +35,7 @@ const SEALER_KEY: &str = "sealer.key";
 const IDENTITY: &str = "identity.pem";
 const GROUP_KEY: &str = "group.key";
 const GENESIS: &str = "genesis.bin";
+pub(crate) const CONFIG: &str = "node.toml";
 pub(crate) const DATA: &str = "data";
 
 /// The operator's folder: the network's authority, the groups' keys and the newest network file.
@@ -374,7 +375,7 @@ impl HostFolder {
 
     /// The node's [`NodeConfig`].
     pub fn config_file(&self, id: NodeId) -> PathBuf {
-        self.node_folder(id).join("node.toml")
+        self.node_folder(id).join(CONFIG)
     }
 
     /// Where the node's output goes.

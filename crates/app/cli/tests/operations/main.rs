@@ -27,6 +27,7 @@ mod nodes;
 mod old_disks;
 mod operators;
 mod overrides;
+mod settings;
 mod sites;
 mod small_print;
 mod stale_nodes;

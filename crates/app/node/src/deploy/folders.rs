@@ -44,17 +44,13 @@ impl Deployment {
         }
     }
 
-    /// Writes the files of a node again, as they were at first. A group that has lost them all could never come back otherwise.
+    /// Writes the files of a node again, with its peers' settings. A group that has lost them all could never come back otherwise.
     pub fn write_node(&mut self, id: NodeId) -> Result<()> {
         let Some(path) = self.config_file(id) else { return self.write_left_behind(id) };
         ensure!(!path.exists(), "{} exists", path.display());
         self.estate.provisioned.remove(&id);
         self.save()?;
         ensure!(path.exists(), "the files of {id} must wait for a change: run `superbuilder admin finish`");
-        tracing::warn!(
-            "{} has no `[policy]`, nor any other edit: make those again before you copy it",
-            path.display()
-        );
         Ok(())
     }
 
@@ -77,10 +73,10 @@ impl Deployment {
             site: Name::default(),
             runs: [self.role(id.group)?].into(),
         };
+        self.bequeath_to(id, &folder, &[])?;
         self.write_folder(&host, &folder, [id])?;
         tracing::warn!(
-            "{id} has no host: copy {} to {}, and run `superbuilder host` on it. Its config has no `[policy]`, nor \
-             any other edit: make those again first",
+            "{id} has no host: copy {} to {}, and run `superbuilder host` on it",
             folder.path().display(),
             host.address
         );
@@ -126,7 +122,9 @@ impl Deployment {
         }
         for id in nodes {
             let data_name = self.operator.data_name(id)?;
+            let inherited = self.inherited_settings(id)?;
             self.operator.provision(folder, &self.file, id, |config| {
+                inherited.apply_to(config);
                 config.listen = settings.listen(host);
                 config.vector_signatures = settings.vector_signatures;
                 config.client_hints = settings.client_hints;
@@ -135,6 +133,7 @@ impl Deployment {
                     config.data = root.join(data_name);
                 }
             })?;
+            files::remove(&self.settings_file(id))?;
             tracing::debug!("wrote {}", folder.node_folder(id).display());
         }
         Ok(())

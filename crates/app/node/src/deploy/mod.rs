@@ -28,6 +28,7 @@ mod milestones;
 mod overrides;
 mod placement;
 mod recovery;
+mod settings;
 mod setup;
 mod shape;
 mod sites;
@@ -366,6 +367,7 @@ impl Deployment {
         let path = self.operator.network_file();
         self.file.check().in_file(&path)?;
         self.operator.seal(&mut self.file)?;
+        self.bequeath_settings()?;
         if let Some(on_disk) = self.on_disk.replace(self.file.clone()) {
             ensure!(NetworkFile::load(&path)? == on_disk, EditedMeanwhile);
             // An edit that has been read is not to be recovered again.

@@ -15,17 +15,18 @@ use sb_host::Disk;
 use sb_protocol::{GroupKey, Name, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::settings::{INHERITED, Settings};
 use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
 use crate::files::{self, InFile};
-use crate::operator::{DATA, NETWORK, SAVED_NETWORK, read_group_key};
+use crate::operator::{CONFIG, DATA, NETWORK, SAVED_NETWORK, read_group_key};
 use crate::{FileDisk, HostFolder, NetworkFile, NodeConfig, OperatorFolder};
 
 const OPERATOR: &str = "operator";
 const HOSTS: &str = "hosts";
 /// The one host of a network that `superbuilder up` has made.
 const LOCAL_HOST: &str = "host";
-/// What commands keep in the operator's folder: keys, opening files, and the lists of overrides.
-const OPERATOR_PARTS: [&str; 5] = ["groups", "balances", "evm", "lost", "landed"];
+/// What commands keep in the operator's folder: keys, opening files, the lists of overrides, and new nodes' settings.
+const OPERATOR_PARTS: [&str; 6] = ["groups", "balances", "evm", "lost", "landed", INHERITED];
 
 /// The operator's folder, secrets included, and the configs in the hosts' folders beside it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -164,7 +165,10 @@ impl Setup {
                 let old = predecessors
                     .get(&id)
                     .map_or(Ok(None), |&old| self.parse_if_there(&old_folder.config_file(old)))?;
-                NodeConfig::edit(&folder.config_file(id), |config| inherit(config, old, stays(id)))?;
+                let of_group = if old.is_none() { self.settings_of(id.group)? } else { None };
+                NodeConfig::edit(&folder.config_file(id), |config| {
+                    inherit(config, old, of_group, stays(id))
+                })?;
                 hosts.insert(id, folder.clone());
             }
             // A host may reach the others by addresses and ports of its own.
@@ -184,7 +188,7 @@ impl Setup {
         let old_host = HostFolder::at(Path::new(LOCAL_HOST));
         for (id, predecessor) in renumber(&mut file, &mut BTreeMap::new())? {
             let old = self.parse_if_there(&old_host.config_file(predecessor))?;
-            operator.provision(&host, &file, id, |config| inherit(config, old, true))?;
+            operator.provision(&host, &file, id, |config| inherit(config, old, None, true))?;
             hosts.insert(id, host.clone());
         }
         file.network.revision += 1;
@@ -194,6 +198,24 @@ impl Setup {
         // By this file, `up` knows that its directory holds a network.
         HostFolder::at(&operator.path().with_file_name("")).note_founding(&file)?;
         Renewed::new(operator, file, hosts)
+    }
+
+    /// Those of any node of `group`, preferably ones that have been edited.
+    fn settings_of(&self, group: Name) -> Result<Option<Settings>> {
+        let (prefix, mut found) = (format!("{group}."), Vec::new());
+        let is_named =
+            |path: &Path| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&prefix));
+        for (path, folder) in self.files.keys().filter_map(|path| Some((path, path.parent()?))) {
+            if folder.ends_with(INHERITED)
+                && is_named(path)
+                && path.extension().is_some_and(|it| it == "toml")
+            {
+                found.push(self.parse(path)?);
+            } else if is_named(folder) && path.ends_with(CONFIG) {
+                found.push(Settings::of(self.parse(path)?));
+            }
+        }
+        Ok(found.into_iter().max_by_key(|it| *it != Settings::default()))
     }
 
     fn is_local(&self) -> bool {
@@ -276,25 +298,28 @@ fn renumber(file: &mut NetworkFile, given_out: &mut BTreeMap<Name, u16>) -> Resu
     Ok(predecessors)
 }
 
-/// Keeps the operator's edits of the `old` config. The data stays in the node's own folder.
-fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: bool) {
+/// Keeps the operator's edits of the `old` config, or failing that those `of_group`. The data stays in the node's folder.
+fn inherit(
+    config: &mut NodeConfig,
+    old: Option<NodeConfig>,
+    of_group: Option<Settings>,
+    has_same_address: bool,
+) {
     config.data = DATA.into();
     let Some(old) = old else {
-        return tracing::warn!(
-            "no earlier config was found for {}, so it has no `[policy]` or `[rpc]`",
-            config.id
-        );
+        return match of_group {
+            Some(settings) => settings.apply_to(config),
+            None => tracing::warn!(
+                "no earlier config was found for {}, so it has no `[policy]` or `[rpc]`",
+                config.id
+            ),
+        };
     };
-    if old.rpc.tls.is_some() {
-        tracing::warn!("{} needs the certificate and key that its `[rpc.tls]` names", config.id);
-    }
-    (config.policy, config.rpc, config.vector_signatures) = (old.policy, old.rpc, old.vector_signatures);
-    config.min_close_ms = old.min_close_ms;
-    config.reserve_bytes = old.reserve_bytes;
-    config.client_hints = old.client_hints;
+    (config.vector_signatures, config.client_hints) = (old.vector_signatures, old.client_hints);
     if has_same_address {
         config.listen = old.listen;
     }
+    Settings::of(old).apply_to(config);
 }
 
 fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
