@@ -9,6 +9,7 @@ from wire import ledgers_of, links_in
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
 SLEW = 0.05  # Rule 8: how far from real time a clock may run while it follows its wall clock.
+LONGEST_LIFETIME_S = 600  # A restored network cannot know which lifetime it had.
 EARLY_EXPIRY_S = 10  # How much of its life a pending bundle may lose to clocks that are far ahead.
 Seen = namedtuple("Seen", "start end value")
 Place = namedtuple("Place", "height link")  # The link is its group, number and slot, or None in the own section.
@@ -192,8 +193,10 @@ class History:
         def unsure_s(loss): return EARLY_EXPIRY_S + sum(fault["end"] - fault["start"] for fault in self.faults
                                                         if fault["group"] == loss["group"] and 0 < fault["start"] < loss["start"])
 
-        expiry = self.bundles[id]["bundle"]["expiresAt"]
-        return any(fault["doubted"][0] - unsure_s(fault) < expiry < fault["end"] + self.network["maxLifetimeS"] + EARLY_EXPIRY_S
+        def lifetime_s(loss): return LONGEST_LIFETIME_S if any(it["start"] <= loss["start"] for it in restores) else self.network["maxLifetimeS"]
+
+        expiry, restores = self.bundles[id]["bundle"]["expiresAt"], [fault for fault in self.doubts if fault.get("restored")]
+        return any(fault["doubted"][0] - unsure_s(fault) < expiry < fault["end"] + lifetime_s(fault) + EARLY_EXPIRY_S
                    for fault in self.doubts if fault["group"] == self.home(id) or self.home(id) not in self.keys)
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)

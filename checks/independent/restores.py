@@ -72,7 +72,7 @@ async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None
     times = [cut_in(said) - CLOCK_SLACK_S, time.time()]
     await network.move_to(out, spared)
     await scene.follow_advice()
-    fault = {"given_up": times, "doubted": [times[0], time.time()], "down": [gone, times[1]]}
+    fault = {"given_up": times, "doubted": [times[0], time.time()], "down": [gone, times[1]], "restored": True}
     return {group: dict(fault) for group in network.replicated()} | {"gateway": {}, ARCHIVES: {}}
 
 

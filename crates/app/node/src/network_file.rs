@@ -20,6 +20,9 @@ use crate::{Balances, EvmGenesis, FormatSwitch, Identity};
 /// No bundle lives long enough for a longer slot or delay to be of use.
 const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
 
+/// The first format whose files can say that their network is [restored](NetworkFile::restored).
+const FORMAT_WITH_RESTORED: u16 = 10;
+
 /// The public description of a network, and each node's address. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +35,9 @@ pub struct NetworkFile {
     /// The format of all that nodes send and store, unless it is [`Format::FIRST`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub format: Option<FormatSwitch>,
+    /// Whether the network has ever been restored, and so may have had revisions of which it knows nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub restored: bool,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -144,6 +150,7 @@ impl NetworkFile {
             genesis: genesis_hash(&wire::encode(genesis)),
             seal: None,
             format: None,
+            restored: false,
             founding: BTreeSet::new(),
             starting: BTreeSet::new(),
             announcement: None,
@@ -198,6 +205,11 @@ impl NetworkFile {
     /// The number of the format that it names.
     pub fn format_number(&self) -> u16 {
         FormatSwitch::number_after(self.format)
+    }
+
+    /// Says that the network has been restored, if its format can.
+    pub(crate) fn note_restore(&mut self) {
+        self.restored = self.format_number() >= FORMAT_WITH_RESTORED;
     }
 
     /// Checks the contents, and replaces the file in one step.
@@ -394,6 +406,9 @@ impl NetworkFile {
         }
         if let Some(history) = &self.history {
             meaning.extend(wire::encode(&("history", history)));
+        }
+        if self.restored {
+            meaning.extend(wire::encode(&"restored"));
         }
         Revision {
             number: self.network.revision,

@@ -29,6 +29,8 @@ struct ArchivesInFile {
     history: Option<HistorySettings>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     format: Option<Numbered>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    restored: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +69,11 @@ impl Configuration {
     /// The history store that its file names. This parses the file, so keep the result.
     pub(crate) fn history(&self) -> Option<HistorySettings> {
         self.parts().history
+    }
+
+    /// Whether its file says that the network has been restored. This parses the file, so keep the result.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.parts().restored
     }
 
     fn parts(&self) -> ArchivesInFile {

@@ -142,6 +142,10 @@ impl<C: Serialize> Command<C> {
 }
 
 impl<C> Command<C> {
+    fn has_time(&self) -> bool {
+        !matches!(self, Self::Configure(_) | Self::Lost { .. } | Self::Unfenced(_) | Self::Moved(_))
+    }
+
     /// The role's own command, if it is one.
     pub fn own(&self) -> Option<&C> {
         match self {
@@ -285,6 +289,8 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) format: Format,
     /// The history store that it names.
     pub(crate) history: Option<HistorySettings>,
+    /// Whether it says that the network has been restored.
+    is_restored: bool,
     /// What it has witnessed of other groups.
     pub(crate) witness: Witness,
     /// The latest expiry of any bundle that it has ever saved.
@@ -333,6 +339,7 @@ impl<C: RoleState> GroupMachine<C> {
             running,
             format: Configuration::format_by(configuration.as_deref()),
             history: configuration.as_ref().and_then(|it| it.history()),
+            is_restored: configuration.as_ref().is_some_and(|it| it.is_restored()),
             configuration,
             witness,
             latest_saved_s,
@@ -369,10 +376,7 @@ impl<C: RoleState> GroupMachine<C> {
         time_ms: u64,
         mut command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        if !matches!(
-            command,
-            Command::Configure(_) | Command::Lost { .. } | Command::Unfenced(_) | Command::Moved(_)
-        ) {
+        if command.has_time() {
             self.time_ms = time_ms;
             self.running.begin_at(time_ms);
         }
@@ -436,7 +440,9 @@ impl<C: RoleState> GroupMachine<C> {
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
                 let latest_ms = time_ms.max(change.bounds.witnessed_ms);
-                network.into_iter().for_each(|network| self.given_up.end(latest_ms, network));
+                network
+                    .into_iter()
+                    .for_each(|network| self.given_up.end(latest_ms, network, self.is_restored));
                 tidied = true;
             }
             Command::Untold(untold_ms) => {
@@ -458,6 +464,11 @@ impl<C: RoleState> GroupMachine<C> {
                     ledgers
                         .filter(|&ledger| network.is_some_and(|last| last.ledger(ledger).is_none()))
                         .for_each(|ledger| core.add_ledger(ledger));
+                    self.is_restored = next.is_restored();
+                    // A new group may have the place of one that the restore has given up, and so be asked for its ids.
+                    if self.is_restored && network.is_none() {
+                        self.given_up.begin(0);
+                    }
                     self.format = Configuration::format_by(Some(&next));
                     (self.history, self.configuration) = (next.history(), Some(next));
                 }

@@ -56,6 +56,9 @@ impl Deployment {
                 mirror;
         }
         self.file.check_new_history().map_err(|why| anyhow!("{why}. Give it as `--history-mirror`"))?;
+        if self.operator.is_restored() {
+            self.file.note_restore();
+        }
         self.save_revision()
     }
 }

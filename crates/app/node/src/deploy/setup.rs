@@ -154,6 +154,7 @@ impl Setup {
     ) -> Result<Renewed> {
         let mut deployment = Deployment::take_turn(operator)?;
         let predecessors = deployment.renumber(addresses)?;
+        deployment.file.note_restore();
         deployment.save_revision()?;
         deployment.operator.note_founding(&deployment.file)?;
         let stays = |id| deployment.host_of(id).is_some_and(|host| !addresses.contains_key(&host.name));
@@ -191,6 +192,7 @@ impl Setup {
             operator.provision(&host, &file, id, |config| inherit(config, old, None, true))?;
             hosts.insert(id, host.clone());
         }
+        file.note_restore();
         file.network.revision += 1;
         operator.seal(&mut file)?;
         [operator.network_file(), host.network_file()].iter().try_for_each(|path| file.save(path))?;

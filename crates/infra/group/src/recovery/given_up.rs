@@ -39,11 +39,13 @@ impl GivenUp {
     }
 
     /// Learns that the group runs at `time_ms`. Clocks may have gone back meanwhile.
-    pub(crate) fn end(&mut self, time_ms: u64, network: &Network) {
+    /// A network that `is_restored` cannot know what lifetime it allowed in the time that it gave up.
+    pub(crate) fn end(&mut self, time_ms: u64, network: &Network, is_restored: bool) {
         self.unfenced.retain(|gateway| network.gateways.contains(gateway));
         let Some(from_s) = self.open_from_s.take_if(|_| self.unfenced.is_empty()) else { return };
         let now_s = time_ms.div_ceil(1000);
-        self.spans.push(from_s.min(now_s)..=from_s.max(now_s) + u64::from(network.max_lifetime_s));
+        let lifetime_s = if is_restored { Network::LONGEST_LIFETIME_S } else { network.max_lifetime_s };
+        self.spans.push(from_s.min(now_s)..=from_s.max(now_s) + u64::from(lifetime_s));
         if self.spans.len() > MAX_SPANS {
             let (oldest, next) = (self.spans.remove(0), &mut self.spans[0]);
             *next = *oldest.start().min(next.start())..=*oldest.end().max(next.end());

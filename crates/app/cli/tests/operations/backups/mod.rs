@@ -4,6 +4,7 @@ mod buyers;
 mod damage;
 mod data_directories;
 mod disasters;
+mod doubts;
 mod indexes;
 mod interruptions;
 mod liars;

@@ -1,0 +1,52 @@
+//! Ids that were told as applied after the cut, under a network file that the backup never saw.
+
+use sb_client::{ApiError, api};
+use sb_protocol::{Bundle, BundleId, Name, Status};
+
+use super::repeats::go_back;
+use crate::PAYMENTS;
+use crate::fleet::Fleet;
+use crate::load::transaction;
+use crate::operators::edit;
+
+async fn assert_in_doubt(fleet: &Fleet, id: BundleId) {
+    let answer = fleet.client().call(api::GetStatus { id }).await;
+    assert_eq!(answer.map(|it| it.status), Err(ApiError::InDoubt));
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_added_again_denies_no_single_of_the_one_that_was_given_up() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    fleet.change("add-ledger payments-1 --kind payments").await;
+    let single = transaction(fleet.file().network.name, Name::new("payments-1"), false);
+    let told = fleet.client().send_and_wait(single).await.unwrap();
+    assert!(matches!(told.status, Status::Applied { .. }));
+
+    go_back(&mut fleet).await;
+    fleet.change("add-ledger payments-1 --kind payments").await;
+
+    assert_in_doubt(&fleet, told.id).await;
+}
+
+#[tokio::test]
+async fn a_single_with_a_longer_life_than_the_backup_allows_is_in_doubt() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    edit(&fleet, |file| file.network.max_lifetime_s = 600);
+    fleet.run_admin("finish").await.unwrap();
+    let payer = sb_protocol::Wallet::derive(crate::load::SEED, "user", 0);
+    let steps = vec![sb_protocol::Step::transfer(PAYMENTS, payer.address(), payer.address(), 1)];
+    let expires_at = (fleet.client().call(api::Ping {}).await.unwrap() / 1000) as u32 + 590;
+    let bundle = Bundle { network: fleet.file().network.name, steps, expires_at, salt: Default::default() };
+    let told = fleet.client().send_and_wait(payer.sign(bundle)).await.unwrap();
+    assert!(matches!(told.status, Status::Applied { .. }), "{told:?}");
+
+    go_back(&mut fleet).await;
+    // By now the ledger has logged when it went on.
+    for _ in 0..3 {
+        fleet.pay(true).await;
+    }
+
+    assert_in_doubt(&fleet, told.id).await;
+}
