@@ -273,7 +273,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());
-    let left = old.into_iter().find(|&id| !deployment.is_leaving(id));
+    let left = old.into_iter().find(|&id| !deployment.is_leaving(id) && !deployment.is_postponed(id));
     let finished = tokio::select! {
         finished = deployment.finish((!is_for_all).then_some(&awaited), patience) => finished,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted: `superbuilder admin finish` carries on")),

@@ -187,11 +187,13 @@ impl Fleet {
 
     /// Runs `admin finish`, and brings each new replica to its host once the command has written it.
     pub async fn finish(&mut self) -> Result<String, String> {
-        let mut awaited = self.file().starting;
+        let mut brought = Vec::new();
         let finishing = tokio::spawn(self.run_admin("finish"));
         while !finishing.is_finished() {
-            let written: Vec<_> = awaited.extract_if(.., |&id| self.is_written(id)).collect();
-            written.into_iter().for_each(|id| self.bring(id));
+            let mut written = self.file().starting;
+            written.retain(|&id| !brought.contains(&id) && self.is_written(id));
+            written.iter().for_each(|&id| self.bring(id));
+            brought.extend(written);
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         finishing.await.unwrap()

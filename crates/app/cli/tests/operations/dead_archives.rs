@@ -92,3 +92,40 @@ async fn an_archive_that_the_majority_needs_is_not_replaced() {
     assert_eq!(fleet.file(), before);
     fleet.pay(true).await;
 }
+
+#[tokio::test]
+async fn an_archive_that_the_majority_needs_is_not_replaced_before_the_last_new_one_serves() {
+    let fleet = found_with_archives_apart(3, "").await;
+    let [first, second] = [0, 1].map(|place| fleet.node_on(ARCHIVE_HOSTS[place], ARCHIVES));
+    fleet.run(&format!("admin replace-replica {first} --on h0 --patience-s 1")).await.unwrap_err();
+    let before = fleet.file();
+
+    for command in
+        [format!("replace-replica {second} --on h1"), format!("replace-host h{}", ARCHIVE_HOSTS[1])]
+    {
+        fleet.run(&format!("admin {command} --patience-s 1")).await.unwrap_err();
+        assert!(fleet.file() == before, "{command} has revoked {second}");
+    }
+
+    fleet.pay(true).await;
+}
+
+#[tokio::test]
+async fn a_host_whose_archive_is_still_needed_gives_that_up_last() {
+    let mut fleet = crate::operators::found(3, 3, "").await;
+    fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();
+    let [first, second] = [0, 1].map(|host| fleet.node_on(host, ARCHIVES));
+    fleet.run(&format!("admin replace-replica {first} --on h3 --patience-s 1")).await.unwrap_err();
+
+    let replacing = format!("admin replace-host h1 --address {} --patience-s 3", fleet.address(101));
+    fleet.run(&replacing).await.unwrap_err();
+
+    assert!(fleet.file().nodes.contains_key(&second));
+    fleet.pay(true).await;
+    fleet.start(3, "");
+    fleet.run_until("finish", async || !fleet.file().nodes.contains_key(&second)).await;
+    fleet.pay(true).await;
+    fleet.destroy(1).await;
+    fleet.finish().await.unwrap();
+    fleet.all_is_well().await;
+}

@@ -35,6 +35,7 @@ mod state;
 mod strangers;
 mod syncs;
 mod upgrades;
+mod upkeep;
 
 use sb_testkit::{ARCHIVES, BUILDER, GIVE_UP, PAYMENTS, TICKETING, eventually, fleet, id, indexer, load};
 

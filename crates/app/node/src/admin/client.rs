@@ -132,6 +132,15 @@ impl Admin {
         }
     }
 
+    /// Keeps commands other than this one from reserving the node, for [`RESERVED_FOR`](super::RESERVED_FOR).
+    pub(crate) async fn reserve(&self, node: NodeId, command: u64) -> Result<(), AdminError> {
+        self.call(node, &Request::Reserve(command)).await
+    }
+
+    pub(crate) async fn release(&self, node: NodeId, command: u64) -> Result<(), AdminError> {
+        self.call(node, &Request::Release(command)).await
+    }
+
     /// Ends the node's process, for its supervisor to start it again.
     pub async fn exit(&self, node: NodeId) -> Result<(), AdminError> {
         self.call(node, &Request::Exit).await

@@ -2,6 +2,7 @@
 
 mod client;
 mod export;
+mod reservation;
 mod server;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::io;
 
 pub use client::{Admin, AdminError, Trap};
 pub use export::{ExportConnection, ExportJob};
+pub(crate) use reservation::RESERVED_FOR;
 pub use sb_archive::ArchiveStatus;
 pub use sb_group::{ListedSingle, RecoveryStatus};
 use sb_host::Point;
@@ -46,6 +48,10 @@ pub enum Request {
         /// How many to pass over.
         skip: usize,
     },
+    /// Reserves the node for some seconds, for the command that has drawn this number. Refused if another has it.
+    Reserve(u64),
+    /// Ends that early.
+    Release(u64),
     /// Ends the process, for its supervisor to start it again.
     Exit,
     /// Replaces a lab node's fault switches.

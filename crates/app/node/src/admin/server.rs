@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Mutex, oneshot};
 use tokio_rustls::server::TlsStream;
 
+use super::reservation::Reservation;
 use super::{Request, read_line, write_line};
 use crate::host::Snare;
 use crate::listener::{self, within};
@@ -30,6 +31,7 @@ pub(crate) struct AdminServer<P> {
     remote: Remote<P>,
     /// Locked for the whole of a reload, so that the file and the process end on the same revision.
     config_file: Mutex<PathBuf>,
+    reservation: Mutex<Reservation>,
 }
 
 impl<P: Hosted> AdminServer<P> {
@@ -39,7 +41,12 @@ impl<P: Hosted> AdminServer<P> {
         config_file: PathBuf,
         remote: Remote<P>,
     ) {
-        let server = Arc::new(Self { credentials, remote, config_file: Mutex::new(config_file) });
+        let server = Arc::new(Self {
+            credentials,
+            remote,
+            config_file: Mutex::new(config_file),
+            reservation: Mutex::default(),
+        });
         listener::serve(listener, "admin", |socket| server.clone().serve_one(socket)).await;
     }
 
@@ -71,6 +78,11 @@ impl<P: Hosted> AdminServer<P> {
             }
             Request::Welcome(group) => {
                 self.remote.call(move |process, host| process.welcome(host, group)).await
+            }
+            Request::Reserve(command) => self.reservation.lock().await.take(command),
+            Request::Release(command) => {
+                self.reservation.lock().await.release(command);
+                Ok(())
             }
             Request::Exit => {
                 tracing::info!("stopping, as the operator asks");

@@ -83,19 +83,29 @@ impl Deployment {
              archives, and if they wait for {old}, run `superbuilder admin vouch {0}`",
             set.name
         );
-        let needs_it = |&group: &Name| {
-            let keepers = self.keepers(group);
-            keepers.len() == set.majority() && keepers.contains(&old)
-        };
-        // A set of one cannot be moved in any other way, nor can several hosts be replaced at once.
-        let is_being_replaced = set.nodes().any(|id| self.file.starting.contains(&id));
         ensure!(
-            set.members.len() == 1 || is_being_replaced || !set.groups.iter().any(needs_it),
+            !self.needs_archive(set, old),
             "{} has no ready majority without {old}, so bundles would stop: first start or replace the archive \
              that does not serve",
             set.name
         );
         Ok(())
+    }
+
+    /// Whether bundles would stop without `old`. A set of one cannot be moved in any other way.
+    fn needs_archive(&self, set: &ArchiveSet, old: NodeId) -> bool {
+        let needs_it = |&group: &Name| {
+            let keepers = self.keepers(group);
+            keepers.len() == set.majority() && keepers.contains(&old)
+        };
+        set.members.len() > 1 && set.groups.iter().any(needs_it)
+    }
+
+    /// Whether `old` is an archive that its set needs only until a new one serves.
+    pub(super) fn is_needed_for_now(&self, old: NodeId) -> bool {
+        self.file.archives.named(old.group).is_some_and(|set| {
+            self.needs_archive(set, old) && set.nodes().any(|id| self.file.starting.contains(&id))
+        })
     }
 
     /// The archives that say that they serve `group`.
@@ -195,7 +205,8 @@ impl Deployment {
         if let Some(id) = new.first().filter(|_| !lacks_one) {
             return Some(format!("{id} to serve"));
         }
-        let mut awaited = None;
+        let old = set.nodes().find(|id| self.estate.postponed.contains_key(id));
+        let mut awaited = old.map(|old| format!("{} to be able to do without {old}", set.name));
         if self.has_majority(set.name, None) && new.is_empty() {
             for leader in set.groups.iter().filter_map(|&group| self.leader(group)) {
                 awaited = awaited.or(advance_seeding(admin, leader).await);

@@ -34,11 +34,12 @@ impl Deployment {
     /// same one) a new node for each. They take new numbers, so the old machine can never come back as them.
     ///
     /// A group that is not serving cannot change its members, so its replica stays on the old machine, for
-    /// [`Deployment::replace_replica`].
+    /// [`Deployment::replace_replica`]. An archive stays there while its set waits for another new one.
     pub fn replace_host(&mut self, name: Name, address: Option<String>) -> Result<Vec<NodeId>> {
         let host = self.host(name)?;
         let address = address.filter(|address| *address != host.address);
-        let old_nodes = self.nodes_on(host);
+        let (postponed, old_nodes): (Vec<NodeId>, Vec<NodeId>) =
+            self.nodes_on(host).into_iter().partition(|&id| address.is_some() && self.is_needed_for_now(id));
         let serves = |group| !self.file.founding.contains(&group) && self.has_majority(group, None);
         let (replaced, staying): (Vec<NodeId>, Vec<NodeId>) =
             old_nodes.iter().partition(|&&id| match self.file.archives.named(id.group) {
@@ -51,7 +52,7 @@ impl Deployment {
         if let Some(&old) = staying.first().filter(|_| is_refused) {
             bail!("{} has no ready majority without {old}: {}", old.group, self.way_on(old.group));
         }
-        if let Some(&id) = staying.iter().find(|&&id| self.folder(name).has_run(id)) {
+        if let Some(&id) = staying.iter().chain(&postponed).find(|&&id| self.folder(name).has_run(id)) {
             let folder = self.folder(name);
             bail!(
                 "{} may need the disk of {id}, and {} is to be copied to the new machine: first move {} out of it",
@@ -77,8 +78,22 @@ impl Deployment {
         }
         self.estate.lost.remove(&name);
         self.new_machine = Some(name);
+        for &id in &postponed {
+            tracing::warn!(
+                "{id} is revoked only once its set's other new archive serves, or the old machine is down"
+            );
+            self.estate.postponed.insert(id, name);
+        }
         let added = self.replace(&replaced, &[name])?;
-        self.save_revision().map(|()| added)
+        self.save_revision().map(|()| [added, postponed].concat())
+    }
+
+    /// Replaces an archive that [`Deployment::replace_host`] has put off, if one can now be spared. Says whether so.
+    pub(super) fn replace_postponed(&mut self) -> Result<bool> {
+        let spared = self.estate.postponed.iter().find(|&(&old, _)| self.check_spared(old).is_ok());
+        let Some((&old, &host)) = spared else { return Ok(false) };
+        self.replace(&[old], &[host])?;
+        self.save_revision().map(|()| true)
     }
 
     /// Revokes one replica or archive, and gives its group a new one: on `hosts`, or wherever there is most room.

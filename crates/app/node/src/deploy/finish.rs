@@ -103,7 +103,7 @@ impl Deployment {
         {
             self.save()?;
         }
-        if self.conclude_overrides()? {
+        if self.conclude_overrides()? || self.replace_postponed()? {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
         if self.estate.is_held_back && self.may_release(&admin).await {

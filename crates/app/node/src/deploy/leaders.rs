@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{POLL, UNREADY_PATIENCE, ask, persist};
 use crate::NetworkFile;
-use crate::admin::{Admin, NodeStatus, Operation, ReplicaStatus, Standing};
+use crate::admin::{Admin, AdminError, NodeStatus, Operation, RESERVED_FOR, ReplicaStatus, Standing};
 
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
@@ -150,7 +150,14 @@ pub async fn restart_in_turn(
         for &group in &waiting {
             match first_unready(admin, &file.group(group), None).await {
                 Some(id) => drop(held_up.insert(group, id)),
-                None => restart_group(admin, file, group, chosen, patience).await?,
+                None => {
+                    let command = rand::random();
+                    let restarted = restart_group(admin, file, group, chosen, command, patience).await;
+                    for id in file.group(group) {
+                        let _lapses_anyway = admin.release(id, command).await;
+                    }
+                    restarted?;
+                }
             }
         }
         let give_up_at = *give_up_at.get_or_insert(Instant::now() + patience.min(UNREADY_PATIENCE));
@@ -169,6 +176,7 @@ async fn restart_group(
     file: &NetworkFile,
     group: Name,
     chosen: &[NodeId],
+    command: u64,
     patience: Duration,
 ) -> Result<()> {
     // The leader comes last, so that the lead moves only once.
@@ -176,8 +184,11 @@ async fn restart_group(
     let statuses = admin.statuses(nodes.clone()).await;
     nodes.sort_by_key(|id| statuses[id].as_ref().is_ok_and(|status| status.role.leading));
     for &id in nodes.iter().filter(|id| chosen.contains(id)) {
+        reserve(admin, &file.group(group), command, patience).await?;
         relieve(admin, file, id, patience).await?;
         let old_run = admin.status(id).await?.run;
+        // The hand-over may have outlasted the reservation.
+        reserve(admin, &file.group(group), command, patience).await?;
         tracing::info!("restarting {id}");
         admin.exit(id).await?;
         let unready = async || {
@@ -186,6 +197,23 @@ async fn restart_group(
         persist(patience, unready).await?;
     }
     Ok(())
+}
+
+/// Waits until all of `group` are reserved for `command`, and ready. Every command asks in the same order, so no two
+/// wait for each other.
+async fn reserve(admin: &Admin, group: &[NodeId], command: u64, patience: Duration) -> Result<()> {
+    persist(patience.max(2 * RESERVED_FOR), async || {
+        let begun = Instant::now();
+        for &id in group {
+            // A node of the last release hangs up. One that is down is found unready below.
+            if let Err(AdminError::Refused(..)) = admin.reserve(id, command).await {
+                return Ok(Some(format!("another command to finish restarting {}", id.group)));
+            }
+        }
+        let unready = first_unready(admin, group, None).await.map(|id| format!("{id} to be ready"));
+        Ok(unready.or((begun.elapsed() > RESERVED_FOR / 2).then(|| "the nodes to answer sooner".into())))
+    })
+    .await
 }
 
 async fn first_unready(admin: &Admin, group: &[NodeId], old_run: Option<u64>) -> Option<NodeId> {

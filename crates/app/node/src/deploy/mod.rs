@@ -90,6 +90,9 @@ struct Estate {
     /// voter that is revoked can never answer again, and its group may yet need it to.
     #[serde(default)]
     leaving: BTreeMap<NodeId, Endpoint>,
+    /// The archives that stay on a replaced machine until their set can do without them, each with its host.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    postponed: BTreeMap<NodeId, Name>,
     /// The nodes whose files have been written. That is done only once: the operator may have given a
     /// node a policy since, or have stopped it by renaming its config.
     #[serde(default)]
@@ -263,6 +266,11 @@ impl Deployment {
     /// Whether `id` is being replaced.
     pub fn is_leaving(&self, id: NodeId) -> bool {
         self.estate.leaving.contains_key(&id)
+    }
+
+    /// Whether `id` is to be replaced as soon as it can be spared.
+    pub fn is_postponed(&self, id: NodeId) -> bool {
+        self.estate.postponed.contains_key(&id)
     }
 
     /// The nodes that `group` is to have in the end.

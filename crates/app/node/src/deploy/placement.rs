@@ -100,6 +100,7 @@ impl Deployment {
         self.members_mut(id.group).retain(|&number| number != id.number);
         self.file.nodes.remove(&id);
         self.file.starting.remove(&id);
+        self.estate.postponed.remove(&id);
     }
 
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
