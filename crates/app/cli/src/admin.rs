@@ -329,22 +329,26 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
         Upkeep::Archive(ArchiveUpkeep::Seed { group }) => {
             deploy::seed(&admin, &file, group, patience).await?
         }
-        Upkeep::Vouch { group, .. } if file.archives.named(group).is_some() => {
-            // They wait because one of them is dead.
-            let running: Vec<_> = admin.statuses(file.group(group)).await.into_values().flatten().collect();
-            ensure!(!running.is_empty(), "no archive of {group} answers");
-            for archive in running {
-                admin.operate(archive.id, Operation::Vouch).await?;
-            }
-        }
-        Upkeep::Vouch { group, .. } => {
-            ensure!(file.network.members(group).is_some(), "there is no ledger or builder group {group}");
-            for node in file.group(group) {
-                admin.operate(node, Operation::Vouch).await?;
-            }
-        }
+        Upkeep::Vouch { group, .. } => vouch(&admin, &file, group).await?,
     }
     Ok(true)
+}
+
+/// A node that is down may be the very reason why the others wait, so it is only named.
+async fn vouch(admin: &Admin, file: &NetworkFile, group: Name) -> Result<()> {
+    ensure!(
+        file.role(group).is_some_and(|role| role != Role::Gateway),
+        "there is no ledger or builder group {group}, and no such set of archives"
+    );
+    let (mut has_any_vouched, mut has_any_refused) = (false, false);
+    for id in file.group(group) {
+        let outcome = admin.operate(id, Operation::Vouch).await.inspect_err(|error| note!("{error}"));
+        has_any_vouched |= outcome.is_ok();
+        has_any_refused |= matches!(outcome, Err(AdminError::Refused(..)));
+    }
+    ensure!(has_any_vouched || has_any_refused, "no node of {group} answers");
+    ensure!(!has_any_refused, "some nodes of {group} have refused: repeat the command");
+    Ok(())
 }
 
 async fn check_is_newest(admin: &Admin, file: &NetworkFile) -> Result<()> {

@@ -1,9 +1,9 @@
 //! Commands that leave the network file as it is, when they meet each other or a silent node.
 
-use crate::PAYMENTS;
 use crate::backups::copy;
 use crate::fleet::Fleet;
 use crate::operators::{config_of, found};
+use crate::{PAYMENTS, eventually};
 
 #[tokio::test]
 async fn restarts_at_once_take_one_replica_at_a_time_even_from_two_copies_of_the_folder() {
@@ -35,4 +35,21 @@ async fn restarts_at_once_take_one_replica_at_a_time_even_from_two_copies_of_the
     for command in commands {
         command.await.unwrap().unwrap();
     }
+}
+
+#[tokio::test]
+async fn vouching_reaches_the_replicas_after_a_silent_one() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.pay(true).await;
+    fleet.stop(0).await;
+    eventually("the others have a leader", async || {
+        (crate::operators::ready(&fleet, PAYMENTS).await == 2).then_some(())
+    })
+    .await;
+
+    let said = fleet.run_admin("vouch payments-0 --no-disk-is-old").await.unwrap();
+
+    assert!(said.contains(&format!("{} did not answer", fleet.node_on(0, PAYMENTS))), "{said}");
+    fleet.stop_all(1..3).await;
+    fleet.run_admin("vouch payments-0 --no-disk-is-old").await.unwrap_err();
 }
