@@ -105,6 +105,33 @@ async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_c
     fleet.assert_applied(kept).await;
 }
 
+/// Known issue 85.
+#[tokio::test]
+#[should_panic(expected = "the ledger stays down")]
+async fn a_ledger_whose_disks_return_after_a_declined_override_goes_on_by_itself() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    fleet.stop_all(ARCHIVE_HOSTS).await;
+    let single = fleet.pay(false).await;
+    fleet.stop_all(PAYMENTS_HOSTS).await;
+    fs::remove_dir_all(fleet.path_of(BEHIND, "data")).unwrap();
+    boot(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0]));
+    // With a gateway down, nobody can say what was told.
+    fleet.stop(4).await;
+    let refusal = fleet.run_admin(&format!("override {BEHIND}")).await.unwrap_err();
+    assert!(refusal.contains("--accept-data-loss"), "{refusal}");
+
+    boot(&mut fleet, [1, 3, 4]);
+
+    let has_gone_on = crate::operators::within(10, async || ready(&fleet, PAYMENTS).await >= 2).await;
+    if !has_gone_on {
+        let replicas = fleet.statuses().await.into_iter().filter_map(|it| it.role.replica);
+        let newest = replicas.filter(|it| it.id.group == PAYMENTS).max_by_key(|it| it.sound_end).unwrap();
+        fleet.run_admin(&format!("override {} --accept-data-loss", newest.id)).await.unwrap();
+    }
+    fleet.assert_applied(single).await;
+    assert!(has_gone_on, "the ledger stays down");
+}
+
 #[tokio::test]
 async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;

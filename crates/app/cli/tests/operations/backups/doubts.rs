@@ -1,5 +1,7 @@
 //! Ids that were told as applied after the cut, under a network file that the backup never saw.
 
+use std::time::Duration;
+
 use sb_client::{ApiError, api};
 use sb_protocol::{Bundle, BundleId, Name, Status};
 
@@ -10,7 +12,7 @@ use crate::load::transaction;
 use crate::operators::edit;
 
 async fn assert_in_doubt(fleet: &Fleet, id: BundleId) {
-    let answer = fleet.client().call(api::GetStatus { id }).await;
+    let answer = fleet.client().with_patience(Duration::from_secs(5)).call(api::GetStatus { id }).await;
     assert_eq!(answer.map(|it| it.status), Err(ApiError::InDoubt));
 }
 
