@@ -17,3 +17,27 @@ contract Money is ERC20, Ownable {
         return 0;
     }
 }
+
+/// The predeploy that keeps what a ledger's issuer has decided.
+interface IAuthority {
+    function issuer() external view returns (address);
+}
+
+/// Money whose owner is always the ledger's issuer, so that a handover moves the right to mint too.
+contract IssuersMoney is Money {
+    error OwnerIsTheIssuer();
+
+    constructor(string memory name_) Money(name_, msg.sender) {}
+
+    function owner() public view override returns (address) {
+        return IAuthority(address(0x5b01)).issuer();
+    }
+
+    function transferOwnership(address) public pure override {
+        revert OwnerIsTheIssuer();
+    }
+
+    function renounceOwnership() public pure override {
+        revert OwnerIsTheIssuer();
+    }
+}

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_node::admin::{Admin, AdminError, Operation};
 use sb_node::deploy::{self, Deployment, EvmLedger, Host, Role, Sites};
 use sb_node::{EvmOpening, NetworkFile, OperatorFolder};
-use sb_protocol::{Name, NodeId, action::kind};
+use sb_protocol::{Address, Name, NodeId, action::kind};
 
 use crate::output::{note, say};
 use crate::overriding;
@@ -92,6 +92,9 @@ enum Change {
         /// For the kind payments or loyalty, its opening balances: CSV with rows of `account,balance`.
         #[arg(long, value_name = "FILE", conflicts_with = "genesis")]
         balances: Option<PathBuf>,
+        /// Its issuer. The default is the one that the running ledgers have now, or that `--genesis` names.
+        #[arg(long, value_name = "ADDRESS")]
+        issuer: Option<Address>,
         #[command(flatten)]
         replicas: Replicas,
     },
@@ -232,6 +235,16 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
     let is_for_all = matches!(change, Change::Finish);
     let adds_archives = matches!(change, Change::AddArchives { .. });
     let sites = deployment.sites();
+    if let Change::AddLedger { name, kind, issuer, ref genesis, .. } = change {
+        ensure!(genesis.is_none() || kind == kind::EVM, "--genesis is only for --kind evm");
+        let issuer = match genesis {
+            Some(path) => deployment.check_issuer_in(path, issuer).await?,
+            None => Some(deployment.inherit_authority(name, issuer).await?),
+        };
+        if let Some(issuer) = issuer {
+            note!("The issuer of {name} is to be {issuer}.");
+        }
+    }
     let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address)?,
         Change::ReplaceReplica { node, on } => deployment.replace_replica(node, on.as_slice())?,
@@ -244,8 +257,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             return deployment.set_site(host, site).map(|()| warn_of_sites(&sites, &deployment.sites()));
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
-        Change::AddLedger { name, kind, genesis: Some(path), replicas, .. } => {
-            ensure!(kind == kind::EVM, "--genesis is only for --kind evm");
+        Change::AddLedger { name, genesis: Some(path), replicas, .. } => {
             let ledger = EvmLedger { name, opening: EvmOpening::File(path) };
             deployment.add_evm_ledger(&ledger, replicas.count, &replicas.on)?
         }

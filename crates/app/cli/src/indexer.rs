@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use sb_execution::Key;
 use sb_indexer::{Config, Indexer, NetworkFiles};
 use sb_node::{HostFolder, NetworkFile};
-use sb_protocol::{Name, Network};
+use sb_protocol::{Genesis, Name, Network};
 
 use crate::gateways::Gateways;
 use crate::output::say;
@@ -65,6 +65,12 @@ impl NetworkFiles for Folder {
         let NetworkFile { mut network, founding, .. } = self.file()?;
         network.ledgers.retain(|ledger| !founding.contains(&ledger.name));
         Ok(network)
+    }
+
+    fn genesis_of(&self, ledger: Name, genesis: Genesis) -> Result<Genesis> {
+        let file = self.file()?;
+        file.network.ledger(ledger).with_context(|| format!("network.toml lacks {ledger}"))?;
+        Ok(file.genesis_of(ledger, genesis))
     }
 
     fn has_shop(&self, ledger: Name) -> Result<bool> {

@@ -68,6 +68,11 @@ pub trait NetworkFiles: Send + Sync {
     /// The counters that one of those ledgers has imported. They take the place of the genesis's.
     fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>>;
 
+    /// What one of those ledgers has opened with, given the network's `genesis`.
+    fn genesis_of(&self, _ledger: Name, genesis: Genesis) -> Result<Genesis> {
+        Ok(genesis)
+    }
+
     /// Whether an EVM ledger has opened with the shop, and not with a genesis of its own.
     fn has_shop(&self, ledger: Name) -> Result<bool>;
 }

@@ -56,7 +56,8 @@ impl Opening {
             let rules = rulebook.of_kind(kind).expect("the kind is built in");
             let counters = rules.opening(&self.sample, ledger).counters.filter(|&(_, amount)| amount > 0);
             let counters = counters.map(|(key, amount)| (key, wire::encode(&amount).into()));
-            let sampled = counters.chain(rules.opening(&self.genesis, ledger).cells).collect();
+            let genesis = self.files.genesis_of(ledger, self.genesis.clone())?;
+            let sampled = counters.chain(rules.opening(&genesis, ledger).cells).collect();
             ledgers.insert(ledger, Arc::new(Values { sampled, imported: self.files.imported(ledger)? }));
         }
         Ok(LedgerOpening { opening: self, ledger, kind, values: ledgers[&ledger].clone() })

@@ -7,8 +7,8 @@ use std::time::Instant;
 use sb_archive::export::{ExportAnswer, ExportRequest};
 use sb_group::{Configuration, MemberHint};
 use sb_host::{Fatal, Host, Process};
-use sb_ledger::Policy;
-use sb_protocol::{Batched, Name, NodeId, format::Format};
+use sb_ledger::{Policy, engine::Authority};
+use sb_protocol::{Address, Batched, Name, NodeId, format::Format};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
@@ -61,6 +61,11 @@ pub trait Hosted: Process + 'static {
     /// The singles that a replica's recovery gives up.
     fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
         std::iter::empty()
+    }
+
+    /// Who a ledger's issuer is, and which of these creators it has revoked, if it can tell now.
+    fn authority(&self, _creators: &[Address]) -> Option<Authority> {
+        None
     }
 
     /// Takes another policy. Only a ledger has a use for one.

@@ -3,8 +3,9 @@
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use sb_contracts::MINT_FOLLOWS_ISSUER_FROM_FORMAT;
 use sb_eth::Settings;
-use sb_protocol::{Genesis, Hash, Name};
+use sb_protocol::{Genesis, Hash, Name, format::Format};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{InFile, SetupError};
@@ -59,6 +60,9 @@ pub struct EvmGenesis {
     pub hash: Hash,
     /// Set for an [`EvmOpening::Shop`], whose bytes each founder makes for itself.
     pub shop_base_fee: Option<u64>,
+    /// The format whose contracts that shop has, unless it is [`Format::FIRST`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shop_format: Option<u16>,
 }
 
 impl EvmGenesis {
@@ -76,15 +80,16 @@ impl EvmGenesis {
                 "{ledger} has a `baseFeePerGas` of 0: any stranger can fill its state up to the cap"
             );
         }
-        let imported = Self { hash: reader.hash(), shop_base_fee: None };
+        let imported = Self { hash: reader.hash(), shop_base_fee: None, shop_format: None };
         imported.file(ledger).copy(source, folder).map(|()| imported)
     }
 
     /// That of an [`EvmOpening::Shop`].
-    pub(crate) fn of_shop(genesis: &Genesis, ledger: Name, base_fee: u64) -> io::Result<Self> {
-        let mut reader = Hashing::new(shop(genesis, ledger, base_fee)?, None);
+    pub(crate) fn of_shop(genesis: &Genesis, ledger: Name, base_fee: u64, format: u16) -> io::Result<Self> {
+        let shop_format = Some(MINT_FOLLOWS_ISSUER_FROM_FORMAT).filter(|&from| format >= from);
+        let mut reader = Hashing::new(shop(genesis, ledger, base_fee, shop_format)?, None);
         io::copy(&mut reader, &mut io::sink())?;
-        Ok(Self { hash: reader.hash(), shop_base_fee: Some(base_fee) })
+        Ok(Self { hash: reader.hash(), shop_base_fee: Some(base_fee), shop_format })
     }
 
     /// Whether this is what `opening` would give now. A shop's accounts are not looked at.
@@ -108,14 +113,15 @@ impl EvmGenesis {
             "the network file has another genesis for {ledger}: found it with the release that added it"
         );
         let expected = Expected { hash: self.hash, complaint };
-        Ok(Box::new(Hashing::new(shop(genesis, ledger, base_fee)?, Some(expected))))
+        Ok(Box::new(Hashing::new(shop(genesis, ledger, base_fee, self.shop_format)?, Some(expected))))
     }
 }
 
 /// The shop's genesis as a stream, since it may have hundreds of megabytes.
-fn shop(genesis: &Genesis, ledger: Name, base_fee: u64) -> io::Result<io::PipeReader> {
+fn shop(genesis: &Genesis, ledger: Name, base_fee: u64, format: Option<u16>) -> io::Result<io::PipeReader> {
+    let format = format.unwrap_or(Format::FIRST);
     let ((reader, writer), genesis) = (io::pipe()?, genesis.clone());
     // Writing fails only if the reader has given up.
-    let write = move || drop(sb_contracts::write_genesis(&genesis, ledger, base_fee, writer));
+    let write = move || drop(sb_contracts::write_genesis_in(format, &genesis, ledger, base_fee, writer));
     std::thread::Builder::new().name("genesis".into()).spawn(write).map(|_| reader)
 }

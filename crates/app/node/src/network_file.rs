@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use sb_archive::restore::Known;
 use sb_group::{Configuration, MemberHint, SealCheck};
+use sb_ledger::engine::Authority;
 use sb_protocol::{
     ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, HistorySettings, LedgerInfo,
     Name, Network, NodeId, PublicKey, action::kind, format::Format, wire,
@@ -58,6 +59,9 @@ pub struct NetworkFile {
     /// The opening balances of each ledger that has imported some.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub balances: BTreeMap<Name, Balances>,
+    /// For each ledger that was added later, the rights that it opens with in place of the genesis's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub authorities: BTreeMap<Name, Authority>,
     /// Where old history goes. Without it, all stays on the nodes' disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<HistorySettings>,
@@ -157,6 +161,7 @@ impl NetworkFile {
             archives: ArchiveSets::default(),
             evm: BTreeMap::new(),
             balances: BTreeMap::new(),
+            authorities: BTreeMap::new(),
             history: None,
             network,
             nodes: BTreeMap::new(),
@@ -170,6 +175,14 @@ impl NetworkFile {
             return Err(SetupError::new(path, "this is not the `genesis` that the network file names"));
         }
         wire::decode(&bytes).in_file(path)
+    }
+
+    /// What `ledger` opens with, given the network's `genesis`.
+    pub fn genesis_of(&self, ledger: Name, genesis: Genesis) -> Genesis {
+        match self.authorities.get(&ledger) {
+            Some(authority) => authority.over(genesis),
+            None => genesis,
+        }
     }
 
     /// The file of its own that `ledger` opens with, if it may have one.
@@ -401,6 +414,9 @@ impl NetworkFile {
         if !self.balances.is_empty() {
             meaning.extend(wire::encode(&("balances", &self.balances)));
         }
+        if !self.authorities.is_empty() {
+            meaning.extend(wire::encode(&("authorities", &self.authorities)));
+        }
         if let Some(switch) = self.format {
             meaning.extend(wire::encode(&("format", switch)));
         }
@@ -556,6 +572,12 @@ impl NetworkFile {
             .any(|it| self.balances.get(&it.name) != next.balances.get(&it.name))
         {
             Err("`balances`: a ledger's opening balances never change".into())
+        } else if self
+            .founded_ledgers()
+            .iter()
+            .any(|it| self.authorities.get(&it.name) != next.authorities.get(&it.name))
+        {
+            Err("`authorities`: the rights that a ledger opens with never change".into())
         } else if next.confirmed_builders().len() < builders || !new.extends(old, 0, builders) {
             Err("`network.builders` only ever grows at its end".into())
         } else if let Some(group) = old.groups().find(|&group| self.moves_log_of(group, next)) {

@@ -10,9 +10,9 @@ use sb_builder::{BuilderConfig, BuilderLeader, BuilderState};
 use sb_execution::Rulebook;
 use sb_group::{Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
-use sb_ledger::engine::EngineKind;
+use sb_ledger::engine::{Authority, EngineKind};
 use sb_ledger::{BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
-use sb_protocol::{GroupKey, PublicKey};
+use sb_protocol::{Address, GroupKey, PublicKey};
 use sb_replica::unfinished_work;
 
 use crate::admin::{
@@ -77,6 +77,7 @@ impl Node {
     fn run_ledger(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (file, genesis) =
             (self.file.clone(), self.config.genesis.clone().ok_or_else(|| self.missing("genesis"))?);
+        let ledger = self.config.id.group;
         let config = LedgerConfig {
             replica: self.replica_config()?,
             file: self.configuration(),
@@ -88,7 +89,9 @@ impl Node {
                 .policy
                 .make(&self.file.network)
                 .map_err(|problem| SetupError::new(&self.config_file, problem))?,
-            genesis: Box::new(move || file.read_genesis(&genesis).map_err(io::Error::other)),
+            genesis: Box::new(move || {
+                Ok(file.genesis_of(ledger, file.read_genesis(&genesis).map_err(io::Error::other)?))
+            }),
         };
         self.run(|host, _| Ok(sb_ledger::start(config, self.disk(), host)?))
     }
@@ -134,11 +137,19 @@ impl Node {
 /// The leader of a ledger or of a builder group.
 trait Governed: Leader + 'static {
     fn set_policy(_: &mut Self::Settings, _: Box<dyn Policy>) {}
+
+    fn authority(_: &Self::RoleState, _: &[Address]) -> Option<Authority> {
+        None
+    }
 }
 
 impl Governed for BuilderLeader {}
 
 impl Governed for LedgerLeader {
+    fn authority(state: &LedgerState, creators: &[Address]) -> Option<Authority> {
+        state.engine().authority(creators)
+    }
+
     fn set_policy(settings: &mut LedgerSettings, policy: Box<dyn Policy>) {
         settings.policy = policy;
     }
@@ -164,6 +175,10 @@ impl<L: Governed> Hosted for Server<L> {
 
     fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
         self.operate(host, operation).map_err(|error| error.to_string())
+    }
+
+    fn authority(&self, creators: &[Address]) -> Option<Authority> {
+        L::authority(self.core()?, creators)
     }
 
     fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {

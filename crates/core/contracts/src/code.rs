@@ -18,8 +18,10 @@ macro_rules! compiled {
     };
 }
 
-/// That of [`Money`](crate::Money).
+/// That of [`Money`](crate::Money). It must not change: ledgers of format 9 have it, and their rules know it by its hash.
 pub const MONEY: Compiled = compiled!("Money");
+/// The same, but its owner is always the ledger's issuer.
+pub const ISSUERS_MONEY: Compiled = compiled!("IssuersMoney");
 /// That of [`Tickets`](crate::Tickets).
 pub const TICKETS: Compiled = compiled!("Tickets");
 /// That of [`BoxOffice`](crate::BoxOffice).

@@ -4,13 +4,14 @@ use std::io::{self, Write};
 
 use alloy_primitives::{Address, Bytes, U256, map::AddressSet};
 use sb_eth::{
-    Money, Settings,
+    Money, Settings, authority,
     genesis::{Account, Writer},
     to_eth,
 };
 use sb_protocol::{
     Genesis, Name, ScarceEvent,
     action::{ANYONE, kind},
+    format::Format,
 };
 
 use crate::{MONEY, box_office_address, code, storage, tickets_address};
@@ -19,6 +20,9 @@ use crate::{MONEY, box_office_address, code, storage, tickets_address};
 pub const OPENING_WEI: u128 = 10_u128.pow(21);
 /// What the issuer has, to hand on to new users: a billion ether.
 pub const ISSUER_WEI: u128 = 10_u128.pow(27);
+
+/// On a ledger that is founded in this format or a later one, the money asks who the issuer is. Before, it kept a copy.
+pub const MINT_FOLLOWS_ISSUER_FROM_FORMAT: u16 = 10;
 
 /// Whether the EVM ledger `ledger` opens with the money. All do, but those of the family `ticketing`.
 pub fn has_money(ledger: Name) -> bool {
@@ -39,13 +43,24 @@ pub fn events(genesis: &Genesis, ledger: Name) -> impl Iterator<Item = ScarceEve
     genesis.events.iter().filter(move |event| event.ledger == ledger).cloned().chain(endless)
 }
 
+/// [`write_genesis_in`] the first format.
+pub fn write_genesis<W: Write>(genesis: &Genesis, ledger: Name, base_fee: u64, out: W) -> io::Result<W> {
+    write_genesis_in(Format::FIRST, genesis, ledger, base_fee, out)
+}
+
 /// Writes the genesis of the EVM ledger `ledger` in geth's format, and gives `out` back. The same arguments give the same
 /// bytes.
 ///
 /// If it [`has_money`], the balances are those of a payments ledger, and the issuer may mint. Each of its [`events`] has
 /// tickets, and a box office that accepts the family `payments`. The issuer, the merchants and the creators may deploy.
-/// There is no season pass, item or programme.
-pub fn write_genesis<W: Write>(genesis: &Genesis, ledger: Name, base_fee: u64, out: W) -> io::Result<W> {
+/// There is no season pass, item or programme. `format` is the network's when the ledger was added.
+pub fn write_genesis_in<W: Write>(
+    format: u16,
+    genesis: &Genesis,
+    ledger: Name,
+    base_fee: u64,
+    out: W,
+) -> io::Result<W> {
     let granted = || [&genesis.issuer].into_iter().chain(&genesis.merchants).chain(&genesis.creators);
     let settings = Settings {
         base_fee,
@@ -55,7 +70,11 @@ pub fn write_genesis<W: Write>(genesis: &Genesis, ledger: Name, base_fee: u64, o
         state_cap_bytes: genesis.state_cap_bytes,
         ..Settings::default()
     };
-    let mut writer = Writer::new(out, &settings)?;
+    let (authority, money) = match format >= MINT_FOLLOWS_ISSUER_FROM_FORMAT {
+        true => (authority::READABLE_CODE, code::ISSUERS_MONEY),
+        false => (authority::CODE, code::MONEY),
+    };
+    let mut writer = Writer::with_authority(out, &settings, authority)?;
 
     for address in distinct(granted().chain(&genesis.users).filter(|&&account| account != ANYONE)) {
         let wei = if address == to_eth(genesis.issuer) { ISSUER_WEI } else { OPENING_WEI };
@@ -65,7 +84,7 @@ pub fn write_genesis<W: Write>(genesis: &Genesis, ledger: Name, base_fee: u64, o
         let supply = balances(genesis, ledger).map(|(_, amount)| U256::from(amount)).sum();
         let slots = balances(genesis, ledger).map(|(owner, amount)| storage::balance(owner, amount));
         let slots = storage::money(ledger, to_eth(genesis.issuer), supply).chain(slots);
-        writer.account(&contract(MONEY, code::MONEY.runtime()), slots)?;
+        writer.account(&contract(MONEY, money.runtime()), slots)?;
     }
     let (tickets, box_office) = (code::TICKETS.runtime(), code::BOX_OFFICE.runtime());
     for event in events(genesis, ledger) {

@@ -1,6 +1,6 @@
 //! The storage that each contract's constructor would leave. A test runs the constructors and compares.
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, U256, keccak256, uint};
 use sb_eth::{payments::name_word, to_eth};
 use sb_protocol::{Name, ScarceEvent, action::kind};
 
@@ -8,6 +8,11 @@ use crate::{box_office_address, tickets_address};
 
 /// A key and its value.
 type Slot = (U256, U256);
+
+/// The slot with the money's total supply.
+pub const SUPPLY_SLOT: U256 = uint!(2_U256);
+/// The slot with its owner.
+pub const OWNER_SLOT: U256 = uint!(5_U256);
 
 /// All of the money's storage but the balances.
 pub(crate) fn money(name: Name, issuer: Address, supply: U256) -> impl Iterator<Item = Slot> {

@@ -23,6 +23,16 @@ pub const CODE: &[u8] = &hex!(
     "6001 5f 52 6020 5f f3"        // Return true.
 );
 
+/// [`CODE`] with the function `issuer()` too, for contracts to ask. A genesis that wants it must list it.
+pub const READABLE_CODE: &[u8] = &hex!(
+    "5f35 60e0 1c 631ab06ee5 14 6004 35 15 54 33 14 16 34 15 16"
+    "601c 57 6037 56 5b"           // Where `CODE` reverts, go on after its end.
+    "6024 35 6004 35 55 6004 35 602e 57 5f 6001 55 5b 6001 5f 52 6020 5f f3"
+    "5b 5f35 60e0 1c 631d143848 14" // The selector is that of issuer(),
+    "6049 57 5f5f fd 5b"           // or else revert.
+    "5f54 5f52 6020 5f f3"         // Return slot 0.
+);
+
 /// The slot with the issuer.
 pub const ISSUER: U256 = U256::ZERO;
 const NEXT_ISSUER: U256 = U256::ONE;
@@ -39,6 +49,11 @@ pub fn may_deploy(account: Address, settings: &Settings, mut slot: impl FnMut(U2
         U256::ZERO => settings.deployers.contains(&holder),
         decided => decided == GRANTED,
     })
+}
+
+/// Whether the issuer has revoked the grant of `account`. `slot` reads this contract's storage.
+pub fn is_revoked(account: Address, slot: impl FnOnce(U256) -> U256) -> bool {
+    slot(GRANTS + word(account)) == REVOKED
 }
 
 /// The cap on the state. `slot` reads this contract's storage.

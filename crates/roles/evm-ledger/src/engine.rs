@@ -9,10 +9,13 @@ use sb_evm::{Config, Decided, Evm, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World
 use sb_execution::{CellView, Key, Range, View};
 use sb_group::Change;
 use sb_ledger::engine::{
-    Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, PartVerdict, Queried,
-    Settling, Single, Turn, Usage,
+    Authority, Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, PartVerdict,
+    Queried, Settling, Single, Turn, Usage,
 };
-use sb_protocol::{CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, action, wire};
+use sb_protocol::{
+    Address, CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, action, format::Format,
+    wire,
+};
 use sb_store::{Store, StoreError};
 
 use crate::{
@@ -79,7 +82,8 @@ impl Setup {
         opened: Opened,
     ) -> Result<Box<dyn Engine>, StoreError> {
         let Opened { head: Head { settings, tip, links, held, owed }, latest, state, trie } = opened;
-        let config = Config { ledger, chain_id: chain_id(self.network, ledger), settings };
+        let config =
+            Config { ledger, chain_id: chain_id(self.network, ledger), settings, format: Format::FIRST };
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
             links: Links::restore(links, owed, &config),
@@ -94,6 +98,10 @@ impl Setup {
 }
 
 impl Engine for EvmEngine {
+    fn set_format(&mut self, format: u16) {
+        self.evm.set_format(format);
+    }
+
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
         assert_eq!(block.height, self.next_block().number, "each cut closes one block");
         self.blocks.advance_to(block.start_ms);
@@ -216,6 +224,18 @@ impl Engine for EvmEngine {
         let nonce = RawTransaction::check_form(&raw.data, self.evm.config().chain_id).ok()?.nonce();
         let next_nonce = self.present().account(to_eth(raw.from)).map_or(0, |account| account.nonce);
         Some(Turn { sender: raw.from, nonce, next_nonce })
+    }
+
+    fn authority(&self, creators: &[Address]) -> Option<Authority> {
+        use sb_eth::authority::{ADDRESS, ISSUER, is_revoked};
+        let mut is_certain = true;
+        let mut slot = |slot| {
+            is_certain &= !self.evm.may_change(sb_evm::Key::Slot(ADDRESS, slot));
+            self.present().slot(ADDRESS, slot)
+        };
+        let issuer = sb_eth::from_eth(alloy_primitives::Address::from_word(slot(ISSUER).into()));
+        let revoked = creators.iter().copied().filter(|&it| is_revoked(to_eth(it), &mut slot)).collect();
+        is_certain.then_some(Authority { issuer, revoked })
     }
 
     fn max_weight(&self) -> usize {

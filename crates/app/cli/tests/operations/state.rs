@@ -1,7 +1,7 @@
 //! Who may add to the state of a deployed network, and how much.
 
 use sb_client::api::MayCreate;
-use sb_protocol::{Address, Wallet};
+use sb_protocol::{Address, Genesis, Name, Wallet};
 
 use crate::{TICKETING, eventually, fleet::Fleet, load::LIFETIME_S};
 
@@ -71,4 +71,72 @@ async fn a_key_with_nothing_creates_nothing_and_a_full_ledger_goes_on() {
     says(send(&fleet, &issuer, &["payments-0 set-cap amount=5000"]).await, "applied");
     says(send(&fleet, &issuer, &[&pay_new, &event("encore")]).await, "applied");
     fleet.all_is_well().await;
+}
+
+#[tokio::test]
+async fn retired_keys_have_no_rights_on_added_ledgers_and_cannot_mint() {
+    let [old, new, creator] = [0, 1, 2].map(|number| Wallet::derive(0, "retired", number));
+    let settings = format!(
+        "issuer = '{}'\ncreators = ['{}']\nnetwork.slot_ms = 250\nnetwork.ledgers = {{}}\n\
+         network.evm.payments-evm.base_fee = 0",
+        old.address(),
+        creator.address()
+    );
+    let mut fleet = Fleet::describe(3, &settings);
+    fleet.run("init hosts.toml --out .").await.unwrap();
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    says(send(&fleet, &old, &[&format!("payments-evm name-issuer to={}", new.address())]).await, "applied");
+    let revoke = format!("payments-evm revoke to={}", creator.address());
+    says(send(&fleet, &new, &["payments-evm become-issuer", &revoke]).await, "applied");
+
+    let mint = format!("payments-evm call to={:#x} data=0x40c10f19{:064x}{:064x}", sb_contracts::MONEY, 7, 5);
+    says(send(&fleet, &old, &[&mint]).await, "reverted");
+    says(send(&fleet, &new, &[&mint]).await, "applied");
+
+    fleet.change("add-ledger payments-1 --kind payments").await;
+    let issue = format!("payments-1 issue to={} amount=5", old.address());
+    says(send(&fleet, &old, &[&issue]).await, "not_issuer");
+    says(send(&fleet, &new, &[&issue, &mint]).await, "applied");
+    let programme = "payments-1 run-programme amount=1 price=1 accepts=payments";
+    for retired in [&old, &creator] {
+        says(send(&fleet, retired, &[programme]).await, "not_authorised");
+    }
+
+    fleet.change("add-ledger payments-two --kind evm").await;
+    let mint = mint.replace("payments-evm", "payments-two");
+    let for_gas = format!("payments-two call to={} amount=1000000000000", old.address());
+    says(send(&fleet, &new, &[&for_gas, &mint]).await, "applied");
+    says(send(&fleet, &old, &[&mint]).await, "reverted");
+
+    let stale = tempfile::NamedTempFile::new().unwrap();
+    let genesis = Genesis { issuer: old.address(), ..Genesis::default() };
+    sb_contracts::write_genesis(&genesis, Name::new("rollup"), 1, stale.as_file()).unwrap();
+    let command = format!("admin add-ledger rollup --kind evm --genesis {}", stale.path().display());
+    says(fleet.run(&command).await.unwrap_err(), "name the present issuer");
+}
+
+#[tokio::test]
+async fn a_ledger_that_was_being_added_during_a_handover_never_serves() {
+    let [old, new] = [0, 1].map(|number| Wallet::derive(0, "retired", number));
+    let settings =
+        format!("issuer = '{}'\nnetwork.slot_ms = 250\nnetwork.ledgers = {{ payments = 1 }}", old.address());
+    let mut fleet = Fleet::describe(3, &settings);
+    fleet.run("init hosts.toml --out .").await.unwrap();
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    let (name, mut deployment) = (Name::new("payments-1"), crate::operators::open(&fleet).await);
+    deployment.inherit_authority(name, None).await.unwrap();
+    deployment.add_ledger(name, Name::new("payments"), 3, &[]).unwrap();
+    drop(deployment);
+
+    says(send(&fleet, &old, &[&format!("payments-0 name-issuer to={}", new.address())]).await, "applied");
+    says(send(&fleet, &new, &["payments-0 become-issuer"]).await, "applied");
+    let (finishing, added) = (tokio::spawn(fleet.run_admin("finish")), fleet.file().group(name));
+    eventually("they are written", async || added.iter().all(|&id| fleet.is_written(id)).then_some(())).await;
+    (0..3).for_each(|host| fleet.ship(host));
+    says(finishing.await.unwrap().unwrap_err(), "the issuer has handed over");
+    fleet.change("withdraw-ledger payments-1").await;
+    fleet.change("add-ledger payments-1 --kind payments").await;
+    says(send(&fleet, &new, &[&format!("payments-1 issue to={} amount=5", new.address())]).await, "applied");
 }

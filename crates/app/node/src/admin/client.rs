@@ -141,6 +141,15 @@ impl Admin {
         self.call(node, &Request::Release(command)).await
     }
 
+    /// Who the issuer of the replica's ledger is, and which of these `creators` it has revoked.
+    pub async fn authority(
+        &self,
+        node: NodeId,
+        creators: &[sb_protocol::Address],
+    ) -> Result<sb_ledger::engine::Authority, AdminError> {
+        self.call(node, &Request::Authority(creators.into())).await
+    }
+
     /// Ends the node's process, for its supervisor to start it again.
     pub async fn exit(&self, node: NodeId) -> Result<(), AdminError> {
         self.call(node, &Request::Exit).await

@@ -52,6 +52,8 @@ pub enum Request {
     Reserve(u64),
     /// Ends that early.
     Release(u64),
+    /// Asks a ledger who its issuer is, and which of these creators it has revoked.
+    Authority(Vec<sb_protocol::Address>),
     /// Ends the process, for its supervisor to start it again.
     Exit,
     /// Replaces a lab node's fault switches.

@@ -63,6 +63,10 @@ impl<P: Hosted> AdminServer<P> {
                 });
                 return write_line(&mut stream, &Ok::<_, String>(page.await)).await;
             }
+            Request::Authority(creators) => {
+                let authority = self.remote.call(move |process, _| process.authority(&creators)).await;
+                return write_line(&mut stream, &authority.ok_or("it cannot tell now")).await;
+            }
             Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
             Request::Export => {
                 stream.get_ref().get_ref().0.set_nodelay(true)?;

@@ -166,6 +166,7 @@ impl Deployment {
     }
 
     /// Adds a ledger, which starts from the network's genesis like the others of its kind.
+    /// [`Deployment::inherit_authority`] comes before this, and before the two below.
     pub fn add_ledger(
         &mut self,
         name: Name,
@@ -205,9 +206,10 @@ impl Deployment {
         let added = self.place_ledger(ledger.name, kind::EVM, replicas, hosts)?;
         let genesis = || {
             let genesis = self.file.read_genesis(&self.template().genesis_file());
+            let genesis = genesis.map(|it| self.file.genesis_of(ledger.name, it));
             genesis.context("without the network's genesis, an EVM ledger needs a file of its own")
         };
-        let prepared = ledger.prepare(&self.operator, genesis)?;
+        let prepared = ledger.prepare(&self.operator, self.file.format_number(), genesis)?;
         self.file.evm.insert(ledger.name, prepared);
         self.save_new_ledger(ledger.name).map(|()| added)
     }
@@ -277,6 +279,8 @@ impl Deployment {
         self.file.founding.remove(&name);
         self.file.evm.remove(&name);
         self.file.balances.remove(&name);
+        self.file.authorities.remove(&name);
+        self.estate.inherited_issuer.take_if(|_| role == Role::Ledger);
         self.save_revision()
     }
 }

@@ -121,6 +121,10 @@ impl Deployment {
             return Ok(Some(awaited));
         }
         self.note_commits()?;
+        if let Some(new) = self.file.new_ledger().filter(|&new| self.founding_awaits(new).is_none()) {
+            self.check_inheritance(new).await?;
+            self.estate.inherited_issuer = None;
+        }
         if self.put_into_service() {
             self.save_revision()?;
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));

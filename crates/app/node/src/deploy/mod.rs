@@ -16,6 +16,7 @@
 
 mod announcement;
 mod archives;
+mod authority;
 mod changes;
 mod description;
 mod edits;
@@ -109,6 +110,9 @@ struct Estate {
     /// The groups that could lose any one site, now or at some time before.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     spread: BTreeSet<Name>,
+    /// The issuer of the ledger that is being added, if it was a running ledger's issuer then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    inherited_issuer: Option<sb_protocol::Address>,
 }
 
 /// A command does not write over an edit by hand that it has not read.

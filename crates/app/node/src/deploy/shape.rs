@@ -78,11 +78,14 @@ impl EvmLedger {
     pub(super) fn prepare<G: Borrow<Genesis>>(
         &self,
         operator: &OperatorFolder,
+        format: u16,
         genesis: impl FnOnce() -> Result<G>,
     ) -> Result<EvmGenesis> {
         Ok(match &self.opening {
             EvmOpening::File(path) => EvmGenesis::import(path, self.name, operator.path())?,
-            EvmOpening::Shop { base_fee } => EvmGenesis::of_shop(genesis()?.borrow(), self.name, *base_fee)?,
+            EvmOpening::Shop { base_fee } => {
+                EvmGenesis::of_shop(genesis()?.borrow(), self.name, *base_fee, format)?
+            }
         })
     }
 }
@@ -124,7 +127,8 @@ impl Shape {
         for LedgerInfo { name, .. } in file.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
             let ledger =
                 self.evm.iter().find(|it| it.name == *name).cloned().unwrap_or(EvmLedger::shop(*name));
-            file.evm.insert(*name, ledger.prepare(operator, || Ok(genesis))?);
+            let prepared = ledger.prepare(operator, file.format_number(), || Ok(genesis))?;
+            file.evm.insert(*name, prepared);
         }
         for (&name, path) in &self.balances {
             let ledger = file

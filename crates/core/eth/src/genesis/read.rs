@@ -262,9 +262,11 @@ impl State<'_> {
 
     fn add(&mut self, account: Account, has_slots: bool) -> Result<(), String> {
         let address = account.address;
-        if [Account::predeploy(), Account::authority()]
-            .iter()
-            .any(|own| own.address == address && own.code != account.code)
+        let is_readable = address == authority::ADDRESS && account.code[..] == *authority::READABLE_CODE;
+        if !is_readable
+            && [Account::predeploy(), Account::authority()]
+                .iter()
+                .any(|own| own.address == address && own.code != account.code)
         {
             return Err(format!("{address} is kept for the ledger's own contract"));
         }

@@ -33,6 +33,11 @@ pub struct Writer<W: Write>(BufWriter<W>);
 impl<W: Write> Writer<W> {
     /// Writes the settings and the predeploys.
     pub fn new(out: W, settings: &Settings) -> io::Result<Self> {
+        Self::with_authority(out, settings, authority::CODE)
+    }
+
+    /// The same, with this `code` for the [`authority`].
+    pub fn with_authority(out: W, settings: &Settings, code: &'static [u8]) -> io::Result<Self> {
         let mut out = BufWriter::with_capacity(1 << 16, out);
         let Settings { base_fee, coinbase, timestamp, extra_data, money, issuer, deployers, state_cap_bytes } =
             settings;
@@ -57,7 +62,8 @@ impl<W: Write> Writer<W> {
         let mut writer = Self(out);
         writer.write_account(&Account::predeploy(), [])?;
         if let Some(issuer) = *issuer {
-            writer.account(&Account::authority(), [(authority::ISSUER, authority::word(issuer))])?;
+            let account = Account { code: code.into(), ..Account::authority() };
+            writer.account(&account, [(authority::ISSUER, authority::word(issuer))])?;
         }
         Ok(writer)
     }

@@ -24,7 +24,7 @@ use crate::{
     },
 };
 
-/// What never changes about a ledger.
+/// What a ledger's rules depend on.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Config {
     /// Its name, which tells its steps from the others in a bundle.
@@ -33,6 +33,8 @@ pub struct Config {
     pub chain_id: u64,
     /// What its genesis has fixed.
     pub settings: Settings,
+    /// The number of the format that its log has come to. Nothing else here ever changes.
+    pub format: u16,
 }
 
 /// What a ledger has promised for an open part. Store it: worked out again on a later state, it would be different.
@@ -75,6 +77,11 @@ impl Evm {
     /// What it was made with.
     pub fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// Goes by the rules of `format` from now on. The open parts keep their promises.
+    pub fn set_format(&mut self, format: u16) {
+        self.config.format = format;
     }
 
     /// The promise for this part, if it is open.

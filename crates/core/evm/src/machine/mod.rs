@@ -2,6 +2,7 @@
 
 pub(crate) mod fuel;
 mod handler;
+mod mint;
 pub(crate) mod state;
 pub(crate) mod transaction;
 mod watch;

@@ -15,6 +15,7 @@ use sb_eth::{authority, payments};
 use super::{
     Context,
     fuel::{self, Callee, Tank},
+    mint,
     state::State,
     transaction::Role,
 };
@@ -112,6 +113,7 @@ impl<'w> Watch<'w> {
         if !self.tank.burn(fuel::WRITE * state.writes.iter().count() as u64) {
             return Err(Fault::OutOfFuel);
         }
+        self.admit_mint(state)?;
         let Some(bytes) = state.grown_bytes() else { return Ok(()) };
         // An open part that lowers the cap may be overshot like the cap itself, so a run that fits claims nothing.
         let mut cap_slot = None;
@@ -126,6 +128,21 @@ impl<'w> Watch<'w> {
             .filter_map(|write| if let Key::Nonce(it) = write.key { Some(Key::Balance(it)) } else { None });
         state.reads.extend(added.chain(cap_slot));
         Err(Fault::StateFull)
+    }
+
+    /// It goes by the state before the run, which could otherwise mint and then hand the money to the issuer.
+    fn admit_mint(&mut self, state: &mut State) -> Result<(), Fault> {
+        if !mint::needs_issuer(self.config, state) {
+            return Ok(());
+        }
+        let [owner, issuer] = mint::OWNER_AND_ISSUER.map(|key| {
+            if self.is_tracking {
+                self.tracker.pin_key(key, state);
+            }
+            state.reads.push(key);
+            state.settled(&key)
+        });
+        (owner == issuer).then_some(()).ok_or(Fault::NotIssuer)
     }
 
     /// Refuses a creation unless one of these accounts has a grant.

@@ -2,7 +2,9 @@
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, TxKind, U256};
+use alloy_sol_types::SolCall;
 use revm::bytecode::opcode::*;
+use sb_contracts::{MONEY, Money};
 use sb_eth::{Call, Outcome, STEP_GAS, Settings, from_eth};
 use sb_evm::{Fault, SLOT_BYTES, Verdict, Verdict::*, World};
 use sb_protocol::{
@@ -180,4 +182,33 @@ fn a_read_that_asks_for_all_memory_just_fails() {
     let call = Call { input: [&[PUSH8], &[0xff; 8][..], &[MLOAD]].concat().into(), ..Call::default() };
     let answer = ledger.evm.call(&ledger.world, ledger.block, &call, u64::MAX).answer;
     assert!(matches!(&answer, Some(Outcome::Failed(why)) if why.contains("out of gas")), "{answer:?}");
+}
+
+#[test]
+fn the_money_of_format_9_is_minted_only_by_the_present_issuer() {
+    let mut ledger = Ledger::small();
+    let (heir, to) = (ledger.users[0].address(), ledger.user(0));
+    let call = |from, data: Vec<u8>| Step::call(HERE, from, from_eth(MONEY), &data[..]);
+    let mint = |from| call(from, Money::mintCall::new((to, U256::from(5))).abi_encode());
+    alloy_sol_types::sol!(function transferOwnership(address););
+    let hand_on = call(ISSUER, transferOwnershipCall::new((to,)).abi_encode());
+    let take_over = Step::new(HERE, BECOME_ISSUER, heir);
+    ledger.evm.set_format(10);
+    assert_eq!(ledger.land_one(by_issuer(NAME_ISSUER, heir)), Yes);
+
+    let part = ledger.open(mint(ISSUER));
+    assert_eq!(ledger.land_one(take_over.clone()), Depends);
+    ledger.settle(&part, true);
+    let part = ledger.open(take_over);
+    assert_eq!(ledger.land_one(mint(ISSUER)), Depends);
+    ledger.settle(&part, true);
+
+    assert_eq!(fault(&ledger.land_one(mint(ISSUER))), Fault::NotIssuer);
+    assert_eq!(fault(&ledger.check(&[ledger.part([mint(ISSUER), hand_on.clone()])])[0]), Fault::NotIssuer);
+    ledger.evm.set_format(9);
+    assert_eq!(ledger.land_one(mint(ISSUER)), Yes, "an old log replays as it ran");
+    ledger.evm.set_format(10);
+    for step in [ledger.pay(1, 1), hand_on, mint(heir)] {
+        assert_eq!(ledger.land_one(step), Yes);
+    }
 }

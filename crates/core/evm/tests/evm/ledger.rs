@@ -68,7 +68,12 @@ impl Ledger {
         };
         let settings = sb_eth::genesis::read(&file[..], take).unwrap();
         let (evm, block) = (
-            Evm::new(Config { ledger: HERE, chain_id: CHAIN_ID, settings }),
+            Evm::new(Config {
+                ledger: HERE,
+                chain_id: CHAIN_ID,
+                settings,
+                format: sb_protocol::format::Format::FIRST,
+            }),
             BlockTime { number: 1, timestamp: 100 },
         );
         Self { evm, world, block, users, executed: Vec::new(), bundles: Cell::new(0) }

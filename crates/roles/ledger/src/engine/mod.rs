@@ -42,6 +42,9 @@ pub trait EngineKind: Send + Sync {
 /// Runs one ledger's transactions. It is replicated: each answer and each write to the store must follow from the calls
 /// so far, and must be the same after a restore from a checkpoint, which may come between any two commands.
 pub trait Engine: Send {
+    /// Comes before each command, with the number of the format that the log has come to.
+    fn set_format(&mut self, _format: u16) {}
+
     /// Begins a block with these singles, and says what became of each. Once `max_landed` have landed, the rest wait.
     /// Every held part is sealed, and a single lands only if it succeeds whichever way those go. It may run them in
     /// another order, but answers in this one.
@@ -114,12 +117,44 @@ pub trait Engine: Send {
         usize::MAX
     }
 
+    /// Who its issuer is, and which of these `creators` have lost their grants. `None` if an open part may change that.
+    fn authority(&self, creators: &[Address]) -> Option<Authority> {
+        let cell = |key| match self.views(&[key], HoldsShown::All).pop()? {
+            View::Cell(cell) => cell.certain().cloned(),
+            View::Counter(_) => None,
+        };
+        let issuer = sb_protocol::wire::decode(&cell(sb_execution::Authority::issuer())?).ok()?;
+        let mut revoked = Vec::new();
+        for &creator in creators {
+            revoked.extend(cell(sb_execution::Authority::grant(creator))?.is_empty().then_some(creator));
+        }
+        Some(Authority { issuer, revoked })
+    }
+
     /// How large its state is.
     fn usage(&self) -> Usage;
 
     /// What needs the operator's attention, in words.
     fn trouble(&self) -> Option<String> {
         None
+    }
+}
+
+/// What has become of the rights that the network's genesis gave out.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Authority {
+    /// The issuer, or zero if there is none.
+    pub issuer: Address,
+    /// The genesis's creators that have lost their grants.
+    pub revoked: Vec<Address>,
+}
+
+impl Authority {
+    /// `genesis` with this issuer, and without those creators.
+    pub fn over(&self, mut genesis: Genesis) -> Genesis {
+        genesis.creators.retain(|creator| !self.revoked.contains(creator));
+        Genesis { issuer: self.issuer, ..genesis }
     }
 }
 

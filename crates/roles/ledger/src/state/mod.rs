@@ -282,6 +282,7 @@ impl RoleState for LedgerState {
     }
 
     fn apply(&mut self, change: &mut Change, command: LedgerCommand) -> LedgerEvent {
+        self.engine.set_format(change.format);
         let event = match command {
             LedgerCommand::Stage(deliveries) => {
                 for (group, Delivery { bundles, forget }) in deliveries {

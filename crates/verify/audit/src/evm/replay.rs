@@ -4,7 +4,7 @@ use std::io;
 
 use alloy_primitives::{Address, B256, Log};
 use alloy_sol_types::SolEvent;
-use sb_contracts::{Tickets, tickets_address, write_genesis};
+use sb_contracts::{Tickets, tickets_address, write_genesis_in};
 use sb_eth::{BlockHead, BlockTime, Included, Transactions, chain_id, genesis};
 use sb_protocol::{Block, Bundle, BundleId, Hasher, Name};
 
@@ -52,14 +52,19 @@ impl<'a> Replay<'a> {
             skip("its eth_ blocks are missing");
             return Ok(None);
         };
-        let (base_fee, mut history) = (first.head.header.base_fee_per_gas.unwrap_or(0), History::default());
-        let file = write_genesis(&audit.setting.genesis, ledger, base_fee, Vec::new())?;
-        let settings = genesis::read(&file[..], |entry| history.open(entry)).map_err(damaged)?;
-        let root = roots::of_state(&history);
-        if root != first.head.header.state_root {
+        let (base_fee, root) =
+            (first.head.header.base_fee_per_gas.unwrap_or(0), first.head.header.state_root);
+        let opening_in = |format: &sb_protocol::format::Format| {
+            let mut history = History::default();
+            let file = write_genesis_in(format.number, &audit.setting.genesis, ledger, base_fee, Vec::new())?;
+            let settings = genesis::read(&file[..], |entry| history.open(entry)).map_err(damaged)?;
+            io::Result::Ok((roots::of_state(&history) == root).then_some((settings, history)))
+        };
+        let mut formats = sb_protocol::format::Format::all().iter().rev();
+        let Some((settings, history)) = formats.find_map(|it| opening_in(it).transpose()).transpose()? else {
             skip("its block 0 does not have the state of the network's genesis");
             return Ok(None);
-        }
+        };
         let rules = Rules { chain_id: chain_id(audit.network.name, ledger), settings };
         let (marks, transactions, places, holds) = Default::default();
         let events = audit.setting.genesis.events.iter().filter(|event| event.ledger == ledger);

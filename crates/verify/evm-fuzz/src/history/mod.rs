@@ -55,7 +55,12 @@ pub struct History {
 impl History {
     /// One that starts from `opening`, and whose first cut has the number `height`.
     pub fn new(opening: Stock, height: u64) -> Self {
-        let config = Config { ledger: LEDGER, chain_id: CHAIN_ID, settings: (*opening.settings).clone() };
+        let config = Config {
+            ledger: LEDGER,
+            chain_id: CHAIN_ID,
+            settings: (*opening.settings).clone(),
+            format: sb_protocol::format::Format::FIRST,
+        };
         Self {
             evm: Evm::new(config),
             twin: None,

@@ -119,7 +119,12 @@ fn no_code_stops_a_replica_or_fails_once_it_is_held() {
     for _ in 0..RANDOM_CONTRACTS {
         let (code, mut world) = (any_code(rng), MemoryWorld::default());
         world.set_code(HERE, code.clone());
-        let mut evm = Evm::new(Config { ledger: LEDGER, chain_id: CHAIN_ID, settings: settings.clone() });
+        let mut evm = Evm::new(Config {
+            ledger: LEDGER,
+            chain_id: CHAIN_ID,
+            settings: settings.clone(),
+            format: sb_protocol::format::Format::FIRST,
+        });
         let is_held = evm.hold(&world, block, &[&part]) == [Verdict::Yes];
         let read = Call { from: signer(0), input: code.clone(), ..Call::default() };
         evm.call(&world, block, &read, u64::MAX);

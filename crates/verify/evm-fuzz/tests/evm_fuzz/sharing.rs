@@ -17,7 +17,12 @@ fn held_together(sample: &Sample, sold: u64) -> u64 {
         part(number, [call(buyer, Sample::address(), mint_data(buyer))])
     };
     let parts: Vec<_> = (0..STOCK + 20).map(buy).collect();
-    let mut evm = Evm::new(Config { ledger: LEDGER, chain_id: CHAIN_ID, settings: Settings::default() });
+    let mut evm = Evm::new(Config {
+        ledger: LEDGER,
+        chain_id: CHAIN_ID,
+        settings: Settings::default(),
+        format: sb_protocol::format::Format::FIRST,
+    });
     let verdicts = evm.hold(&world, block, &Vec::from_iter(&parts));
 
     let mut held: Vec<_> =

@@ -1,0 +1,157 @@
+//! The rights that an added ledger opens with. They come from the running ledgers, since the genesis's may have been retired.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use sb_ledger::engine::Authority;
+use sb_protocol::{Address, Genesis, Name};
+
+use super::{Deployment, ELECTION_PATIENCE, POLL};
+use crate::admin::Admin;
+use crate::files::InFile;
+
+/// From this format on, the network file can give a ledger other rights than the genesis does.
+const OWN_AUTHORITY_FROM_FORMAT: u16 = 10;
+
+/// What the ledgers that answer say.
+#[derive(Default)]
+struct Rights {
+    issuers: BTreeSet<Address>,
+    /// The genesis's creators that any of them has revoked.
+    revoked: BTreeSet<Address>,
+    /// Whether some ledger has not answered.
+    is_partial: bool,
+}
+
+impl Deployment {
+    /// Gives the ledger `name`, which is about to be added, the issuer that the running ledgers have now, or the `chosen`
+    /// one, and returns it. A creator whom any of them has revoked gets no grant.
+    pub async fn inherit_authority(&mut self, name: Name, chosen: Option<Address>) -> Result<Address> {
+        ensure!(self.role(name).is_err(), "there is a group {name} already");
+        let genesis = self.genesis_at_hand()?;
+        let Rights { issuers, mut revoked, is_partial } = self.present_rights(&genesis).await?;
+        if chosen.is_none() {
+            ensure!(
+                !issuers.is_empty() || !is_partial,
+                "no ledger says who its issuer is: start or upgrade their replicas, or give `--issuer`"
+            );
+            ensure!(
+                issuers.len() <= 1,
+                "the ledgers have different issuers: finish the handover, or give `--issuer`"
+            );
+        }
+        let issuer = chosen.or(issuers.first().copied()).unwrap_or(genesis.issuer);
+        revoked.extend(
+            Some(genesis.issuer).filter(|first| *first != issuer && genesis.creators.contains(first)),
+        );
+        if self.file.format_number() >= OWN_AUTHORITY_FROM_FORMAT {
+            if issuers.is_empty() && is_partial {
+                revoked.extend(&genesis.creators);
+            }
+            self.file.authorities.insert(name, Authority { issuer, revoked: Vec::from_iter(revoked) });
+        } else {
+            ensure!(
+                issuer == genesis.issuer && revoked.is_empty() || self.is_test_network() && chosen.is_none(),
+                "in this format, {name} would open with the issuer and the creators that `init` was given, which \
+                 have changed: first run `superbuilder admin switch-format`"
+            );
+        }
+        self.estate.inherited_issuer = issuers.contains(&issuer).then_some(issuer);
+        Ok(issuer)
+    }
+
+    /// The issuer that the EVM genesis at `path` names. One that has handed over is refused, unless it is the `chosen` one.
+    pub async fn check_issuer_in(&mut self, path: &Path, chosen: Option<Address>) -> Result<Option<Address>> {
+        let named = issuer_in(path)?;
+        ensure!(chosen.is_none() || chosen == named, "{} does not name that issuer", path.display());
+        self.estate.inherited_issuer = None;
+        let Some(issuer) = named.filter(|_| chosen.is_none()) else { return Ok(named) };
+        let genesis = self.genesis_at_hand()?;
+        let issuers = self.present_rights(&genesis).await?.issuers;
+        let has_been =
+            issuer == genesis.issuer || self.file.authorities.values().any(|it| it.issuer == issuer);
+        ensure!(
+            !has_been || issuers.contains(&issuer),
+            "{} names the issuer {issuer}, and no ledger says that it still has that one: name the present issuer \
+             there, or confirm this one with `--issuer`",
+            path.display()
+        );
+        self.estate.inherited_issuer = issuers.contains(&issuer).then_some(issuer);
+        Ok(named)
+    }
+
+    /// Keeps the new ledger `name` out of service if rights that it has inherited have been retired since.
+    pub(super) async fn check_inheritance(&self, name: Name) -> Result<()> {
+        let Some(issuer) = self.estate.inherited_issuer else { return Ok(()) };
+        let mut genesis = self.file.genesis_of(name, self.genesis_at_hand()?);
+        genesis.creators.retain(|_| !self.has_own_genesis(name));
+        let Rights { issuers, revoked, .. } = self.present_rights(&genesis).await?;
+        ensure!(
+            (issuers.is_empty() || issuers.contains(&issuer)) && revoked.is_empty(),
+            "the issuer has handed over, or revoked a creator, since {name} was added: run `superbuilder admin \
+             withdraw-ledger {name}`, and add it again"
+        );
+        Ok(())
+    }
+
+    /// Only the hosts of such a network have its genesis, and its keys are no secret.
+    fn is_test_network(&self) -> bool {
+        self.template().recipe_file().exists()
+    }
+
+    fn genesis_at_hand(&self) -> Result<Genesis> {
+        if self.is_test_network() {
+            return Ok(Genesis::default());
+        }
+        Ok(self.file.read_genesis(&self.template().genesis_file())?)
+    }
+
+    fn has_own_genesis(&self, ledger: Name) -> bool {
+        self.file.evm.get(&ledger).is_some_and(|it| it.shop_base_fee.is_none())
+    }
+
+    /// A ledger with a genesis of its own may be another party's, so those are asked only if there is no other.
+    /// One that is down is passed over: a key that is still the issuer of all the others has not been retired.
+    async fn present_rights(&self, genesis: &Genesis) -> Result<Rights> {
+        let (admin, mut rights) = (self.admin()?, Rights::default());
+        let ledgers = self.file.network.ledgers.iter().map(|ledger| ledger.name);
+        let (own, stock): (Vec<_>, Vec<_>) =
+            ledgers.filter(|it| !self.file.founding.contains(it)).partition(|&it| self.has_own_genesis(it));
+        let asked = if stock.is_empty() { own } else { stock };
+        for answer in join_all(asked.iter().map(|&it| self.authority_of(&admin, it, &genesis.creators))).await
+        {
+            rights.is_partial |= answer.is_none();
+            if let Some(Authority { issuer, revoked }) = answer {
+                rights.issuers.extend(Some(issuer).filter(|&it| it != Address::default()));
+                rights.revoked.extend(revoked);
+            }
+        }
+        Ok(rights)
+    }
+
+    /// What most replicas of `ledger` say, its leader among them. One alone may lag, or lie.
+    async fn authority_of(&self, admin: &Admin, ledger: Name, creators: &[Address]) -> Option<Authority> {
+        let (leader, asked, mut members) = (self.leader(ledger)?.id, Instant::now(), self.staying(ledger));
+        members.retain(|id| !self.file.starting.contains(id));
+        while asked.elapsed() < ELECTION_PATIENCE {
+            if let Ok(said) = admin.authority(leader, creators).await {
+                let answering = members.iter().filter(|id| !self.silent.contains(id));
+                let answers = join_all(answering.map(|&id| admin.authority(id, creators))).await;
+                if 2 * answers.iter().flatten().filter(|&it| *it == said).count() > members.len() {
+                    return Some(said);
+                }
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        None
+    }
+}
+
+fn issuer_in(path: &Path) -> Result<Option<Address>> {
+    let settings = sb_eth::genesis::read(File::open(path).in_file(path)?, drop).in_file(path)?;
+    Ok(settings.issuer.map(sb_eth::from_eth))
+}
