@@ -33,7 +33,7 @@ reasons! {
     /// It needed what an undecided bundle held, and could wait no longer: a single for its 2 s, a bundle
     /// because too many were waiting.
     Held = "held",
-    /// A ledger's policy said *never*.
+    /// A ledger's policy said *never*, or a refund in points needs the holder's signature.
     Vetoed = "vetoed",
     /// One of its signers cancelled it.
     Cancelled = "cancelled",

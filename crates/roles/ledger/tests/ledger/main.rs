@@ -21,6 +21,7 @@ mod oversized;
 mod policy;
 mod pruning;
 mod references;
+mod refunds;
 mod revisions;
 mod slot;
 mod staging;

@@ -246,13 +246,17 @@ impl Candidates {
         let Offer { number, first, parts, chained, .. } = offer;
         let link = LinkAt::on(&self.base, group, number);
         let (ledger, goes_by_offers) = (cx.group, goes_by_offers(cx.network, link.slot));
-        let earliest_ms = cx.earliest_ms();
+        let (earliest_ms, network) = (cx.earliest_ms(), cx.network);
         let (chain, settings) = cx.core_and_settings();
         let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
         let is_behind = chain.open_links().filter(|open| open.group == group).count() >= MAX_OPEN_LINKS;
         for (index, id) in (0..).zip(&parts) {
             let bundle = chain.staged(group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
-            match bundle.map_or(Some(Veto::NotNow), |bundle| settings.policy.review(ledger, link, bundle)) {
+            let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
+                let veto = settings.policy.review(ledger, link, bundle);
+                veto.or_else(|| super::refunds::review(network, chain, ledger, &bundle.bundle))
+            });
+            match veto {
                 Some(veto) => vetoes.push((index, veto)),
                 None => order.push(index),
             }

@@ -9,6 +9,7 @@
 mod cadence;
 mod candidates;
 mod grace;
+mod refunds;
 mod rivalry;
 
 use std::{
