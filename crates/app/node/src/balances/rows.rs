@@ -63,6 +63,10 @@ pub(super) fn parse(file: &[u8]) -> Result<Vec<Row>, BadFile> {
         }
         rows.push(row);
     }
+    // The reader lets the end of the file close a quote. No field of a good row has a quote inside it.
+    if let Some(offset) = text.rfind('"').filter(|_| text.matches('"').count() % 2 == 1) {
+        return Err(refuse(offset, "a quote is never closed: the file has been cut short".into()));
+    }
     rows.sort_unstable_by_key(|row| (row.account, row.offset));
     let repeats = rows.windows(2).filter(|pair| pair[0].account == pair[1].account);
     if let Some([first, again]) = repeats.min_by_key(|pair| pair[1].offset) {

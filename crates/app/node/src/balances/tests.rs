@@ -79,6 +79,7 @@ fn a_file_of_another_sort_is_refused_with_its_cause() {
         (Vec::new(), "no row"),
         (b"account,balance\r\n".to_vec(), "no row"),
         (b"0xaa,5".to_vec(), "line 1: the account"),
+        (file("ALICE,\"1\"\nBOB,\"125").into(), "line 2: a quote is never closed"),
         (b"Konto;Saldo".to_vec(), "line 1: a heading"),
         (b"PK\x03\x04\x14\0".to_vec(), "workbook"),
         (utf_16(&file("ALICE,1")), "UTF-8"),
