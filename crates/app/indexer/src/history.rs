@@ -9,11 +9,11 @@ use sb_protocol::action::{BUY_TICKET, REFUND_TICKET, kind};
 use sb_protocol::{Address, Block, Bundle, BundleId, MAX_AMOUNT, Name, Network, wire};
 
 use crate::api::Entry;
-use crate::cut::parts;
 use crate::database::{self, execute};
+use crate::order::{Placed, as_they_ran};
 use crate::transfers::Transfer;
 
-/// A bundle is listed at its last part, so it comes after the singles of all its blocks. One that is `split` is not listed.
+/// A bundle that is `split` is not listed.
 pub(crate) fn store(
     database: &Connection,
     network: &Network,
@@ -22,35 +22,26 @@ pub(crate) fn store(
     split: &HashSet<BundleId>,
 ) -> Result<()> {
     let mut position = database::next_position(database)?;
-    let (mut begun, mut parties) = (HashMap::<BundleId, BTreeMap<Name, u64>>::new(), Vec::new());
+    let mut parties = Vec::new();
     let mut named_in_logs = HashMap::<BundleId, Vec<Address>>::new();
     transfers.iter().for_each(|it| named_in_logs.entry(it.bundle).or_default().extend([it.from, it.to]));
-    for block in blocks {
-        let header = &block.seal.header;
-        for part in parts(block).filter(|part| !split.contains(&part.id)) {
-            let mut heights = begun.remove(&part.id).unwrap_or_default();
-            heights.insert(header.ledger, header.height);
-            if !part.ledgers().iter().all(|ledger| heights.contains_key(ledger)) {
-                begun.insert(part.id, heights);
-                continue;
-            }
-            let (steps, time_ms) = (&part.bundle.steps, header.start_ms(network.slot_ms));
-            let row = params![position, part.id.0, time_ms, wire::encode(&heights), wire::encode(steps)];
-            execute(database, "INSERT INTO bundles VALUES (?, ?, ?, ?, ?)", row)?;
-            if let Some(step) = part.bundle.reference() {
-                execute(
-                    database,
-                    "INSERT INTO orders VALUES (?, ?, ?)",
-                    params![&*step.data, step.from.0, position],
-                )?;
-            }
-            store_sales(database, network, &part.bundle, position)?;
-            parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
-            parties.extend(
-                named_in_logs.get(&part.id).into_iter().flatten().map(|&account| (account, position)),
-            );
-            position += 1;
+    for Placed { bundle: part, places } in as_they_ran(blocks) {
+        let heights: BTreeMap<Name, u64> = places.iter().map(|(it, _)| (it.ledger, it.height)).collect();
+        let Some((header, _)) = places.last().filter(|_| !split.contains(&part.id)) else { continue };
+        let (steps, time_ms) = (&part.bundle.steps, header.start_ms(network.slot_ms));
+        let row = params![position, part.id.0, time_ms, wire::encode(&heights), wire::encode(steps)];
+        execute(database, "INSERT INTO bundles VALUES (?, ?, ?, ?, ?)", row)?;
+        if let Some(step) = part.bundle.reference() {
+            execute(
+                database,
+                "INSERT INTO orders VALUES (?, ?, ?)",
+                params![&*step.data, step.from.0, position],
+            )?;
         }
+        store_sales(database, network, &part.bundle, position)?;
+        parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
+        parties.extend(named_in_logs.get(&part.id).into_iter().flatten().map(|&account| (account, position)));
+        position += 1;
     }
     parties.sort_unstable();
     parties.dedup();

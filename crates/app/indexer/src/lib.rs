@@ -22,6 +22,7 @@ mod history;
 mod holdings;
 mod inquiry;
 mod opening;
+mod order;
 mod replay;
 mod server;
 mod tokens;

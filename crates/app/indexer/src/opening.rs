@@ -4,7 +4,7 @@
 //! genesis with one of each, which then stands in for the rest.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -50,7 +50,7 @@ impl Opening {
 
     /// That of a ledger of a built-in `kind`.
     pub(crate) fn of(&self, ledger: Name, kind: Name) -> Result<LedgerOpening<'_>> {
-        let mut ledgers = self.ledgers.lock().expect("nothing panics while it is held");
+        let mut ledgers = self.ledgers.lock().unwrap_or_else(PoisonError::into_inner);
         if !ledgers.contains_key(&ledger) {
             let rulebook = Rulebook::standard();
             let rules = rulebook.of_kind(kind).expect("the kind is built in");
@@ -65,7 +65,7 @@ impl Opening {
 
     /// After a restore, a ledger's name may be given to another.
     pub(crate) fn forget(&self) {
-        self.ledgers.lock().expect("nothing panics while it is held").clear();
+        self.ledgers.lock().unwrap_or_else(PoisonError::into_inner).clear();
     }
 }
 

@@ -20,7 +20,7 @@ CREATE TABLE IF NOT EXISTS seats (
     PRIMARY KEY (account, ledger, event, seat)
 ) STRICT, WITHOUT ROWID;
 
--- What the transfers on EVM ledgers add up to, in 32 bytes of two's complement. `id` is empty for an ERC-20 token.
+-- What the transfers on EVM ledgers add up to, in 32 or 40 bytes of two's complement. `id` is empty for an ERC-20 token.
 CREATE TABLE IF NOT EXISTS tokens (
     account BLOB, ledger TEXT, contract BLOB, id BLOB, change BLOB,
     PRIMARY KEY (account, ledger, contract, id)

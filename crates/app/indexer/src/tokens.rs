@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{I256, U256};
+use alloy_primitives::{Signed, U256, Uint};
 use anyhow::Result;
 use rusqlite::{Connection, params};
 use sb_contracts::{MONEY, has_money, tickets_address};
@@ -19,10 +19,32 @@ use crate::transfers::Transfer;
 /// The most ids that are listed for one contract. Anyone can send an account tokens.
 const MAX_IDS: usize = 500;
 
+/// It holds any balance, and is below zero if a contract has handed out tokens with no log.
+type Change = Signed<320, 5>;
+const CHANGE_BYTES: usize = Change::BYTES;
+
+fn widen(amount: U256) -> Change {
+    Change::from_raw(Uint::from(amount))
+}
+
+/// Reads two's complement of any length up to [`CHANGE_BYTES`].
+fn decode(stored: &[u8]) -> Change {
+    let mut bytes = [if stored.first() >= Some(&0x80) { 0xff } else { 0 }; CHANGE_BYTES];
+    bytes[CHANGE_BYTES - stored.len()..].copy_from_slice(stored);
+    Change::from_be_bytes(bytes)
+}
+
+/// In 32 bytes if it fits, which is all that release 0.2.0 reads.
+fn encode(change: Change) -> Vec<u8> {
+    let bytes = change.to_be_bytes::<CHANGE_BYTES>();
+    let short = &bytes[CHANGE_BYTES - 32..];
+    if decode(short) == change { short.into() } else { bytes.into() }
+}
+
 pub(crate) fn store(database: &Connection, transfers: &[Transfer]) -> Result<()> {
-    let mut changes = BTreeMap::<_, U256>::new();
+    let mut changes = BTreeMap::<_, Change>::new();
     for &Transfer { ledger, contract, from, to, id, amount, .. } in transfers {
-        for (account, change) in [(from, amount.wrapping_neg()), (to, amount)] {
+        for (account, change) in [(from, -widen(amount)), (to, widen(amount))] {
             let sum = changes.entry((account, ledger, contract, id)).or_default();
             *sum = sum.wrapping_add(change);
         }
@@ -34,16 +56,20 @@ pub(crate) fn store(database: &Connection, transfers: &[Transfer]) -> Result<()>
         let id = id.as_ref().map_or(&[][..], |id| &id.0);
         let key = params![account.0, ledger.as_str(), contract.0, id];
         let sql = "SELECT change FROM tokens WHERE (account, ledger, contract, id) = (?, ?, ?, ?)";
-        let before: [u8; 32] = database::value(database, sql, key)?.unwrap_or_default();
-        let sum: [u8; 32] = U256::from_be_bytes(before).wrapping_add(change).to_be_bytes();
-        if sum == [0; 32] {
+        let before: Vec<u8> = database::value(database, sql, key)?.unwrap_or_default();
+        let sum = decode(&before).wrapping_add(change);
+        if sum.is_zero() {
             execute(
                 database,
                 "DELETE FROM tokens WHERE (account, ledger, contract, id) = (?, ?, ?, ?)",
                 key,
             )?;
         } else {
-            execute(database, "REPLACE INTO tokens VALUES (?, ?, ?, ?, ?)", &*[key, params![sum]].concat())?;
+            execute(
+                database,
+                "REPLACE INTO tokens VALUES (?, ?, ?, ?, ?)",
+                &*[key, params![encode(sum)]].concat(),
+            )?;
         }
     }
     Ok(())
@@ -51,7 +77,7 @@ pub(crate) fn store(database: &Connection, transfers: &[Transfer]) -> Result<()>
 
 #[derive(Default)]
 struct Sum {
-    amount: U256,
+    amount: Change,
     ids: Vec<String>,
 }
 
@@ -67,23 +93,23 @@ pub(crate) fn list(
     let money_contract = has_money(ledger).then_some(Address(MONEY.into_array()));
     if let Some(contract) = money_contract {
         sums.entry(contract).or_default().amount =
-            U256::from(opening.of(ledger, kind::PAYMENTS)?.amount(money));
+            widen(U256::from(opening.of(ledger, kind::PAYMENTS)?.amount(money)));
     }
     let sql = "SELECT * FROM tokens WHERE (account, ledger) = (?, ?) ORDER BY contract, id";
     rows(database, sql, params![account.0, ledger.as_str()], |row| {
-        let (id, change) = (row.get_ref("id")?.as_blob()?, U256::from_be_bytes::<32>(row.get("change")?));
+        let (id, change) = (row.get_ref("id")?.as_blob()?, decode(row.get_ref("change")?.as_blob()?));
         let sum = sums.entry(Address(row.get("contract")?)).or_default();
         sum.amount = sum.amount.wrapping_add(change);
-        if !id.is_empty() && is_positive(change) && sum.ids.len() < MAX_IDS {
+        if !id.is_empty() && change.is_positive() && sum.ids.len() < MAX_IDS {
             sum.ids.push(U256::from_be_slice(id).to_string());
         }
         Ok(())
     })?;
 
-    for (contract, Sum { amount, ids }) in sums.into_iter().filter(|(_, sum)| is_positive(sum.amount)) {
-        if Some(contract) == money_contract && amount <= U256::from(MAX_AMOUNT) {
+    for (contract, Sum { amount, ids }) in sums.into_iter().filter(|(_, sum)| sum.amount.is_positive()) {
+        if Some(contract) == money_contract && amount <= widen(U256::from(MAX_AMOUNT)) {
             let Owned { kind, asset, .. } = money;
-            all.holdings.push(Holding { ledger, kind, asset, amount: amount.to(), seats: Vec::new() });
+            all.holdings.push(Holding { ledger, kind, asset, amount: amount.low_u64(), seats: Vec::new() });
         } else {
             let mut events = opening.genesis.events.iter().map(|event| event.name);
             let event = events.find(|&event| tickets_address(event).into_array() == contract.0);
@@ -91,9 +117,4 @@ pub(crate) fn list(
         }
     }
     Ok(())
-}
-
-/// A sum is below zero if its contract has handed out tokens with no log.
-fn is_positive(sum: U256) -> bool {
-    I256::from_raw(sum).is_positive()
 }

@@ -3,12 +3,15 @@
 //! Its singles are in the `eth_` block of the same height. Its parts are in the one that closed next after they were
 //! settled, which as a rule is the following one.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::{B256, Bytes, U64, U256, b256};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hashbrown::{HashMap, HashSet};
-use jsonrpsee::core::client::ClientT;
+use jsonrpsee::core::client::{ClientT, Error};
 use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
 use sb_client::api;
 use sb_protocol::{Address, Block, BundleId, Name};
@@ -56,7 +59,13 @@ struct EthBlock {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Transaction {
+    hash: B256,
     bundle_id: BundleId,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    logs: Vec<Log>,
 }
 
 #[derive(Deserialize)]
@@ -79,6 +88,7 @@ impl TransferReader {
         let (ledger, height) = (self.ledger, block.seal.header.height);
         let mut wanted: HashSet<_> = parts(block).map(|part| part.id).collect();
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
+        let mut due_below = 0;
         while !wanted.is_empty() {
             let found = match self.rest.take() {
                 Some((kept, rest)) if kept == number => Some(rest),
@@ -88,6 +98,11 @@ impl TransferReader {
                 // In a chain that has been replaced, the parts would never come.
                 let again = self.shared.client.call(api::GetHeader { ledger, height }).await?;
                 ensure!(again.hash == block.seal.hash, "it has been replaced");
+                if number < due_below {
+                    self.connection = None;
+                    bail!("a gateway lacks the eth_ block {number}, which the ledger has made");
+                }
+                due_below = self.shared.client.call(api::GetHead { ledger }).await?.height;
                 tokio::time::sleep(ASK_AGAIN_AFTER).await;
                 continue;
             };
@@ -121,8 +136,12 @@ impl TransferReader {
 async fn fetch(connection: &WsClient, ledger: Name, number: U64) -> Result<Option<ByBundle>> {
     let block: Option<EthBlock> = connection.request("eth_getBlockByNumber", (number, true)).await?;
     let Some(EthBlock { hash, transactions }) = block else { return Ok(None) };
-    let filter = json!({ "fromBlock": number, "toBlock": number, "topics": [TRANSFER] });
-    let logs: Vec<Log> = connection.request("eth_getLogs", [filter]).await?;
+    let filter = json!({ "blockHash": hash, "topics": [TRANSFER] });
+    let logs = match connection.request("eth_getLogs", [filter]).await {
+        // One block may have more logs than fit in an answer.
+        Err(Error::Call(_) | Error::RequestTimeout) => logs_from_receipts(connection, &transactions).await?,
+        logs => logs?,
+    };
     let mut found: ByBundle = transactions.iter().map(|it| (it.bundle_id, Vec::new())).collect();
     for log in logs {
         let transaction = transactions.get(log.transaction_index.saturating_to::<usize>());
@@ -131,6 +150,24 @@ async fn fetch(connection: &WsClient, ledger: Name, number: U64) -> Result<Optio
         found.entry(bundle).or_default().extend(log.transfer(bundle, ledger));
     }
     Ok(Some(found))
+}
+
+async fn logs_from_receipts(connection: &WsClient, transactions: &[Transaction]) -> Result<Vec<Log>> {
+    let mut logs = Vec::new();
+    for transaction in transactions {
+        // A refusal for load must not start a long block again.
+        let asked = Instant::now();
+        let receipt: Receipt = loop {
+            match connection.request("eth_getTransactionReceipt", [transaction.hash]).await {
+                Err(Error::Call(_)) if asked.elapsed() < crate::PATIENCE => {
+                    tokio::time::sleep(ASK_AGAIN_AFTER).await
+                }
+                receipt => break receipt?,
+            }
+        };
+        logs.extend(receipt.logs.into_iter().filter(|log| matches!(log.topics[..], [TRANSFER, _, _, ..])));
+    }
+    Ok(logs)
 }
 
 impl Log {

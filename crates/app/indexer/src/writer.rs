@@ -1,11 +1,12 @@
 //! The one thread that writes: it gathers blocks, and stores each cut.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use rusqlite::Connection;
 use sb_protocol::{Block, Name, Network};
 use tokio::sync::watch;
@@ -29,7 +30,7 @@ const MAX_GATHERING: Duration = Duration::from_millis(250);
 /// Nearly every missing part is only late, so a ledger is asked about them this seldom.
 const INQUIRY_GAP: Duration = Duration::from_secs(1);
 
-/// Writes until the indexer stops. After any error it starts again from what the database holds.
+/// Writes until the indexer stops. After any error or panic it starts again from what the database holds.
 pub(crate) fn run(mut connection: Connection, shared: &Arc<Shared>) {
     while !shared.is_stopping.load(Relaxed) {
         let (sender, events) = mpsc::channel();
@@ -43,7 +44,9 @@ pub(crate) fn run(mut connection: Connection, shared: &Arc<Shared>) {
             sender,
             tasks: JoinSet::new(),
         });
-        if let Err(error) = writer.and_then(|writer| writer.follow(&events)) {
+        let followed = catch_unwind(AssertUnwindSafe(|| writer?.follow(&events)));
+        if let Err(error) = followed.unwrap_or_else(|_| Err(anyhow!("its writer has panicked: see its log")))
+        {
             shared.complain(ITSELF, &error);
             std::thread::park_timeout(RETRY_AFTER);
         }
@@ -103,7 +106,9 @@ impl Writer<'_> {
             if !cut.blocks.is_empty() {
                 self.store(&cut.blocks)?;
             }
-            while self.tasks.try_join_next().is_some() {}
+            while let Some(ended) = self.tasks.try_join_next() {
+                ended.or_else(|error| if error.is_panic() { Err(error) } else { Ok(()) })?;
+            }
         }
         Ok(())
     }

@@ -28,6 +28,9 @@ pub(crate) struct Chains {
     pub(crate) blocks: BTreeMap<Name, Vec<Block>>,
     /// The bundles whose parts were asked about, and said to be in doubt.
     pub(crate) doubted: Vec<BundleId>,
+    pub(crate) eth: crate::tokens::Eth,
+    /// The method of [`NetworkFiles`] that panics when it is next called.
+    pub(crate) panics_in: Option<&'static str>,
 }
 
 /// The operator's files are always up to date.
@@ -37,11 +40,13 @@ impl NetworkFiles for Gateway {
     }
 
     fn imported(&self, _: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
+        self.enter("imported");
         Ok(BTreeMap::new())
     }
 
     fn has_shop(&self, _: Name) -> anyhow::Result<bool> {
-        Ok(false)
+        self.enter("has_shop");
+        Ok(true)
     }
 }
 
@@ -64,13 +69,24 @@ impl Gateway {
             builders: vec![builder],
             gateways: vec![0],
         };
-        let mut chains = Chains { network, blocks: BTreeMap::new(), doubted: Vec::new() };
+        let mut chains = Chains {
+            network,
+            blocks: BTreeMap::new(),
+            doubted: Vec::new(),
+            eth: Default::default(),
+            panics_in: None,
+        };
         chains.add_ledger(MONEY, action::kind::PAYMENTS);
         chains.add_ledger(TICKETS, action::kind::TICKETING);
         let chains = Arc::new(Mutex::new(chains));
         let server = Server::builder().build("127.0.0.1:0").await.unwrap();
         let url = format!("ws://{}", server.local_addr().unwrap());
         Self { url, _server: server.start(methods(chains.clone())), chains }
+    }
+
+    fn enter(&self, method: &str) {
+        let is_due = self.chains().panics_in.take_if(|it| *it == method).is_some();
+        assert!(!is_due, "a panic that the test has asked for");
     }
 
     pub(crate) fn chains(&self) -> MutexGuard<'_, Chains> {
@@ -97,6 +113,7 @@ fn methods(chains: Arc<Mutex<Chains>>) -> RpcModule<Mutex<Chains>> {
     serve(&mut module, |chains, api::GetSettledCertificate { ledger, height, disowned, .. }| {
         if disowned { Err(ApiError::NotFound) } else { Ok(certificate(chains.block(ledger, height)?)) }
     });
+    crate::tokens::serve(&mut module);
     module
 }
 

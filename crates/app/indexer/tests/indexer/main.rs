@@ -1,6 +1,7 @@
 //! The indexer against chains that are written by hand. `superbuilder`'s tests run it against real ones.
 
 mod gateway;
+mod tokens;
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -241,4 +242,31 @@ async fn a_database_has_one_indexer_and_one_network() {
     assert!(refusal(&stage, genesis()).contains("another indexer"));
     stage.indexer = None;
     assert!(refusal(&stage, Genesis { balance: 5, ..genesis() }).contains("another network"));
+}
+
+#[tokio::test]
+async fn history_keeps_the_order_of_each_ledger() {
+    let (stage, other) = (Stage::new().await, Name::new("loyalty-0"));
+    stage.gateway.chains().add_ledger(other, kind::LOYALTY);
+    let steps = vec![Step::transfer(MONEY, SELLER, BOB, 20), Step::transfer(other, SELLER, BOB, 1)];
+    let (sales, spend) = ([ALICE, BOB].map(purchase), Bundle { steps, ..payment(ALICE, 1) });
+    stage.gateway.chains().seal(MONEY, &[&sales[0], &sales[1], &spend], &[]);
+    stage.gateway.chains().seal(TICKETS, &[&sales[1], &sales[0]], &[]);
+    stage.gateway.chains().seal(other, &[&spend], &[]);
+    stage.caught_up(0).await;
+    let history = stage.history(SELLER).await;
+    assert_eq!((history.len(), history[0]), (3, stage.id(&spend)));
+}
+
+#[tokio::test]
+async fn after_a_panic_of_the_writer_or_a_follower_the_index_goes_on() {
+    for method in ["imported", "has_shop"] {
+        let stage = Stage::new().await;
+        stage.gateway.chains().add_ledger(Name::new("rollup"), kind::EVM);
+        stage.gateway.chains().panics_in = Some(method);
+        stage.gateway.chains().land(&[&payment(ALICE, 1)]);
+        stage.caught_up(0).await;
+        assert_eq!(stage.gateway.chains().panics_in, None);
+        assert_eq!(stage.owns(ALICE).await, [99, 0]);
+    }
 }

@@ -1,0 +1,84 @@
+//! Tokens on an EVM ledger whose one transaction mints.
+
+use std::sync::Mutex;
+
+use alloy_primitives::{B256, U256, keccak256};
+use jsonrpsee::{ConnectionId, RpcModule, types::ErrorObjectOwned};
+use sb_indexer::api::GetHoldings;
+use sb_protocol::{Bundle, BundleId, Name, Step, action::kind};
+use serde_json::{Value, json};
+
+use crate::{ALICE, SELLER, Stage, gateway::Chains, payment};
+
+/// What the gateway's `eth_` methods say.
+#[derive(Default)]
+pub(crate) struct Eth {
+    bundle: Option<BundleId>,
+    minted: U256,
+    has_too_many_logs: bool,
+    /// Whether the first connection never gets the block.
+    lags: bool,
+    first_connection: Option<ConnectionId>,
+}
+
+impl Eth {
+    fn logs(&self) -> Value {
+        let topics =
+            [keccak256("Transfer(address,address,uint256)"), B256::ZERO, B256::left_padding_from(&ALICE.0)];
+        json!([{
+            "address": SELLER,
+            "topics": topics,
+            "data": B256::from(self.minted),
+            "blockHash": B256::ZERO,
+            "transactionIndex": "0x0",
+        }])
+    }
+}
+
+pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
+    for method in ["eth_getBlockByNumber", "eth_getLogs", "eth_getTransactionReceipt"] {
+        let registered = module.register_method(method, move |_, chains, extensions| {
+            let (eth, connection) = (&mut chains.lock().unwrap().eth, *extensions.get().unwrap());
+            let is_behind = eth.lags && *eth.first_connection.get_or_insert(connection) == connection;
+            let transaction = json!({ "hash": B256::ZERO, "bundleId": eth.bundle });
+            match method {
+                "eth_getBlockByNumber" if is_behind => Ok(Value::Null),
+                "eth_getBlockByNumber" => Ok(json!({ "hash": B256::ZERO, "transactions": [transaction] })),
+                "eth_getLogs" if eth.has_too_many_logs => {
+                    Err(ErrorObjectOwned::owned(-32602, "too large", None::<()>))
+                }
+                "eth_getLogs" => Ok(eth.logs()),
+                _ => Ok(json!({ "logs": eth.logs() })),
+            }
+        });
+        registered.unwrap();
+    }
+}
+
+async fn mint_is_listed(eth: Eth) {
+    let (stage, ledger, minted) = (Stage::new().await, Name::new("rollup"), eth.minted);
+    let mint = Bundle { steps: vec![Step::call(ledger, ALICE, SELLER, &[1][..])], ..payment(ALICE, 1) };
+    stage.gateway.chains().add_ledger(ledger, kind::EVM);
+    let bundle = Some(stage.id(&mint));
+    stage.gateway.chains().eth = Eth { bundle, ..eth };
+    stage.gateway.chains().land(&[&mint]);
+    stage.gateway.chains().land(&[]);
+    stage.caught_up(0).await;
+    let tokens = stage.ask(GetHoldings { account: ALICE }).await.value.tokens;
+    assert_eq!(Vec::from_iter(tokens.into_iter().map(|it| it.amount)), [minted.to_string()]);
+}
+
+#[tokio::test]
+async fn the_largest_balance_is_listed() {
+    mint_is_listed(Eth { minted: U256::MAX, ..Eth::default() }).await;
+}
+
+#[tokio::test]
+async fn a_block_with_more_logs_than_fit_in_an_answer_is_indexed() {
+    mint_is_listed(Eth { minted: U256::ONE, has_too_many_logs: true, ..Eth::default() }).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_a_block_is_left() {
+    mint_is_listed(Eth { minted: U256::ONE, lags: true, ..Eth::default() }).await;
+}
