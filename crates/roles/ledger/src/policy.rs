@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sb_protocol::{Address, BundleId, CheckedBundle, Hasher, LinkAt, Name, Veto};
+use sb_protocol::{Address, BundleId, CheckedBundle, Hasher, LinkAt, Name, Veto, action::EARN};
 use serde::{Deserialize, Serialize};
 
 /// How much one block may hold.
@@ -75,7 +75,10 @@ impl Policy for StandardPolicy {
     fn allows(&mut self, ledger: Name, bundle: &CheckedBundle) -> bool {
         (self.deny.is_empty() && self.deny_assets.is_empty())
             || bundle.bundle.part(ledger).all(|(_, step)| {
+                // `earn` takes from the payee of its payment, which may be on another ledger.
+                let payment = bundle.bundle.payment_of(step).filter(|_| step.action == EARN);
                 !(self.deny.contains(&step.from)
+                    || payment.is_some_and(|it| self.deny.contains(&it.payee))
                     || self.deny.contains(&step.to)
                     || self.deny_assets.contains(&step.asset))
             })

@@ -119,3 +119,9 @@ fn only_a_call_on_an_evm_ledger_has_data() {
         invalid("only a reference or a step on an EVM ledger takes `data`")
     );
 }
+
+#[test]
+fn a_seller_cannot_accept_an_empty_name() {
+    let step = Step { accepts: vec![Name::default()], ..create_event(SHOP, THING, 5, 10) };
+    assert_eq!(check(step), invalid("`accepts` has an empty name"));
+}

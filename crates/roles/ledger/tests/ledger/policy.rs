@@ -2,7 +2,9 @@
 
 use sb_group::Request;
 use sb_ledger::{BlockSize, Order, StandardPolicy};
-use sb_protocol::{BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Step, Veto::*, Wallet};
+use sb_protocol::{
+    BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Step, Veto::*, Wallet, action,
+};
 
 use crate::{cast::*, link::Link, net::Net};
 
@@ -159,4 +161,13 @@ fn a_builder_group_cannot_crowd_another_out_of_a_limited_block() {
             assert_eq!(net.chain(CASH).open_links().count(), held_before + 2, "both have parts in the block");
         }
     }
+}
+
+#[test]
+fn nobody_earns_points_out_of_a_denied_account() {
+    let mut net = Net::start();
+    net.set_policy(POINTS, StandardPolicy { deny: [SHOP].into(), ..StandardPolicy::default() });
+    let earn = Step { payment: 1, ..Step::new(POINTS, action::EARN, ALICE.address()) };
+    let earning = net.sign(&ALICE, [pay(&ALICE, 50), vec![earn]].concat());
+    assert_eq!(net.link(&[&earning]).vetoes(POINTS), [(0, Never)]);
 }
