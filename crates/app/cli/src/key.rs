@@ -40,9 +40,9 @@ pub(crate) fn run(Arguments::New { file, format }: Arguments) -> Result<ExitCode
     Ok(ExitCode::SUCCESS)
 }
 
-/// The key in the file `source` or, if that begins with `0x`, the key itself. No error quotes a key.
+/// The key in the file `source` or, if there is none and that begins with `0x`, the key itself. No error quotes a key.
 pub(crate) fn read(source: &str) -> Result<Wallet> {
-    let text = match source.starts_with("0x") {
+    let text = match source.starts_with("0x") && !fs::exists(source).unwrap_or(false) {
         true => source.to_owned(),
         false => {
             let file = fs::read(source).context("cannot read the file of --key")?;

@@ -48,9 +48,9 @@ fn verify(json: &[u8], network: &Network) -> Result<(BundleId, Receipt)> {
 }
 
 fn read_network(path: &Path) -> Result<Network> {
-    if path.extension().is_some_and(|extension| extension == "json") {
-        let info: NetworkInfo =
-            serde_json::from_str(&sb_node::read_text(path)?).context("in the file of --network")?;
+    let text = sb_node::read_text(path)?;
+    if text.trim_start().starts_with('{') {
+        let info: NetworkInfo = serde_json::from_str(&text).context("in the file of --network")?;
         return Ok(info.network);
     }
     Ok(NetworkFile::load(path)?.network)

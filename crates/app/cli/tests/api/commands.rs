@@ -159,6 +159,11 @@ async fn files_read_the_same_however_they_were_saved() {
             fs::write(path(name), &as_saved(text)[form]).unwrap();
         }
         succeed(&running, &["send", "--key", "alice.key", &step]);
+        let by_address = format!("{}.key", alice().address());
+        fs::copy(path("alice.key"), path(&by_address)).unwrap();
+        succeed(&running, &["send", "--key", &by_address, &step]);
+        fs::copy(path("network.json"), path("SAVED.JSON")).unwrap();
+        succeed(&running, &["verify", "receipt.json", "--network", "SAVED.JSON"]);
         succeed(&running, &["verify", "receipt.json", "--network", "network.toml"]);
         succeed(&running, &["verify", "receipt.json", "--network", "network.json"]);
         let init = ["init", "hosts.toml", "--scenario", "scenario.toml", "--out", &format!("form-{form}")];

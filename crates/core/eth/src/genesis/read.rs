@@ -2,13 +2,14 @@
 
 use std::{
     fmt,
-    io::{BufRead, BufReader, Read},
+    io::{BufReader, Read},
 };
 
 use alloy_primitives::{
     Address, Bytes, U256,
     map::{AddressSet, HashSet},
 };
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, Visitor},
@@ -20,7 +21,6 @@ use super::{
 };
 use crate::{Money, Settings, authority, payments};
 
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// geth's fields that mean nothing here. Any other is taken for a slip of the pen.
 const IGNORED_FIELDS: &[&str] = &[
     "nonce",
@@ -49,10 +49,8 @@ pub fn read(source: impl Read, mut take: impl FnMut(Entry)) -> Result<Settings, 
 }
 
 fn read_from(source: Box<dyn Read + '_>, take: &mut dyn FnMut(Entry)) -> serde_json::Result<Settings> {
-    let mut source = BufReader::with_capacity(1 << 16, source);
-    if source.fill_buf().map_err(serde_json::Error::io)?.starts_with(BYTE_ORDER_MARK) {
-        source.consume(BYTE_ORDER_MARK.len());
-    }
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
+    let source = BufReader::with_capacity(1 << 16, text);
     let mut json = serde_json::Deserializer::from_reader(source);
     let mut state = State {
         take,

@@ -114,3 +114,12 @@ fn an_issuer_brings_the_authority_whether_or_not_the_file_lists_it() {
     let at_odds = listed.replacen(&issuer.to_string(), &other.to_string(), 1);
     assert!(read(at_odds.as_bytes()).unwrap_err().contains("must have only the `issuer`"));
 }
+
+#[test]
+fn a_genesis_may_be_in_utf_16() {
+    let text = "\u{feff}{\"alloc\": {}, \"baseFeePerGas\": 7}";
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let file = Vec::from_iter(text.encode_utf16().flat_map(order));
+        assert_eq!(sb_eth::genesis::read(&file[..], drop).unwrap().base_fee, 7);
+    }
+}
