@@ -14,6 +14,7 @@ A call there that asks for a block's hash which is no longer in memory is in dou
 **Cost.** Up to 150 MB more on each replica, while a part is open for that long.
 
 **What is left.** The undo is in memory and has a bound. A leader that has restarted since that block, or that has seen over a million different values change, still says *in doubt* until the part is decided.
+`the_finalized_state_can_be_read_after_a_restart` is an expected failure.
 
 **Test.** `the_finalized_state_can_be_read_however_long_parts_stay_open`.
 

@@ -76,3 +76,14 @@ fn the_finalized_state_can_be_read_however_long_parts_stay_open() {
     ledger.cut(&[]);
     assert_eq!(ledger.money(3, At::Finalized), Ok(OPENING_MONEY + 3));
 }
+
+#[test]
+#[should_panic(expected = "no part touches this account")]
+fn the_finalized_state_can_be_read_after_a_restart() {
+    let mut ledger = Ledger::found();
+    ledger.cut(&[]);
+    ledger.link(&[&swap(0, 1, 5)]);
+    ledger.cut(&[]);
+    ledger.steady.restart();
+    assert_eq!(ledger.money(3, At::Finalized), Ok(OPENING_MONEY), "no part touches this account");
+}
