@@ -9,4 +9,4 @@
 **Cost.** For ten minutes of expiries after a restore, a new group, or an override with an incomplete list, a restored network says `in_doubt` of unknown ids, however short its lifetime is.
 A network of format 9 keeps the old rule, since its nodes must agree with the last release's. `switch-format` sets the flag, which covers the groups that are added from then on.
 
-**Tests.** The two in `operations/backups/doubts.rs`.
+**Tests.** Those in `operations/backups/doubts.rs`, of which `a_network_of_format_9_denies_no_such_single` is expected to fail.

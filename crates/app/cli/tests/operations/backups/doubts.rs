@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sb_client::{ApiError, api};
+use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Bundle, BundleId, Name, Status};
 
 use super::repeats::go_back;
@@ -16,19 +17,63 @@ async fn assert_in_doubt(fleet: &Fleet, id: BundleId) {
     assert_eq!(answer.map(|it| it.status), Err(ApiError::InDoubt));
 }
 
-#[tokio::test]
-async fn a_ledger_that_is_added_again_denies_no_single_of_the_one_that_was_given_up() {
-    let mut fleet = Fleet::found(3).await;
+async fn found_in_format_9() -> Fleet {
+    let mut fleet = Fleet::init(3).await;
+    let mut file = NetworkFile { format: None, ..fleet.file() };
+    OperatorFolder::open(&fleet.path("operator")).unwrap().seal(&mut file).unwrap();
+    for name in ["operator/network.toml", "operator/network.saved.toml"] {
+        file.save(&fleet.path(name)).unwrap();
+    }
+    // Any change writes that file to the hosts' folders.
+    fleet.run_admin("set-site h0 here").await.unwrap();
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    fleet
+}
+
+/// Adds a ledger, and restores a backup from before that. Returns a single that had landed on it.
+async fn lose_a_ledger(fleet: &mut Fleet) -> BundleId {
     fleet.run("backup safe").await.unwrap();
     fleet.change("add-ledger payments-1 --kind payments").await;
     let single = transaction(fleet.file().network.name, Name::new("payments-1"), false);
     let told = fleet.client().send_and_wait(single).await.unwrap();
     assert!(matches!(told.status, Status::Applied { .. }));
 
-    go_back(&mut fleet).await;
+    go_back(fleet).await;
+    told.id
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_added_again_denies_no_single_of_the_one_that_was_given_up() {
+    let mut fleet = Fleet::found(3).await;
+    let told = lose_a_ledger(&mut fleet).await;
+
     fleet.change("add-ledger payments-1 --kind payments").await;
 
-    assert_in_doubt(&fleet, told.id).await;
+    assert_in_doubt(&fleet, told).await;
+}
+
+#[tokio::test]
+async fn a_network_that_is_switched_after_its_restore_denies_no_such_single() {
+    let mut fleet = found_in_format_9().await;
+    let told = lose_a_ledger(&mut fleet).await;
+    fleet.run_admin("switch-format").await.unwrap();
+
+    fleet.change("add-ledger payments-1 --kind payments").await;
+
+    assert_in_doubt(&fleet, told).await;
+}
+
+/// Known issue 78.
+#[tokio::test]
+#[should_panic(expected = "left: Ok(Unknown)")]
+async fn a_network_of_format_9_denies_no_such_single() {
+    let mut fleet = found_in_format_9().await;
+    let told = lose_a_ledger(&mut fleet).await;
+
+    fleet.change("add-ledger payments-1 --kind payments").await;
+
+    assert_in_doubt(&fleet, told).await;
 }
 
 #[tokio::test]
