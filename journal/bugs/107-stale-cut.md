@@ -9,3 +9,5 @@
 **Cost.** A clock that is a minute ahead raises the alarm.
 
 **Test.** `a_cut_lags_even_if_the_archived_logs_stand_still_with_it`.
+
+An independent test of this fix found 1970 again, in the moment after a group was founded. The cut now passes over a group that has logged no time.

@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `manifests/NUMBER-SERIES-HASH` | the versions, and the list of one backup's objects |
 //! | `objects/NUMBER-HASH` | the operator's folder, a checkpoint's manifest, some of its frames, or a signed run of entries |
+//! | `lacking/HASH` | nothing. That object of old history was bad, so every backup reads it whole until it is sound |
 //! | `history/` | a copy of the network's history store, unless that is in this very place. See `sb_history` |
 //!
 //! `HASH` is that of the contents, so only damage is ever overwritten. A manifest is written after all its objects,

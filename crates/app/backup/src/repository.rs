@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rayon::prelude::*;
-use sb_history::briefly;
+use sb_history::{briefly, patiently};
 use sb_protocol::Hash;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -17,6 +17,7 @@ use crate::folder::remove_drafts;
 use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, checksum};
 use crate::{Credentials, Location};
 
+const LACKING: &str = "lacking";
 /// Most of a log is signatures and hashes, so a higher level gains little.
 const ZSTD_LEVEL: i32 = 1;
 /// For each page of a listing, with which every command begins. So a store that hangs is soon given up.
@@ -51,6 +52,16 @@ impl Repository {
     /// With their lengths.
     pub(crate) fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
         self.list(OBJECTS, ObjectId::parse)
+    }
+
+    /// The hashes of the objects of old history that a backup has found bad, and could not mend.
+    pub(crate) fn noted_as_lacking(&self) -> Result<BTreeSet<[u8; 32]>> {
+        Ok(self.list(LACKING, |name| const_hex::decode_to_array(name).ok())?.into_keys().collect())
+    }
+
+    pub(crate) fn note_as_lacking(&self, hash: &[u8; 32], is_lacking: bool) -> Result<()> {
+        let path = format!("{LACKING}/{}", const_hex::encode(hash));
+        if is_lacking { self.put(path, b"").map(drop) } else { self.remove(path) }
     }
 
     pub(crate) fn read(&self, object: Object) -> Result<Bytes> {
@@ -110,7 +121,7 @@ impl Repository {
     }
 
     pub(crate) fn remove(&self, path: String) -> Result<()> {
-        match self.runtime.block_on(self.store.delete(&path.as_str().into())) {
+        match self.runtime.block_on(patiently(async || self.store.delete(&path.as_str().into()).await)) {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             removed => removed
                 .map_err(briefly)
@@ -133,23 +144,26 @@ impl Repository {
     }
 
     fn get(&self, path: String, expected: Hash) -> Result<Bytes> {
-        let stored =
-            match self.runtime.block_on(async { self.store.get(&path.as_str().into()).await?.bytes().await })
-            {
-                Err(object_store::Error::NotFound { .. }) => return Err(Damage::Missing(path).into()),
-                stored => stored
-                    .map_err(briefly)
-                    .with_context(|| format!("cannot read {path} from {}", self.location))?,
-            };
+        let stored = match self
+            .runtime
+            .block_on(patiently(async || self.store.get(&path.as_str().into()).await?.bytes().await))
+        {
+            Err(object_store::Error::NotFound { .. }) => return Err(Damage::Missing(path).into()),
+            stored => stored
+                .map_err(briefly)
+                .with_context(|| format!("cannot read {path} from {}", self.location))?,
+        };
         let contents = zstd::decode_all(&stored[..]).ok().filter(|contents| checksum(contents) == expected);
         Ok(contents.ok_or(Damage::Altered(path))?.into())
     }
 
     /// In one step, and durably. Returns the stored length.
     fn put(&self, path: String, contents: &[u8]) -> Result<u64> {
-        let stored = zstd::bulk::compress(contents, ZSTD_LEVEL)?;
+        let stored = Bytes::from(zstd::bulk::compress(contents, ZSTD_LEVEL)?);
         let bytes = stored.len() as u64;
-        let written = self.runtime.block_on(self.store.put(&path.as_str().into(), stored.into()));
+        let written = self
+            .runtime
+            .block_on(patiently(async || self.store.put(&path.as_str().into(), stored.clone().into()).await));
         written
             .map(|_| bytes)
             .map_err(briefly)

@@ -100,7 +100,7 @@ impl Restorable {
     /// Reads and checks all that has not been yet, and writes nothing.
     pub fn check(&self, addresses: &BTreeMap<Name, String>) -> Result<()> {
         self.setup.check_addresses(addresses)?;
-        self.setup.check_configs()?;
+        self.setup.check()?;
         if let Origin::Backup(_) = self.origin {
             self.read_frames(&|_, _| Ok(()))?;
         }
@@ -119,6 +119,7 @@ impl Restorable {
         may_lack_history: bool,
     ) -> Result<bool> {
         self.setup.check_addresses(addresses)?;
+        self.setup.check()?;
         let network = self.file()?.network;
         let moves: String =
             addresses.iter().map(|(host, address)| format!("{host} moved to {address}.\n")).collect();

@@ -68,6 +68,9 @@ impl fmt::Display for Summary {
 }
 
 fn time(since_1970_ms: u64) -> String {
+    if since_1970_ms == 0 {
+        return "its founding".into();
+    }
     let time = since_1970_ms.try_into().ok().and_then(DateTime::from_timestamp_millis);
     time.map_or(since_1970_ms.to_string(), |time| time.to_rfc3339_opts(SecondsFormat::Millis, true))
 }
@@ -75,6 +78,11 @@ fn time(since_1970_ms: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cut_before_the_first_time_was_logged_is_not_in_1970() {
+        assert!(Summary { time_ms: 0, groups: BTreeMap::new() }.to_string().starts_with("cut: its founding"));
+    }
 
     #[test]
     fn a_cut_lags_even_if_the_archived_logs_stand_still_with_it() {

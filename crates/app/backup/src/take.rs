@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sb_archive::restore::{Cut, Source, Unrestorable};
-use sb_history::{Depth, Filled, History};
+use sb_history::{Depth, Filled, History, Lacking};
 use sb_host::HistoryObject;
 use sb_node::OperatorFolder;
 use sb_node::deploy::Setup;
@@ -183,9 +183,30 @@ impl Backup<'_> {
 
     /// Fails unless the destination then has all that is `needed`. Returns how much it has written.
     fn copy_history(&self, needed: &[HistoryObject]) -> Result<u64> {
-        let (BackupOptions { verify, credentials, .. }, folder) = (self.options, self.operator.path());
-        let own = History::new(self.repository.location.clone(), credentials);
-        let lacking = own.lacking(needed, if verify { Depth::Whole } else { Depth::Table })?;
+        let own = History::new(self.repository.location.clone(), self.options.credentials);
+        // What a `--verify` could not mend must not pass the next, shallower check.
+        let noted = self.repository.noted_as_lacking()?;
+        let (doubted, others): (Vec<_>, Vec<_>) =
+            needed.iter().partition(|it| self.options.verify || noted.contains(&it.hash.0));
+        let rotten = own.lacking(&doubted, Depth::Whole)?.0;
+        let copied = self.fill(&own, Lacking([&rotten[..], &own.lacking(&others, Depth::Table)?.0].concat()));
+        match copied {
+            Ok(_) => noted.iter().try_for_each(|hash| self.repository.note_as_lacking(hash, false))?,
+            Err(_) => rotten.iter().try_for_each(|it| self.repository.note_as_lacking(&it.hash.0, true))?,
+        }
+        copied
+    }
+
+    fn setup_of_base(&self) -> Result<Option<Setup>> {
+        match self.base.as_ref().map(|base| self.repository.read(base.manifest.setup)) {
+            Some(Ok(bytes)) => Ok(Some(wire::decode(&bytes)?)),
+            Some(Err(error)) if !error.is::<Damage>() => Err(error),
+            _ => Ok(None),
+        }
+    }
+
+    fn fill(&self, own: &History, lacking: Lacking) -> Result<u64> {
+        let (credentials, folder) = (self.options.credentials, self.operator.path());
         if lacking.0.is_empty() {
             return Ok(0);
         }
@@ -193,7 +214,7 @@ impl Backup<'_> {
         let stores =
             Setup::read(self.operator)?.history_stores(folder.parent().unwrap_or(folder), credentials)?;
         ensure!(!stores.0.is_empty(), "the network file has no `[history]`, and {lacking}");
-        let Filled { bytes, lacking } = stores.fill(&own, lacking)?;
+        let Filled { bytes, lacking } = stores.fill(own, lacking)?;
         ensure!(lacking.0.is_empty(), "in the history store, {lacking}");
         Ok(bytes)
     }
@@ -218,7 +239,8 @@ impl Backup<'_> {
     /// `None` if the logs turn out not to extend those of the base, which is then given up.
     fn write_objects<S: Source>(&mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Written>> {
         let setup = Setup::read(self.operator)?;
-        setup.check_configs()?;
+        setup.check()?;
+        setup.check_opening_files(|| self.setup_of_base())?;
         let (file, base) = (&setup.file()?, self.base.as_ref().map(|base| &base.manifest));
         let sources = &Vec::from_iter(file.archives.nodes().map(connect));
         let Copied { cut, groups, old_history } = Copy { file, sources, base, writer: &self.writer }.run()?;

@@ -11,7 +11,7 @@ use sb_host::{Depth, HistoryObject};
 
 use crate::object::{self, Table};
 use crate::store::runtime;
-use crate::{History, briefly};
+use crate::{History, briefly, patiently};
 
 /// Each is held in memory whole.
 const OBJECTS_AT_ONCE: usize = 4;
@@ -61,7 +61,9 @@ impl History {
         let copy = async |&object: &HistoryObject| {
             let Some(stored) = source.intact(object, Depth::Whole).await? else { return Ok(Err(object)) };
             let (path, bytes) = (object::path(object.hash), stored.len() as u64);
-            let written = self.objects()?.put(&path, stored.into()).await.map_err(briefly);
+            let objects = self.objects()?;
+            let written =
+                patiently(async || objects.put(&path, stored.clone().into()).await).await.map_err(briefly);
             written.map(|_| Ok(bytes)).with_context(|| format!("cannot write {path} to {}", self.location))
         };
         let copies = stream::iter(&lacking.0).map(&copy).buffered(OBJECTS_AT_ONCE);
@@ -82,7 +84,7 @@ impl History {
         }
         let (objects, path, table_bytes) =
             (self.objects()?, object::path(object.hash), Table::bytes(object.bytes));
-        let begin = async {
+        let begin = async || {
             let range = (depth == Depth::Table).then(|| (0..table_bytes).into());
             match objects.get_opts(&path, GetOptions { range, ..GetOptions::default() }).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
@@ -91,8 +93,8 @@ impl History {
                 answer => answer.map(Some).map_err(briefly),
             }
         };
-        let read = async {
-            let begun = tokio::time::timeout(PATIENCE, begin).await.context("it does not answer in time");
+        let read = async || {
+            let begun = tokio::time::timeout(PATIENCE, begin()).await.context("it does not answer in time");
             let Some(answer) = begun?? else { return anyhow::Ok(None) };
             let (size, stored) = (answer.meta.size, answer.bytes().await.map_err(briefly)?);
             let ends_there =
@@ -103,6 +105,6 @@ impl History {
             };
             Ok(is_intact.then_some(stored))
         };
-        read.await.with_context(|| format!("cannot read {path} from {}", self.location))
+        patiently(read).await.with_context(|| format!("cannot read {path} from {}", self.location))
     }
 }

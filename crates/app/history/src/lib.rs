@@ -13,11 +13,13 @@ mod copies;
 mod copy;
 mod location;
 mod object;
+mod patience;
 mod store;
 mod visit;
 
 pub use copies::Copies;
 pub use copy::{Filled, Lacking};
 pub use location::{Credentials, Location, briefly};
+pub use patience::patiently;
 pub use sb_host::Depth;
 pub use store::History;

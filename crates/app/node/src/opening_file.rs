@@ -69,6 +69,13 @@ impl Hashing<File> {
     }
 }
 
+impl Hashing<()> {
+    /// The hash of a whole file.
+    pub(crate) fn of(bytes: &[u8]) -> Hash {
+        Self::new((), None).hasher.bytes(bytes).finish()
+    }
+}
+
 impl<R> Hashing<R> {
     pub(crate) fn new(source: R, expected: Option<Expected>) -> Self {
         Self { source, hasher: Hasher::new("opening-file"), expected }

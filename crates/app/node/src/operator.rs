@@ -29,13 +29,13 @@ pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
 pub(crate) const SAVED_NETWORK: &str = "network.saved.toml";
 const AUTHORITY: &str = "authority.pem";
-const AUTHORITY_KEY: &str = "authority.key";
+pub(crate) const AUTHORITY_KEY: &str = "authority.key";
 /// Only a restored network has it: the key that seals network files, which its first authority gave it.
-const SEALER_KEY: &str = "sealer.key";
+pub(crate) const SEALER_KEY: &str = "sealer.key";
 const IDENTITY: &str = "identity.pem";
 const GROUP_KEY: &str = "group.key";
-const GENESIS: &str = "genesis.bin";
 pub(crate) const CONFIG: &str = "node.toml";
+pub(crate) const GENESIS: &str = "genesis.bin";
 pub(crate) const DATA: &str = "data";
 
 /// The operator's folder: the network's authority, the groups' keys and the newest network file.
@@ -149,7 +149,7 @@ impl OperatorFolder {
     }
 
     fn first_sealer(&self) -> Result<[u8; 32], SetupError> {
-        Ok(Hasher::new("sealer").bytes(self.authority_key()?.serialized_der()).finish().0)
+        Ok(sealer_of(&self.authority_key()?))
     }
 
     /// The public key of `group`, whose secret is drawn if it has none yet.
@@ -213,7 +213,7 @@ impl OperatorFolder {
     }
 
     pub(crate) fn group_key_file(&self, group: Name) -> PathBuf {
-        self.path.join("groups").join(format!("{group}.key"))
+        group_key_in(&self.path, group)
     }
 
     fn authority(&self) -> CertificateParams {
@@ -248,8 +248,22 @@ fn subject(common_name: String) -> CertificateParams {
 }
 
 pub(crate) fn read_group_key(path: &Path) -> Result<GroupKey, SetupError> {
-    let secret = const_hex::decode_to_array(files::read_secret(path)?.trim());
-    secret.map(GroupKey::from_secret).map_err(|_| SetupError::new(path, "expected 32 bytes in hexadecimal"))
+    parse_group_key(&files::read_secret(path)?).in_file(path)
+}
+
+pub(crate) fn parse_group_key(text: &str) -> Result<GroupKey, &'static str> {
+    const_hex::decode_to_array(text.trim())
+        .map(GroupKey::from_secret)
+        .or(Err("expected 32 bytes in hexadecimal"))
+}
+
+pub(crate) fn group_key_in(operator: &Path, group: Name) -> PathBuf {
+    operator.join("groups").join(format!("{group}.key"))
+}
+
+/// The secret that seals the files of a network whose first authority has this `key`.
+pub(crate) fn sealer_of(key: &KeyPair) -> [u8; 32] {
+    Hasher::new("sealer").bytes(key.serialized_der()).finish().0
 }
 
 /// All that one machine needs to run its nodes.

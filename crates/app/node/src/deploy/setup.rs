@@ -3,6 +3,8 @@
 //! A restored network keeps its name, its groups' keys and its ports. It has a new authority, so that no old node
 //! can join it, and numbers for its nodes that the backup had not given out.
 
+mod check;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Component, Path, PathBuf};
@@ -109,18 +111,6 @@ impl Setup {
         self.file()?.history.map_or(Ok(Copies::default()), open)
     }
 
-    /// Refuses a host's config or network file that a restore could not read.
-    pub fn check_configs(&self) -> Result<()> {
-        for path in self.files.keys().filter(|path| !path.starts_with(OPERATOR)) {
-            if path.ends_with(NETWORK) {
-                self.parse::<NetworkFile>(path)?;
-            } else if path.extension().is_some_and(|it| it == "toml") {
-                self.parse::<NodeConfig>(path)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Refuses `addresses` unless they are possible ones, for hosts that the network has.
     pub fn check_addresses(&self, addresses: &BTreeMap<Name, String>) -> Result<()> {
         if self.is_local() {
@@ -136,6 +126,13 @@ impl Setup {
             let is_inside = path.components().all(|part| matches!(part, Component::Normal(_)));
             ensure!(is_inside, "{} is not in the operator's folder", path.display());
             files::write_secret(&directory.join(path), bytes)?;
+        }
+        for path in self.altered_opening_files()? {
+            tracing::warn!(
+                "{} is damaged and is left out. An indexer will need a sound copy",
+                path.display()
+            );
+            files::remove(&directory.join(path))?;
         }
         let old = self.file()?;
         old.save(&directory.join(OPERATOR).join(NETWORK))?;

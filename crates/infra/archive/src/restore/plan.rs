@@ -84,9 +84,9 @@ impl Cut {
         Ok(Self { groups })
     }
 
-    /// Every group keeps all that it had logged before this time.
+    /// Every group keeps all that it had logged before this time. One that has just been founded has logged no time yet.
     pub fn time_ms(&self) -> u64 {
-        self.groups.values().map(|kept| kept.time_ms).min().unwrap_or(0)
+        self.groups.values().map(|kept| kept.time_ms).filter(|&it| it > 0).min().unwrap_or(0)
     }
 }
 

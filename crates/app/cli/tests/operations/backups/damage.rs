@@ -125,3 +125,31 @@ async fn a_config_in_utf_16_is_restored_and_one_that_cannot_be_read_is_refused()
     fs::write(&configs("hosts")[0], "[policy").unwrap();
     assert_refused(fleet.run("backup safe").await, "node.toml");
 }
+
+#[tokio::test]
+async fn no_backup_is_taken_of_an_operators_folder_that_could_not_be_restored() {
+    let issuer = sb_protocol::Wallet::derive(1, "issuer", 0).address();
+    let description = "network.ledgers = { payments = 1 }\nnetwork.balances.payments-0 = 'money.csv'";
+    let mut fleet = Fleet::describe(3, &format!("issuer = '{issuer}'\n{description}"));
+    fs::write(fleet.path("money.csv"), format!("{issuer},705\n")).unwrap();
+    fleet.run("init hosts.toml --out .").await.unwrap();
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    fleet.run("backup safe").await.unwrap();
+
+    let others = ["groups/payments-0.key", "authority.key", "genesis.bin"];
+    let others = others.map(|name| fleet.path("operator").join(name));
+    for file in files_in(&fleet.path("operator/balances")).into_keys().chain(others) {
+        let (name, intact) = (file.file_name().unwrap().to_str().unwrap(), fs::read(&file).unwrap());
+        let mut altered = intact.clone();
+        let byte = &mut altered[intact.len() / 2];
+        *byte = if *byte == b'1' { b'2' } else { b'1' };
+        fs::write(&file, altered).unwrap();
+        assert_refused(fleet.run("backup safe").await, name);
+        fs::write(&file, &intact).unwrap();
+        fs::rename(&file, fleet.path("aside")).unwrap();
+        assert_refused(fleet.run("backup safe").await, name);
+        fs::rename(fleet.path("aside"), &file).unwrap();
+    }
+    fleet.run("backup safe").await.unwrap();
+}

@@ -220,6 +220,24 @@ async fn a_backup_is_complete_and_prunes_only_if_it_has_all_old_history_intact()
 }
 
 #[tokio::test]
+async fn what_verify_could_not_mend_fails_plain_backups_until_it_is_sound() {
+    let (fleet, _) = moved_to_a_folder().await;
+    // The nodes may be writing more, so the objects are taken from a copy that stands still.
+    fleet.run("backup copy").await.unwrap();
+    let (copy, intact) = (fleet.path("copy/history"), files_in(&fleet.path("copy/history")));
+    let store = |(file, bytes): (PathBuf, Vec<u8>)| {
+        fs::write(fleet.path("store/history").join(file.strip_prefix(&copy).unwrap()), bytes).unwrap()
+    };
+    rot(&copy);
+    files_in(&copy).into_iter().for_each(store);
+    for command in ["backup store --verify", "backup store"] {
+        assert_refused(fleet.run(command).await, "is incomplete");
+    }
+    intact.into_iter().for_each(store);
+    fleet.run("backup store").await.unwrap();
+}
+
+#[tokio::test]
 async fn old_history_is_served_from_s3_whose_outage_raises_an_alarm_and_stops_no_blocks() {
     let _turn = super::s3::take_turn();
     let mut fleet = Fleet::init(3).await;
