@@ -114,3 +114,48 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Killed commands left ports and keys to the wrong owner](what-killed-commands-left.md)
 - [Archives that needed their operator](archives-that-needed-their-operator.md)
 - [Raw transactions that came back, and buyers who were taken for a flood](raw-sends.md)
+
+## In release 0.2.0, and in its fixes
+
+- [An unsettled link moved to the history store](101-unsettled-link-moved.md)
+- [Backups deleted the last copy of old blocks](102-backups-pruned-the-last-copy.md)
+- [An incomplete backup was called intact](103-incomplete-backup-called-intact.md)
+- [Overlapping backups hid each other](104-overlapping-backups.md)
+- [A ledger that was added while an archive was down had no archived log](105-ledger-added-without-archive.md)
+- [Backups left out imported balances](106-opening-files-not-backed-up.md)
+- [A stale backup passed, and a cut read 1970](107-stale-cut.md)
+- [A node started on data that a restore had given up](108-data-of-another-restore.md)
+- [An outcome was pruned before anybody could be told it](111-pruned-before-it-was-told.md)
+- [A retired issuer's key still made money](201-retired-issuer.md)
+- [A signed EVM block failed when it was replayed in order](202-evm-block-order.md)
+- [A payment that had landed was refused as "nonce too low"](203-resend-hears-nonce-too-low.md)
+- [ethers and cast said "changed nothing" of a payment that landed](203-told-changed-nothing.md)
+- [With ethers' defaults, a second equal payment never happened](204-second-payment-lost.md)
+- [After a restore, an applied id read as `never`](205-denied-after-a-restore.md)
+- [A restore dropped a policy](206-restore-dropped-a-policy.md)
+- [`eth_getLogs` answered for blocks that did not exist yet](208-logs-beyond-the-head.md)
+- [Tickets that money had bought were refunded in points](210-refund-in-other-money.md)
+- [A cut CSV was imported, and the indexer hid a huge balance](211-cut-csv-and-huge-balance.md)
+- [The indexer listed a payment before the sale that funded it](212-history-out-of-order.md)
+- [One slot of reverting calls took gigabytes on every replica](301-revert-data-memory.md)
+- [A few megabytes of requests took a gateway to 3 or 4 GB](302-gateway-memory.md)
+- [Long reads took a healthy ledger's singles to 9 s, and deposed its leader](303-reads-cut-off-singles.md)
+- [`eth_getLogs` over 250 moved blocks never succeeded](306-logs-of-moved-blocks.md)
+- [An outage of 15 s crashed an ethers subscriber, and left viem deaf](307-outage-killed-listeners.md)
+- [Changes of archives stopped the bundles, or left no way on](309-changes-that-stop-bundles.md)
+- [While the history store was down, one old id took away the statuses of new ones](401-one-old-id-failed-new-ones.md)
+- [Objects that a retention had pruned were missed for good](402-pruned-objects-were-missed.md)
+- [`finalized` reads of untouched accounts were in doubt, and a long receipt never came](403-finalized-reads-and-long-receipts.md)
+- [Good files were refused with a false cause](407-good-files-refused.md)
+- [A gateway that could not serve passed a check of `/readyz` that did not use GET](408-checks-of-health-by-other-methods.md)
+- [A new node lost its group's settings](75-new-nodes-lost-settings.md)
+- [Archives from either side of a restore split bundles](82-archives-across-a-restore.md)
+- [Two commands together took a majority](84-commands-at-once.md)
+- [Three faults that needed their operator](85-needed-their-operator.md)
+- [Backups that could not be restored pruned those that could](backups-of-a-damaged-folder.md)
+- [`earn` drained a denied account, and a seller could accept an empty name](earn-and-empty-accepts.md)
+- [Three ways in which the indexer stopped for good](indexer-stalls.md)
+- [Old history had one copy](issue-46-one-copy-of-old-history.md)
+- [By default the disks filled, and archives stopped](issue-47-disks-filled-by-default.md)
+- [One lost answer hung a backup for 40 minutes](one-lost-answer-hung-a-backup.md)
+- [A plain backup forgot what `--verify` had found](what-verify-found-was-forgotten.md)
