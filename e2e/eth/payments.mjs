@@ -27,13 +27,16 @@ export async function payThroughOutage(t) {
   t.after(() => provider.destroy())
   await provider.getNetwork()
   const raw = await sign(freshAccount(), { nonce: 0 })
-  const [told, receipt] = await network.struck('SIGSTOP', replicasOf(LEDGER), () =>
-    Promise.all([
+  const [told, receipt, , repeat] = await network.struck('SIGSTOP', replicasOf(LEDGER), async () => [
+    ...(await Promise.all([
       provider.broadcastTransaction(raw).catch((thrown) => thrown.error),
       post(DIRECT_URL, request('eth_getTransactionReceipt', [ethers.keccak256(raw)])),
       provider.getBlockNumber().catch(() => {}),
-    ]),
-  )
+    ])),
+    // viem's `fallback` repeats a send like this, and shows only the last error.
+    await post(DIRECT_URL, request('eth_sendRawTransaction', [raw])),
+  ])
+  assert.match(repeat.error.message, /may have landed.*do not sign it anew/)
   assert.equal(told.code, 2001, told.message)
   assert.equal(receipt.error.code, -32002)
   assert.match(receipt.error.message, /may have landed/)

@@ -212,6 +212,12 @@ impl Process for Bridge {
     }
 }
 
+/// A later call has a higher one.
+pub(super) fn next_call_id() -> CallId {
+    static CALLS: AtomicU64 = AtomicU64::new(0);
+    CallId(CALLS.fetch_add(1, Relaxed))
+}
+
 /// Where the workers hand things in for the [`Bridge`].
 #[derive(Clone)]
 pub(super) struct BridgeHandle(pub(super) Remote<Bridge>);
@@ -223,8 +229,7 @@ impl BridgeHandle {
         request: Box<Request>,
         mut arrival: Arrival,
     ) -> (CallId, oneshot::Receiver<Answer>) {
-        static CALLS: AtomicU64 = AtomicU64::new(0);
-        let (call, (answer, answered)) = (CallId(CALLS.fetch_add(1, Relaxed)), oneshot::channel());
+        let (call, (answer, answered)) = (next_call_id(), oneshot::channel());
         let caller = Caller {
             answer,
             client,

@@ -7,6 +7,7 @@ use jsonrpsee::types::error::reject_too_big_batch_response;
 use sb_client::{
     ApiError,
     api::{self, MAX_REQUEST_BYTES, Request},
+    eth,
 };
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
@@ -160,7 +161,10 @@ async fn run_batch(
         .map(|(place, mut entry)| {
             let (charge, arrival) = (client.charge(LEAST_CALL_BYTES), arrival.clone());
             if let Err(refusal) = &charge {
-                entry.action = Err(refusal.clone().into());
+                entry.action = Err(match &entry.action {
+                    Ok(Action::Eth(call)) => eth::error_object(refusal.clone(), call.method.is_write()),
+                    _ => refusal.clone().into(),
+                });
             }
             async move {
                 let _charge = charge;

@@ -43,18 +43,17 @@ pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arri
     let answer = if is_write {
         send(client, *call, arrival).await
     } else if call.method.is_long_read() {
-        result(client, *call, arrival).await
+        result(client, *call, arrival, Patience::Clients).await
     } else if matches!(
         call.method,
         EthMethod::BlockNumber | EthMethod::Receipt(_) | EthMethod::Transaction(_)
     ) {
         Box::pin(read_patiently(client, *call, arrival)).await
     } else {
-        read(client, *call, arrival).await
+        read(client, *call, arrival, Patience::Clients).await
     };
     answer.map_err(|error| match error {
-        CallError::Api(error) if is_write => eth::error_object(error),
-        CallError::Api(error) => eth::read_error_object(error),
+        CallError::Api(error) => eth::error_object(error, is_write),
         CallError::Eth(error) => error,
     })
 }
@@ -62,26 +61,42 @@ pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arri
 async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
     let arrived_at = arrival.at;
     // An error in place of its answer would say that it had done nothing, so that always has room.
-    let result = result(client, call, arrival).await?;
+    let result = result(client, call, arrival, Patience::Clients).await?;
     tokio::time::sleep(MIN_SEND_TIME.saturating_sub(arrived_at.elapsed())).await;
     Ok(result)
 }
 
 /// For the reads that stock tools make beside a send or just after it, and whose failure they report as the send's.
-async fn read_patiently(client: &Client, call: EthCall, mut arrival: Arrival) -> Result<Json, CallError> {
+async fn read_patiently(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
     let arrived_at = arrival.at;
-    loop {
-        match read(client, call.clone(), arrival).await {
-            Err(CallError::Api(ApiError::Unavailable)) if arrived_at.elapsed() < OUTAGE_PATIENCE => {}
-            answer => return answer,
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
-        arrival = Arrival::now();
+    let is_final = |answer: &Result<Json, CallError>| {
+        !matches!(answer, Err(CallError::Api(ApiError::Unavailable)))
+            || arrived_at.elapsed() >= OUTAGE_PATIENCE
+    };
+    let first = read(client, call.clone(), arrival, Patience::Clients).await;
+    if is_final(&first) {
+        return first;
     }
+    let retries = async {
+        loop {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            // As the client's own call, each failure would count as progress of its connection.
+            let answer = read(client, call.clone(), Arrival::now(), Patience::Own).await;
+            if is_final(&answer) {
+                return answer;
+            }
+        }
+    };
+    client.wait_for(Box::pin(retries)).await.unwrap_or(first)
 }
 
-async fn read(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
-    match result(client, call.clone(), arrival).await {
+async fn read(
+    client: &Client,
+    call: EthCall,
+    arrival: Arrival,
+    patience: Patience,
+) -> Result<Json, CallError> {
+    match result(client, call.clone(), arrival, patience).await {
         Ok(result) => Ok(client.check_room_for(&result).map(|()| result)?),
         Err(CallError::Eth(error)) => {
             error.data().map_or(Ok(()), |data| client.check_room_for(data))?;
@@ -89,14 +104,19 @@ async fn read(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, 
         }
         Err(CallError::Api(ApiError::OverLimit(why))) if why != NO_ROOM => {
             let call = EthCall { ledger: call.ledger, method: EthMethod::AtLength(call.method.into()) };
-            result(client, call, Arrival::now()).await
+            result(client, call, Arrival::now(), patience).await
         }
         Err(error) => Err(error),
     }
 }
 
-async fn result(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
-    client.result(Request::Eth(call).into(), arrival, (Patience::Clients, false), result_in).await
+async fn result(
+    client: &Client,
+    call: EthCall,
+    arrival: Arrival,
+    patience: Patience,
+) -> Result<Json, CallError> {
+    client.result(Request::Eth(call).into(), arrival, (patience, false), result_in).await
 }
 
 fn result_in(reply: Reply) -> Result<Reply, CallError> {

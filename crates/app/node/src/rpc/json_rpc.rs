@@ -110,7 +110,9 @@ impl Entry {
         let eth_ledger = parser.eth_ledger.filter(|_| !method.starts_with("sb_") && method != "rpc.discover");
         let mut action = match (refusal, send, eth_ledger) {
             (Some(refusal), _, None) => Err(refusal.clone().into()),
-            (Some(refusal), _, Some(_)) => Err(eth::error_object(refusal.clone())),
+            (Some(refusal), _, Some(_)) => {
+                Err(eth::error_object(refusal.clone(), method.starts_with("eth_send")))
+            }
             (None, Some(send), _) => Ok(Action::Call(send.into())),
             (None, None, None) => Action::parse(&method, params.unwrap_or("{}")),
             (None, None, Some(ledger)) => {

@@ -1,7 +1,7 @@
 //! One connection: what it is doing, and what its calls hold.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -13,10 +13,10 @@ use sb_client::{
 use sb_gateway::{CallId, Origin};
 use sb_protocol::{Name, Status};
 use serde_json::value::RawValue;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use super::{
-    bridge::{Arrival, Fetched},
+    bridge::{Arrival, Fetched, next_call_id},
     calls::Message,
     faults::{Cause, Fault},
     overload::memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
@@ -79,7 +79,7 @@ struct State {
     /// When it last took some of those, or last had none.
     flowed_at: Instant,
     /// The calls that wait and have not been hurried, oldest first.
-    waits: BTreeSet<CallId>,
+    waits: BTreeMap<CallId, Waiter>,
     feeds: usize,
     /// When it last got something done, or began a wait afresh.
     since: Instant,
@@ -88,6 +88,13 @@ struct State {
     /// Whether the gateway may remember it as a sender.
     has_sent: bool,
     is_leaving: bool,
+}
+
+/// Who does a call's waiting.
+enum Waiter {
+    Gateway,
+    /// Its own task, which stops when it hears from this.
+    Task(oneshot::Sender<()>),
 }
 
 impl Session {
@@ -99,7 +106,7 @@ impl Session {
             unanswered_bytes: 0,
             unwritten_bytes: 0,
             flowed_at: opened_at,
-            waits: BTreeSet::new(),
+            waits: BTreeMap::new(),
             feeds: 0,
             since: opened_at,
             is_kept_waiting: false,
@@ -163,8 +170,15 @@ impl Session {
     pub(super) fn make_way(&self) {
         let mut state = self.state();
         state.is_leaving = true;
-        std::mem::take(&mut state.waits).into_iter().for_each(|call| self.port.bridge.hurry(call));
+        std::mem::take(&mut state.waits).into_iter().for_each(|wait| self.hurry(wait));
         self.leaving.notify_waiters();
+    }
+
+    fn hurry(&self, (call, waiter): (CallId, Waiter)) {
+        match waiter {
+            Waiter::Gateway => self.port.bridge.hurry(call),
+            Waiter::Task(stop) => _ = stop.send(()),
+        }
     }
 
     pub(super) fn is_leaving(&self) -> bool {
@@ -241,7 +255,7 @@ pub(super) struct Client {
 pub(super) enum Patience {
     /// As long as the client has asked, unless its place is needed.
     Clients,
-    /// As long as it takes. It is a subscription's, and would only be made again.
+    /// As long as it takes. It is a subscription's or a retry, and would only be made again.
     Own,
     /// Not at all, since nobody hears the answer.
     None,
@@ -262,10 +276,10 @@ impl Client {
         let (is_wait, is_write) = (request.is_wait(), request.is_write());
         let (call, answer) = self.session.port.bridge.call(self.clone(), request, arrival);
         self.session.state().has_sent |= is_write && self.origin.connection == self.session.origin.connection;
-        let mut wait = is_wait.then(|| self.begin_wait(call, patience));
+        let mut wait = is_wait.then(|| self.begin_wait(call, Waiter::Gateway, patience));
         // Only a node that is stopping drops a call, and it may have passed it on.
         let reply = answer.await.unwrap_or(Err(ApiError::OutcomeUnknown));
-        wait.iter_mut().for_each(|wait| wait.is_over = true);
+        wait.iter_mut().for_each(|wait| wait.is_with_gateway = false);
         if patience == Patience::Clients {
             let is_pending = |report: &Report| matches!(report.status, Status::Pending(_));
             let mut state = self.session.state();
@@ -280,22 +294,33 @@ impl Client {
         reply
     }
 
+    /// Counts `waiting` among the connection's waits. Gives `None` if it had to make way.
+    pub(super) async fn wait_for<T>(&self, waiting: impl Future<Output = T>) -> Option<T> {
+        let (stop, stopped) = oneshot::channel();
+        let _wait = self.begin_wait(next_call_id(), Waiter::Task(stop), Patience::Clients);
+        tokio::select! {
+            result = waiting => Some(result),
+            _ = stopped => None,
+        }
+    }
+
     /// Waits may fill three quarters of a connection's room. Beyond that, each new one ends the oldest.
-    fn begin_wait(&self, call: CallId, patience: Patience) -> Wait<'_> {
+    fn begin_wait(&self, call: CallId, waiter: Waiter, patience: Patience) -> Wait<'_> {
         let Session { port, .. } = &*self.session;
         let mut state = self.session.state();
+        let is_with_gateway = matches!(waiter, Waiter::Gateway);
         if patience == Patience::None || state.is_leaving {
-            port.bridge.hurry(call);
+            self.session.hurry((call, waiter));
         } else if patience == Patience::Clients {
             if state.waits.is_empty() && !state.is_kept_waiting {
                 state.since = Instant::now();
             }
-            state.waits.insert(call);
+            state.waits.insert(call, waiter);
             if state.unanswered_bytes > port.limits.unanswered_bytes as usize / 4 * 3 {
-                port.bridge.hurry(state.waits.pop_first().expect("it has just been added to"));
+                self.session.hurry(state.waits.pop_first().expect("it has just been added to"));
             }
         }
-        Wait { session: &self.session, call, is_over: false }
+        Wait { session: &self.session, call, is_with_gateway }
     }
 
     /// Refuses a request of HTTP/2 whose answer would find no room. Any other connection is simply not read meanwhile.
@@ -373,13 +398,13 @@ impl Client {
 struct Wait<'a> {
     session: &'a Session,
     call: CallId,
-    is_over: bool,
+    is_with_gateway: bool,
 }
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
         self.session.state().waits.remove(&self.call);
-        if !self.is_over {
+        if self.is_with_gateway {
             self.session.port.bridge.hurry(self.call);
         }
     }

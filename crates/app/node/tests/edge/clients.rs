@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     open,
-    port::{LEDGER, POST, Port, at_last, call, frame, http2, post, post_by},
+    port::{EVM_LEDGER, LEDGER, POST, Port, at_last, call, frame, http2, post, post_by},
 };
 
 /// A call that waits until it is made to stop, on a port whose ledger is far away.
@@ -237,6 +237,24 @@ async fn clients_that_wait_make_way_for_new_ones_and_are_answered() {
         port.until_fault("made_way").await;
         assert_eq!(port.fault_count("full").await, 0.0, "{way}");
         waiting.join_all().await;
+    }
+}
+
+#[tokio::test]
+async fn pollers_of_a_down_evm_ledger_make_way_and_are_answered() {
+    let (port, mut pollers) =
+        (Port::with_limits(Limits { connections: 16, ..Limits::default() }).await, Vec::new());
+    let poll = post(&call("eth_blockNumber", json!([]))).replacen('/', &format!("/eth/{EVM_LEDGER}"), 1);
+    // The last two places are kept for newcomers.
+    for _ in 0..14 {
+        pollers.push_mut(port.connect().await).write_all(poll.as_bytes()).await.unwrap();
+    }
+    // Any further call is a retry.
+    at_last(async { while port.metric("calls_total").await <= 14.0 {} }).await;
+    assert!(port.http("POST /", &traffic()).await.contains(r#""result""#));
+    assert_eq!(port.fault_count("made_way").await, 1.0);
+    for poller in &mut pollers {
+        hear(poller, "-32002").await;
     }
 }
 

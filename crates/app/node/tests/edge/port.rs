@@ -13,7 +13,7 @@ use hyper::{Request, StatusCode, body::Bytes, client::conn::http2::SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use sb_execution::Rulebook;
 use sb_node::{
-    Endpoint, HostFolder, Listen, NetworkFile, Node, OperatorFolder,
+    Endpoint, EvmGenesis, HostFolder, Listen, NetworkFile, Node, OperatorFolder,
     rpc::{Limits, Page, PublicTls, RpcConfig},
 };
 use sb_protocol::{Genesis, LedgerInfo, Name, Network, NodeId, action::kind};
@@ -25,6 +25,7 @@ use tokio::{
 };
 
 pub(crate) const LEDGER: Name = Name::new("payments-0");
+pub(crate) const EVM_LEDGER: Name = Name::new("payments-evm");
 pub(crate) const UPGRADE: &str = "GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
 
@@ -154,7 +155,10 @@ fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, N
         delay_ms,
         max_lifetime_s: 600,
         retention_s: None,
-        ledgers: vec![LedgerInfo { name: LEDGER, kind: kind::PAYMENTS, key, members: vec![0] }],
+        ledgers: vec![
+            LedgerInfo { name: LEDGER, kind: kind::PAYMENTS, key, members: vec![0] },
+            LedgerInfo { name: EVM_LEDGER, kind: kind::EVM, key, members: vec![0] },
+        ],
         builders: vec![sb_protocol::BuilderInfo {
             name: Name::new("builder-0"),
             key,
@@ -172,6 +176,7 @@ fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, N
             Endpoint { address, peer_port: draw(), admin_port: draw(), monitor_port: draw(), rpc_port },
         );
     }
+    file.evm.insert(EVM_LEDGER, EvmGenesis { hash: Default::default(), shop_base_fee: Some(1) });
     operator.seal(&mut file).unwrap();
     (operator, file)
 }

@@ -101,7 +101,10 @@ impl Serialize for EthError {
 }
 
 /// `error` as an Ethereum call gets it. It has Ethereum's code if there is one, since tools back off by those.
-pub fn error_object(error: ApiError) -> ErrorObjectOwned {
+///
+/// The words never say that nothing has happened. A tool shows a failed read as the failure of the payment that it was
+/// made for. It may also send the same bytes several times, and show only the last error.
+pub fn error_object(error: ApiError, is_send: bool) -> ErrorObjectOwned {
     let code = match error {
         ApiError::Refused(Refusal::Overloaded { .. }) | ApiError::OverLimit(_) => LIMIT_EXCEEDED,
         ApiError::Refused(_) => REJECTED,
@@ -109,28 +112,19 @@ pub fn error_object(error: ApiError) -> ErrorObjectOwned {
         ApiError::Pruned => PRUNED,
         _ => error.code(),
     };
-    let message = match error {
-        ApiError::OutcomeUnknown => "outcome unknown: the transaction may or may not land, so send the same \
-            signed bytes again, and do not sign it anew"
-            .to_owned(),
-        _ => error.to_string(),
-    };
-    ErrorObject::owned(code, message, Some(error))
-}
-
-/// `error` as a read gets it. A tool reports a failed read as the failure of the payment that it was made for, so
-/// the words must not say that nothing has happened.
-pub fn read_error_object(error: ApiError) -> ErrorObjectOwned {
-    let object = error_object(error.clone());
     let cause = match error {
-        ApiError::Unavailable => "no leader could be reached in time",
-        ApiError::Refused(Refusal::Overloaded { .. }) => "overloaded",
-        ApiError::InDoubt | ApiError::OverLimit(_) => object.message(),
-        _ => return object,
+        ApiError::OutcomeUnknown => "outcome unknown".to_owned(),
+        ApiError::Unavailable => "no leader could be reached in time".to_owned(),
+        ApiError::Refused(Refusal::Overloaded { .. }) => "overloaded".to_owned(),
+        ApiError::InDoubt | ApiError::OverLimit(_) => error.to_string(),
+        _ => return ErrorObject::owned(code, error.to_string(), Some(error)),
     };
-    let message = format!(
-        "{cause}. Only this read has failed: a transaction that you have sent may have landed, so look for it before \
-         you sign another"
-    );
-    ErrorObject::owned(object.code(), message, Some(error))
+    let advice = if is_send {
+        "The transaction may have landed, or may yet, if only through another call: send the same signed bytes again, \
+         and do not sign it anew"
+    } else {
+        "Only this read has failed: a transaction that you have sent may have landed, so look for it before you sign \
+         another"
+    };
+    ErrorObject::owned(code, format!("{cause}. {advice}"), Some(error))
 }

@@ -7,7 +7,7 @@ mod parameters;
 mod replies;
 
 use alloy_primitives::{Address, B256, U256};
-pub use error::{EthError, error_object, read_error_object};
+pub use error::{EthError, error_object};
 pub use parameters::EthSubscription;
 pub use replies::{EthBlock, EthReply, EthTransaction, StepInfo};
 use sb_eth::{At, Call, Detail, LogFilter};

@@ -147,8 +147,21 @@ impl RawSend {
             Ok(_) | Err(ApiError::InDoubt) => Err(ApiError::OutcomeUnknown),
             // The expiry was this gateway's choice, and says nothing of the transaction.
             Err(ApiError::Refused(Refusal::Expired | Refusal::LivesTooLong)) => Err(ApiError::Unavailable),
+            Err(refusal @ ApiError::Refused(_)) if !refusal.is_transient() => {
+                Ok(self.refuse_unless_landed(refusal))
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// The ledger's policy may have allowed an earlier wrapper.
+    fn refuse_unless_landed(self, refusal: ApiError) -> Plan {
+        let question = request(&Query::HasLanded { hash: self.transaction.decoded.hash });
+        Plan::ask(self.chain.ledger, question, move |heard| match answer_in(heard) {
+            Ok(Answer::Landed(true)) => Ok(self.landed()),
+            Ok(Answer::Landed(false)) => Err(refusal),
+            _ => Err(ApiError::Unavailable),
+        })
     }
 
     fn landed(&self) -> Plan {
@@ -229,9 +242,11 @@ fn words_for(reason: Reason) -> &'static str {
         Reason::RuleBroken => "invalid transaction: check its gas limit and its fees",
         Reason::NotAuthorised => "the sender has no grant to deploy contracts",
         Reason::StateFull => "the ledger's state is at its cap",
-        Reason::Held => "it waited in vain for an earlier nonce, or for an undecided bundle: send it again",
-        Reason::TooBusy => "the ledger had no time left to run it: send it again",
+        Reason::Held => {
+            "it waited in vain for an earlier nonce, or for an undecided bundle: send the same bytes again"
+        }
+        Reason::TooBusy => "the ledger had no time left to run it: send the same bytes again",
         Reason::Cancelled => "its sender has cancelled it",
-        _ => "it did not land: send it again",
+        _ => "this attempt has failed: send the same bytes again",
     }
 }

@@ -282,3 +282,20 @@ fn a_send_that_waits_for_a_long_receipt_asks_for_it_at_length() {
     assert_eq!(scene.answer(), None);
     assert!(is_long(&scene.stage.asked(MONEY)));
 }
+
+#[test]
+fn a_denial_is_told_only_of_a_transaction_that_is_known_not_to_have_landed() {
+    let cases = [
+        (Some(true), its_hash()),
+        (Some(false), Err(Refusal::Denied.into())),
+        (None, Err(ApiError::Unavailable)),
+    ];
+    for (has_landed, expected) in cases {
+        let (mut scene, save) = Scene::sending();
+        scene.stage.judge(&save, &Err(Refusal::Denied));
+        scene.stage.pass(1);
+        scene.respond(|_| has_landed.map(|it| said(&Answer::Landed(it))));
+        scene.stage.pass(2_100);
+        assert_eq!(scene.answer(), Some(expected));
+    }
+}
