@@ -6,7 +6,7 @@ import { sendThroughFailover } from './eth/failover.mjs'
 import { foundry } from './eth/foundry.mjs'
 import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
-import { payThroughOutage, payTwice } from './eth/payments.mjs'
+import { payThroughOutage, payTwice, payWhilePaying } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
 
@@ -18,6 +18,7 @@ describe('an EVM ledger', { concurrency: true }, () => {
   libraries()
   foundry()
   test('two equal payments in a row with the defaults of ethers both arrive', payTwice)
+  test('a payment that begins while an equal one waits for its cut arrives too', payWhilePaying)
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)

@@ -39,9 +39,27 @@ export function methods() {
       assert.deepEqual((await call('eth_getBlockReceipts', block))[Number(transactionIndex)], receipt)
     }
     assert.deepEqual(await call('eth_getLogs', { blockHash, address: token.address }), receipt.logs)
+    const logsWith = (places) => call('eth_getLogs', { blockHash, address: token.address, topics: Array(places).fill(null) })
+    assert.deepEqual([await logsWith(3), await logsWith(4)], [receipt.logs, []])
     // OpenZeppelin keeps the total supply in slot 2.
     assert.equal(await call('eth_getStorageAt', token.address, '0x2', { blockHash }), pad('0x7'))
     assert.notEqual(await call('eth_getCode', token.address, 'latest'), '0x')
+  })
+
+  test('a slot without 0x is hexadecimal', async () => {
+    const [client, holder] = [freshClient(), stranger()]
+    const token = await deployMoney(client)
+    await client.writeContract({ ...token, functionName: 'mint', args: [holder, 7n] })
+    const slot = keccak256(pad(pad(holder), { dir: 'right', size: 64 }))
+    assert.equal(await call('eth_getStorageAt', token.address, slot.slice(2), 'latest'), pad('0x7'))
+  })
+
+  test('a call sees the price of gas that its transaction would', async () => {
+    const [from, returnsGasPrice, cap] = [freshAccount().address, '0x3a5f5260205ff3', toHex(2n * BASE_FEE)]
+    const seen = async (fees) => BigInt(await call('eth_call', { from, data: returnsGasPrice, ...fees }, 'latest'))
+    assert.equal(await seen({ maxFeePerGas: cap, maxPriorityFeePerGas: '0x7' }), BASE_FEE + 7n)
+    assert.equal(await seen({ maxFeePerGas: cap }), BASE_FEE)
+    assert.equal(await seen({ gasPrice: cap }), 2n * BASE_FEE)
   })
 
   test('it tells its chain and its fees, and what is absent is null', async () => {

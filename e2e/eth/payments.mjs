@@ -21,6 +21,22 @@ export async function payTwice(t) {
   assert.equal(Number(await call('eth_getBalance', to, 'latest')), 2 * pausesMs.length)
 }
 
+/** ethers and viem take their nonce from `pending`, and cast from `latest`. */
+export async function payWhilePaying() {
+  const [account, to] = [freshAccount(), stranger()]
+  const nonceAt = async (block) => Number(await call('eth_getTransactionCount', account.address, block))
+  const pay = async (nonce) => call('eth_sendRawTransaction', await sign(account, { nonce, to, value: 1n }))
+  for (const block of ['pending', 'latest']) {
+    const raw = await sign(account, { nonce: await nonceAt(block), to, value: 1n })
+    // This returns once the first payment is saved, and not at its cut.
+    const step = { ledger: LEDGER, action: 'raw', from: account.address, to, data: raw }
+    const bundle = { network: (await call('sb_getNetwork')).network.name, steps: [step], expiresAt: Math.floor(Date.now() / 1000) + 60 }
+    await call('sb_sendBundle', { bundle: { ...bundle, salt: '0x0000000000000000' }, signatures: [] })
+    await pay(await nonceAt(block))
+  }
+  assert.equal(Number(await call('eth_getBalance', to, 'latest')), 4)
+}
+
 export async function payThroughOutage(t) {
   // Over a WebSocket, ethers throws the first error of the send and of the read that it makes beside it.
   const provider = new ethers.WebSocketProvider(DIRECT_URL.replace('http', 'ws'))

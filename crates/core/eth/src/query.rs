@@ -4,7 +4,7 @@
 
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{Address, B256, Bloom, BloomInput, Bytes, Log, U256};
-use sb_protocol::{Bundle, Failure};
+use sb_protocol::{Bundle, Failure, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockHead, BlockTime, Included, Settings};
@@ -66,6 +66,48 @@ pub enum Query {
     Logs(LogFilter),
     /// [`Answer::Landed`]: whether a transaction with this `hash` has. Unlike its receipt, this waits for no block.
     HasLanded { hash: B256 },
+    /// [`Answer::Word`]: a nonce of `account` that no saved transaction has. If it `is_pending`, it counts on past those.
+    /// Otherwise it waits for their cut. From [`Query::ADDITIONS_FORMAT`].
+    FreeNonce { account: Address, is_pending: bool },
+}
+
+/// The fields that format 9 lacks. If any is set, they follow the rest of the query.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Additions {
+    tip: Option<u128>,
+    min_topics: u8,
+}
+
+impl Query {
+    /// The first format with [`Query::FreeNonce`], [`Call::tip`] and [`LogFilter::min_topics`].
+    pub const ADDITIONS_FORMAT: u16 = 10;
+
+    /// Its bytes in a network of this `format`.
+    pub fn encode(&self, format: u16) -> Vec<u8> {
+        let (mut bytes, mut additions) = (wire::encode(self), Additions::default());
+        match self {
+            Self::Call { call, .. } | Self::Estimate { call } => additions.tip = call.tip,
+            Self::Logs(filter) => additions.min_topics = filter.min_topics,
+            _ => {}
+        }
+        if format >= Self::ADDITIONS_FORMAT && additions != Additions::default() {
+            wire::encode_onto(&mut bytes, &additions);
+        }
+        bytes
+    }
+
+    /// From its bytes in any format.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        wire::decode(bytes).ok().or_else(|| {
+            let (mut query, Additions { tip, min_topics }) = wire::decode(bytes).ok()?;
+            match &mut query {
+                Self::Call { call, .. } | Self::Estimate { call } => call.tip = tip,
+                Self::Logs(filter) => filter.min_topics = min_topics,
+                _ => return None,
+            }
+            Some(query)
+        })
+    }
 }
 
 /// A message that nobody has signed.
@@ -83,6 +125,9 @@ pub struct Call {
     pub gas: Option<u64>,
     /// The most that it pays for gas, in wei. With none, it pays nothing.
     pub gas_price: Option<u128>,
+    /// The most that it pays above the base fee (EIP-1559). With none, it pays all of `gas_price`.
+    #[serde(skip)]
+    pub tip: Option<u128>,
     /// What it warms up.
     #[serde(with = "crate::rlp")]
     pub access_list: AccessList,
@@ -108,6 +153,9 @@ pub struct LogFilter {
     pub addresses: Vec<Address>,
     /// For each place, any of these topics, or any at all if it is empty.
     pub topics: [Vec<B256>; 4],
+    /// A log must have so many topics, even if any will do in the last places.
+    #[serde(skip)]
+    pub min_topics: u8,
 }
 
 impl LogFilter {
@@ -117,6 +165,7 @@ impl LogFilter {
             wanted.is_empty() || log.topics().get(place).is_some_and(|topic| wanted.contains(topic))
         };
         (self.addresses.is_empty() || self.addresses.contains(&log.address))
+            && log.topics().len() >= self.min_topics.into()
             && self.topics.iter().enumerate().all(has_topic)
     }
 

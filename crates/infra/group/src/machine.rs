@@ -221,6 +221,11 @@ impl<'a> Change<'a> {
         self.time_ms.saturating_sub(self.running.doubted_ms)
     }
 
+    /// How far a time that can never fall may leap towards a slot's `start_ms`.
+    pub fn max_leap_ms(&self, start_ms: u64, slot_ms: u64) -> u64 {
+        self.running.max_leap_ms(start_ms, slot_ms, &self.bounds)
+    }
+
     /// The leaders' uptime, summed up to the last housekeeping.
     pub fn running_ms(&self) -> u64 {
         self.running.now_ms()

@@ -104,7 +104,8 @@ impl Engine for EvmEngine {
 
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
         assert_eq!(block.height, self.next_block().number, "each cut closes one block");
-        self.blocks.advance_to(block.start_ms);
+        let start_ms = self.start_ms_of(block);
+        self.blocks.advance_to(start_ms);
         self.retry_what_is_owed(store);
 
         // Those that fail take room too. Otherwise nothing would bound how many are run.
@@ -119,7 +120,7 @@ impl Engine for EvmEngine {
         self.state
             .undo
             .close_block(&Vec::from_iter(self.links.heights()), |it| self.blocks.tip().recent_time(it));
-        self.blocks.advance_to(block.start_ms + self.slot_ms);
+        self.blocks.advance_to(start_ms + self.slot_ms);
 
         let mut landings = vec![Landing::Waits; singles.len()];
         for ((landing, single), verdict) in landings.iter_mut().zip(singles).zip(landed.verdicts) {
@@ -264,6 +265,16 @@ impl EvmEngine {
 
     pub(crate) fn next_block(&self) -> BlockTime {
         self.blocks.tip().next
+    }
+
+    /// The time that `block` gets. While its slot's is too far ahead to be believed, it comes one slot after the last.
+    fn start_ms_of(&self, block: Cut) -> u64 {
+        let unbroken_ms = self.next_block().timestamp * 1000 + block.start_ms % 1000;
+        if block.start_ms.saturating_sub(unbroken_ms) <= block.max_leap_ms {
+            block.start_ms
+        } else {
+            unbroken_ms
+        }
     }
 
     fn retry_what_is_owed(&mut self, store: &mut Store) {

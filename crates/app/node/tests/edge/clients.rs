@@ -249,10 +249,12 @@ async fn pollers_of_a_down_evm_ledger_make_way_and_are_answered() {
     for _ in 0..14 {
         pollers.push_mut(port.connect().await).write_all(poll.as_bytes()).await.unwrap();
     }
-    // Any further call is a retry.
-    at_last(async { while port.metric("calls_total").await <= 14.0 {} }).await;
-    assert!(port.http("POST /", &traffic()).await.contains(r#""result""#));
-    assert_eq!(port.fault_count("made_way").await, 1.0);
+    // They wait from their first failure on, and each retry counts as a call.
+    at_last(async { while port.metric("calls_total").await < 3.0 * 14.0 {} }).await;
+    let mut newcomers = Vec::new();
+    for _ in 0..8 {
+        newcomers.push(port.bare_websocket().await);
+    }
     for poller in &mut pollers {
         hear(poller, "-32002").await;
     }

@@ -63,6 +63,7 @@ pub enum EthMethod {
         account: Address,
         at: At,
     },
+    PendingNonce(Address),
     Code {
         account: Address,
         at: At,

@@ -4,7 +4,10 @@ use alloy_primitives::{Bytes, U32, U64, U256};
 use alloy_rpc_types_eth::{BlockId, BlockNumberOrTag, Filter, FilterBlockOption, TransactionRequest};
 use sb_eth::{At, Call, Detail, LogFilter};
 use sb_protocol::MAX_DATA_BYTES;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{
+    Deserialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use serde_json::value::RawValue;
 
 use super::{EthError, EthMethod, SignedTransaction};
@@ -53,10 +56,10 @@ impl EthMethod {
             "eth_maxPriorityFeePerGas" => return Ok(Self::MaxPriorityFee),
             "eth_feeHistory" => fee_history,
             "eth_getBalance" => |it| Ok(Self::Balance { account: it.get(0)?, at: it.state(1)? }),
-            "eth_getTransactionCount" => |it| Ok(Self::Nonce { account: it.get(0)?, at: it.state(1)? }),
+            "eth_getTransactionCount" => nonce,
             "eth_getCode" => |it| Ok(Self::Code { account: it.get(0)?, at: it.state(1)? }),
             "eth_getStorageAt" => {
-                |it| Ok(Self::Storage { account: it.get(0)?, slot: it.get::<U256>(1)?, at: it.state(2)? })
+                |it| Ok(Self::Storage { account: it.get(0)?, slot: it.slot(1)?, at: it.state(2)? })
             }
             "eth_call" => |it| Ok(Self::Call { call: it.call()?, at: it.state(1)? }),
             "eth_estimateGas" => estimate_gas,
@@ -73,7 +76,7 @@ impl EthMethod {
                 |it| Ok(Self::TransactionAt { at: it.block(0)?, index: it.get::<U32>(1)?.to() })
             }
             "eth_getTransactionReceipt" => |it| it.get(0).map(Self::Receipt),
-            "eth_getLogs" => |it| Ok(Self::Logs(log_filter(it.get(0)?).into())),
+            "eth_getLogs" => |it| it.filter(0).map(Self::Logs),
             _ => return Err(left_out(method)),
         };
         read(Parameters::split(parameters)?)
@@ -95,7 +98,8 @@ impl EthSubscription {
         let parameters = Parameters::split(parameters)?;
         match parameters.get::<String>(0)?.as_str() {
             "newHeads" => Ok(Self::Heads),
-            "logs" => Ok(Self::Logs(log_filter(parameters.get::<Option<_>>(1)?.unwrap_or_default()).into())),
+            "logs" if parameters.json(1) == "null" => Ok(Self::Logs(Box::default())),
+            "logs" => parameters.filter(1).map(Self::Logs),
             _ => Err(bad("the subscriptions are newHeads and logs")),
         }
     }
@@ -154,6 +158,23 @@ impl<'a> Parameters<'a> {
         Ok(self.get::<Option<_>>(place)?.map_or(At::Latest, point_of))
     }
 
+    /// As in geth, a text is hexadecimal with or without its `0x`.
+    fn slot(&self, place: usize) -> Result<U256, EthError> {
+        let Ok(text) = self.get::<String>(place) else { return self.get(place) };
+        let digits = text.strip_prefix("0x").or(text.strip_prefix("0X")).unwrap_or(&text);
+        U256::from_str_radix(digits, 16).map_err(|error| bad(format!("invalid argument {place}: {error}")))
+    }
+
+    fn filter(&self, place: usize) -> Result<Box<LogFilter>, EthError> {
+        /// Alloy's filter forgets how many it was given.
+        #[derive(Deserialize)]
+        struct Places {
+            topics: Option<Vec<IgnoredAny>>,
+        }
+        let (filter, Places { topics }) = (self.get(place)?, self.get(place)?);
+        Ok(log_filter(filter, topics.map_or(0, |it| it.len() as u8)).into())
+    }
+
     fn call(&self) -> Result<Box<Call>, EthError> {
         // To ignore them would answer another question than the one that was asked.
         if [2, 3].iter().any(|&place| !["null", "{}"].contains(&self.json(place))) {
@@ -165,12 +186,15 @@ impl<'a> Parameters<'a> {
         {
             return Err(sb_eth::BadTransaction::UnsupportedType.into());
         }
+        let gas_price = request.fee_cap().filter(|&price| price > 0);
+        let has_tip = gas_price.is_some() && request.gas_price.is_none();
         Ok(Box::new(Call {
             from: request.from.unwrap_or_default(),
             to: request.to.and_then(|kind| kind.into_to()),
             value: request.value.unwrap_or_default(),
             gas: request.gas,
-            gas_price: request.fee_cap().filter(|&price| price > 0),
+            gas_price,
+            tip: has_tip.then(|| request.max_priority_fee_per_gas.unwrap_or(0)),
             input: request.input.try_into_unique_input().map_err(bad)?.unwrap_or_default(),
             access_list: request.access_list.unwrap_or_default(),
         }))
@@ -195,6 +219,14 @@ fn fee_history(parameters: Parameters<'_>) -> Result<EthMethod, EthError> {
     Ok(EthMethod::FeeHistory { count, newest, percentiles: percentiles.len() })
 }
 
+fn nonce(parameters: Parameters<'_>) -> Result<EthMethod, EthError> {
+    let account = parameters.get(0)?;
+    Ok(match parameters.get::<Option<BlockId>>(1)? {
+        Some(block) if block.is_pending() => EthMethod::PendingNonce(account),
+        block => EthMethod::Nonce { account, at: block.map_or(At::Latest, point_of) },
+    })
+}
+
 fn estimate_gas(parameters: Parameters<'_>) -> Result<EthMethod, EthError> {
     match parameters.state(1)? {
         At::Latest => parameters.call().map(EthMethod::EstimateGas),
@@ -210,13 +242,13 @@ fn block(parameters: Parameters<'_>) -> Result<EthMethod, EthError> {
     })
 }
 
-fn log_filter(Filter { block_option, address, topics }: Filter) -> LogFilter {
+fn log_filter(Filter { block_option, address, topics }: Filter, min_topics: u8) -> LogFilter {
     let end = |tag: Option<BlockNumberOrTag>| tag.map_or(At::Latest, |tag| point_of(tag.into()));
     let (from, to) = match block_option {
         FilterBlockOption::Range { from_block, to_block } => (end(from_block), end(to_block)),
         FilterBlockOption::AtBlockHash(hash) => (At::Hash(hash), At::Hash(hash)),
     };
-    LogFilter { from, to, addresses: sorted(address), topics: topics.map(sorted) }
+    LogFilter { from, to, addresses: sorted(address), topics: topics.map(sorted), min_topics }
 }
 
 /// Alloy's sets have a random order, and equal filters should make equal queries.

@@ -20,7 +20,7 @@ mod values;
 mod write;
 
 use alloy_primitives::{Address, Bytes, U256};
-pub use read::{BadGenesis, read};
+pub use read::{BadGenesis, check, read};
 pub use write::Writer;
 
 /// An account, without its storage.

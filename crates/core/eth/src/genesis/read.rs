@@ -36,6 +36,9 @@ const IGNORED_FIELDS: &[&str] = &[
     "slotNumber",
 ];
 
+/// EIP-2935's contract. No ledger stores its blocks' hashes there, so it would give zero for each.
+const BLOCK_HASH_HISTORY: Address = alloy_primitives::address!("0000F90827F1C53a10cb7A02335B175320002935");
+
 /// Why a genesis is refused. It prints the cause, the line and the column.
 #[derive(Debug, thiserror::Error)]
 #[error("the genesis is not valid: {0}")]
@@ -45,15 +48,26 @@ pub struct BadGenesis(serde_json::Error);
 ///
 /// To find repeats, it holds every address, and the keys of one account.
 pub fn read(source: impl Read, mut take: impl FnMut(Entry)) -> Result<Settings, BadGenesis> {
-    read_from(Box::new(source), &mut take).map_err(BadGenesis)
+    read_from(Box::new(source), &mut take, false).map_err(BadGenesis)
 }
 
-fn read_from(source: Box<dyn Read + '_>, take: &mut dyn FnMut(Entry)) -> serde_json::Result<Settings> {
+/// Checks the genesis of a new ledger. Unlike [`read`], which must open existing ones, it refuses what would not work
+/// as it does on Ethereum.
+pub fn check(source: impl Read) -> Result<Settings, BadGenesis> {
+    read_from(Box::new(source), &mut drop, true).map_err(BadGenesis)
+}
+
+fn read_from(
+    source: Box<dyn Read + '_>,
+    take: &mut dyn FnMut(Entry),
+    is_new: bool,
+) -> serde_json::Result<Settings> {
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
     let source = BufReader::with_capacity(1 << 16, text);
     let mut json = serde_json::Deserializer::from_reader(source);
     let mut state = State {
         take,
+        is_new,
         addresses: Default::default(),
         contracts: Default::default(),
         wei: U256::ZERO,
@@ -70,6 +84,8 @@ fn read_from(source: Box<dyn Read + '_>, take: &mut dyn FnMut(Entry)) -> serde_j
 
 struct State<'a> {
     take: &'a mut dyn FnMut(Entry),
+    /// Whether no ledger has opened with it yet.
+    is_new: bool,
     addresses: AddressSet,
     contracts: AddressSet,
     /// The sum of the balances.
@@ -179,6 +195,14 @@ impl Fields for Top<'_, '_> {
                 // Block time never falls, so a time in milliseconds would stop it for good.
                 "timestamp" => settings.timestamp = map.next_value::<Quantity<u32>>()?.0.into(),
                 "extraData" | "extradata" => settings.extra_data = map.next_value::<Bytes>()?,
+                "number" if self.0.is_new => {
+                    if map.next_value::<Option<Quantity<u64>>>()?.is_some_and(|it| it.0 > 0) {
+                        return Err(M::Error::custom(
+                            "`number` must be 0: a ledger starts at block 0, so contracts that have stored later \
+                             numbers would not work",
+                        ));
+                    }
+                }
                 name if IGNORED_FIELDS.contains(&name) => _ = map.next_value::<IgnoredAny>()?,
                 name => return Err(M::Error::custom(format!("unknown field `{name}`"))),
             }
@@ -267,6 +291,11 @@ impl State<'_> {
                 .any(|own| own.address == address && own.code != account.code)
         {
             return Err(format!("{address} is kept for the ledger's own contract"));
+        }
+        if self.is_new && address == BLOCK_HASH_HISTORY && !account.code.is_empty() {
+            return Err(format!(
+                "EIP-2935's history of block hashes is not kept: leave {address} out of `alloc`"
+            ));
         }
         // Nothing could ever read or clear them, and the account could cease to exist around them.
         if has_slots && account.code.is_empty() {

@@ -123,3 +123,14 @@ fn a_genesis_may_be_in_utf_16() {
         assert_eq!(sb_eth::genesis::read(&file[..], drop).unwrap().base_fee, 7);
     }
 }
+
+#[test]
+fn what_would_not_work_as_on_ethereum_is_refused_by_name_but_an_existing_ledger_still_opens() {
+    let history =
+        r#"{"alloc": {"0x0000F90827F1C53a10cb7A02335B175320002935": {"balance": "0", "code": "0x00"}}}"#;
+    for (text, name) in [(r#"{"number": "0x5", "alloc": {}}"#, "`number`"), (history, "EIP-2935")] {
+        assert!(genesis::check(text.as_bytes()).unwrap_err().to_string().contains(name));
+        assert!(read(text).is_ok());
+    }
+    assert!(genesis::check(&br#"{"number": "0x0", "alloc": {}}"#[..]).is_ok());
+}

@@ -81,10 +81,11 @@ impl Transaction {
     /// A message that nobody has signed.
     pub(crate) fn of_call(call: &Call, gas_limit: u64, role: Role, config: &Config) -> Self {
         let env = TxEnv {
-            tx_type: TxType::Eip2930.into(),
+            tx_type: if call.tip.is_some() { TxType::Eip1559 } else { TxType::Eip2930 }.into(),
             caller: call.from,
             gas_limit,
             gas_price: call.gas_price.unwrap_or(0),
+            gas_priority_fee: call.tip,
             kind: call.to.into(),
             value: call.value,
             data: call.input.clone(),

@@ -30,6 +30,8 @@ const LEAST_RECORDED_STEP_MS: i64 = 1000;
 const DOUBTED_FOR_MS: u64 = 86_400_000;
 /// ...or, to bound memory, until the group holds this many ids from wallets that agree with it.
 const CONVINCING_IDS: usize = 1 << 20;
+/// A time that can never fall follows a step once that has lasted for one part in so many of its own length.
+const LEAP_PER_LASTED: u64 = 60;
 /// The ids from before a step have all left memory this long after the longest lifetime.
 const DRAINED_AFTER_MS: u64 = 60_000;
 /// How far history has come is noted this many times in one retention, at most.
@@ -149,6 +151,18 @@ impl RunningTime {
     /// The time at the last housekeeping, less the steps forward that are doubted.
     pub(crate) fn believed_ms(&self) -> u64 {
         self.steps.front().map_or(0, |believed| self.now_ms.saturating_add_signed(believed.ahead_ms))
+    }
+
+    /// How far a time that can never fall may leap towards `time_ms`, which is told every `every_ms`.
+    pub(crate) fn max_leap_ms(&self, time_ms: u64, every_ms: u64, bounds: &TimeBounds) -> u64 {
+        let slack_ms = BELIEVED_STEP_MS + every_ms;
+        let nearly_ms = time_ms.saturating_sub(slack_ms);
+        if nearly_ms <= self.believed_ms().max(bounds.witnessed_ms) {
+            return u64::MAX;
+        }
+        let reached =
+            self.steps.iter().find(|it| self.now_ms.saturating_add_signed(it.ahead_ms) >= nearly_ms);
+        slack_ms + reached.map_or(0, |step| self.now_ms - step.since_ms) * LEAP_PER_LASTED
     }
 
     /// Weighs what is heard at `time_ms`. Witnesses that have stepped ahead do not raise the earliest time, so

@@ -74,7 +74,13 @@ fn due(bundle: &sb_protocol::CheckedBundle) -> Single<'_> {
 }
 
 fn run_block(engine: &mut dyn Engine, store: &mut Store, height: u64, singles: &[Single]) -> [f64; 5] {
-    let cut = Cut { height, start_ms: 1000 * height, max_landed: usize::MAX, is_of_format_8: false };
+    let cut = Cut {
+        height,
+        start_ms: 1000 * height,
+        max_leap_ms: u64::MAX,
+        max_landed: usize::MAX,
+        is_of_format_8: false,
+    };
     let (all_before, own_before) = (process_cpu_ms(), thread_cpu_ms());
     assert!(engine.cut(store, singles, cut).iter().all(|it| matches!(it, Landing::Landed { .. })));
     let (cut_at, own_after) = (Instant::now(), thread_cpu_ms());

@@ -18,7 +18,7 @@ use crate::engine::EvmEngine;
 
 impl EvmEngine {
     pub(crate) fn answer(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
-        let Ok(query) = wire::decode(question) else {
+        let Some(query) = Query::decode(question) else {
             return Queried { reply: refuse(Unanswerable::Malformed), work_us: 0 };
         };
         let reply = match query {
@@ -43,6 +43,7 @@ impl EvmEngine {
             Query::Transaction { hash } => self.transaction(store, hash),
             Query::TransactionAt { at, index } => self.transaction_at(store, at, index),
             Query::Logs(filter) => self.logs(store, filter),
+            Query::FreeNonce { account, is_pending } => self.free_nonce(account, is_pending),
             Query::HasLanded { hash } => self.has_landed(store, hash),
         };
         Queried { reply, work_us: 0 }

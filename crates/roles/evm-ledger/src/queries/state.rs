@@ -1,7 +1,7 @@
 //! Reads of the state, and runs on it. They are answered on the node's thread.
 
 use alloy_primitives::{Address, U256, hex};
-use sb_eth::{Answer, At, BlockTime, Call, Outcome, Unanswerable};
+use sb_eth::{Answer, At, BlockTime, Call, Outcome, Unanswerable, from_eth};
 use sb_evm::{Evm, Key, Reading, World};
 use sb_ledger::engine::{Queried, Reply};
 use sb_protocol::Bundle;
@@ -34,6 +34,15 @@ impl EvmEngine {
             };
             Queried { reply: if evm.may_change(key) { Reply::InDoubt } else { now(answer) }, work_us: 0 }
         })
+    }
+
+    pub(super) fn free_nonce(&self, account: Address, is_pending: bool) -> Reply {
+        let settled = self.present().account(account).map_or(0, |it| it.nonce);
+        let reply = move |after_saved: Option<u64>| match after_saved {
+            Some(_) if !is_pending => Reply::NotYet,
+            _ => now(Answer::Word(U256::from(after_saved.unwrap_or(settled)))),
+        };
+        Reply::BySavedNonces(from_eth(account), Box::new(reply))
     }
 
     pub(super) fn call(&self, store: &Store, call: &Call, at: At, max_work_us: u64) -> Queried {

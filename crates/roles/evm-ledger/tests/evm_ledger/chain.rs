@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
+use sb_eth::{Answer, At, Query};
 use sb_group::{Command, Configuration, GroupMachine, OutsideTime, SealCheck, Tidy};
 use sb_host::MemoryDisk;
-use sb_ledger::{LedgerCommand, LedgerSetup, LedgerState, engine::Workers};
+use sb_ledger::{
+    LedgerCommand, LedgerSetup, LedgerState,
+    engine::{Reply, Workers},
+};
 use sb_protocol::{
     BuilderInfo, Bundle, BundleId, CheckedBundle, Genesis, GroupKey, Header, LedgerInfo, Name, Network,
     action, root,
@@ -75,6 +79,21 @@ impl Chain {
         id
     }
 
+    /// Makes so many blocks, and says by how many seconds the last one's time is ahead of the group's clocks.
+    fn lead_s_after(&mut self, blocks: usize) -> i64 {
+        let slot = (0..blocks).fold(0, |_, _| self.slot().slot);
+        let question = Query::BlockHeads { newest: At::Latest, count: 1 }.encode(9);
+        let bytes = match self.machine.core.engine().query(&self.store, &question, u64::MAX).reply {
+            Reply::Now(bytes) => bytes,
+            Reply::FromDisk(read) => read().unwrap(),
+            _ => panic!("nothing is open"),
+        };
+        let Ok(Answer::BlockHeads(heads)) = sb_protocol::wire::decode(&bytes) else {
+            panic!("it has a block")
+        };
+        heads[0].header.timestamp as i64 - slot as i64
+    }
+
     /// Cuts and seals a block, and lets the rest of its slot go by.
     fn slot(&mut self) -> Header {
         let (height, slot, outside_time) =
@@ -97,4 +116,42 @@ fn the_signed_block_lists_singles_as_they_ran_but_a_log_of_format_9_replays_as_i
             .map(|(user, nonce)| chain.save(&raw(user, nonce, address(5).into(), &[])));
         assert_eq!(chain.slot().own, root(order.map(|place| ids[place])), "format {format}");
     }
+}
+
+const YEAR_S: i64 = 365 * 86_400;
+
+#[test]
+fn clocks_that_were_a_year_ahead_leave_block_time_right_but_a_log_of_format_9_replays_as_it_was() {
+    for (format, leads_s) in [(9, [0, YEAR_S]), (10, [-YEAR_S, 0])] {
+        let mut chain = Chain::found(format);
+        assert_eq!(chain.lead_s_after(3), 0);
+        chain.time_ms += 1000 * YEAR_S as u64;
+        let meanwhile = chain.lead_s_after(26);
+        chain.time_ms -= 1000 * YEAR_S as u64;
+        assert_eq!([meanwhile, chain.lead_s_after(1)], leads_s, "format {format}");
+    }
+}
+
+#[test]
+fn block_time_makes_up_an_hours_outage_at_once_if_it_is_witnessed_and_else_within_a_minute() {
+    for is_witnessed in [true, false] {
+        let mut chain = Chain::found(10);
+        chain.lead_s_after(3);
+        chain.time_ms += 3_600_000;
+        let told = is_witnessed.then_some(chain.time_ms);
+        chain.outside_time =
+            OutsideTime { gateways_from_ms: told, groups_from_ms: told, ..OutsideTime::default() };
+        assert_eq!(chain.lead_s_after(1), if is_witnessed { 0 } else { -3600 });
+        assert_eq!(chain.lead_s_after(61), 0);
+    }
+}
+
+#[test]
+fn block_time_is_soon_right_after_clocks_that_were_a_year_behind() {
+    let mut chain = Chain::found(10);
+    chain.lead_s_after(3);
+    chain.time_ms -= 1000 * YEAR_S as u64;
+    chain.lead_s_after(26);
+    chain.time_ms += 1000 * YEAR_S as u64;
+    assert_eq!(chain.lead_s_after(3), 0);
 }

@@ -68,6 +68,7 @@ impl Replica {
             Reply::InDoubt => return Err(No::InDoubt),
             Reply::NotYet => return Err(No::NotYet),
             Reply::NeedsLonger => panic!("it had no limit"),
+            Reply::BySavedNonces(..) => panic!("only a leader knows those"),
             Reply::Rejected => panic!("it is an EVM ledger"),
         };
         match wire::decode(&bytes).unwrap() {
@@ -114,7 +115,13 @@ impl Ledger {
     }
 
     pub(crate) fn try_cut(&mut self, singles: &[Single], max_landed: usize) -> Vec<Landing> {
-        let cut = Cut { height: self.height + 1, start_ms: self.start_ms, max_landed, is_of_format_8: false };
+        let cut = Cut {
+            height: self.height + 1,
+            start_ms: self.start_ms,
+            max_leap_ms: u64::MAX,
+            max_landed,
+            is_of_format_8: false,
+        };
         (self.height, self.start_ms) = (cut.height, cut.start_ms + 1000);
         self.command(|engine, store| {
             engine.tidy(store, 0);

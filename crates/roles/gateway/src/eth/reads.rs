@@ -1,6 +1,6 @@
 //! Which query each read makes, and what it makes of the answer.
 
-use alloy_primitives::{B256, U256};
+use alloy_primitives::{Address, B256, U256};
 use sb_client::{
     ApiError,
     api::Reply,
@@ -8,7 +8,7 @@ use sb_client::{
 };
 use sb_eth::{Answer, At, BlockHead, Detail, Located, MAX_HEADS, Outcome, Query, Transactions, Unanswerable};
 use sb_group::{Request, Response};
-use sb_protocol::wire;
+use sb_protocol::{format::Format, wire};
 
 use super::{Chain, done, views};
 use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
@@ -56,6 +56,8 @@ pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
             show!(Answer::BlockHeads(heads) => Ok(views::fee_history(&heads, percentiles))),
         ),
         EthMethod::Balance { account, at } => chain.read(Query::Balance { account, at }, word),
+        EthMethod::PendingNonce(account) => chain.free_nonce(account, true, word),
+        EthMethod::Nonce { account, at: At::Latest } => chain.free_nonce(account, false, word),
         EthMethod::Nonce { account, at } => chain.read(Query::Nonce { account, at }, word),
         EthMethod::Code { account, at } => {
             chain.read(Query::Code { account, at }, show!(Answer::Code(code) => Ok(EthReply::Data(code))))
@@ -126,8 +128,24 @@ impl Chain {
         })
     }
 
-    fn request(self, query: &Query) -> Request {
-        if self.is_read_at_length { request_at(Request::LONG_READ_COST, query) } else { request(query) }
+    /// A wallet that got the nonce of a payment which is under way would sign an equal payment as the very same
+    /// transaction, and take the first one's receipt for the second's.
+    fn free_nonce(self, account: Address, is_pending: bool, show: impl Show) -> Plan {
+        let settled = Query::Nonce { account, at: At::Latest };
+        if self.format < Query::ADDITIONS_FORMAT {
+            return self.read(settled, show);
+        }
+        let request = self.request(&Query::FreeNonce { account, is_pending });
+        self.ask_again(request, self.attempts(), move |heard| match heard {
+            // Its transactions are held up, and the settled nonce is still the true answer for `latest`.
+            Err(ApiError::NotFound) => Ok(self.read(settled, show)),
+            heard => Ok(done(show(answer_in(heard)?).ok_or(MISFIT)?)),
+        })
+    }
+
+    pub(super) fn request(self, query: &Query) -> Request {
+        let cost = if self.is_read_at_length { Request::LONG_READ_COST } else { cost_of(query) };
+        Request::Query { question: query.encode(self.format).into(), cost }
     }
 
     /// A read whose result is `null` if there is no such thing.
@@ -157,20 +175,28 @@ impl Chain {
         attempts: u64,
         sequel: impl FnOnce(Heard) -> Result<Plan, ApiError> + Send + 'static,
     ) -> Plan {
-        Plan::ask(self.ledger, request.clone(), move |heard| match heard {
-            Err(ApiError::NotFound) if attempts > 1 => Ok(self.ask_patiently(request, attempts - 1, sequel)),
+        self.ask_again(request, attempts, |heard| match heard {
             Err(ApiError::NotFound) => sequel(Err(ApiError::Unavailable)),
+            heard => sequel(heard),
+        })
+    }
+
+    fn ask_again(
+        self,
+        request: Request,
+        attempts: u64,
+        sequel: impl FnOnce(Heard) -> Result<Plan, ApiError> + Send + 'static,
+    ) -> Plan {
+        Plan::ask(self.ledger, request.clone(), move |heard| match heard {
+            Err(ApiError::NotFound) if attempts > 1 => Ok(self.ask_again(request, attempts - 1, sequel)),
             heard => sequel(heard),
         })
     }
 }
 
+/// For a query that is the same in every format.
 pub(crate) fn request(query: &Query) -> Request {
-    request_at(cost_of(query), query)
-}
-
-fn request_at(cost: u16, query: &Query) -> Request {
-    Request::Query { question: wire::encode(query).into(), cost }
+    Request::Query { question: query.encode(Format::FIRST).into(), cost: cost_of(query) }
 }
 
 /// As [`Request::read_cost`] counts, where a key in memory is 1.

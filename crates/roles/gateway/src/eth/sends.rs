@@ -183,7 +183,7 @@ impl RawSend {
             _ => None,
         };
         let queries = [Query::HasLanded { hash }].into_iter().chain(details);
-        let questions = queries.map(|query| (self.chain.ledger, request(&query))).collect();
+        let questions = queries.map(|query| (self.chain.ledger, self.chain.request(&query))).collect();
         let judge = move |heard: Vec<Heard>| {
             let bytes = heard.iter().map(encoded_bytes).sum();
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
@@ -208,6 +208,7 @@ impl RawSend {
             input: envelope.input().clone(),
             gas: Some(envelope.gas_limit()),
             gas_price: Some(envelope.max_fee_per_gas()),
+            tip: envelope.max_priority_fee_per_gas(),
             access_list: envelope.access_list().cloned().unwrap_or_default(),
         })
     }

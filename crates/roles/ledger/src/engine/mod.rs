@@ -181,6 +181,8 @@ pub enum Reply {
     NotYet,
     /// It took all the time that it was given. It is asked again with no limit, behind the quick ones.
     NeedsLonger,
+    /// It follows from the nonce that this sender would have if its saved singles landed, or `None` if none can.
+    BySavedNonces(Address, Box<dyn FnOnce(Option<u64>) -> Self>),
     /// That is no question for this kind of ledger.
     Rejected,
 }
@@ -195,6 +197,8 @@ pub struct Cut {
     pub height: u64,
     /// When its slot began.
     pub start_ms: u64,
+    /// How far a time that can never fall may leap towards `start_ms`. The rest may be a wrong clock's.
+    pub max_leap_ms: u64,
     /// The most singles that it may hold.
     pub max_landed: usize,
     /// Whether it is replayed from a log of format 8. Only the built-in engine has any.

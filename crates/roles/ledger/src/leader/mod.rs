@@ -141,7 +141,7 @@ impl Leader for LedgerLeader {
             LedgerEvent::Cut { held } => {
                 self.admission.was_cut(cx);
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
-                self.queries.retry(cx);
+                self.queries.was_cut(cx);
                 return self.slot.was_cut(cx);
             }
             LedgerEvent::Held => return self.slot.was_held(cx, proposal_id),

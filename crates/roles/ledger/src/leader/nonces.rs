@@ -1,13 +1,13 @@
-//! Keeps a crowded block for the singles that can land in it.
+//! Follows the nonces of the singles that wait: for wallets, and to keep a crowded block for those that can land in it.
 //!
 //! A full block refuses some nonces, and their successors are then *early*: they wait for one that has not come. Sent again in
 //! any order, those would fill block after block. So they get only a share of each. Journal: journal/bugs/raw-sends.md.
 
 use std::collections::BTreeMap;
 
-use sb_protocol::Address;
+use sb_protocol::{Address, BundleId};
 
-use crate::engine::Turn;
+use crate::{LedgerState, engine::Turn};
 
 /// The nonces that have been taken in since the last cut.
 #[derive(Default)]
@@ -39,5 +39,32 @@ impl Nonces {
             self.early_singles += 1;
         }
         true
+    }
+}
+
+/// The nonces of the saved singles, until the next cut. Each single is looked at once, and only if somebody asks.
+#[derive(Default)]
+pub(super) struct SavedNonces {
+    nonces: Nonces,
+    /// The place and the id of the last single that was looked at.
+    last: Option<(usize, BundleId)>,
+}
+
+impl SavedNonces {
+    /// The nonce that `sender` would have if its saved singles landed, or `None` if none can.
+    pub(super) fn after(&mut self, chain: &LedgerState, sender: Address) -> Option<u64> {
+        let id_at = |place| chain.singles_from(place).next().map(|single| single.id);
+        let was_any_cancelled = self.last.is_some_and(|(place, id)| id_at(place) != Some(id));
+        if was_any_cancelled {
+            *self = Self::default();
+        }
+        let first = self.last.map_or(0, |(place, _)| place + 1);
+        for (place, single) in (first..).zip(chain.singles_from(first)) {
+            if let Some(turn) = chain.engine().turn_of(single) {
+                self.nonces.take(turn, usize::MAX);
+            }
+            self.last = Some((place, single.id));
+        }
+        self.nonces.gaps.get(&sender).copied()
     }
 }

@@ -9,7 +9,7 @@ use sb_group::{Call, FairQueue, Request, Response, Trouble};
 use sb_host::Point;
 use sb_protocol::NodeId;
 
-use super::{Context, readers::patience_ms};
+use super::{Context, nonces::SavedNonces, readers::patience_ms};
 use crate::engine::{Queried, Reply};
 
 /// Queries get so many microseconds of each millisecond...
@@ -48,6 +48,7 @@ pub(super) struct Queries {
     /// The work that the budget had yet to make up for at the uptime `counted_ms`.
     owed_us: u64,
     counted_ms: u64,
+    saved_nonces: SavedNonces,
 }
 
 impl Queries {
@@ -55,6 +56,11 @@ impl Queries {
         let until_ms = cx.host.uptime_ms() + patience_ms(cx);
         self.due_ms.get_or_insert(until_ms);
         self.start(cx, Query { call, question, cost, is_slow: false, until_ms });
+    }
+
+    pub(super) fn was_cut(&mut self, cx: &mut Context) {
+        self.saved_nonces = SavedNonces::default();
+        self.retry(cx);
     }
 
     /// Asks again those that a cut, a seal or a certificate may have freed.
@@ -103,6 +109,10 @@ impl Queries {
         let max_work_us = if query.is_slow { u64::MAX } else { FIRST_TRY_US };
         let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question, max_work_us);
         self.owed_us += work_us;
+        self.act_on(cx, query, reply);
+    }
+
+    fn act_on(&mut self, cx: &mut Context, query: Query, reply: Reply) {
         let as_of = cx.core().as_of();
         let most_bytes = Request::answer_bytes_for(query.cost);
         let response = move |answer: Bytes| match answer.len() <= most_bytes {
@@ -115,6 +125,10 @@ impl Queries {
             Reply::InDoubt => self.waiting.push((query, Trouble::InDoubt)),
             Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),
             Reply::NeedsLonger => self.start(cx, Query { is_slow: true, ..query }),
+            Reply::BySavedNonces(sender, reply) => {
+                let reply = reply(self.saved_nonces.after(cx.core(), sender));
+                self.act_on(cx, query, reply);
+            }
             Reply::Rejected => cx.answer(query.call, Response::Trouble(Trouble::Rejected)),
         }
     }

@@ -11,6 +11,9 @@ use crate::engine::{Cut, Landing, Single};
 /// From this format on, a block lists its singles in the order in which they ran. Before, it was that of their arrival.
 const SINGLES_AS_THEY_RAN_FROM_FORMAT: u16 = 10;
 
+/// From this format on, the time that contracts see does not follow a step of the clocks at once.
+const LEAPS_BOUNDED_FROM_FORMAT: u16 = 10;
+
 /// What [`LedgerCommand::Cut`](super::LedgerCommand::Cut) says.
 pub(super) struct CutOrder {
     pub(super) height: u64,
@@ -58,7 +61,9 @@ impl LedgerState {
             });
         }
         let max_landed = (max_singles as usize).saturating_sub(filled.count);
-        let block = Cut { height, start_ms, max_landed, is_of_format_8: self.needs_upgrade() };
+        let is_bounded = change.format >= LEAPS_BOUNDED_FROM_FORMAT && height > 1;
+        let max_leap_ms = if is_bounded { change.max_leap_ms(start_ms, self.slot_ms) } else { u64::MAX };
+        let block = Cut { height, start_ms, max_leap_ms, max_landed, is_of_format_8: self.needs_upgrade() };
         let mut landings = self.engine.cut(change.store, &due, block).into_iter();
 
         let (mut ran, mut held) = (Vec::with_capacity(due.len()), 0);

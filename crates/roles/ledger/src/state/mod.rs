@@ -437,6 +437,11 @@ impl LedgerState {
         self.engine.usage()
     }
 
+    /// The singles that wait for a cut, in the order of their arrival, from this place on.
+    pub(crate) fn singles_from(&self, first: usize) -> impl Iterator<Item = &CheckedBundle> {
+        self.head.singles.get_range(first..).unwrap_or_default().values().map(|single| &*single.bundle)
+    }
+
     /// How many singles wait for a cut.
     pub fn singles_waiting(&self) -> usize {
         self.head.singles.len()

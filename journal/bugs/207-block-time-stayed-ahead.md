@@ -1,0 +1,17 @@
+# Clocks that were ahead for 26 s left block time a year ahead
+
+**Found by** an independent test of EVM ledgers. Calls with an hour to spare reverted, long after the clocks were mended.
+
+**Cause.** A group follows a step of its clocks after 20 s, and can take it back. Block time followed too, and cannot fall. That broke rule 8.
+
+**Fix.** From format 10, block time may leap by 10 s, and by a minute more for each second of running time that the step has lasted. A step that witnesses bear out,
+or that the group believes, is followed at once. Until then, each block comes one slot after the last.
+
+**Rejected.** Letting block time fall breaks contracts that subtract times, and does not close the time locks that were opened. Going by the believed time alone
+leaves block time behind for a day after each restart of the whole network, which looks just like a step.
+
+**Cost.** After the whole network was down for a day, block time is a day behind for 24 minutes, and contracts' deadlines go by that.
+
+**What remains.** Clocks that are an hour ahead for over a minute, or a year ahead for over a day, are followed. Block time then stands still until the true time arrives.
+
+**Tests.** `clocks_that_were_a_year_ahead_leave_block_time_right_but_a_log_of_format_9_replays_as_it_was`, and the two after it.

@@ -1,0 +1,12 @@
+# Details in which an EVM ledger differed from Ethereum
+
+**Found by** an independent test of suspected bugs.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A genesis's `number` was dropped, which froze imported tokens. EIP-2935's contract gave zero. | Both were taken and ignored. | A new ledger refuses them by name. Existing ones still open. | `what_would_not_work_as_on_ethereum_is_refused_by_name_but_an_existing_ledger_still_opens` |
+| Calls and estimates saw the fee cap as `tx.gasprice`. | A query had no tip. | It has, from format 10. | "a call sees the price of gas…" in `e2e/eth/methods.mjs` |
+| Null topics matched logs that lack them. | Alloy drops a filter's length. | A query has it, from format 10. | "every way to a block…" there |
+| A slot without `0x` was read as decimal. | Alloy's parser of numbers. | It is hexadecimal. | "a slot without 0x…" there |
+
+`prevrandao` is still zero, and the guide now says so. A ledger has no source of randomness, and a hash in its place would only look like one.
