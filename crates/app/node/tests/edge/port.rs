@@ -176,7 +176,10 @@ fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, N
             Endpoint { address, peer_port: draw(), admin_port: draw(), monitor_port: draw(), rpc_port },
         );
     }
-    file.evm.insert(EVM_LEDGER, EvmGenesis { hash: Default::default(), shop_base_fee: Some(1) });
+    file.evm.insert(
+        EVM_LEDGER,
+        EvmGenesis { hash: Default::default(), shop_base_fee: None, shop_format: Default::default() },
+    );
     operator.seal(&mut file).unwrap();
     (operator, file)
 }
