@@ -9,6 +9,6 @@ Taking only the first entry of `accepts` was rejected, since the organizer choos
 
 **Cost.** At such an event, a fan who paid in points gets points back only by signing, and money otherwise. `sb_simulate` does not foresee a veto.
 
-**Not covered.** A refund may be paid in any *money* that the event accepts, which need not be the one that was paid. To tell them apart, each ticket would have to carry its money through every gift, in a new format. That was not tried.
+**Not covered.** A refund may be paid in any *money* that the event accepts, which need not be the one that was paid. To tell them apart, each ticket would have to carry its money through every gift, in a new format. That was not tried, and `a_refund_is_in_the_very_money_that_was_paid` is expected to fail.
 
 **Test.** `points_take_back_no_ticket_that_money_may_have_bought`.

@@ -8,8 +8,8 @@ use crate::{cast::*, net::Net};
 const SHOW: Name = Name::new("show");
 
 /// The vetoes on Bob's refund, on `refunded_on`, of a ticket that `holder` has bought in the first money that he accepts.
-fn vetoes(accepts: &[Name], holder: &Wallet, refunded_on: Name) -> Vec<(u32, Veto)> {
-    let (mut net, organizer, to) = (Net::start(), BOB.address(), holder.address());
+fn vetoes(mut net: Net, accepts: &[Name], holder: &Wallet, refunded_on: Name) -> Vec<(u32, Veto)> {
+    let (organizer, to) = (BOB.address(), holder.address());
     let about = |action| Step { asset: SHOW, amount: 1, ..Step::new(TICKETS, action, organizer) };
     let grant = Step { to: organizer, ..Step::new(TICKETS, action::GRANT, ISSUER.address()) };
     let create = Step { price: 10, accepts: accepts.into(), ..about(action::CREATE_EVENT) };
@@ -29,8 +29,17 @@ fn vetoes(accepts: &[Name], holder: &Wallet, refunded_on: Name) -> Vec<(u32, Vet
 
 #[test]
 fn points_take_back_no_ticket_that_money_may_have_bought() {
-    assert_eq!(vetoes(&[CASH, kind::LOYALTY], &ALICE, POINTS), [(0, Veto::Never)]);
-    assert_eq!(vetoes(&[CASH, kind::LOYALTY], &ALICE, CASH), []);
-    assert_eq!(vetoes(&[CASH, kind::LOYALTY], &BOB, POINTS), [], "the holder has signed");
-    assert_eq!(vetoes(&[POINTS], &ALICE, POINTS), []);
+    assert_eq!(vetoes(Net::start(), &[CASH, kind::LOYALTY], &ALICE, POINTS), [(0, Veto::Never)]);
+    assert_eq!(vetoes(Net::start(), &[CASH, kind::LOYALTY], &ALICE, CASH), []);
+    assert_eq!(vetoes(Net::start(), &[CASH, kind::LOYALTY], &BOB, POINTS), [], "the holder has signed");
+    assert_eq!(vetoes(Net::start(), &[POINTS], &ALICE, POINTS), []);
+}
+
+#[test]
+#[should_panic(expected = "refunded in other money than was paid")]
+fn a_refund_is_in_the_very_money_that_was_paid() {
+    let mut network = network();
+    network.ledgers.iter_mut().filter(|it| it.name == POINTS).for_each(|it| it.kind = kind::PAYMENTS);
+    let net = Net::start_on(network, &sb_execution::Rulebook::standard());
+    assert_ne!(vetoes(net, &[CASH, POINTS], &ALICE, POINTS), [], "refunded in other money than was paid");
 }
