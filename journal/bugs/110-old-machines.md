@@ -1,0 +1,52 @@
+# Machines on old disks split a bundle, or denied one
+
+Found by: an independent check of clients' records, on real processes. It was known issue 2.
+
+**Not applied.** The fix below is [a patch](110-old-machines.patch). With it the first script and the new stories pass. But its log entries redraw every seed, and two tests of seeds then fail.
+Seed 100 has blocks that come too fast under a staircase with a hand-over, as in known issue 22. `failing_leaders_leave_slack_…` has 8 singles over 1,500 ms, as in known issue 38. Both passed in the draw of an earlier version of the patch.
+
+**How it showed.** Three hosts of six were put back by a few seconds. They had the ticketing ledger, the builder group, the archives and the gateways. The payments ledger ran on.
+It stopped the builder group, but the ticketing ledger went on from its old disks. A bundle that had a receipt was then included on one ledger, and `absent` on the other.
+In the simulator, with the ledger that knew better down, the builder group also voided a link that it had committed.
+
+**Cause.** Two archives vouched for a group whatever had happened to themselves, and a witness that stayed silent for half a second counted as having nothing to say.
+
+**Fix.** Rule 17, from format 10. Each group logs the incarnations of the archives that it trusts. An archive that still has such an incarnation has run ever since, so it has forgotten nothing, however old that log is.
+A new incarnation is logged once a trusted majority has seen it start, so archives that restart in turn cost nothing. Otherwise the leader asks every witness group, with no time limit. Until all have answered:
+
+- A builder group counts nothing as archived. By rule 13 it then tells no decision, failure, cancellation or status, and does not time out the link that it found.
+- A ledger goes on with its singles, but answers `unavailable` in place of `unknown`, `never` and `absent`. A builder group answers it only once its own doubt is over, so each ledger hears of all the others.
+
+A ledger that restarts goes on by the word of restarted archives only if most replicas of a builder group *second* them for half a second. A replica does not if it has been shown a mark beyond its own log and every archive's.
+A witness's oath must likewise be repeated at the end of the hearing.
+
+The hearing of 500 ms ended just as the fifth round of answers came, so chance decided which replicas went on with that round. A first election then failed now and then, which cost 200 ms.
+Two stories showed that once the new entries had redrawn them. It now ends 10 ms later. Ending it 10 ms sooner also worked, but began every network a round earlier, and five stories then had other leaders than they need.
+
+| option (reasoned) | why not |
+| --- | --- |
+| An archive says whether it has heard a leader since it started. | A leader on old disks, or on a snapshot, ships to it at once. After that the archive would vouch. |
+| A builder group takes no floor until it has heard every ledger. | A snapshot of memory restarts nothing, and so already has its floor. |
+| Restarted archives never vouch for a ledger. | After a power cut, one dead host with a replica of the builder group would stop every ledger's singles. |
+| Gateways keep their newest marks on disk. | Not built. Their disks are put back with the same machines, and would lack the last moments. |
+
+**Tried, and changed.** A builder group's override at first waited for every ledger too, so it hung if a ledger also needed one. It now ends, and the group then waits as any other does.
+The last report of a dead archive at first kept a trusted majority alive for ever, so that a second archive's restart was never accepted.
+A ledger in doubt at first refused nothing as expired. Four seeds then failed, since an expired single had no final answer within 2 s.
+
+**Cost.** After two archives restart together, or their clocks leap, one absent ledger holds up all bundles and all denials. That lasts until it returns, or the operator runs `admin vouch` for the builder group. `status` says so.
+Known issue 10 is wider: a ledger that restarts with the gateways and the archives also waits while most replicas of each builder group are down. A log gains an entry for each restart of an archive.
+
+**Tests.** The stories in `restarted_archives.rs`, and in `struck_archives.rs` `nor_is_it_decided_again_on_snapshots_or_by_later_leaders`.
+Both expected failures pass unchanged: `a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision` and `a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_back_too`.
+The stories of what follows a second decision now bring it about by an operator's false `vouch`, or they would no longer have one.
+
+## What is left
+
+- **Every group is put back.** Nothing that runs knows better. A replica that is down might, but waiting for it would stop all ledgers for one dead host.
+- **A ledger is put back with the builder groups and the archives, while each ledger that knows better is down or slow to start.** It sees just what it would after a power cut with those ledgers down, and promise 5 then demands its singles.
+  So it goes on without its part, and balances read as they were. It calls nothing unknown or absent, no bundle is decided, and the builder group stops when that ledger returns. The ledger's singles go on even then, until the restore.
+  A forgotten single that is sent again after its expiry is refused as expired. Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
+- **The archives go on from snapshots of their memory, with clocks that are not set.** They keep their incarnations, and no process can tell that anything has happened.
+- **A ledger on such a snapshot hears no archive, no builder group and no gateway that remembers.** It has seen no restart, so it still says `unknown`. Marks on the gateways' disks would narrow this.
+- A network that is still in format 9 behaves as before.
