@@ -268,7 +268,7 @@ pub enum Alarm {
     Replaced(Tip),
 }
 
-/// The last block that was read of a chain.
+/// A block that was read of a chain, as a rule the last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tip {
     /// The ledger.

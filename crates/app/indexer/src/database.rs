@@ -5,15 +5,18 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use hashbrown::HashSet;
 use rusqlite::{Connection, OptionalExtension, Params, Row, params, types::FromSql};
-use sb_protocol::{BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, SignedHeader, wire};
+use sb_protocol::{Block, BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, SignedHeader, wire};
 
 use crate::api::{Alarm, Tip};
+use crate::unpinned::{self, Unpinned};
 
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 2;
 /// The tables that are made from the chains.
-const DERIVED: [&str; 10] =
-    ["ledgers", "holdings", "seats", "tokens", "state", "bundles", "history", "orders", "sales", "takings"];
+const DERIVED: [&str; 11] = [
+    "ledgers", "unpinned", "holdings", "seats", "tokens", "state", "bundles", "history", "orders", "sales",
+    "takings",
+];
 
 /// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
 /// the log is folded into the file at about that size, so that a page which changes often is copied once.
@@ -43,6 +46,12 @@ pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<
 
 fn make_tables(database: &Connection, network: &Network) -> Result<()> {
     database.execute_batch(SCHEMA)?;
+    list_ledgers(database, network)
+}
+
+/// Of the ledgers without a stored block, lists just those of `network`. A restore may have lost the others.
+pub(crate) fn list_ledgers(database: &Connection, network: &Network) -> Result<()> {
+    execute(database, "DELETE FROM ledgers WHERE height = 0", [])?;
     network.ledgers.iter().try_for_each(|ledger| tip(database, ledger).map(drop))
 }
 
@@ -81,7 +90,21 @@ pub(crate) fn tip(database: &Connection, ledger: &LedgerInfo) -> Result<Tip> {
     Ok(database.query_row("SELECT height, hash FROM ledgers WHERE ledger = ?", [name], read)?)
 }
 
-pub(crate) fn advance(database: &Connection, SignedHeader { header, hash, .. }: &SignedHeader) -> Result<()> {
+pub(crate) fn unpinned(database: &Connection, ledger: Name) -> Result<Vec<Unpinned>> {
+    let stored: Option<Vec<u8>> =
+        value(database, "SELECT blocks FROM unpinned WHERE ledger = ?", [ledger.as_str()])?;
+    Ok(stored.map(|bytes| wire::decode(&bytes)).transpose()?.unwrap_or_default())
+}
+
+pub(crate) fn advance(database: &Connection, block: &Block) -> Result<()> {
+    let SignedHeader { header, hash, .. } = &block.seal;
+    let mut blocks = unpinned(database, header.ledger)?;
+    unpinned::advance(&mut blocks, block);
+    execute(
+        database,
+        "REPLACE INTO unpinned VALUES (?, ?)",
+        params![header.ledger.as_str(), wire::encode(&blocks)],
+    )?;
     let sql = "UPDATE ledgers SET height = ?, hash = ?, sealed_at_ms = ? WHERE ledger = ?";
     execute(database, sql, params![header.height, hash.0, header.sealed_at_ms, header.ledger.as_str()])
 }

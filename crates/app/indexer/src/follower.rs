@@ -12,9 +12,10 @@ use crate::Shared;
 use crate::api::{Alarm, Tip};
 use crate::cut::parts;
 use crate::transfers::{Transfer, TransferReader};
+use crate::unpinned::{self, Unpinned};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-const NETWORK_FILE: Name = Name::new("network.toml");
+pub(crate) const NETWORK_FILE: Name = Name::new("network.toml");
 const NETWORK_POLL: Duration = Duration::from_secs(2);
 
 /// What the writer is told.
@@ -28,6 +29,7 @@ pub(crate) struct Follower {
     pub(crate) shared: Arc<Shared>,
     pub(crate) network: Arc<Network>,
     pub(crate) tip: Tip,
+    pub(crate) unpinned: Vec<Unpinned>,
     /// The highest block that the writer has room for.
     pub(crate) limit: watch::Receiver<u64>,
     pub(crate) events: Sender<Event>,
@@ -38,13 +40,14 @@ impl Follower {
         let ledger = self.tip.ledger;
         let mut logs = TransferReader::new(self.shared.clone(), ledger);
         while self.limit.wait_for(|&limit| limit > self.tip.height).await.is_ok() {
-            match self.next_with_transfers(&mut logs).await {
-                Ok(Some((block, transfers))) => {
+            match self.next_event(&mut logs).await {
+                Ok(Event::Block(block, transfers)) => {
                     self.shared.troubles().remove(&ledger);
                     self.tip = Tip { ledger, height: block.seal.header.height, hash: block.seal.hash };
-                    let _ = self.events.send(Event::Block(block.into(), transfers));
+                    unpinned::advance(&mut self.unpinned, &block);
+                    let _ = self.events.send(Event::Block(block, transfers));
                 }
-                Ok(None) => return drop(self.events.send(Event::Alarm(Alarm::Replaced(self.tip)))),
+                Ok(alarm) => return drop(self.events.send(alarm)),
                 Err(error) => {
                     self.shared.complain(ledger, &error.context(format!("block {}", self.tip.height + 1)));
                     sleep(RETRY_AFTER).await;
@@ -53,12 +56,33 @@ impl Follower {
         }
     }
 
-    async fn next_with_transfers(&self, logs: &mut TransferReader) -> Result<Option<(Block, Vec<Transfer>)>> {
-        let (Some(block), ledger) = (self.next().await?, self.tip.ledger) else { return Ok(None) };
+    /// The next block with its transfers, or the alarm that one before it has been replaced.
+    async fn next_event(&self, logs: &mut TransferReader) -> Result<Event> {
+        let Some(block) = self.next().await? else { return Ok(Event::Alarm(Alarm::Replaced(self.tip))) };
+        if let Some(changed) = self.find_changed().await? {
+            return Ok(Event::Alarm(Alarm::Replaced(changed)));
+        }
+        let ledger = self.tip.ledger;
         let is_evm = self.network.ledger(ledger).is_some_and(|it| it.kind == kind::EVM);
         let transfers =
             if is_evm && self.shared.files.has_shop(ledger)? { logs.read(&block).await? } else { Vec::new() };
-        Ok(Some((block, transfers)))
+        Ok(Event::Block(block.into(), transfers))
+    }
+
+    /// Reads the unpinned blocks again, and returns the first that is no longer as it was.
+    async fn find_changed(&self) -> Result<Option<Tip>> {
+        let ledger = self.tip.ledger;
+        for known @ &Unpinned { height, hash, .. } in &self.unpinned {
+            let block = match self.shared.client.call(api::GetEncodedBlock { ledger, height }).await {
+                Err(ApiError::Pruned) => continue,
+                encoded => encoded?.decode()?,
+            };
+            if !known.matches(&block) {
+                self.check(&block, height)?;
+                return Ok(Some(Tip { ledger, height, hash }));
+            }
+        }
+        Ok(None)
     }
 
     /// The block after the tip, or `None` if the tip is no longer in the chain.
@@ -76,17 +100,17 @@ impl Follower {
                 }
                 encoded => {
                     let block = encoded?.decode()?;
-                    self.check(&block)?;
+                    self.check(&block, height)?;
                     return Ok((block.seal.header.parent == self.tip.hash).then_some(block));
                 }
             }
         }
     }
 
-    fn check(&self, block: &Block) -> Result<()> {
+    fn check(&self, block: &Block, height: u64) -> Result<()> {
         let (SignedHeader { header, hash, signature }, network) = (&block.seal, &*self.network);
         let key = network.key(self.tip.ledger).context("its ledger is unknown")?;
-        let wanted = (network.name, self.tip.ledger, self.tip.height + 1);
+        let wanted = (network.name, self.tip.ledger, height);
         ensure!((header.network, header.ledger, header.height) == wanted, "another block came");
         ensure!(header.hash() == *hash && key.signed(hash, signature), "its ledger has not signed it");
         let sections = block.linked.iter().map(|section| (section.group, root(section.accepted())));

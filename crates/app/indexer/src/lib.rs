@@ -27,6 +27,7 @@ mod replay;
 mod server;
 mod tokens;
 mod transfers;
+mod unpinned;
 mod writer;
 
 use std::collections::BTreeMap;

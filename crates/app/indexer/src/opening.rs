@@ -21,7 +21,8 @@ pub(crate) struct Opening {
     users: HashSet<Address>,
     sample: Genesis,
     pub(crate) files: Arc<dyn NetworkFiles>,
-    ledgers: Mutex<HashMap<Name, Arc<Values>>>,
+    /// By name and kind, since a reader's snapshot may be from before a restore.
+    ledgers: Mutex<HashMap<(Name, Name), Arc<Values>>>,
 }
 
 struct Values {
@@ -51,16 +52,17 @@ impl Opening {
     /// That of a ledger of a built-in `kind`.
     pub(crate) fn of(&self, ledger: Name, kind: Name) -> Result<LedgerOpening<'_>> {
         let mut ledgers = self.ledgers.lock().unwrap_or_else(PoisonError::into_inner);
-        if !ledgers.contains_key(&ledger) {
+        if !ledgers.contains_key(&(ledger, kind)) {
             let rulebook = Rulebook::standard();
             let rules = rulebook.of_kind(kind).expect("the kind is built in");
             let counters = rules.opening(&self.sample, ledger).counters.filter(|&(_, amount)| amount > 0);
             let counters = counters.map(|(key, amount)| (key, wire::encode(&amount).into()));
             let genesis = self.files.genesis_of(ledger, self.genesis.clone())?;
             let sampled = counters.chain(rules.opening(&genesis, ledger).cells).collect();
-            ledgers.insert(ledger, Arc::new(Values { sampled, imported: self.files.imported(ledger)? }));
+            ledgers
+                .insert((ledger, kind), Arc::new(Values { sampled, imported: self.files.imported(ledger)? }));
         }
-        Ok(LedgerOpening { opening: self, ledger, kind, values: ledgers[&ledger].clone() })
+        Ok(LedgerOpening { opening: self, ledger, kind, values: ledgers[&(ledger, kind)].clone() })
     }
 
     /// After a restore, a ledger's name may be given to another.

@@ -9,6 +9,9 @@ CREATE TABLE IF NOT EXISTS ledgers (
     ledger TEXT PRIMARY KEY, kind TEXT, height INTEGER, hash BLOB, sealed_at_ms INTEGER
 ) STRICT, WITHOUT ROWID;
 
+-- Each ledger's blocks whose outcomes no stored header covers so far, in the nodes' binary encoding.
+CREATE TABLE IF NOT EXISTS unpinned (ledger TEXT PRIMARY KEY, blocks BLOB) STRICT, WITHOUT ROWID;
+
 -- What has changed since the genesis. A row stays at zero, since without it the opening amount would count.
 CREATE TABLE IF NOT EXISTS holdings (
     account BLOB, ledger TEXT, kind TEXT, asset TEXT, amount INTEGER,

@@ -7,14 +7,14 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use rusqlite::Connection;
+use rusqlite::{Connection, Row};
 use sb_protocol::{Block, Name, Network};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::api::Alarm;
 use crate::cut::{Cut, Missing, Waiting};
-use crate::follower::{Event, Follower, follow_network};
+use crate::follower::{Event, Follower, NETWORK_FILE, follow_network};
 use crate::transfers::Transfer;
 use crate::{Shared, database, history, inquiry, replay, tokens};
 
@@ -75,8 +75,9 @@ struct Chain {
 }
 
 impl Writer<'_> {
-    /// Returns when the indexer stops, or a chain has been replaced.
+    /// Returns when the indexer stops, or a chain or a ledger has been replaced.
     fn follow(mut self, events: &mpsc::Receiver<Event>) -> Result<()> {
+        self.adopt_network()?;
         self.waiting.split = database::split_bundles(self.connection)?;
         self.follow_new_ledgers()?;
         self.tasks.spawn(follow_network(self.shared.clone(), self.sender.clone()));
@@ -88,11 +89,14 @@ impl Writer<'_> {
                         self.chain(header.ledger).transfers.insert(header.height, transfers);
                         self.waiting.push(*block);
                     }
-                    Event::Network(network) => self.learn(network)?,
+                    Event::Network(network) if !self.is_kept_in(&network) => return Ok(()),
+                    Event::Network(network) => {
+                        self.network = Arc::new(network);
+                        self.follow_new_ledgers()?;
+                    }
                     Event::Alarm(alarm) => {
                         database::raise(self.connection, &self.shared.files.network()?, &alarm)?;
                         let Alarm::Split(split) = alarm else {
-                            self.shared.opening.forget();
                             return Ok(());
                         };
                         self.chain(split.missing_from).inquiry.take().inspect(|inquiry| inquiry.abort());
@@ -117,11 +121,38 @@ impl Writer<'_> {
         self.chains.get_mut(&ledger).expect("only followed ledgers are read")
     }
 
-    /// A description that lacks a ledger, as after a restore, counts once the writer starts again.
-    fn learn(&mut self, network: Network) -> Result<()> {
-        if self.network.ledgers.iter().all(|ledger| network.key(ledger.name) == Some(ledger.key)) {
-            self.network = Arc::new(network);
-            self.follow_new_ledgers()?;
+    /// Whether `network` has every ledger that is followed. After a restore it may not.
+    fn is_kept_in(&self, network: &Network) -> bool {
+        let mut followed = self.network.ledgers.iter();
+        followed
+            .all(|old| network.ledger(old.name).is_some_and(|new| (new.key, new.kind) == (old.key, old.kind)))
+    }
+
+    /// Drops what was taken from an earlier description: a restore can lose a ledger, and another can get its name.
+    fn adopt_network(&mut self) -> Result<()> {
+        let network = &*self.network;
+        self.shared.opening.forget();
+        self.shared
+            .troubles()
+            .retain(|&it, _| [ITSELF, NETWORK_FILE].contains(&it) || network.ledger(it).is_some());
+        let database = self.connection.transaction()?;
+        database::list_ledgers(&database, network)?;
+        database.commit()?;
+
+        let read = |row: &Row| Ok((database::name(row, "ledger")?, database::name(row, "kind")?));
+        for (name, kind) in database::rows(self.connection, "SELECT * FROM ledgers", [], read)? {
+            match network.ledger(name) {
+                Some(ledger) if ledger.kind == kind => {}
+                Some(ledger) => {
+                    let alarm = Alarm::Replaced(database::tip(self.connection, ledger)?);
+                    database::raise(self.connection, network, &alarm)?;
+                    return self.adopt_network();
+                }
+                // The file may only be old. After a restore, the other chains raise the alarm.
+                None => self
+                    .shared
+                    .complain(name, &anyhow!("the index has its blocks, but network.toml lacks it")),
+            }
         }
         Ok(())
     }
@@ -138,7 +169,8 @@ impl Writer<'_> {
                 Chain { height: tip.height, transfers: BTreeMap::new(), limit: sender, inquiry: None },
             );
             let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
-            self.tasks.spawn(Follower { shared, network, tip, limit, events }.run());
+            let unpinned = database::unpinned(self.connection, ledger.name)?;
+            self.tasks.spawn(Follower { shared, network, tip, unpinned, limit, events }.run());
         }
         Ok(())
     }
@@ -185,7 +217,7 @@ impl Writer<'_> {
         tokens::store(&database, &transfers)?;
         replay::store(&database, &self.shared.opening, &self.network, blocks)?;
         history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
-        blocks.iter().try_for_each(|block| database::advance(&database, &block.seal))?;
+        blocks.iter().try_for_each(|block| database::advance(&database, block))?;
         database.commit()?;
         self.shared.troubles().remove(&ITSELF);
         Ok(())

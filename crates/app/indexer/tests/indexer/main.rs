@@ -270,3 +270,58 @@ async fn after_a_panic_of_the_writer_or_a_follower_the_index_goes_on() {
         assert_eq!(stage.owns(ALICE).await, [99, 0]);
     }
 }
+
+#[tokio::test]
+async fn a_link_that_a_restore_decides_another_way_under_the_same_headers_is_indexed_again() {
+    for (open_for_blocks, is_restarted) in [(0, false), (3, true)] {
+        let (mut stage, bought) = (Stage::new().await, purchase(ALICE));
+        let write_chains = |stage: &Stage, landed: &[&Bundle], void: &[&Bundle]| {
+            let mut chains = stage.gateway.chains();
+            [MONEY, TICKETS].map(|ledger| {
+                chains.blocks.insert(ledger, Vec::new());
+                chains.seal(ledger, landed, void);
+                (0..open_for_blocks).for_each(|_| chains.seal(ledger, &[], &[]));
+                let chain = chains.blocks.get_mut(&ledger).unwrap();
+                chain[0].linked[0].settled_at_ms = open_for_blocks * 1000 + 1500;
+                chain.last().unwrap().seal.hash
+            })
+        };
+        let tips = write_chains(&stage, &[], &[&bought]);
+        stage.caught_up(0).await;
+        stage.indexer.take_if(|_| is_restarted);
+
+        assert_eq!(write_chains(&stage, &[&bought], &[]), tips);
+        stage.gateway.chains().land(&[]);
+        if is_restarted {
+            stage.indexer = Some(stage.start(genesis()).unwrap());
+        }
+
+        assert!(matches!(stage.caught_up(1).await[..], [Alarm::Replaced(block)] if block.height == 1));
+        assert_eq!((stage.owns(ALICE).await, stage.history(ALICE).await), ([90, 1], vec![stage.id(&bought)]));
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_that_a_restore_has_lost_leaves_the_index_and_another_kind_can_take_its_name() {
+    let (stage, extra) = (Stage::new().await, Name::new("extra"));
+    let replace = |kind: Option<Name>| {
+        let mut chains = stage.gateway.chains();
+        chains.network.ledgers.retain(|ledger| ledger.name != extra);
+        chains.blocks.insert(extra, Vec::new());
+        kind.inspect(|&kind| chains.add_ledger(extra, kind));
+    };
+    stage.gateway.chains().land(&[]);
+    replace(Some(kind::PAYMENTS));
+    stage.caught_up(0).await;
+
+    replace(None);
+    until("it is gone", async || stage.ask(GetAlarms::default()).await.as_of.time_ms == 1000).await;
+
+    replace(Some(kind::PAYMENTS));
+    stage.gateway.chains().land(&[]);
+    stage.caught_up(0).await;
+    stage.gateway.chains().network.ledgers.last_mut().unwrap().kind = kind::LOYALTY;
+    stage.caught_up(1).await;
+    let points = &stage.ask(GetHoldings { account: BOB }).await.value.holdings[0];
+    assert_eq!((points.ledger, points.kind.as_str()), (extra, "points"));
+}

@@ -1,0 +1,41 @@
+//! The blocks whose contents a restore can change without changing any header that has been read. No I/O.
+//!
+//! A header is signed before its linked parts are settled. So their outcomes are *pinned* only by a later header, which
+//! was sealed after that. Until then a restore may open the link again, and decide it another way.
+
+use sb_protocol::{Block, Hash, root};
+use serde::{Deserialize, Serialize};
+
+/// What is remembered of such a block.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unpinned {
+    pub(crate) height: u64,
+    pub(crate) hash: Hash,
+    void: Hash,
+    sealed_at_ms: u64,
+    settled_at_ms: u64,
+}
+
+impl Unpinned {
+    /// Whether `block` has the same header and the same outcomes.
+    pub(crate) fn matches(&self, block: &Block) -> bool {
+        (self.hash, self.void) == (block.seal.hash, void_root(block))
+    }
+}
+
+/// Brings a chain's list up to its next `block`.
+pub(crate) fn advance(unpinned: &mut Vec<Unpinned>, block: &Block) {
+    let (height, sealed_at_ms) = (block.seal.header.height, block.seal.header.sealed_at_ms);
+    // The lower bound keeps a block from staying here for long after its ledger's time has gone back.
+    unpinned.retain(|it| (it.sealed_at_ms..=it.settled_at_ms).contains(&sealed_at_ms));
+    let with_parts = block.linked.iter().filter(|it| !it.committed.is_empty() || !it.void.is_empty());
+    if let Some(settled_at_ms) = with_parts.map(|it| it.settled_at_ms).max() {
+        let (hash, void) = (block.seal.hash, void_root(block));
+        unpinned.push(Unpinned { height, hash, void, sealed_at_ms, settled_at_ms });
+    }
+}
+
+/// The header covers the accepted parts, so the void ones tell all the outcomes.
+fn void_root(block: &Block) -> Hash {
+    root(block.linked.iter().flat_map(|section| &section.void).map(|&(_, id)| id))
+}
