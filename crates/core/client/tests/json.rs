@@ -4,7 +4,7 @@ use sb_client::{
     ApiError, Item, Report,
     api::{GetStatuses, MAX_ITEMS, WaitForOutcome},
 };
-use sb_protocol::{BundleId, Failure, Name, Reason, Status, WaitingFor};
+use sb_protocol::{BundleId, Failure, Name, Reason, Status, WaitingFor, wire};
 use serde_json::{from_str, from_value, json, to_value};
 
 const ID: BundleId = BundleId([0xab; 32]);
@@ -80,4 +80,13 @@ fn of_a_malformed_bundle_only_the_complaint_is_kept() {
     assert!(
         matches!(kept.parse(), Err(sb_protocol::Refusal::Malformed { detail }) if detail.contains("ledger"))
     );
+}
+
+#[test]
+fn a_failure_with_a_reason_of_a_later_release_is_still_a_failure() {
+    let json = json!({"id": ID, "status": 400, "reason": "not_invented_yet", "step": 2}).to_string();
+    let Status::Failed(failure) = from_str::<Report>(&json).unwrap().status else { panic!("no failure") };
+    assert_eq!((failure.reason.name(), failure.step), ("unrecognized", Some(2)));
+    assert_eq!(from_str::<Failure>(&json).unwrap(), failure, "as a simulation gives it");
+    assert!(wire::decode::<Failure>(&wire::encode(&failure)).is_err(), "no node takes it from another");
 }

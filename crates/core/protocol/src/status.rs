@@ -1,7 +1,7 @@
 //! What became of a bundle.
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Name;
 
@@ -11,16 +11,21 @@ macro_rules! reasons {
         #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
         pub enum Reason {
             $($(#[$doc])* #[serde(rename = $name)] $variant,)*
+            /// What a client makes of a reason of a later release. No node gives it, stores it or takes it.
+            #[serde(rename = "unrecognized", skip_deserializing)]
+            #[schemars(skip)]
+            Unrecognized,
         }
 
         impl Reason {
-            /// Every reason, in order.
+            /// Every reason that a node gives, in order.
             pub const ALL: &[Self] = &[$(Self::$variant,)*];
 
             /// Its name in the public API.
             pub fn name(self) -> &'static str {
                 match self {
                     $(Self::$variant => $name,)*
+                    Self::Unrecognized => "unrecognized",
                 }
             }
         }
@@ -92,6 +97,20 @@ reasons! {
 }
 
 impl Reason {
+    /// The one with this name in the public API, or else [`Reason::Unrecognized`].
+    pub fn named(name: &str) -> Self {
+        Self::ALL.iter().copied().find(|reason| reason.name() == name).unwrap_or(Self::Unrecognized)
+    }
+
+    /// JSON may come from a later release. The nodes' own encoding has formats for that, and stays strict.
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer).map(|name| Self::named(&name))
+        } else {
+            Self::deserialize(deserializer)
+        }
+    }
+
     /// Whether running a step can come to it. The others say what became of a transaction while it waited.
     pub fn is_of_a_step(self) -> bool {
         !matches!(
@@ -111,6 +130,7 @@ impl Reason {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Failure {
     /// Why.
+    #[serde(deserialize_with = "Reason::read")]
     pub reason: Reason,
     /// The step that could not run, counting from 1. `None` if it expired, or was cancelled, overridden or lost.
     pub step: Option<u8>,

@@ -1,5 +1,7 @@
 //! A bundle's status in JSON.
 
+use std::borrow::Cow;
+
 use sb_protocol::{BundleId, Failure, Name, Reason, Status, WaitingFor};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -46,7 +48,8 @@ struct ReportJson {
     link: Option<u64>,
     /// For 400: why.
     #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<Reason>,
+    #[schemars(with = "Option<Reason>")]
+    reason: Option<Cow<'static, str>>,
     /// For 400: the step that could not run, counting from 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     step: Option<u8>,
@@ -66,7 +69,7 @@ impl From<Report> for ReportJson {
             Status::Applied { at } if id.single_on().is_some() => Self { height: Some(at), ..bare(APPLIED) },
             Status::Applied { at } => Self { link: Some(at), ..bare(APPLIED) },
             Status::Failed(Failure { reason, step, ledger }) => {
-                Self { reason: Some(reason), step, ledger, ..bare(FAILED) }
+                Self { reason: Some(reason.name().into()), step, ledger, ..bare(FAILED) }
             }
         }
     }
@@ -83,7 +86,11 @@ impl TryFrom<ReportJson> for Report {
             PRUNED => Some(Status::Pruned),
             PENDING => json.waiting_for.map(Status::Pending),
             APPLIED => json.height.or(json.link).map(|at| Status::Applied { at }),
-            FAILED => json.reason.map(|reason| Status::Failed(Failure { reason, step, ledger })),
+            FAILED => json
+                .reason
+                .as_deref()
+                .map(Reason::named)
+                .map(|reason| Status::Failed(Failure { reason, step, ledger })),
             _ => None,
         };
         Ok(Self { id, status: status.ok_or("an unknown status, or one without its details")? })
