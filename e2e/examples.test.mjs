@@ -55,6 +55,15 @@ for (const [number, [tool, program, file]] of examples.entries()) {
   })
 }
 
+test('the example for eth-account gives up on a frozen gateway', async (t) => {
+  const frozen = createServer(() => {})
+  await once(frozen.listen(0, '127.0.0.1'), 'listening')
+  t.after(() => frozen.close())
+  const env = { ...process.env, KEY: network.keys[0], GATEWAY: `http://127.0.0.1:${frozen.address().port}` }
+  const [, program, file] = examples[1]
+  await assert.rejects(run(program, [file], { cwd: ROOT, env, timeout: 120_000 }), { stderr: /timed out/ })
+})
+
 test("the SDK's README buys a ticket", async () => {
   const [, code] = readFileSync(`${ROOT}/sdk/README.md`, 'utf8').match(/```js\n([^]*?)```/)
   const env = { ...process.env, KEY: network.keys[2], GATEWAY: network.gateways.join(',') }

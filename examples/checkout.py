@@ -6,7 +6,7 @@ from eth_account import Account
 def call(method, *params):
     body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).encode()
     url = os.getenv("GATEWAY", "http://127.0.0.1:8545")
-    answer = json.load(urlopen(Request(url, body, {"content-type": "application/json"})))
+    answer = json.load(urlopen(Request(url, body, {"content-type": "application/json"}), timeout=40))
     if "error" in answer: raise RuntimeError(answer["error"])
     return answer["result"]
 
