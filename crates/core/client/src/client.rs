@@ -11,18 +11,16 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sb_protocol::{Address, BundleId, Network, Reference, Refusal, SignedBundle, Status};
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep, sleep_until},
-};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    CallError, Connection, TlsConfig,
+    CallError, TlsConfig,
     api::{
         ApiError, Cancel, GetReference, Item, Method, Report, SendAndWait, SendBundle, SendBundles,
         WaitForOutcome,
     },
     backoff::Backoff,
+    gateway::Gateway,
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
@@ -44,14 +42,6 @@ pub struct Client {
     tls: Option<Arc<TlsConfig>>,
 }
 
-#[derive(Debug)]
-struct Gateway {
-    url: String,
-    connection: Mutex<Option<Connection>>,
-    /// Why its last call got no answer, if it got none.
-    trouble: std::sync::Mutex<Option<String>>,
-}
-
 /// How a call ended, and whether some attempt at it may have taken effect unseen.
 struct Ending<T> {
     result: Result<T, ApiError>,
@@ -62,10 +52,7 @@ impl Client {
     /// A client of these gateways, in order of preference. It connects when it needs to.
     /// Panics if there is none.
     pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        let gateways: Arc<[_]> = urls
-            .into_iter()
-            .map(|url| Gateway { url: url.into(), connection: Mutex::default(), trouble: None.into() })
-            .collect();
+        let gateways: Arc<[_]> = urls.into_iter().map(|url| Gateway::new(url.into())).collect();
         assert!(!gateways.is_empty(), "a client needs a gateway");
         Self {
             gateways,
@@ -93,7 +80,8 @@ impl Client {
 
     /// Makes a call, and again while it gets no answer or a [transient](ApiError::is_transient) error.
     /// An error that [may be stale](ApiError::may_be_stale) is passed on once every gateway has had a turn.
-    /// The items of an array are not tried again. A send or a cancellation that some attempt may have
+    /// The items of an array are not tried again, but if the gateway could not serve one, the next call begins with another.
+    /// A send or a cancellation that some attempt may have
     /// carried out unseen is [`ApiError::OutcomeUnknown`].
     pub async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
         let Ending { mut result, unsure } = self.persist(&call).await;
@@ -112,15 +100,7 @@ impl Client {
 
     /// Why each gateway that did not answer its last call failed to. An [`ApiError`] cannot say that.
     pub fn troubles(&self) -> Vec<String> {
-        let describe = |gateway: &Gateway| {
-            // What comes before an `@` is a password.
-            let place = gateway.url.rsplit('@').next().unwrap_or_default();
-            Some(format!(
-                "{place}: {}",
-                gateway.trouble.lock().expect("nothing panics while it is held").as_ref()?
-            ))
-        };
-        self.gateways.iter().filter_map(describe).collect()
+        self.gateways.iter().filter_map(Gateway::trouble).collect()
     }
 
     /// Saves a bundle. After any error but [`ApiError::OutcomeUnknown`], this has not saved it.
@@ -130,11 +110,14 @@ impl Client {
 
     /// Waits until a bundle's status can no longer change, which its expiry bounds while its group is up.
     /// One that is not saved ends as [`Status::Never`], or as [`ApiError::OutcomeUnknown`] if its home has not
-    /// said so 30 s after its expiry. No error means that it has failed.
+    /// said so 30 s after its expiry. An outage is waited out for as long. No error means that it has failed.
     pub async fn wait(&self, id: BundleId) -> Result<Report, ApiError> {
         let give_up_at = Instant::now() + life_left(&id) + RULED_OUT_WITHIN;
         loop {
-            let report = self.call(WaitForOutcome { id, timeout_ms: Some(WAIT_ROUND_MS) }).await?;
+            let report = match self.call(WaitForOutcome { id, timeout_ms: Some(WAIT_ROUND_MS) }).await {
+                Err(error) if error.is_transient() => Report { id, status: Status::Unknown },
+                answer => answer?,
+            };
             match report.status {
                 Status::Pending(_) => {}
                 Status::Unknown if Instant::now() >= give_up_at => return Err(ApiError::OutcomeUnknown),
@@ -184,7 +167,7 @@ impl Client {
                     let is_silent = matches!(answer, None | Some(Err(CallError::NoAnswer(_))));
                     let turns_down = matches!(&answer, Some(Err(CallError::Api(it))) if it.may_be_stale());
                     let Some(pause) = ending.take_in(answer, &mut backoff) else {
-                        self.preferred.store(place, Relaxed);
+                        self.preferred.store((place + usize::from(ending.has_unserved())) % count, Relaxed);
                         break;
                     };
                     // Once one has turned the call down, only those that answer otherwise get more turns.
@@ -212,6 +195,14 @@ impl Client {
     }
 }
 
+/// Whether `output` is an array with an item that another gateway may be able to serve.
+fn has_unserved<T: 'static>(output: &dyn Any) -> bool {
+    let mut items = output.downcast_ref::<Vec<Item<T>>>().into_iter().flatten();
+    items.any(|item| {
+        matches!(item.0, Err(ApiError::Unavailable | ApiError::UnknownHome | ApiError::OutcomeUnknown))
+    })
+}
+
 /// By this machine's clock, which decides only for how long to ask.
 fn life_left(id: &BundleId) -> Duration {
     let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(id.expiry_s().into());
@@ -226,7 +217,11 @@ fn doubt(error: &mut ApiError) {
     }
 }
 
-impl<T> Ending<T> {
+impl<T: 'static> Ending<T> {
+    fn has_unserved(&self) -> bool {
+        self.result.as_ref().is_ok_and(|it| has_unserved::<Report>(it) || has_unserved::<BundleId>(it))
+    }
+
     /// Takes in what came of one attempt. Returns the pause before the next, unless this is the end.
     fn take_in(&mut self, answer: Option<Result<T, CallError>>, backoff: &mut Backoff) -> Option<Duration> {
         match answer {
@@ -243,35 +238,5 @@ impl<T> Ending<T> {
             Err(error) if error.is_transient() || error.may_be_stale() => Some(backoff.after_failure()),
             _ => None,
         }
-    }
-}
-
-impl Gateway {
-    /// `None` if there is no connection, so that nothing was sent. Once it is sent it counts as `unanswered`.
-    async fn call<M: Method>(
-        &self,
-        call: &M,
-        tls: Option<&TlsConfig>,
-        unanswered: &AtomicUsize,
-    ) -> Option<Result<M::Output, CallError>> {
-        let connection = {
-            let mut connection = self.connection.lock().await;
-            if !connection.as_ref().is_some_and(Connection::is_open) {
-                let opened = Connection::open_with(&self.url, tls).await;
-                self.note(opened.as_ref().err());
-                *connection = opened.ok();
-            }
-            connection.clone()?
-        };
-        unanswered.fetch_add(1, Relaxed);
-        let answer = connection.call(call).await;
-        unanswered.fetch_sub(1, Relaxed);
-        self.note(answer.as_ref().err());
-        Some(answer)
-    }
-
-    fn note(&self, error: Option<&CallError>) {
-        let trouble = if let Some(CallError::NoAnswer(cause)) = error { Some(cause.clone()) } else { None };
-        *self.trouble.lock().expect("nothing panics while it is held") = trouble;
     }
 }

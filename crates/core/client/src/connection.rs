@@ -80,6 +80,10 @@ impl Connection {
         self.0.is_connected()
     }
 
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Makes one call.
     pub async fn call<M: Method>(&self, call: &M) -> Result<M::Output, CallError> {
         Ok(self.0.request(M::NAME, ByName(call)).await?)

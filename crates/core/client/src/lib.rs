@@ -21,6 +21,7 @@ mod backoff;
 mod client;
 mod connection;
 pub mod eth;
+mod gateway;
 
 pub use api::{ApiError, Item, Method, Notice, Report, Submission};
 pub use client::Client;
