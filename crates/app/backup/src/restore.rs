@@ -54,13 +54,14 @@ impl Restorable {
     /// The network of `operator`, from the data directory of at least one archive of each set. Those are only read.
     pub fn from_archives(
         folders: &[&Path],
+        credentials: Credentials,
         operator: impl FnOnce() -> Result<OperatorFolder>,
     ) -> Result<Self> {
         let archives: Vec<_> = folders.iter().map(|path| ArchiveFolder::open(path)).collect::<Result<_>>()?;
         let operator = operator()?;
         let setup = Setup::read(&operator)?;
-        let history = setup
-            .history_stores(operator.path().parent().unwrap_or(operator.path()), Credentials::Environment)?;
+        let history =
+            setup.history_stores(operator.path().parent().unwrap_or(operator.path()), credentials)?;
         let file = setup.file()?;
         let read = Survivors::read(&archives, &file.known());
         let Survivors { cut, sources, damage } = read.with_context(|| {
@@ -72,14 +73,7 @@ impl Restorable {
         })?;
         damage.iter().for_each(|damage| tracing::warn!("{damage}. The cut is before that"));
         let origin = Origin::Archives(sources.into_iter().map(|(group, it)| (group, it.clone())).collect());
-        Ok(Self {
-            setup,
-            cut,
-            origin,
-            history,
-            credentials: Credentials::Environment,
-            workers: Workers::start()?,
-        })
+        Ok(Self { setup, cut, origin, history, credentials, workers: Workers::start()? })
     }
 
     /// The backup's number, if it is one.

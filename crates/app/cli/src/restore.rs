@@ -77,7 +77,7 @@ fn read(Arguments { sources, number, store, operator, .. }: &Arguments) -> Resul
         [backup] if folders.is_empty() => Restorable::from_backup(backup, *number, store.credentials()),
         _ if folders.len() < sources.len() => bail!("give either one backup, or archives' data directories"),
         _ if number.is_some() => bail!("--number is for a backup, and {} is none", sources[0]),
-        _ => Restorable::from_archives(&folders, || {
+        _ => Restorable::from_archives(&folders, store.credentials(), || {
             operator.open().context("a restore from archives needs the operator's folder: give --operator")
         }),
     }

@@ -114,7 +114,7 @@ impl Location {
         let builder = configure(builder, credentials)?.with_bucket_name(name);
         #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
         let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
-        Ok(Box::new(PrefixStore::new(builder.build()?, prefix.as_str())))
+        Ok(under_prefix(builder.build()?, prefix))
     }
 
     /// Whether they are in one bucket, or one folder is within the other.
@@ -130,6 +130,10 @@ impl Location {
     pub fn within(self, base: &Path) -> Self {
         if let Self::Folder(path) = self { Self::Folder(base.join(path)) } else { self }
     }
+}
+
+fn under_prefix(bucket: impl ObjectStore, prefix: &str) -> Box<dyn ObjectStore> {
+    Box::new(PrefixStore::new(bucket, prefix))
 }
 
 /// Each of a store's errors repeats its causes, so the whole chain would say the same many times.
@@ -176,7 +180,24 @@ fn configure(builder: AmazonS3Builder, credentials: Credentials) -> Result<Amazo
 
 #[cfg(test)]
 mod tests {
+    use object_store::{ObjectStoreExt, memory::InMemory, path::Path as Key};
+
     use super::*;
+
+    // Known issue 88: the prefix is escaped.
+    #[tokio::test]
+    #[should_panic(expected = r#"nothing is found under ["café", "a~b", "100%"]"#)]
+    async fn what_another_tool_has_copied_to_a_prefix_is_found_whatever_its_letters() {
+        let mut missed = Vec::new();
+        for prefix in ["plain/one", "café", "a~b", "100%"] {
+            let bucket = InMemory::new();
+            bucket.put(&Key::parse(format!("{prefix}/object")).unwrap(), "bytes".into()).await.unwrap();
+            if under_prefix(bucket, prefix).head(&"object".into()).await.is_err() {
+                missed.push(prefix);
+            }
+        }
+        assert!(missed.is_empty(), "nothing is found under {missed:?}");
+    }
 
     #[test]
     fn a_location_is_a_folder_or_a_bucket() {

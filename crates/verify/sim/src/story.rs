@@ -439,6 +439,11 @@ impl Story {
         self.revise(|_| {});
     }
 
+    /// From now on, what `id` puts into that store reaches nobody else.
+    pub fn fake_history_store(&mut self, id: NodeId) {
+        self.world.history.set_apart(id);
+    }
+
     /// Makes that store fail for these `nodes`, and for no others.
     pub fn fail_history_store(&mut self, nodes: &[NodeId]) {
         self.world.history.is_down_for = nodes.iter().copied().collect();

@@ -277,3 +277,19 @@ fn a_wait_for_a_height_ends_when_it_is_sealed_or_after_a_while() {
     stage.pass(1500);
     assert_eq!(stage.answer(&far), Some(Ok(3)));
 }
+
+// Known issue: the read that ends a wait begins at the timeout, and has 2 s of its own.
+// A leader that cannot reach its archives is heard, but answers no such read.
+#[test]
+#[should_panic(expected = "it has ended 2 s late")]
+fn a_wait_ends_at_its_timeout_though_its_home_answers_no_read() {
+    let (mut stage, _, id) = watching();
+    let wait = stage.call(WaitForOutcome { id, timeout_ms: Some(5000) });
+    stage.pass(4500);
+    let has_ended = |_: &u64| {
+        stage.pass(1000);
+        stage.answer(&wait).is_some()
+    };
+    let late_s = (0..10).find(has_ended).expect("it never ends");
+    assert!(late_s == 0, "it has ended {late_s} s late");
+}

@@ -17,6 +17,8 @@ pub(crate) struct SharedHistory {
     pub(crate) is_down: bool,
     /// The nodes for which it fails anyway.
     pub(crate) is_down_for: BTreeSet<NodeId>,
+    /// The objects of nodes that only pretend to use the store.
+    apart: BTreeMap<NodeId, Arc<Objects>>,
 }
 
 #[derive(Default)]
@@ -29,8 +31,15 @@ impl SharedHistory {
         self.objects.clone()
     }
 
+    pub(crate) fn set_apart(&mut self, node: NodeId) {
+        self.apart.entry(node).or_default();
+    }
+
     pub(super) fn seen_by(&self, node: NodeId) -> Arc<dyn HistoryStore> {
-        if self.is_down || self.is_down_for.contains(&node) { Arc::new(Down) } else { self.all() }
+        if self.is_down || self.is_down_for.contains(&node) {
+            return Arc::new(Down);
+        }
+        self.apart.get(&node).unwrap_or(&self.objects).clone()
     }
 }
 

@@ -70,3 +70,30 @@ fn bundles_land_whatever_delay_a_ledgers_leader_gains_at_20_ms_each_way() {
         );
     }
 }
+
+// Known issue: each new leader doubts the time since its predecessor's last entry, as if the group had been down.
+#[test]
+#[should_panic(expected = "after 40 hand-overs, it is Unknown 12 s after its expiry")]
+fn changes_of_leader_do_not_put_never_off() {
+    for hand_overs in [0, 40] {
+        let network = Story::network(&CASH_AND_TICKETS);
+        let mut story = Story::start(0, network.clone(), genesis(2, 100));
+        for next in story.members(CASH).into_iter().cycle().take(hand_overs) {
+            story.wait_ms(100);
+            story.wait_until_slot_age(400);
+            story.make_leader(next);
+        }
+        let id = story.sign_payment(&Story::user(1), 1, &[CASH]).bundle.id(&network).unwrap();
+        // An idle group closes a second only once it is asked about it.
+        for _ in 0..13 {
+            story.status(id);
+            story.wait_ms(1000);
+        }
+
+        let status = story.status(id);
+        assert!(
+            status == Status::Never,
+            "after {hand_overs} hand-overs, it is {status:?} 12 s after its expiry"
+        );
+    }
+}

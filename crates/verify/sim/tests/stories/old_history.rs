@@ -1,7 +1,9 @@
 //! History that has moved to the history store.
 
+use std::{cell::Cell, rc::Rc};
+
 use sb_client::{ApiError, api};
-use sb_group::Message;
+use sb_group::{HistoryMessage, Message};
 use sb_protocol::{BundleId, Name, PartStatus, Refusal, SignedBundle, Status, Step};
 use sb_sim::Story;
 
@@ -148,6 +150,44 @@ fn nothing_is_dropped_for_a_store_that_only_the_leader_can_read() {
     story.fail_history_store(&followers[..1]);
 
     story.wait_for("a majority to do", |story| story.gauge(leader, "history_objects") > Some(0));
+}
+
+// Known issue 46: followers let go of whatever their leader logs as moved.
+// The forged messages go only to the stolen machine, and stand for a program that asks nobody.
+#[test]
+#[should_panic(expected = "the first block is lost, with a leader that asks nobody: true")]
+fn no_block_is_lost_though_a_stolen_leader_logs_objects_that_it_never_stored() {
+    for asks_nobody in [false, true] {
+        let mut story = start();
+        age(&mut story);
+        let first_block = |story: &mut Story| story.ask(0, api::GetBlock { ledger: CASH, height: 1 });
+        let (before, thief) = (first_block(&mut story).unwrap(), story.leader(CASH));
+        let offer = Rc::new(Cell::new(None));
+        let withheld = offer.clone();
+        story.lose(move |_, from, to, message| match message {
+            Some(&Message::History(HistoryMessage::Verify(stored))) if asks_nobody && from == thief => {
+                withheld.set(Some((to, stored)));
+                true
+            }
+            _ => false,
+        });
+        story.fake_history_store(thief);
+        story.keep_history(KEEP_BYTES);
+        for _ in 0..200 {
+            story.wait_ms(100);
+            if let Some((follower, stored)) = offer.take() {
+                story.forge(follower, thief, &Message::History(HistoryMessage::Verified(stored)));
+            }
+        }
+        story.kill(thief);
+        story.wait_ms(3000);
+
+        let after = first_block(&mut story);
+        let is_lost = after == Err(ApiError::Unavailable);
+        assert!(story.balance(CASH, SHOP).is_ok(), "the ledger does not serve");
+        assert!(!is_lost, "the first block is lost, with a leader that asks nobody: {asks_nobody}");
+        assert_eq!(after, Ok(before));
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use sb_protocol::{ArchiveSet, BundleId, Name, NodeId, Status, Step};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, GIG, SHOP, TICKETS, buy_seats,
+    BUILDER, CASH, CASH_AND_TICKETS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::{Dice, tell_all},
     genesis,
     machines::{has_stopped, override_on},
@@ -180,6 +180,28 @@ fn copies_that_are_too_far_apart_are_refused_and_so_is_a_missing_set() {
 
     assert_eq!(shop.restore(&[late.copy()]), Err(Unrestorable::NoLog(CASH)));
     assert!(matches!(shop.restore(&[early, late]), Err(Unrestorable::NoCut { .. })));
+}
+
+// Known issue 86: only a group that is still being founded may lack a log.
+#[test]
+#[should_panic(expected = "with a ledger added: true, the restore gives Err(NoLog(")]
+fn an_archive_that_was_down_while_a_ledger_was_added_restores_the_others() {
+    for is_added in [false, true] {
+        let mut network = Story::network(&THREE_LEDGERS);
+        let new = network.ledgers.pop().unwrap();
+        let mut story = Story::start(0, network, genesis(2, 100));
+        story.wait_ms(3000);
+        let survivor = story.archives()[0];
+        story.kill(survivor);
+        story.revise(|network| network.ledgers.extend(is_added.then_some(new)));
+        story.wait_ms(3000);
+
+        let restored = story.restore(&[story.back_up(survivor)]);
+
+        assert!(restored.is_ok(), "with a ledger added: {is_added}, the restore gives {restored:?}");
+        story.wait_ms(5000);
+        assert_eq!(story.balance(CASH, Story::user(1).address()), Ok(100));
+    }
 }
 
 /// By indexes alone, the ledger's log would seem to reach all that the builder group has heard of it.

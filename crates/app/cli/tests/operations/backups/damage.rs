@@ -55,6 +55,24 @@ async fn a_later_backup_writes_again_what_an_earlier_one_has_lost() {
     }
 }
 
+// Known issue 83: only `--verify` notices rot that leaves an object's length as it was.
+#[tokio::test]
+#[should_panic(expected = "a complete backup is built on rot")]
+async fn a_backup_that_is_not_verified_builds_on_no_rotten_object() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    for (file, mut bytes) in files_in(&fleet.path("safe/objects")) {
+        bytes.reverse();
+        fs::write(file, bytes).unwrap();
+    }
+
+    fleet.run("backup safe").await.unwrap();
+
+    let said = fleet.run(CHECK).await.unwrap_err();
+    assert!(!said.contains("is damaged"), "a complete backup is built on rot: {said}");
+    assert!(said.contains("the source is intact"), "{said}");
+}
+
 #[tokio::test]
 async fn mistaken_sources_and_destinations_are_refused_with_the_reason() {
     let (mut fleet, other) = (Fleet::found(3).await, Fleet::init(3).await);
