@@ -8,5 +8,6 @@
 | Calls and estimates saw the fee cap as `tx.gasprice`. | A query had no tip. | It has, from format 10. | "a call sees the price of gas…" in `e2e/eth/methods.mjs` |
 | Null topics matched logs that lack them. | Alloy drops a filter's length. | A query has it, from format 10. | "every way to a block…" there |
 | A slot without `0x` was read as decimal. | Alloy's parser of numbers. | It is hexadecimal. | "a slot without 0x…" there |
+| go-ethereum refused any block with a step. | A step's `s` was 0. | It is 1 from the second block of format 10, whose number the ledger stores. That changes steps' hashes. Old blocks stay as they are. | `steps_get_an_s_that_go_ethereum_takes_but_a_part_that_is_open_at_the_switch_keeps_its_hashes` |
 
 `prevrandao` is still zero, and the guide now says so. A ledger has no source of randomness, and a hash in its place would only look like one.

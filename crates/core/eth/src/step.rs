@@ -1,8 +1,8 @@
 //! How a `call` or `transfer` step appears as an Ethereum transaction.
 //!
 //! It is an ordinary EIP-1559 transaction, so that stock tools read it, hash it and find the block's roots. Its `r` is
-//! the bundle's id, and its nonce is 2^48 plus the step's number, which no account's nonce reaches. Its `s` is zero,
-//! so nobody can send a signed transaction with the same hash.
+//! the bundle's id, and its nonce is 2^48 plus the step's number, which no account's nonce reaches. So nobody can land a
+//! signed transaction with the same hash.
 
 use alloy_consensus::{Signed, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
@@ -18,6 +18,22 @@ const FIRST_STEP_NONCE: u64 = 1 << 48;
 const WEI_PER_GWEI: u64 = 1_000_000_000;
 /// Of `transfer(address,uint256)`.
 const TRANSFER_SELECTOR: [u8; 4] = hex!("a9059cbb");
+
+/// The `s` in a step's signature, which no key has made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepSignature {
+    /// go-ethereum refuses a whole block that has this.
+    Zero = 0,
+    /// From format 10.
+    One = 1,
+}
+
+impl StepSignature {
+    /// That of the steps which a ledger begins in this `format`, after its first cut there.
+    pub fn in_format(format: u16) -> Self {
+        if format >= 10 { Self::One } else { Self::Zero }
+    }
+}
 
 /// The message that a `call`, a `transfer` or one of the [issuer's steps](authority) sends.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -50,7 +66,14 @@ impl StepCall {
     }
 
     /// Its EIP-2718 encoding, as the step with this `number` of the bundle `id`.
-    pub fn transaction(&self, id: BundleId, number: u8, chain_id: u64, settings: &Settings) -> Bytes {
+    pub fn transaction(
+        &self,
+        id: BundleId,
+        number: u8,
+        chain_id: u64,
+        settings: &Settings,
+        s: StepSignature,
+    ) -> Bytes {
         let fields = TxEip1559 {
             chain_id,
             nonce: FIRST_STEP_NONCE + u64::from(number),
@@ -62,15 +85,22 @@ impl StepCall {
             access_list: Default::default(),
             input: self.input.clone(),
         };
-        let signature = Signature::new(U256::from_be_bytes(id.0), U256::ZERO, false);
+        let signature = Signature::new(U256::from_be_bytes(id.0), U256::from(s as u8), false);
         TxEnvelope::Eip1559(Signed::new_unhashed(fields, signature)).encoded_2718().into()
     }
 }
 
 /// The hash under which `eth_` calls find `step`, which has this `number` in the bundle `id`.
-pub fn step_hash(step: &Step, id: BundleId, number: u8, chain_id: u64, settings: &Settings) -> Option<B256> {
+pub fn step_hash(
+    step: &Step,
+    id: BundleId,
+    number: u8,
+    chain_id: u64,
+    settings: &Settings,
+    s: StepSignature,
+) -> Option<B256> {
     if step.action == action::RAW {
         return Some(keccak256(&step.data[..]));
     }
-    Some(keccak256(StepCall::of(step, settings)?.transaction(id, number, chain_id, settings)))
+    Some(keccak256(StepCall::of(step, settings)?.transaction(id, number, chain_id, settings, s)))
 }

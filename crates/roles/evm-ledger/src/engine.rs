@@ -45,6 +45,7 @@ pub(crate) struct EvmEngine {
 /// What an engine is put together from.
 struct Opened {
     head: Head,
+    new_signatures_from: Option<u64>,
     latest: Arc<HashedBlock>,
     state: State,
     trie: StateTrie,
@@ -63,14 +64,16 @@ impl EngineKind for Setup {
         let tip = Tip::of_genesis(&settings, root);
         let latest = Arc::clone(&tip.genesis);
         let head = Head { settings, tip, links: Vec::new(), held: Vec::new(), owed: Vec::new() };
-        self.assemble(ledger, store, Opened { head, latest, state, trie })
+        self.assemble(ledger, store, Opened { head, new_signatures_from: None, latest, state, trie })
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
-        let (head, latest): (Head, _) = wire::decode(head).map_err(|_| StoreError::Malformed("EVM state"))?;
+        let ((head, latest), new_signatures_from): ((Head, _), _) = wire::decode(head)
+            .or_else(|_| wire::decode(head).map(|of_format_9| (of_format_9, None)))
+            .map_err(|_| StoreError::Malformed("EVM state"))?;
         let state = State::open(store, Undo::new(head.tip.latest.number, !head.tip.settled.is_empty()))?;
         let (trie, _) = state.build_trie();
-        self.assemble(ledger, store, Opened { head, latest, state, trie })
+        self.assemble(ledger, store, Opened { head, new_signatures_from, latest, state, trie })
     }
 }
 
@@ -81,9 +84,20 @@ impl Setup {
         store: &mut Store,
         opened: Opened,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        let Opened { head: Head { settings, tip, links, held, owed }, latest, state, trie } = opened;
-        let config =
-            Config { ledger, chain_id: chain_id(self.network, ledger), settings, format: Format::FIRST };
+        let Opened {
+            head: Head { settings, tip, links, held, owed },
+            new_signatures_from,
+            latest,
+            state,
+            trie,
+        } = opened;
+        let config = Config {
+            ledger,
+            chain_id: chain_id(self.network, ledger),
+            settings,
+            format: Format::FIRST,
+            new_signatures_from,
+        };
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
             links: Links::restore(links, owed, &config),
@@ -104,6 +118,7 @@ impl Engine for EvmEngine {
 
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
         assert_eq!(block.height, self.next_block().number, "each cut closes one block");
+        self.evm.begin_cut(block.height);
         let start_ms = self.start_ms_of(block);
         self.blocks.advance_to(start_ms);
         self.retry_what_is_owed(store);
@@ -143,7 +158,7 @@ impl Engine for EvmEngine {
             if verdict != Verdict::Yes {
                 return Holding::NotNow;
             }
-            self.links.hold(part, self.evm.config());
+            self.links.hold(part, self.blocks.tip().next, self.evm.config());
             Holding::Held { lenders: Vec::new() }
         };
         parts.iter().zip(verdicts).map(note).collect()
@@ -196,7 +211,11 @@ impl Engine for EvmEngine {
             owed: self.links.owed().to_vec(),
         };
         let latest = self.blocks.latest().clone();
-        Box::new(move || wire::encode(&(&head, latest.get())))
+        let new_signatures_from = self.evm.config().new_signatures_from;
+        Box::new(move || match new_signatures_from {
+            None => wire::encode(&(&head, latest.get())),
+            Some(_) => wire::encode(&(&head, latest.get(), new_signatures_from)),
+        })
     }
 
     /// It has none of the built-in kinds' keys. Gateways and builders know that, and never ask.

@@ -1,7 +1,7 @@
 //! The parts that are held, by link, and the committed ones that have not landed.
 
 use alloy_primitives::{B256, map::B256Set};
-use sb_eth::step_hash;
+use sb_eth::{BlockTime, step_hash};
 use sb_evm::{Config, Owed};
 use sb_protocol::{BundleId, CheckedBundle, LinkAt};
 
@@ -44,8 +44,8 @@ impl Links {
     }
 
     /// Adds a part to the link of the present batch.
-    pub(crate) fn hold(&mut self, part: &CheckedBundle, config: &Config) {
-        let hashes = Vec::from_iter(hashes_of(part, config));
+    pub(crate) fn hold(&mut self, part: &CheckedBundle, block: BlockTime, config: &Config) {
+        let hashes = Vec::from_iter(hashes_of(part, block, config));
         self.open_hashes.extend(&hashes);
         self.open.last_mut().expect("a batch has begun").parts.push(Some(OpenPart { id: part.id, hashes }));
     }
@@ -71,7 +71,7 @@ impl Links {
     }
 
     pub(crate) fn owe(&mut self, parts: Vec<Owed>, config: &Config) {
-        self.owed_hashes.extend(parts.iter().flat_map(|part| hashes_of(&part.bundle, config)));
+        self.owed_hashes.extend(parts.iter().flat_map(|part| hashes_of(&part.bundle, part.block, config)));
         self.owed.extend(parts);
     }
 
@@ -112,7 +112,9 @@ impl Links {
     }
 }
 
-fn hashes_of(part: &CheckedBundle, config: &Config) -> impl Iterator<Item = B256> {
-    let steps = part.bundle.part(config.ledger);
-    steps.filter_map(|(number, step)| step_hash(step, part.id, number, config.chain_id, &config.settings))
+fn hashes_of(part: &CheckedBundle, block: BlockTime, config: &Config) -> impl Iterator<Item = B256> {
+    let (steps, s) = (part.bundle.part(config.ledger), config.step_signature(block.number));
+    steps.filter_map(move |(number, step)| {
+        step_hash(step, part.id, number, config.chain_id, &config.settings, s)
+    })
 }

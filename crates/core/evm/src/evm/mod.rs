@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::Address;
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
-use sb_eth::{BlockTime, Settings, authority};
+use sb_eth::{BlockTime, Settings, StepSignature, authority};
 use sb_protocol::{BundleId, Name, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 pub use singles::Landed;
@@ -33,8 +33,19 @@ pub struct Config {
     pub chain_id: u64,
     /// What its genesis has fixed.
     pub settings: Settings,
-    /// The number of the format that its log has come to. Nothing else here ever changes.
+    /// The number of the format that its log has come to.
     pub format: u16,
+    /// The first block whose steps have [`StepSignature::One`], once that is known. A part that is open while the
+    /// format changes must keep its hashes.
+    pub new_signatures_from: Option<u64>,
+}
+
+impl Config {
+    /// That of the steps which see the block with this `number`.
+    pub fn step_signature(&self, number: u64) -> StepSignature {
+        let is_new = self.new_signatures_from.is_some_and(|first| number >= first);
+        if is_new { StepSignature::One } else { StepSignature::Zero }
+    }
 }
 
 /// What a ledger has promised for an open part. Store it: worked out again on a later state, it would be different.
@@ -82,6 +93,14 @@ impl Evm {
     /// Goes by the rules of `format` from now on. The open parts keep their promises.
     pub fn set_format(&mut self, format: u16) {
         self.config.format = format;
+    }
+
+    /// Comes before the cut of the block with this `number`.
+    pub fn begin_cut(&mut self, number: u64) {
+        if StepSignature::in_format(self.config.format) == StepSignature::One {
+            // Parts that were held after the last cut have seen this block already.
+            self.config.new_signatures_from.get_or_insert(if number == 1 { 1 } else { number + 1 });
+        }
     }
 
     /// The promise for this part, if it is open.

@@ -73,6 +73,7 @@ impl Ledger {
                 chain_id: CHAIN_ID,
                 settings,
                 format: sb_protocol::format::Format::FIRST,
+                new_signatures_from: None,
             }),
             BlockTime { number: 1, timestamp: 100 },
         );

@@ -3,7 +3,7 @@
 use alloy_primitives::{Address, B256, keccak256};
 use bytes::Bytes;
 use sb_contracts::{MONEY, tickets_address};
-use sb_eth::{Answer, At, LogFilter, Query, Unanswerable};
+use sb_eth::{Answer, At, LogFilter, Query, StepSignature, Unanswerable};
 use sb_store::{StreamId, Table};
 
 use crate::{ledger::*, shop::*};
@@ -127,4 +127,24 @@ fn a_committed_part_that_fails_raises_an_alarm_and_lands_when_it_can() {
     assert_eq!(ledger.steady.engine.trouble(), None);
     assert_eq!(block_of(&ledger, hashes(&owed)[0]), Ok(3));
     assert_eq!(ledger.money(1, At::Finalized), Ok(OPENING_MONEY + 5));
+}
+
+#[test]
+fn steps_get_an_s_that_go_ethereum_takes_but_a_part_that_is_open_at_the_switch_keeps_its_hashes() {
+    let (mut ledger, old, new) = (Ledger::found(), checkout(0), checkout(1));
+    ledger.cut(&[]);
+    let old_link = ledger.link(&[&old]);
+    [&mut ledger.steady, &mut ledger.restarted].into_iter().for_each(|it| it.engine.set_format(10));
+    ledger.cut(&[]);
+    let new_link = ledger.link(&[&new]);
+    ledger.settle(old_link, &[committed(0, &old)]);
+    ledger.settle(new_link, &[committed(0, &new)]);
+    let new_hash = hashes_with(&new, StepSignature::One)[0];
+    assert_eq!(block_of(&ledger, new_hash), Err(No::NotYet));
+    ledger.cut(&[&pay(2, SELLER, 3)]);
+
+    assert_eq!([hashes(&old)[0], new_hash].map(|hash| block_of(&ledger, hash)), [Ok(3), Ok(3)]);
+    let (_, steps) = ledger.block(At::Latest).unwrap();
+    let all_s = steps.iter().map(|it| it.executed.envelope().unwrap().signature().s().to::<u8>());
+    assert_eq!(Vec::from_iter(all_s), [0, 0, 1, 1, 1]);
 }

@@ -60,6 +60,7 @@ impl History {
             chain_id: CHAIN_ID,
             settings: (*opening.settings).clone(),
             format: sb_protocol::format::Format::FIRST,
+            new_signatures_from: None,
         };
         Self {
             evm: Evm::new(config),

@@ -22,6 +22,7 @@ fn held_together(sample: &Sample, sold: u64) -> u64 {
         chain_id: CHAIN_ID,
         settings: Settings::default(),
         format: sb_protocol::format::Format::FIRST,
+        new_signatures_from: None,
     });
     let verdicts = evm.hold(&world, block, &Vec::from_iter(&parts));
 

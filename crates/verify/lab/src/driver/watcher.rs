@@ -14,7 +14,7 @@ use rand::Rng;
 use sb_audit::{EthSeen, Fact, Seen, Sent};
 use sb_client::{Connection, Method, api};
 use sb_contracts::{BoxOffice, MONEY, Money};
-use sb_eth::{chain_id, step_hash, to_eth};
+use sb_eth::{StepSignature, chain_id, step_hash, to_eth};
 use sb_protocol::{Address, Name, Step, action};
 use tokio::{
     sync::mpsc,
@@ -118,7 +118,14 @@ impl Reader<'_> {
         }
         // An ERC-721 has the same call.
         let input = Bytes::from(Money::balanceOfCall { account: to_eth(step.from) }.abi_encode());
-        let hash = step_hash(step, sent.id, number, chain_id(network, ledger), &shop_settings())?;
+        let hash = step_hash(
+            step,
+            sent.id,
+            number,
+            chain_id(network, ledger),
+            &shop_settings(),
+            StepSignature::One,
+        )?;
         tokio::join!(
             self.note_eth(ledger, socket.read(token, input.clone(), true)),
             self.note_eth(ledger, socket.read(token, input.clone(), false)),

@@ -108,7 +108,7 @@ pub(crate) struct World {
     /// What the newest revision says of it.
     pub(crate) keep_bytes: Option<u64>,
     /// The number of the network's format.
-    format: u16,
+    pub(crate) format: u16,
     lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
