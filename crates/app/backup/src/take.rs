@@ -46,6 +46,8 @@ pub struct Taken {
     pub bytes: u64,
     /// How much had to be written for it.
     pub written_bytes: u64,
+    /// How many objects of old history it needs.
+    pub old_objects: usize,
 }
 
 /// A later backup must never push out one that holds more.
@@ -178,7 +180,13 @@ impl Backup<'_> {
         let bytes =
             BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
         let written_bytes = self.writer.written_bytes() + copied;
-        Ok((!is_overtaken).then_some(Taken { number, summary, bytes, written_bytes }))
+        Ok((!is_overtaken).then_some(Taken {
+            number,
+            summary,
+            bytes,
+            written_bytes,
+            old_objects: old_history.len(),
+        }))
     }
 
     /// Fails unless the destination then has all that is `needed`. Returns how much it has written.

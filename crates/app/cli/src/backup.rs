@@ -53,13 +53,16 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let options = BackupOptions { keep, verify, credentials: store.credentials() };
     let begun_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let Taken { number, summary, bytes, written_bytes } =
+    let Taken { number, summary, bytes, written_bytes, old_objects } =
         sb_backup::take(&operator.open()?, &destination, options)?;
     let [all_mb, written_mb] = [bytes, written_bytes].map(|bytes| bytes as f64 / 1e6);
     say!(
         "Backup {number} is complete in {destination}: {all_mb:.1} MB, with {written_mb:.1} MB newly written."
     )?;
     say!("{summary}")?;
+    if old_objects > 0 {
+        say!("It needs {old_objects} objects of old history.")?;
+    }
     if number == 1 {
         note!(
             "{destination} holds every secret key of the network, unencrypted: keep it as safe as the operator's folder."

@@ -60,9 +60,10 @@ impl Copies {
         let mut has_mended = false;
         for place in &self.0 {
             place.check_folder()?;
-            let lacking = place.lacking(&[object], depth)?;
-            if !lacking.0.is_empty() {
-                let left = self.fill(place, lacking)?.lacking;
+            // To one who may not list a bucket, S3 calls a missing object forbidden. Writing it again is always safe.
+            if !place.lacking(&[object], depth).is_ok_and(|lacking| lacking.0.is_empty()) {
+                self.fill(place, Lacking(vec![object]))?;
+                let left = place.lacking(&[object], depth)?;
                 ensure!(left.0.is_empty(), "{left}");
                 has_mended = true;
             }

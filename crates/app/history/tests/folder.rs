@@ -117,3 +117,17 @@ fn a_job_reads_on_many_threads_and_hears_when_it_has_asked_for_too_much() {
         assert_eq!(error.unwrap().kind(), std::io::ErrorKind::QuotaExceeded);
     });
 }
+
+#[test]
+fn a_copy_that_gives_an_error_is_mended_like_one_that_is_missing() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let copies = Copies(folders.iter().map(|folder| open(folder.path())).collect());
+    let object = copies.visit(HistoryUse::Move).put(b"block").unwrap();
+    let file = file_of(folders[0].path(), object);
+    fs::remove_file(&file).unwrap();
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    assert!(copies.0[0].lacking(&[object], Depth::Table).is_err());
+
+    assert!(copies.visit(HistoryUse::Move).mend(object, Depth::Table).unwrap());
+    assert_eq!(copies.visit(HistoryUse::Probe).read_every_copy(object, 0..5).unwrap(), b"block");
+}

@@ -241,6 +241,7 @@ impl Mover {
         gauges.extend([
             Gauge::new("history_recent_bytes", store.recent_bytes()),
             Gauge::new("history_objects", self.object_count(store)),
+            Gauge::new("history_unchecked", self.scrubber.unchecked(self.object_count(store))),
             Gauge::new("history_store_fails", trouble.is_some().into()),
         ]);
         trouble

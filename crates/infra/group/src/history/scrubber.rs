@@ -1,7 +1,8 @@
 //! Reads what has moved to the history store again and again, and mends each copy from the other.
 //!
-//! A leader slowly goes through its group's objects, and reads each whole. Damage seldom comes alone, so a replica that
-//! has mended one *sweeps*: it checks the tables of all the others at full speed, until a whole round has found nothing.
+//! A leader slowly goes through its group's objects, and reads each whole. To *sweep* is to check the tables of all at
+//! full speed, until a whole round has found nothing. A replica does that when it has mended one, since damage seldom comes
+//! alone. So does one that first leads with a mirror, which may be new, or half filled.
 
 use std::io;
 
@@ -27,6 +28,10 @@ pub(super) struct Scrubber {
     retry_at_ms: u64,
     /// During a sweep, how many objects it has come to since it last mended one.
     swept: Option<u64>,
+    /// Whether this sweep has mended any.
+    has_mended: bool,
+    /// Whether it has begun one since it started, or since the last revision.
+    has_swept: bool,
     /// The first object that could not be checked or mended, and why.
     failed: Option<(HistoryObject, String)>,
 }
@@ -34,7 +39,7 @@ pub(super) struct Scrubber {
 impl Scrubber {
     /// For a revision, which may name other stores.
     pub(super) fn renewed(&mut self) -> Self {
-        Self { next_at_ms: 0, retry_at_ms: 0, ..std::mem::take(self) }
+        Self { next_at_ms: 0, retry_at_ms: 0, has_swept: false, ..std::mem::take(self) }
     }
 
     /// The `suspect` is an object that a probe could not read.
@@ -50,7 +55,12 @@ impl Scrubber {
         }
         let now_ms = host.uptime_ms();
         self.failed.take_if(|(object, _)| objects.is_pruned(*object));
-        self.swept.take_if(|swept| *swept >= objects.count());
+        if is_leading && settings.mirror.is_some() && !self.has_swept {
+            (self.has_swept, self.swept, self.next_at_ms) = (true, Some(0), now_ms);
+        }
+        if self.swept.take_if(|swept| *swept >= objects.count()).is_some() {
+            self.has_mended = false;
+        }
         let again = self.failed.as_ref().map(|&(object, _)| object).or(suspect);
         let (object, depth) = if let Some(object) = again.filter(|_| now_ms >= self.retry_at_ms) {
             self.retry_at_ms = now_ms + RETRY_MS;
@@ -72,20 +82,30 @@ impl Scrubber {
 
     pub(super) fn complete(&mut self, now_ms: u64, object: HistoryObject, result: io::Result<bool>) {
         self.has_job = false;
-        if matches!(result, Ok(true)) && self.swept.replace(0).is_none() {
-            tracing::warn!(hash = %object.hash, "a copy of old history was missing or damaged, and is mended");
+        if matches!(result, Ok(true)) {
+            self.swept = Some(0);
+            if !std::mem::replace(&mut self.has_mended, true) {
+                tracing::warn!(hash = %object.hash, "a copy of old history was missing or damaged, and is mended");
+            }
         }
         if self.swept.is_some() {
             self.next_at_ms = now_ms + if result.is_ok() { 0 } else { PAUSE_MS };
         }
         match result {
-            Ok(_) => _ = self.failed.take_if(|(failed, _)| *failed == object),
+            // Others may have failed meanwhile, and been passed over.
+            Ok(_) => self.has_swept &= self.failed.take_if(|(failed, _)| *failed == object).is_none(),
             Err(error) => _ = self.failed.get_or_insert((object, error.to_string())),
         }
     }
 
+    /// How many of so many `objects` its sweep has yet to come to.
+    pub(super) fn unchecked(&self, objects: u64) -> u64 {
+        self.swept.map_or(0, |swept| objects.saturating_sub(swept).max(1))
+    }
+
     pub(super) fn trouble(&self) -> Option<&str> {
-        let sweeping = self.swept.map(|_| "a copy of an object had to be mended, so all are being checked");
+        let sweeping =
+            self.has_mended.then_some("a copy of an object had to be mended, so all are being checked");
         self.failed.as_ref().map(|(_, why)| why.as_str()).or(sweeping)
     }
 }

@@ -15,6 +15,7 @@ use jsonrpsee::core::traits::ToRpcParams;
 use sb_audit::SavedChains;
 use sb_client::eth::{EthBlock, EthTransaction};
 use sb_eth::{Block, BlockHead, BlockTime, Executed, Included, Settings, StepContext, Transactions};
+use sb_protocol::format::Format;
 use sb_protocol::{Genesis, Name};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -158,7 +159,14 @@ pub(crate) async fn export(
     fs::create_dir_all(directory)?;
     let create =
         |extension| File::create(directory.join(format!("{ledger}.{extension}"))).map(BufWriter::new);
-    sb_contracts::write_genesis(genesis, ledger, Settings::BASE_FEE, create("genesis.json")?)?.flush()?;
+    sb_contracts::write_genesis_in(
+        Format::newest().number,
+        genesis,
+        ledger,
+        Settings::BASE_FEE,
+        create("genesis.json")?,
+    )?
+    .flush()?;
     let (chain, mut lines) = (EthChain::new(entrances, ledger), create("jsonl")?);
     for number in 0..=chain.latest().await? {
         serde_json::to_writer(&mut lines, &chain.fetch(number).await?)?;

@@ -155,6 +155,11 @@ async fn no_backup_is_taken_of_an_operators_folder_that_could_not_be_restored() 
     fleet.all_is_well().await;
     fleet.run("backup safe").await.unwrap();
 
+    let is_missed = async |file: &std::path::Path| {
+        fs::rename(file, fleet.path("aside")).unwrap();
+        assert_refused(fleet.run("backup safe").await, file.file_name().unwrap().to_str().unwrap());
+        fs::rename(fleet.path("aside"), file).unwrap();
+    };
     let others = ["groups/payments-0.key", "authority.key", "genesis.bin"];
     let others = others.map(|name| fleet.path("operator").join(name));
     for file in files_in(&fleet.path("operator/balances")).into_keys().chain(others) {
@@ -165,9 +170,10 @@ async fn no_backup_is_taken_of_an_operators_folder_that_could_not_be_restored() 
         fs::write(&file, altered).unwrap();
         assert_refused(fleet.run("backup safe").await, name);
         fs::write(&file, &intact).unwrap();
-        fs::rename(&file, fleet.path("aside")).unwrap();
-        assert_refused(fleet.run("backup safe").await, name);
-        fs::rename(fleet.path("aside"), &file).unwrap();
+        is_missed(&file).await;
+    }
+    for name in ["deployment.toml", "network.saved.toml"] {
+        is_missed(&fleet.path("operator").join(name)).await;
     }
     fleet.run("backup safe").await.unwrap();
 }

@@ -6,11 +6,11 @@ use anyhow::{Result, bail, ensure};
 use rcgen::KeyPair;
 use sb_protocol::{Genesis, GroupKey, wire};
 
-use super::{ESTATE, Estate, OPERATOR, Setup};
+use super::{ESTATE, Estate, LOCAL_HOST, OPERATOR, Setup};
 use crate::files::InFile;
 use crate::opening_file::Hashing;
 use crate::operator::{
-    AUTHORITY_KEY, GENESIS, NETWORK, SEALER_KEY, group_key_in, parse_group_key, sealer_of,
+    AUTHORITY_KEY, GENESIS, NETWORK, SAVED_NETWORK, SEALER_KEY, group_key_in, parse_group_key, sealer_of,
 };
 use crate::{HostFolder, NetworkFile, NodeConfig};
 
@@ -31,6 +31,9 @@ impl Setup {
             } else if path.extension().is_some_and(|it| it == "toml") {
                 self.parse::<NodeConfig>(path)?;
             }
+        }
+        if !self.files.contains_key(&Path::new(LOCAL_HOST).join(GENESIS)) {
+            [ESTATE, SAVED_NETWORK].iter().try_for_each(|name| self.bytes(&operator.join(name)).map(drop))?;
         }
         let recipe = HostFolder::at(operator).recipe_file();
         ensure!(
