@@ -159,3 +159,18 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [By default the disks filled, and archives stopped](issue-47-disks-filled-by-default.md)
 - [One lost answer hung a backup for 40 minutes](one-lost-answer-hung-a-backup.md)
 - [A plain backup forgot what `--verify` had found](what-verify-found-was-forgotten.md)
+- [Machines on old disks split a bundle, or denied one](110-old-machines.md)
+- [Two equal payments that overlapped got two receipts, and one arrived](204-overlapping-equal-payments.md)
+- [Clocks that were ahead for 26 s left block time a year ahead](207-block-time-stayed-ahead.md)
+- [Details in which an EVM ledger differed from Ethereum](209-details-of-ethereum.md)
+- [Clients stuck to a bad gateway, or gave up early](308-clients-gave-up-or-stuck.md)
+- [Each change of leader puts `never` off (open)](404-never-comes-late.md)
+- [The Rust client could not read a failure with a newer reason](406-reasons-of-a-later-release.md)
+- [A raw payment that landed was told as refused, or as having changed nothing](a-repeated-raw-send-was-denied.md)
+- [A restore decided a link another way, and readers of blocks did not notice](a-restore-decided-a-link-another-way.md)
+- [A restore from archives ignored `--instance-credentials`](a-restore-from-archives-ignored-the-machines-role.md)
+- [A wait ends 2 s after its timeout (open)](a-wait-outlasts-its-timeout.md)
+- [Pollers of a down EVM ledger locked out a healthy ledger's payers](pollers-locked-out-payers.md)
+- [The index kept a ledger that a restore had lost](the-index-kept-a-lost-ledger.md)
+- [`checkout.py` waited for ever on a frozen gateway](the-python-example-had-no-timeout.md)
+- [The SDK never learned of a new ledger](the-sdk-missed-new-ledgers.md)
