@@ -20,7 +20,8 @@ in each way that it should notice.
 | 8. Honest failure | The reason was true in some state between submission and outcome, and the bundle is in no block | `execution`: the rules as tables | `expire-open-bundle` |
 
 Only two things excuse an answer that the chains do not bear out. A ledger's recovery takes back what that ledger told unprotected: its reads, its blocks,
-and the singles that the recovery listed, or all its singles of that time if the list was incomplete. Only a listed single may fail as `lost`. A restore takes back
+and the singles that the recovery listed, or all its singles of that time if the list was incomplete. Only a listed single may fail as `lost`.
+From format 10, the simulator grants none of that if the list was complete, unless the group had stopped by itself. A restore takes back
 what was told after its cut. Neither excuses a half bundle, and an id that was acknowledged may never read as *unknown* or *never*.
 
 ### The check of an EVM ledger

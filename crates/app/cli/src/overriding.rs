@@ -100,10 +100,10 @@ fn print_losses(LostSingles { lost, landed, is_complete }: &LostSingles) -> Resu
         print_singles(landed)?;
     }
     if *is_complete {
-        say!("The list is complete, unless a gateway runs on a copy of its disk.")
+        say!("The list is complete.")
     } else {
         say!(
-            "The list is INCOMPLETE: a gateway has not answered, or the notes may not show all that was told."
+            "The list is INCOMPLETE: a gateway has not answered, or has restarted, so its disk may not show all that it told."
         )
     }
 }

@@ -58,8 +58,8 @@ pub trait Hosted: Process + 'static {
         Box::new(|| ExportAnswer::Lacks("this node is not an archive".into()))
     }
 
-    /// The singles that a replica's recovery gives up.
-    fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
+    /// The singles that a replica's recovery gives up, but for the first so many.
+    fn lost_singles(&self, _skip: usize) -> impl Iterator<Item = ListedSingle> {
         std::iter::empty()
     }
 

@@ -181,8 +181,8 @@ impl<L: Governed> Hosted for Server<L> {
         L::authority(self.core()?, creators)
     }
 
-    fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
-        self.lost_singles()
+    fn lost_singles(&self, skip: usize) -> impl Iterator<Item = ListedSingle> {
+        self.lost_singles(skip)
     }
 
     fn set_policy(&mut self, policy: Box<dyn Policy>) {

@@ -49,6 +49,7 @@ mod signed_mark;
 mod silences;
 mod statuses;
 mod sweeps;
+mod tail;
 mod time;
 mod witness;
 
@@ -74,7 +75,7 @@ pub use overload::{
 };
 pub use recovery::{
     given_up::restored_command,
-    message::{Fence, Note, NotesPage, RecoveryMessage},
+    message::{Fence, Note, NotesPage, RecoveryMessage, TailPage},
     status::{ListedSingle, NotedSingle, RecoveryStatus},
 };
 pub use rpc::{
@@ -91,6 +92,7 @@ pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig};
 pub use signed_mark::{SignedMark, Signer};
 pub use statuses::{StatusReader, Statuses};
 pub use sweeps::{Recount, Sweeps};
+pub use tail::{KeptTail, TailAnswer, TailQuestion};
 pub use time::{
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},

@@ -122,6 +122,13 @@ pub enum Command<C> {
     /// From format 10: no new outcome could be told for so many milliseconds of the next [`Command::Tidy`]'s running
     /// time. They do not count towards the retention.
     Untold(u64),
+    /// The ledger has had another history since this time, which is given up with no complete list. Its own time is not used.
+    ForkedAt(u64),
+}
+
+/// The time at which a leader gave a logged `command`, if that is used.
+pub(crate) fn time_of(command: &[u8]) -> Option<u64> {
+    wire::decode_start(&Format::unpack(Medium::Stored, command)?).ok().filter(|&time_ms| time_ms > 0)
 }
 
 /// Shorter commands are not worth compressing.
@@ -143,7 +150,10 @@ impl<C: Serialize> Command<C> {
 
 impl<C> Command<C> {
     fn has_time(&self) -> bool {
-        !matches!(self, Self::Configure(_) | Self::Lost { .. } | Self::Unfenced(_) | Self::Moved(_))
+        !matches!(
+            self,
+            Self::Configure(_) | Self::Lost { .. } | Self::Unfenced(_) | Self::Moved(_) | Self::ForkedAt(_)
+        )
     }
 
     /// The role's own command, if it is one.
@@ -441,6 +451,7 @@ impl<C: RoleState> GroupMachine<C> {
                     self.given_up.begin(if has_forked { 0 } else { last_ms });
                 }
             }
+            Command::ForkedAt(at_ms) => self.given_up.begin(at_ms.saturating_sub(change.running.doubted_ms)),
             Command::Unfenced(gateways) => self.given_up.unfenced = gateways,
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);

@@ -16,15 +16,15 @@ use sb_replica::{Event, Heard, Operation, OperationError, Replica, ReplicaConfig
 
 use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
-    Message, Pulse, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, TimeReading, TimeTeller,
-    Trouble, Witness, WitnessMessage,
+    Message, Pulse, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, Signer, TimeReading,
+    TimeTeller, Trouble, Witness, WitnessMessage,
     checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
     context::{ReadDone, Resources},
     distance::Distances,
     health,
     history::{HistoryMessage, jobs::HistoryDone, mover::Mover, room::Room},
     leadership::Leadership,
-    recovery::survey::Survey,
+    recovery::{survey::Survey, tails::Tails},
     rpc::{
         complaints::{Complaints, may_call},
         early_calls::EarlyCalls,
@@ -99,9 +99,10 @@ pub struct Server<L: Leader> {
     checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
-    /// The last unprotected mark of each ledger. It shows a recovery that gateways may have told more than their notes say.
+    /// The last unprotected mark of each ledger. It can show a recovery that the ledger has had another history.
     unprotected: BTreeMap<Name, SignedMark>,
-    /// That of its last recovery.
+    /// Those of its last recovery.
+    tails: Option<Tails>,
     survey: Option<Survey>,
     /// When it next tries the gateways that a recovery did not reach.
     fence_at_ms: u64,
@@ -158,6 +159,7 @@ impl<L: Leader> Server<L> {
             checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
             unprotected: BTreeMap::new(),
+            tails: None,
             survey: None,
             fence_at_ms: 0,
             readings: Readings::default(),
@@ -523,6 +525,10 @@ impl<L: Leader> Server<L> {
                 return self.hear_of_history(host, from, message);
             }
             Message::Recovery(message) => return self.hear_recovery(host, from, message),
+            Message::WantTail(question) if from.is_gateway() => {
+                let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
+                return question.answer(host, &route, signer, &self.replica);
+            }
             Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
             Message::Call { .. } if self.is_leading() => self.complaints.note_call(from, host.uptime_ms()),

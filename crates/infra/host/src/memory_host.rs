@@ -24,6 +24,10 @@ pub struct MemoryHost<R = u64> {
     pub reached: BTreeMap<Point, u64>,
     /// What it checks signatures with.
     pub signature_code: SignatureCode,
+    /// The number of its network's format.
+    pub format: u16,
+    /// Whether its disk is nearly full.
+    pub is_short_of_room: bool,
     epoch_ms: u64,
     draw: fn(&mut R) -> u64,
 }
@@ -53,7 +57,21 @@ impl<R> MemoryHost<R> {
     /// The same, with the numbers that `draw` takes from `random`.
     pub fn drawing(epoch_ms: u64, random: R, draw: fn(&mut R) -> u64) -> Self {
         let (now_ms, started_ms, skew_ms, sent, jobs, reached, signature_code) = Default::default();
-        Self { now_ms, started_ms, skew_ms, random, sent, jobs, reached, signature_code, epoch_ms, draw }
+        let (format, is_short_of_room) = (sb_protocol::format::Format::FIRST, false);
+        Self {
+            now_ms,
+            started_ms,
+            skew_ms,
+            random,
+            sent,
+            jobs,
+            reached,
+            signature_code,
+            format,
+            is_short_of_room,
+            epoch_ms,
+            draw,
+        }
     }
 }
 
@@ -83,6 +101,14 @@ impl<R> Host for MemoryHost<R> {
     }
 
     fn observe(&mut self, _: &'static str, _: u64) {}
+
+    fn format(&self) -> u16 {
+        self.format
+    }
+
+    fn is_short_of_room(&mut self) -> bool {
+        self.is_short_of_room
+    }
 
     fn signature_code(&self) -> SignatureCode {
         self.signature_code

@@ -75,6 +75,9 @@ pub enum RecoveryStep {
     /// It fetches that log, and a checkpoint if its own state will not do.
     #[error("the checkpoint and the log from the archives")]
     Fetching,
+    /// It has the archives' log. The role must now give it the tails that the gateways keep.
+    #[error("the gateways to give the entries that the archives lack")]
+    Collecting,
     /// It has the whole log.
     #[error("the log to be applied")]
     Applying,
@@ -90,6 +93,13 @@ pub enum RecoveryStep {
     /// It has ended for this reason, and can be begun again.
     #[error("{0}")]
     Refused(String),
+}
+
+impl RecoveryStep {
+    /// Whether a gateway's tail can extend the log. One that answers late still counts.
+    pub fn takes_tails(&self) -> bool {
+        matches!(self, Self::Collecting | Self::Applying | Self::Ready)
+    }
 }
 
 /// A replica's view of itself and its group.

@@ -8,8 +8,8 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_group::{
-    CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, NoStatus, Response, Route, Rule,
-    Sweeps, TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
+    CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, Response, Route, Rule, Sweeps,
+    TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, Status, eip712};
@@ -259,8 +259,8 @@ impl Gateway {
     fn hear(&mut self, host: &mut dyn Host, event: CallEvent<Purpose>) {
         match event {
             CallEvent::Answer { group, tag, mut response, repeated, .. } => {
-                if self.may_lack_a_ledger(group) {
-                    doubt_denials(&mut response);
+                if is_denial(&response) && self.may_lack_a_ledger(group) {
+                    response = Response::Trouble(Trouble::Unavailable);
                 }
                 self.conclude(host, group, tag, Some(response), repeated);
             }
@@ -293,7 +293,7 @@ impl Gateway {
     }
 
     /// Whether it is a builder group with an older network file. If that is from a backup, a bundle may have landed on
-    /// ledgers that the group does not know to ask.
+    /// ledgers that the group does not know to ask. It may also be merely late, so its denials are not called doubts.
     fn may_lack_a_ledger(&self, group: Name) -> bool {
         let network = &self.config.network;
         network.builder(group).and(self.caller.pulse(group)).is_some_and(|it| it.revision < network.revision)
@@ -367,7 +367,7 @@ impl Process for Gateway {
             && let Some(message) = self.caller.assemble(host, &route, message)
         {
             let group = route.peer.group;
-            if !self.notes.admit(&self.config.network, group, &message) {
+            if !self.notes.admit(host, &self.config.network, &route, &message) {
                 // The archives do not answer replicas that are revoked, so only this can stop them.
                 let later = self.witness.all(group).find(|it| !self.notes.is_fenced(group, it));
                 return later
@@ -386,6 +386,10 @@ impl Process for Gateway {
                 }
                 (Message::Recovery(message), _) => {
                     self.notes.hear_recovery(&self.config.network, route.peer, &message)
+                }
+                (Message::Tail(answer), _) => {
+                    self.witness.note(&self.config.network, group, Some(answer.mark), false);
+                    self.notes.hear_tail(&self.config.network, &route, &answer)
                 }
                 (mut message, _) => {
                     let network = &self.config.network;
@@ -427,7 +431,7 @@ impl Process for Gateway {
         for (name, group) in self.groups.stirred() {
             group.intake.advance(self.caller.leader(host, name), self.advanced_ms);
         }
-        for released in self.notes.release(self.advanced_ms) {
+        for released in self.notes.release(host) {
             match released {
                 Released::Noted(event) => self.hear(host, event),
                 Released::GivenUp(event) => self.give_up(host, event),
@@ -440,9 +444,9 @@ impl Process for Gateway {
                 tracing::warn!(%group, "an answer names other bundles than were sent");
                 *response = Response::Trouble(Trouble::Unavailable);
             }
-            self.notes.pass(event, self.advanced_ms).into_iter().for_each(|event| self.hear(host, event));
+            self.notes.pass(host, event).into_iter().for_each(|event| self.hear(host, event));
         }
-        self.notes.advance(host, &self.witness);
+        let tails_due_ms = self.notes.advance(host, &self.config.network, &self.witness);
         self.let_go_of_lost_groups(host);
         self.end_overdue_waits(host);
         self.waste.advance(self.advanced_ms);
@@ -463,21 +467,20 @@ impl Process for Gateway {
         let sequels_due_ms = if self.raw_sends.has_ended() { self.advanced_ms + 1 } else { u64::MAX };
         self.groups.end_turn();
         let pings_due_ms = self.caller.advance(host);
-        Ok(self.sweeps.wake_by(batch_due_ms.min(reads_due_ms).min(pings_due_ms)).min(sequels_due_ms))
+        Ok(self
+            .sweeps
+            .wake_by(batch_due_ms.min(reads_due_ms).min(pings_due_ms))
+            .min(sequels_due_ms)
+            .min(tails_due_ms))
     }
 }
 
-fn doubt_denials(response: &mut Response) {
+fn is_denial(response: &Response) -> bool {
+    let denies = |status: &Status| matches!(status, Status::Unknown | Status::Never);
     match response {
-        Response::Statuses(statuses) => {
-            let denials = statuses.iter_mut().filter(|it| matches!(it, Ok(Status::Unknown | Status::Never)));
-            denials.for_each(|it| *it = Err(NoStatus::InDoubt));
-        }
-        Response::Cancelled(CancelOutcome::Status(Status::Unknown | Status::Never)) => {
-            *response = Response::Trouble(Trouble::Unavailable);
-        }
-        Response::Trouble(trouble @ Trouble::NotFound) => *trouble = Trouble::InDoubt,
-        _ => {}
+        Response::Statuses(statuses) => statuses.iter().flatten().any(denies),
+        Response::Cancelled(CancelOutcome::Status(status)) => denies(status),
+        response => matches!(response, Response::Trouble(Trouble::NotFound)),
     }
 }
 

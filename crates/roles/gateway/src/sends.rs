@@ -192,7 +192,9 @@ impl Gateway {
         (send_tag.weight, send_tag.led_ms) = (signed.bundle.weight(), group.intake.led_ms());
         send_tag.purchase = self.waste.purchase_in(&signed.bundle);
         let SendTag { origin, weight, .. } = send_tag;
-        if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
+        if !group.watches.pending.has_room(origin.address, origin.connection, weight)
+            || self.notes.lacks_room_for(home, host.uptime_ms())
+        {
             return Err(self.overloaded(host, Rule::Space).into());
         }
         let is_light = || group.watches.pending.holding(origin.address, origin.connection).is_light();

@@ -31,7 +31,7 @@ const POLL_GAP_MS: u64 = 60;
 const WARN_AFTER_MS: u64 = 2_000;
 
 /// Why a leader did not tell an id.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Hitch {
     NoStatus(NoStatus),
     CannotRead,
@@ -66,8 +66,8 @@ pub(crate) struct Watch {
     /// The last round that asked for it. Only that round's question may put it off.
     asked_round: u64,
     hitch: Option<Hitch>,
-    /// Whether all its subscribers have heard that it cannot be told.
-    is_warned: bool,
+    /// Why it cannot be told, as all its subscribers last heard.
+    warned_of: Option<Hitch>,
 }
 
 /// Some of the ids of one round.
@@ -311,7 +311,7 @@ impl Watches {
     fn note_hitch(&mut self, id: BundleId, hitch: Option<Hitch>, now_ms: u64) {
         let Some(watch) = self.by_id.get_mut(&id) else { return };
         watch.hitch = hitch;
-        if hitch.is_some() && !watch.is_warned {
+        if hitch.is_some() && watch.warned_of != hitch {
             self.warn_at_ms.get_or_insert(now_ms + WARN_AFTER_MS);
         }
     }
@@ -326,13 +326,14 @@ impl Watches {
         if self.warn_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_none() {
             return warnings;
         }
-        for (&id, watch) in self.by_id.iter_mut().filter(|(_, watch)| !watch.is_warned) {
-            let error = match watch.hitch {
+        for (&id, watch) in &mut self.by_id {
+            let hitch = watch.hitch.or(is_unheard.then_some(Hitch::CannotRead));
+            let error = match hitch.filter(|_| watch.warned_of != hitch) {
                 Some(Hitch::NoStatus(why)) => error_of(why),
-                None if !is_unheard => continue,
-                Some(Hitch::CannotRead) | None => ApiError::Unavailable,
+                Some(Hitch::CannotRead) => ApiError::Unavailable,
+                None => continue,
             };
-            watch.is_warned = true;
+            watch.warned_of = hitch;
             for watcher in watch.watchers() {
                 if let Watcher::Feed(feed) = watcher {
                     warnings.push((feed, Notice::Untold { id, error: error.clone() }));
@@ -374,7 +375,7 @@ impl Watch {
 
     /// Returns whether `watcher` is new.
     fn join(&mut self, watcher: Watcher) -> bool {
-        self.is_warned &= !matches!(watcher, Watcher::Feed(_));
+        self.warned_of.take_if(|_| matches!(watcher, Watcher::Feed(_)));
         if self.first.is_none() && self.others.is_empty() {
             self.first = Some(watcher);
             return true;

@@ -31,6 +31,11 @@ impl GivenUp {
         self.stale_chains.push((ledger, lost_ms.start));
     }
 
+    /// Ends the recovery that is under way as one that can have taken nothing back, if it has heard every gateway whole.
+    pub(crate) fn end_lossless_recovery(&mut self) -> bool {
+        self.recoveries.pop_if(|it| it.unprotected_ms.end == u64::MAX && it.is_complete).is_some()
+    }
+
     pub(crate) fn note_restore(&mut self, network: &Network, lost_ms: Range<u64>) {
         self.restores_ms.push(EPOCH_MS + lost_ms.start..EPOCH_MS + lost_ms.end);
         self.stale_chains.extend(network.ledgers.iter().map(|ledger| (ledger.name, lost_ms.start)));

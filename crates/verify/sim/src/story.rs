@@ -100,6 +100,11 @@ impl Story {
         Self::of(Plan::calm(seed, network, genesis))
     }
 
+    /// The same, in a network that has not been switched to a later format than the first.
+    pub fn start_unswitched(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::of(Plan { format: sb_protocol::format::Format::FIRST, ..Plan::calm(seed, network, genesis) })
+    }
+
     /// The same, with links that grow by batches until `close_ms` into each slot, and with frequent checkpoints.
     pub fn start_with_close(seed: u64, network: Network, genesis: Genesis, close_ms: u64) -> Self {
         Self::of(Plan { min_close_ms: close_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })

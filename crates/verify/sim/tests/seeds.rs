@@ -43,10 +43,17 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
+            // Gateways bring back the singles that were `lost` in format 9, whose seeds below reach that.
             // Few land enough references to fill their room: see the stories in `references.rs`.
             lacking(
                 Reason::ALL,
-                &[Reason::TooManyReferences, Reason::RuleBroken, Reason::Overridden, Reason::TooBusy],
+                &[
+                    Reason::TooManyReferences,
+                    Reason::RuleBroken,
+                    Reason::Overridden,
+                    Reason::TooBusy,
+                    Reason::Lost,
+                ],
                 &tally.failures,
             ),
             lacking(Change::value_variants(), &[], &tally.changes),
@@ -167,6 +174,9 @@ fn a_group_that_loses_most_of_its_disks_never_goes_back_in_silence() {
 fn overrides_lose_only_listed_singles_while_archives_fail_and_are_replaced() {
     let focus =
         focus_of("--changes override,replace-archive,override --archive-faults-percent 40".split(' '));
+    pass(0..40, &focus);
+    // With tails, an override alone loses none.
+    let focus = Focus { format: Some(Format::FIRST), ..focus };
     pass_and_reach(40, &focus, |tally| lacking(&[Reason::Lost], &[], &tally.failures));
 }
 

@@ -272,6 +272,21 @@ impl Fleet {
         report.id
     }
 
+    /// Overrides a ledger whose gateways may have restarted. That takes consent, but no single may be listed.
+    /// A peer that the command names for its longer log is stopped.
+    pub async fn override_in_doubt(&self, chosen: NodeId) {
+        loop {
+            let refusal = match self.run_admin(&format!("override {chosen} --accept-data-loss")).await {
+                Ok(said) => return assert!(!said.contains("was told as"), "{said}"),
+                Err(refusal) => refusal,
+            };
+            let is_named = |peer: &NodeId| refusal.contains(&format!("{peer} holds more of the log"));
+            let peer = self.file().group(chosen.group).into_iter().find(is_named).expect(&refusal);
+            fs::remove_file(self.path_of(peer, "node.toml")).unwrap();
+            eventually("it has stopped", async || self.admin().status(peer).await.err()).await;
+        }
+    }
+
     pub async fn assert_applied(&self, id: BundleId) {
         let status = self.client().call(api::GetStatus { id }).await.unwrap().status;
         assert!(matches!(status, Status::Applied { .. }), "{id} was applied, and is now {status:?}");

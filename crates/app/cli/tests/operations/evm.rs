@@ -109,7 +109,7 @@ async fn an_added_ledger_keeps_its_sales_through_the_loss_of_its_disks_and_then_
     let command = format!("override {TICKETS}/");
     let advised = async || fleet.run("status").await.err()?.split_once(&command)?.1.chars().next();
     let number = eventually("status advises an override", advised).await;
-    fleet.run_admin(&format!("{command}{number}")).await.unwrap();
+    fleet.override_in_doubt(format!("{TICKETS}/{number}").parse().unwrap()).await;
     fleet.all_is_well().await;
     let second = sell_seat(&fleet, 2).await;
     assert!(second.starts_with(&first));

@@ -266,7 +266,7 @@ async fn override_during_a_replacement(chosen_host: u8) {
     fleet.until_loaded(old).await;
     let chosen = fleet.node_on(chosen_host, PAYMENTS);
 
-    fleet.run_admin(&format!("override {chosen}")).await.unwrap();
+    fleet.override_in_doubt(chosen).await;
 
     assert_eq!(fleet.voters(PAYMENTS).await, [chosen.number]);
     fleet.assert_applied(single).await;

@@ -96,7 +96,7 @@ async fn two_empty_disks_stop_a_ledger_until_one_of_the_lost_ones_is_back() {
 #[tokio::test]
 async fn the_override_that_status_names_lets_the_ledger_go_on() {
     let (fleet, load, _) = two_disks_are_lost().await;
-    fleet.run_admin("override payments-0/2").await.unwrap();
+    fleet.override_in_doubt(replica(2)).await;
     load.check().await;
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
     assert!(matches!(report.unwrap().status, Status::Applied { .. }));
@@ -115,7 +115,7 @@ async fn a_builder_group_and_a_ledger_are_both_overridden_on_empty_disks() {
     start(&mut fleet, 0..3);
     status_says(&fleet, STOPPED).await;
     fleet.run_admin("override builder-0/0").await.unwrap();
-    fleet.run_admin("override payments-0/0").await.unwrap();
+    fleet.override_in_doubt(replica(0)).await;
     fleet.all_is_well().await;
     Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;

@@ -313,7 +313,7 @@ async fn an_override_loses_nothing_though_a_replica_with_a_longer_log_answers() 
     };
     eventually("both have read their disks", async || has_loaded(behind).await.and(has_loaded(ahead).await))
         .await;
-    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
+    fleet.override_in_doubt(behind).await;
     for group in [TICKETING, BUILDER] {
         fleet.run_admin(&format!("override {group} --on h{ahead_on} --accept-data-loss")).await.unwrap();
     }

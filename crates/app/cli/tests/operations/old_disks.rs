@@ -134,7 +134,7 @@ async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_repl
     })
     .await;
 
-    fleet.run_admin("override payments-0/0").await.unwrap();
+    fleet.override_in_doubt(fleet.file().group(PAYMENTS)[0]).await;
 
     fleet.assert_applied(last.unwrap()).await;
     // The same disk may have shown the builder group its other history, and so stopped that too.
@@ -298,7 +298,7 @@ async fn a_later_network_file_that_is_copied_to_restored_hosts_loses_no_payment(
         (fleet.admin().status(behind).await.ok()?.role.replica?.standing != Standing::Loading).then_some(())
     };
     eventually("it has read its disk", has_loaded).await;
-    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
+    fleet.override_in_doubt(behind).await;
 
     let status = fleet.client().call(api::GetStatus { id: report.id }).await.unwrap().status;
     assert_eq!(status, report.status, "the payment is lost");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sb_client::api;
 use sb_node::admin::{Operation, RecoveryStatus};
-use sb_node::{NetworkFile, Switches};
+use sb_node::{NetworkFile, OperatorFolder, Switches};
 use sb_protocol::{BundleId, Failure, NodeId, Reason, Status};
 
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
@@ -78,8 +78,41 @@ async fn a_ledger_whose_machines_are_all_gone_is_recovered_on_another_host() {
 }
 
 #[tokio::test]
-async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_consent() {
+async fn a_single_that_the_archives_never_got_comes_back_from_the_gateways() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    fleet.stop_all(ARCHIVE_HOSTS).await;
+    let single = fleet.pay(false).await;
+    wipe_payments(&mut fleet).await;
+    boot(&mut fleet, ARCHIVE_HOSTS);
+
+    fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
+
+    fleet.assert_applied(single).await;
+}
+
+/// A network of format 9, whose gateways keep only notes.
+async fn found_unswitched() -> Fleet {
+    let mut fleet = lay_out(Fleet::describe(5, PLACEMENT).with_archives_apart(), 3).await;
+    let (operator, mut file) = (OperatorFolder::open(&fleet.path("operator")).unwrap(), fleet.file());
+    let (switched, estate) = (file.revision().digest.to_string(), operator.path().join("deployment.toml"));
+    file.format = None;
+    operator.seal(&mut file).unwrap();
+    let issued = fs::read_to_string(&estate).unwrap().replace(&switched, &file.revision().digest.to_string());
+    fs::write(estate, issued).unwrap();
+    ["network.toml", "network.saved.toml"]
+        .iter()
+        .for_each(|it| file.save(&operator.path().join(it)).unwrap());
+    for host in (0..5).chain(ARCHIVE_HOSTS) {
+        file.save(&fleet.path(&format!("hosts/h{host}/network.toml"))).unwrap();
+        fleet.start(host, "--found");
+    }
+    fleet.all_is_well().await;
+    fleet
+}
+
+#[tokio::test]
+async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_consent() {
+    let mut fleet = found_unswitched().await;
     let kept = fleet.pay(true).await;
     fleet.stop_all(ARCHIVE_HOSTS).await;
     let lost = fleet.pay(false).await;
@@ -133,7 +166,7 @@ async fn a_ledger_whose_disks_return_after_a_declined_override_goes_on_by_itself
 }
 
 #[tokio::test]
-async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down() {
+async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down_or_has_restarted() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     let single = fleet.pay(false).await;
     fleet.stop(4).await;
@@ -143,14 +176,16 @@ async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down
 
     assert!(refusal.contains("INCOMPLETE"), "{refusal}");
     fleet.boot(4, "");
-    eventually("it needs no consent", async || fleet.run_admin(&format!("override {BEHIND}")).await.ok())
+    eventually("it answers", async || fleet.admin().status(fleet.node_on(4, NodeId::GATEWAYS)).await.ok())
         .await;
+    assert!(fleet.run_admin(&format!("override {BEHIND}")).await.unwrap_err().contains("INCOMPLETE"));
+    fleet.override_in_doubt(BEHIND).await;
     fleet.assert_applied(single).await;
 }
 
 #[tokio::test]
 async fn no_single_is_given_up_while_a_replica_that_has_it_answers() {
-    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let mut fleet = found_unswitched().await;
     fleet.stop_all(ARCHIVE_HOSTS.into_iter().chain([0])).await;
     let single = fleet.pay(false).await;
     fleet.stop_all([1, 3]).await;

@@ -21,8 +21,8 @@ use crate::tls::{Purpose, refusal};
 use crate::{Credentials, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike};
 
 const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
-/// So many of the largest singles still fit in one line.
-const LOST_SINGLES_PER_PAGE: usize = 500;
+/// A page of a list ends once it is this long. The rest of a line has room for the longest item.
+const PAGE_BYTES: usize = super::MAX_LINE_BYTES as usize / 8;
 
 type Stream = BufReader<TlsStream<TcpStream>>;
 
@@ -58,9 +58,7 @@ impl<P: Hosted> AdminServer<P> {
                 return write_line(&mut stream, &Ok::<_, String>(status)).await;
             }
             Request::LostSingles { skip } => {
-                let page = self.remote.call(move |process, _| {
-                    Vec::from_iter(process.lost_singles().skip(skip).take(LOST_SINGLES_PER_PAGE))
-                });
+                let page = self.remote.call(move |process, _| first_page(process.lost_singles(skip)));
                 return write_line(&mut stream, &Ok::<_, String>(page.await)).await;
             }
             Request::Authority(creators) => {
@@ -167,5 +165,29 @@ impl<P: Hosted> AdminServer<P> {
             waiting_node.send(()).map_err(io::Error::other)?;
         }
         Ok(())
+    }
+}
+
+fn first_page<T: serde::Serialize>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut bytes = 0;
+    Vec::from_iter(items.take_while(|item| {
+        let has_room = bytes < PAGE_BYTES;
+        bytes += serde_json::to_vec(item).expect("its keys are strings").len();
+        has_room
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_page_of_long_items_fits_in_a_line() {
+        let (items, mut skip) = (vec!["ab".repeat(45_000); 500], 0);
+        while let page @ [_, ..] = &first_page(items.iter().skip(skip))[..] {
+            assert!((serde_json::to_vec(page).unwrap().len() as u64) < crate::admin::MAX_LINE_BYTES);
+            skip += page.len();
+        }
+        assert_eq!(skip, items.len());
     }
 }

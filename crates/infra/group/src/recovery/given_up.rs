@@ -22,6 +22,10 @@ pub(crate) fn unfenced_command(gateways: Vec<u16>) -> Vec<u8> {
     wire::encode(&(0u64, Command::<()>::Unfenced(gateways)))
 }
 
+pub(crate) fn forked_command(at_ms: u64) -> Vec<u8> {
+    wire::encode(&(0u64, Command::<()>::ForkedAt(at_ms)))
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GivenUp {
     /// The seconds of expiry of the ids that were alive in each time.

@@ -150,8 +150,8 @@ impl Losses {
         errors
     }
 
-    pub(crate) fn listed(&self) -> impl Iterator<Item = ListedSingle> {
-        let listed = self.noted.values().filter(|it| it.is_listed());
+    pub(crate) fn listed(&self, skip: usize) -> impl Iterator<Item = ListedSingle> {
+        let listed = self.noted.values().filter(|it| it.is_listed()).skip(skip);
         listed.map(|it| ListedSingle { told: it.told.clone(), landed_at: it.landed_at() })
     }
 
@@ -160,7 +160,7 @@ impl Losses {
         self.unread + self.pruned == 0 && !(self.has_lost_reads && self.listed_pending < pending)
     }
 
-    /// What the recovery is to log, of a log that `has_forked` or not.
+    /// What the recovery is to log, of a log that `has_forked` at an unknown time, or not.
     pub(crate) fn commands(&self, has_forked: bool) -> Vec<Vec<u8>> {
         let lost = self.noted.iter().filter(|(_, it)| it.is_listed() && it.landed_at().is_none());
         let command = Command::<()>::Lost {

@@ -19,6 +19,10 @@ pub enum RecoveryMessage {
     AskNotes { nonce: u64, fence: Fence, page: u64 },
     /// The gateway's answer, once the fence is on its disk.
     Notes { nonce: u64, page: Box<NotesPage> },
+    /// To a gateway: keep to this `fence`, and then show the tail from this `page` on.
+    AskTail { nonce: u64, fence: Fence, page: u64 },
+    /// The gateway's answer, once the fence is on its disk.
+    Tail { nonce: u64, page: TailPage },
 }
 
 impl RecoveryMessage {
@@ -83,4 +87,20 @@ pub struct NotesPage {
     pub revision: u64,
     /// The gateways by that file.
     pub gateways: Vec<u16>,
+}
+
+impl NotesPage {
+    /// A gateway is full when it has so many pages, of about 1 MiB each.
+    pub const ROOM: usize = 1 << 14;
+}
+
+/// Some of the entries that a gateway keeps of one ledger.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TailPage {
+    /// The page that was asked for.
+    pub number: u64,
+    /// The page to ask for next, unless this is the last.
+    pub next: Option<u64>,
+    /// An encoded list of [`Stretch`](sb_replica::Stretch)es.
+    pub stretches: Bytes,
 }

@@ -3,5 +3,7 @@
 pub(crate) mod given_up;
 pub(crate) mod losses;
 pub(crate) mod message;
+mod patience;
 pub(crate) mod status;
 pub(crate) mod survey;
+pub(crate) mod tails;

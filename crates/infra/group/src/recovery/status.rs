@@ -15,7 +15,7 @@ pub enum RecoveryStatus {
     /// It will not go on, for this reason.
     Refused(String),
     /// The group goes on in this `generation`, without `lost` singles, or perhaps more, unless the list `is_complete`.
-    /// That takes the disks of the `restarted` gateways to be their latest, which no node can know.
+    /// It is not if any gateways have `restarted`, since no node can know that their disks are their latest.
     Done { generation: u64, lost: usize, is_complete: bool, restarted: Vec<u16> },
 }
 

@@ -14,22 +14,15 @@ use sb_replica::{Position, Replica};
 use sb_store::StoreError;
 
 use super::{
-    given_up::unfenced_command,
+    given_up::{forked_command, unfenced_command},
     losses::{Losses, StatusesRead},
+    patience::{MAX_PAGE_PIECES, MAX_PAGES, Patience},
+    tails::Tails,
 };
 use crate::{
     Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer,
     witness::{MAX_UNCHECKED_LEADS, witnesses},
 };
-
-/// Between repeats of a question, besides the round trip.
-const ASK_EVERY_MS: u64 = 200;
-/// A witness that has not answered after this long, and two round trips, counts as down.
-const PATIENCE_MS: u64 = 2000;
-/// A gateway that has more pages than this is making them up.
-const MAX_PAGES: usize = 2048;
-/// The most [pieces](wire::decode_within) in one page.
-const MAX_PAGE_PIECES: usize = 64 << 20;
 
 /// How far a gateway's notes have been read.
 #[derive(Default)]
@@ -46,18 +39,16 @@ struct Reading {
 pub(crate) struct Survey {
     pub(crate) fence: Fence,
     nonce: u64,
-    ask_at_ms: u64,
-    /// When it began, or last got a page.
-    progressed_ms: u64,
+    patience: Patience,
     /// The witnesses that have said all that they know.
     heard: BTreeSet<NodeId>,
     readings: BTreeMap<NodeId, Reading>,
     /// By witness, the marks that are still being looked up.
     unjudged: BTreeMap<NodeId, Vec<SignedMark>>,
-    /// Whether any witness has heard the ledger go on unprotected beyond the log's end.
-    was_unprotected: bool,
     /// The earliest place at which the ledger told something else than the log went on to hold.
     forked_by: Option<Position>,
+    /// The leads that told it.
+    forked_leads: BTreeSet<u64>,
     pub(crate) losses: Losses,
     /// Whether it waits no longer. Those that are silent are still asked.
     pub(crate) is_over: bool,
@@ -68,13 +59,12 @@ impl Survey {
         Self {
             fence: Fence::new(signer, generation),
             nonce: host.random(),
-            ask_at_ms: 0,
-            progressed_ms: host.uptime_ms(),
+            patience: Patience::new(host.uptime_ms()),
             heard: BTreeSet::new(),
             readings: BTreeMap::new(),
             unjudged: BTreeMap::new(),
-            was_unprotected: false,
             forked_by: None,
+            forked_leads: BTreeSet::new(),
             losses: Losses::default(),
             is_over: false,
         }
@@ -94,28 +84,21 @@ impl Survey {
         }
         let (group, now_ms) = (replica.id().group, host.uptime_ms());
         let silent = Vec::from_iter(witnesses(network, group).filter(|it| !self.heard.contains(it)));
-        if now_ms >= self.ask_at_ms {
-            // The time for which this process stood still is not the witnesses' silence.
-            if now_ms > self.ask_at_ms + ASK_EVERY_MS {
-                self.progressed_ms = now_ms.min(self.progressed_ms + (now_ms - self.ask_at_ms));
-            }
-            self.ask_at_ms = now_ms + ASK_EVERY_MS + 2 * network.delay_ms;
+        if self.patience.is_time_to_ask(network, now_ms) {
             silent.iter().for_each(|&witness| self.ask(host, witness));
             self.unjudged.values().flatten().for_each(|it| replica.look_up(host, &it.mark()));
             self.losses.read(host, replica, self.nonce);
         }
-        let is_out_of_patience = now_ms >= self.progressed_ms + PATIENCE_MS + 4 * network.delay_ms;
+        let is_out_of_patience = self.patience.is_spent(network, now_ms);
         let is_reading = self.losses.is_reading || !self.unjudged.is_empty();
         self.is_over = !is_reading && (silent.is_empty() && self.losses.unread == 0 || is_out_of_patience);
         // A gateway that has been removed since the log's end has taken its notes with it.
         let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
         let gateways = logged.into_iter().flat_map(|it| &it.network.gateways).chain(&network.gateways);
-        // Doubting every restart would have a recovery after any power cut need consent.
         // One that has started since a fork holds marks of this log, whatever it has forgotten of the other.
         let has_missed_fork =
             |it: &Reading| self.forked_by.is_some_and(|by| it.witness_since.is_none_or(|since| since >= by));
-        let is_doubted =
-            |it: &Reading| it.has_gap || it.has_restarted && self.was_unprotected || has_missed_fork(it);
+        let is_doubted = |it: &Reading| it.has_gap || it.has_restarted || has_missed_fork(it);
         let is_whole = |it| self.heard.contains(&it) && !is_doubted(&self.readings[&it]);
         self.losses.is_complete = network.ledger(group).is_none()
             || gateways.copied().map(NodeId::gateway).all(is_whole) && self.losses.covers_all(pending);
@@ -137,17 +120,28 @@ impl Survey {
         }
         let (unread, errors) = (self.losses.unread, self.losses.hear_statuses(read));
         if self.losses.unread < unread {
-            self.progressed_ms = now_ms;
+            self.patience.renew(now_ms);
         }
         errors
     }
 
     /// What the recovery is to log.
-    pub(crate) fn commands(&self, network: &Network) -> Vec<Vec<u8>> {
+    pub(crate) fn commands(&self, network: &Network, tails: Option<&Tails>) -> Vec<Vec<u8>> {
         let silent =
             network.gateways.iter().copied().filter(|&it| !self.heard.contains(&NodeId::gateway(it)));
         let unfenced = (!self.losses.is_complete).then(|| unfenced_command(silent.collect()));
-        self.losses.commands(self.forked_by.is_some()).into_iter().chain(unfenced).collect()
+        let forked_ms = tails.and_then(|it| self.forked_ms(it));
+        let forked = forked_ms.filter(|_| !self.losses.is_complete).map(forked_command);
+        let lost = self.losses.commands(self.forked_by.is_some() && forked_ms.is_none());
+        lost.into_iter().chain(forked).chain(unfenced).collect()
+    }
+
+    /// A time before which none of the other histories had left this one, if there are any and the `tails` show it of each.
+    fn forked_ms(&self, tails: &Tails) -> Option<u64> {
+        let whole = self.readings.iter().filter(|(gateway, it)| self.heard.contains(gateway) && !it.has_gap);
+        let of =
+            |&lead| whole.clone().filter_map(|(&gateway, _)| tails.archived_before_ms(gateway, lead)).min();
+        self.forked_leads.iter().map(of).min()?
     }
 
     fn ask(&self, host: &mut dyn Host, witness: NodeId) {
@@ -190,7 +184,7 @@ impl Survey {
                     ));
                 }
                 if self.read_page(network, replica, from, &page) {
-                    self.progressed_ms = host.uptime_ms();
+                    self.patience.renew(host.uptime_ms());
                     self.ask(host, from);
                 }
                 page.marks
@@ -216,12 +210,12 @@ impl Survey {
                 let unjudged = self.unjudged.entry(witness).or_default();
                 unjudged.extend((unjudged.len() < MAX_UNCHECKED_LEADS).then_some(mark));
             } else if mark.unprotected_in().is_some_and(|it| it < self.fence.generation) {
-                self.was_unprotected = true;
                 let has_forked = end.is_some_and(|end| {
                     let position = end.progress.position;
                     mark.position() <= position
                         || mark.position().term == position.term && mark.lead() != end.lead
                 });
+                self.forked_leads.extend(has_forked.then_some(mark.lead()));
                 self.forked_by =
                     self.forked_by.into_iter().chain(has_forked.then_some(mark.position())).min();
             } else {

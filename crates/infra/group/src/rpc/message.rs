@@ -67,6 +67,10 @@ pub enum Message {
     Piece(crate::Piece),
     /// The gateway has had that `piece`, and says whether the rest of its answer `is_wanted`.
     Received { piece: crate::PieceId, is_wanted: bool },
+    /// A gateway asks any replica of a ledger for entries that the archives lack.
+    WantTail(Box<crate::TailQuestion>),
+    /// Some of those.
+    Tail(Box<crate::TailAnswer>),
 }
 
 impl Message {
@@ -85,6 +89,7 @@ impl Message {
     pub fn mark(&self) -> Option<SignedMark> {
         match self {
             Self::Call { mark, .. } | Self::Polled { mark, .. } => *mark,
+            Self::Tail(answer) => Some(answer.mark),
             _ => self.stamp()?.mark,
         }
     }
@@ -105,7 +110,7 @@ pub struct Stamp {
     /// How many notices this caller has been sent in the session.
     pub notices: u64,
     /// Covers all that the message tells, so that its receiver would notice if the group lost that.
-    /// If it is [unprotected](SignedMark::unprotected_in), a gateway notes the message on disk before it passes it on.
+    /// If it is [unprotected](SignedMark::unprotected_in), a gateway has the log on its disk before it passes the message on.
     pub mark: Option<SignedMark>,
 }
 

@@ -2,21 +2,21 @@
 
 use sb_host::{Done, Host};
 use sb_protocol::NodeId;
-use sb_replica::{Recovery, RecoveryStep};
+use sb_replica::{Recovery, RecoveryStep, are_tails_kept};
 
 use super::Server;
 use crate::{
     Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
-    recovery::{given_up::unfenced_command, losses::StatusesRead, survey::Survey},
+    recovery::{given_up::unfenced_command, losses::StatusesRead, survey::Survey, tails::Tails},
 };
 
 /// Between a leader's attempts to fence the gateways that a recovery did not reach.
 const FENCE_EVERY_MS: u64 = 500;
 
 impl<L: Leader> Server<L> {
-    /// The singles that its recovery lists, by id.
-    pub fn lost_singles(&self) -> impl Iterator<Item = ListedSingle> {
-        self.survey.iter().flat_map(|it| it.losses.listed())
+    /// The singles that its recovery lists, by id, but for the first `skip`.
+    pub fn lost_singles(&self, skip: usize) -> impl Iterator<Item = ListedSingle> {
+        self.survey.iter().flat_map(move |it| it.losses.listed(skip))
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
@@ -68,8 +68,22 @@ impl<L: Leader> Server<L> {
         }
     }
 
+    fn has_tails(&self, host: &dyn Host) -> bool {
+        are_tails_kept(host) && self.newest.network.ledger(self.group).is_some()
+    }
+
+    fn collect_tails(&mut self, host: &mut dyn Host) {
+        let recovery = self.replica.recovery().filter(|it| it.step.takes_tails() && self.has_tails(host));
+        let Some(&Recovery { generation, .. }) = recovery else { return self.tails = None };
+        let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
+        self.tails.take_if(|it| it.fence.generation != generation);
+        let tails = self.tails.get_or_insert_with(|| Tails::begin(host, signer, generation));
+        tails.advance(host, signer.network, &mut self.replica);
+    }
+
     pub(super) fn advance_recovery(&mut self, host: &mut dyn Host) {
         self.fence_gateways(host);
+        self.collect_tails(host);
         let Some(&Recovery { generation, ref step, is_loss_accepted }) = self.replica.recovery() else {
             return;
         };
@@ -85,14 +99,30 @@ impl<L: Leader> Server<L> {
         if let Err(reason) = survey.advance(host, signer.network, &mut self.replica, pending) {
             self.replica.refuse_recovery(reason);
         } else if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
-            self.replica.finish_recovery(survey.commands(signer.network));
+            self.replica.finish_recovery(survey.commands(signer.network, self.tails.as_ref()));
         }
     }
 
     pub(super) fn hear_recovery(&mut self, host: &mut dyn Host, from: NodeId, message: RecoveryMessage) {
-        let is_ready = self.replica.recovery().is_some_and(|it| it.step == RecoveryStep::Ready);
+        // A gateway's notes are judged by a log that has its tail.
+        let lacks_tail = from.is_gateway()
+            && self.has_tails(host)
+            && !self.tails.as_ref().is_some_and(|it| it.has_read(from));
+        let is_ready =
+            !lacks_tail && self.replica.recovery().is_some_and(|it| it.step == RecoveryStep::Ready);
         if let RecoveryMessage::AskMarks { nonce } = message {
             self.show_marks(host, from, nonce);
+        } else if let RecoveryMessage::Tail { nonce, page } = &message {
+            let Some(tails) = self.tails.as_mut().filter(|_| from.is_gateway()) else { return };
+            tails.hear(host, &mut self.replica, from, (*nonce, page));
+            // It has judged another log.
+            if self
+                .replica
+                .recovery()
+                .is_some_and(|it| matches!(it.step, RecoveryStep::Applying | RecoveryStep::Fetching))
+            {
+                self.survey = None;
+            }
         } else if let RecoveryMessage::Notes { page, .. } = &message
             && from.is_gateway()
             && self.unfenced().contains(&from.number)

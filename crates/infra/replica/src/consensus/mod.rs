@@ -30,6 +30,7 @@ use raft::{
 use sb_host::{Disk, Host, Point};
 use sb_protocol::sabotage::Bug;
 
+pub use self::archiving::{Stretch, are_tails_kept};
 use self::{
     archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
     outbox::Outbox, rejoin::Floor, repair::Repair,
@@ -409,7 +410,7 @@ impl Consensus {
             self.watch_home(host.uptime_ms());
         }
         self.advance_election(host);
-        self.log_for_archives();
+        self.log_for_archives(host);
         self.advance_lead(host);
         self.flush(host);
         let archives_at_ms = self.advance_archiving(host);
@@ -452,7 +453,7 @@ impl Consensus {
         });
         let needed = checkpoints.min().unwrap_or(u64::MAX);
         let limit = self.local.checkpoint.index().min(self.raft.raft_log.persisted);
-        let archived = if self.archival.end.is_hashed() { self.archived_index() } else { limit };
+        let archived = if self.archival.end.is_hashed() { self.dispensable_index(host) } else { limit };
         let log = &mut self.raft.raft_log.store;
         log.compact(needed, limit.min(archived), self.config.retained_log_bytes);
         log.compact(0, limit, self.config.unarchived_log_bytes);

@@ -5,7 +5,7 @@ use sb_protocol::{ArchiveSet, GroupKey, Name, NodeId, wire};
 
 use super::{MAX_COMMAND_BYTES, Replica};
 use crate::{
-    Barrier, Heard, Machine, Recovery,
+    Barrier, Heard, Machine, Recovery, Stretch,
     archive::{FromArchive, ToArchive},
 };
 
@@ -122,6 +122,30 @@ impl<M: Machine> Replica<M> {
     /// The last recovery that it has begun since it started.
     pub fn recovery(&self) -> Option<&Recovery> {
         self.consensus.recovery()
+    }
+
+    /// The next entries that the archives lack, for a gateway that has them up to the index `kept`, and needs them
+    /// `up_to` that one. `None` if it is to ask again, or ask another replica.
+    pub fn stretch(&self, kept: u64, up_to: u64, now_ms: u64) -> Option<Stretch> {
+        self.consensus.stretch(kept, up_to, now_ms)
+    }
+
+    /// The index after which its recovery can take more of a gateway's tail now.
+    pub fn wanted_tail(&self) -> Option<u64> {
+        self.consensus.wanted_tail()
+    }
+
+    /// Commits what `stretch` adds to the recovered log, and leaves in it what has yet to be borne out.
+    /// Returns `false` if it had entries that this log cannot take.
+    pub fn take_tail(&mut self, stretch: &mut Stretch) -> bool {
+        self.is_stirred = true;
+        self.consensus.take_tail(stretch)
+    }
+
+    /// Has a recovery that is [collecting](crate::RecoveryStep::Collecting) wait no longer.
+    pub fn end_collecting(&mut self) {
+        self.is_stirred = true;
+        self.consensus.end_collecting();
     }
 
     /// Ends a recovery that is [ready](crate::RecoveryStep::Ready). The `commands` are logged in one entry with the new

@@ -1,12 +1,17 @@
-//! Answers a replica that recovers its group: first the fence is made durable, and then the notes are shown by pages.
+//! Answers a replica that recovers its group: first the fence is made durable, and then the tail or the notes are shown by pages.
 
 use std::io;
 
-use sb_group::{Fence, Note, NotesPage, RecoveryMessage, Witness};
+use sb_group::{Fence, NotesPage, RecoveryMessage, TailPage, Witness};
 use sb_host::{Bytes, Disk, Host, Lane};
 use sb_protocol::{Name, Network, NodeId, wire};
+use serde::Serialize;
 
-use super::{Notes, format::Extent, journal::WriteNumber};
+use super::{
+    Notes,
+    format::{Extent, Record},
+    journal::WriteNumber,
+};
 use crate::gateway::Finished;
 
 /// Each group has one at a time. The replica repeats any that is dropped.
@@ -14,14 +19,16 @@ pub(super) struct Question {
     from: NodeId,
     nonce: u64,
     page: u64,
+    /// Otherwise it is about the notes.
+    is_of_tail: bool,
     /// The write that has the fence, and all notes from before it. `None` once the page is being read.
     write: Option<WriteNumber>,
 }
 
-/// One segment's notes of `group`.
+/// One segment's notes or stretches of `group`.
 pub(crate) struct PageRead {
     group: Name,
-    notes: Bytes,
+    list: Bytes,
     /// The segment's number, if some of it could not be read.
     damaged: Option<u64>,
     next: Option<u64>,
@@ -30,7 +37,11 @@ pub(crate) struct PageRead {
 impl Notes {
     /// Takes a message `from` a replica that recovers its group.
     pub(crate) fn hear_recovery(&mut self, network: &Network, from: NodeId, message: &RecoveryMessage) {
-        let &RecoveryMessage::AskNotes { nonce, fence, page } = message else { return };
+        let (nonce, fence, page, is_of_tail) = match *message {
+            RecoveryMessage::AskNotes { nonce, fence, page } => (nonce, fence, page, false),
+            RecoveryMessage::AskTail { nonce, fence, page } => (nonce, fence, page, true),
+            _ => return,
+        };
         let kept = self.fence(from.group);
         if self.questions.contains_key(&from.group)
             || kept != Some(fence) && !fence.is_signed_by(network, from.group)
@@ -40,8 +51,10 @@ impl Notes {
         if kept.is_none_or(|it| it.generation < fence.generation) {
             self.journal.change_summary().fences.insert(from.group, fence);
         }
-        self.questions
-            .insert(from.group, Question { from, nonce, page, write: Some(self.journal.covering_write()) });
+        self.questions.insert(
+            from.group,
+            Question { from, nonce, page, is_of_tail, write: Some(self.journal.covering_write()) },
+        );
     }
 
     fn fence(&self, group: Name) -> Option<Fence> {
@@ -51,10 +64,11 @@ impl Notes {
     pub(super) fn read_pages(&mut self, host: &mut dyn Host) {
         for (&group, question) in &mut self.questions {
             if question.write.take_if(|write| self.journal.is_durable(*write)).is_some() {
-                let mut extents = self.journal.extents_of(group, question.page);
+                let Question { page, is_of_tail, .. } = *question;
+                let mut extents = self.journal.extents_of(group, page);
                 let (extent, next, disk) =
                     (extents.next(), extents.next().map(|it| it.number), self.journal.disk.clone());
-                let read = move || Ok(PageRead { next, ..read_page(&*disk, group, extent)? });
+                let read = move || Ok(PageRead { next, ..read_page(&*disk, group, extent, is_of_tail)? });
                 host.spawn(Lane::Read, Box::new(move || Box::new(Finished::PageRead(read()))));
             }
         }
@@ -68,19 +82,23 @@ impl Notes {
         witness: &Witness,
         read: PageRead,
     ) {
-        let PageRead { group, notes, damaged, next } = read;
+        let PageRead { group, list, damaged, next } = read;
         // One that was dropped during the read is archived, or is accounted for already.
         if damaged.is_some_and(|number| self.journal.extents_of(group, number).any(|it| it.number == number))
         {
             self.journal.change_summary().complete_after.remove(&group);
             self.running_since.remove(&group);
         }
-        let Question { from, nonce, page, .. } =
+        let Question { from, nonce, page, is_of_tail, .. } =
             self.questions.remove(&group).expect("a page is read for a question");
+        if is_of_tail {
+            let page = TailPage { number: page, next, stretches: list };
+            return RecoveryMessage::Tail { nonce, page }.send(host, from);
+        }
         let page = NotesPage {
             number: page,
             next,
-            notes,
+            notes: list,
             complete_after: self.journal.summary().complete_after.get(&group).copied(),
             running_since: self.running_since.get(&group).copied(),
             marks: witness.all(group).chain(self.archived.get(&group).map(|it| it.mark)).collect(),
@@ -93,14 +111,18 @@ impl Notes {
 }
 
 /// Blocks.
-fn read_page(disk: &dyn Disk, group: Name, extent: Option<Extent>) -> io::Result<PageRead> {
-    let records = extent.map_or(Ok(Vec::new()), |it| it.read(disk))?;
-    let own = records.into_iter().filter(|record| record.as_ref().is_none_or(|it| it.ledger == group));
-    let notes =
-        Vec::from_iter(own.map(|it| {
-            it.and_then(|it| Some(Note { mark: it.mark, singles: wire::decode(&it.singles).ok()? }))
-        }));
-    let damaged = extent.filter(|_| notes.contains(&None)).map(|it| it.number);
-    let notes = Vec::from_iter(notes.into_iter().flatten());
-    Ok(PageRead { group, notes: wire::encode(&notes).into(), damaged, next: None })
+fn read_page(disk: &dyn Disk, group: Name, extent: Option<Extent>, is_of_tail: bool) -> io::Result<PageRead> {
+    let mut records = extent.map_or(Ok(Vec::new()), |it| it.read(disk))?;
+    records.retain(|record| {
+        record.as_ref().is_none_or(|it| it.ledger == group && it.is_stretch() == is_of_tail)
+    });
+    let (list, is_whole) =
+        if is_of_tail { encode(&records, Record::stretch) } else { encode(&records, Record::note) };
+    Ok(PageRead { group, list, damaged: extent.filter(|_| !is_whole).map(|it| it.number), next: None })
+}
+
+/// The list of what `read` makes of the `records`, and whether none was damaged.
+fn encode<T: Serialize>(records: &[Option<Record>], read: fn(&Record) -> Option<T>) -> (Bytes, bool) {
+    let items = Vec::from_iter(records.iter().flatten().filter_map(read));
+    (wire::encode(&items).into(), items.len() == records.len())
 }

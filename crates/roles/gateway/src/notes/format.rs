@@ -9,10 +9,10 @@
 
 use std::{collections::BTreeMap, io};
 
-use sb_group::{Fence, SignedMark};
+use sb_group::{Fence, Note, SignedMark};
 use sb_host::{Bytes, Disk, Fatal};
 use sb_protocol::{Name, wire};
-use sb_replica::{FORMAT_VERSION, record};
+use sb_replica::{FORMAT_VERSION, Stretch, record};
 use serde::{Deserialize, Serialize};
 
 const SUMMARY_FILE: &str = "gateway";
@@ -54,13 +54,38 @@ impl Summary {
     }
 }
 
-/// A [`Note`](sb_group::Note) of `ledger`.
+/// A [`Note`] of `ledger`, or a [`Stretch`] of its tail on the way to `mark`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
     pub(super) ledger: Name,
     pub(super) mark: SignedMark,
     /// Still encoded, since a start needs only the marks.
-    pub(super) singles: Bytes,
+    pub(super) body: Bytes,
+}
+
+/// A note's body is a list of singles. A stretch follows this byte, which by itself is an empty list.
+const BEFORE_STRETCH: u8 = 0;
+
+impl Record {
+    pub(super) fn of_note(ledger: Name, note: &Note) -> Self {
+        Self { ledger, mark: note.mark, body: wire::encode(&note.singles).into() }
+    }
+
+    pub(super) fn of_stretch(ledger: Name, mark: SignedMark, stretch: &Stretch) -> Self {
+        Self { ledger, mark, body: wire::encode(&(BEFORE_STRETCH, stretch)).into() }
+    }
+
+    pub(super) fn is_stretch(&self) -> bool {
+        matches!(*self.body, [BEFORE_STRETCH, _, ..])
+    }
+
+    pub(super) fn note(&self) -> Option<Note> {
+        Some(Note { mark: self.mark, singles: wire::decode(&self.body).ok()? })
+    }
+
+    pub(super) fn stretch(&self) -> Option<Stretch> {
+        wire::decode(self.body.get(1..)?).ok()
+    }
 }
 
 /// The first so many bytes of a segment.
@@ -96,7 +121,7 @@ impl Extent {
         if self.bytes == 0 { disk.sync_directory() } else { Ok(()) }
     }
 
-    /// Its records, with `None` for each stretch that is damaged.
+    /// Its records, with `None` for each part that is damaged.
     pub(super) fn read(self, disk: &dyn Disk) -> io::Result<Vec<Option<Record>>> {
         match read(disk, &self.file(), self.bytes) {
             Ok(bytes) => Ok(record::scan(&bytes, self.number as u32).collect()),

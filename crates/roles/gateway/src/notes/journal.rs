@@ -1,4 +1,4 @@
-//! Keeps the notes and the fences on disk. One write is under way at a time, and takes all that has gathered.
+//! Keeps the tails, the notes and the fences on disk. One write is under way at a time, and takes all that has gathered.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,9 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use sb_group::{Note, SignedMark};
+use sb_group::{KeptTail, NotesPage, SignedMark};
 use sb_host::{Disk, Fatal, Host, Lane};
-use sb_protocol::{Name, NodeId, wire};
+use sb_protocol::{Name, NodeId};
+use sb_replica::are_tails_kept;
 
 use super::format::{Extent, Record, Summary};
 use crate::{GatewayConfig, gateway::Finished};
@@ -17,8 +18,10 @@ use crate::{GatewayConfig, gateway::Finished};
 const SEGMENT_BYTES: u64 = 1 << 20;
 /// It is also closed when it has the marks of so many leads, which are kept in memory.
 const SEGMENT_LEADS: usize = 1024;
-/// Beyond so many the oldest is dropped, and a recovery that lacks what it covers calls its list incomplete.
-const MAX_SEGMENTS: usize = 1024;
+/// In format 9, the oldest is dropped beyond so many, and a recovery that lacks what it covers calls its list incomplete.
+const MAX_SEGMENTS_OF_NOTES: usize = 1024;
+/// See [`Journal::is_behind`].
+const MAX_GATHERED_BYTES: usize = 8 << 20;
 
 /// Counts the writes since the start.
 pub(super) type WriteNumber = u64;
@@ -55,8 +58,11 @@ pub(super) struct Journal {
 }
 
 impl Journal {
-    /// Blocks.
-    pub(super) fn open(disk: Arc<dyn Disk>, config: &GatewayConfig) -> Result<Self, Fatal> {
+    /// Blocks. Also returns how far it has each ledger's tail.
+    pub(super) fn open(
+        disk: Arc<dyn Disk>,
+        config: &GatewayConfig,
+    ) -> Result<(Self, BTreeMap<Name, KeptTail>), Fatal> {
         let (network, gateway) = (config.network.name, config.number);
         let blank = || Summary { network, gateway, fences: BTreeMap::new(), complete_after: BTreeMap::new() };
         let mut summary = Summary::read(&*disk)?.unwrap_or_else(blank);
@@ -71,15 +77,22 @@ impl Journal {
         let is_unknown = |group| config.network.key(group).is_none();
         summary.fences.retain(|&group, it| is_unknown(group) || it.is_signed_by(&config.network, group));
         summary.complete_after.retain(|&ledger, it| it.is_signed_by(&config.network, ledger));
-        let mut segments = VecDeque::new();
+        let (mut segments, mut last_stretches, mut is_damaged) = (VecDeque::new(), BTreeMap::new(), false);
         for extent in Extent::list(&*disk)? {
             let mut segment = Segment::new(extent);
             for record in extent.read(&*disk)? {
-                record.map_or_else(|| summary.complete_after.clear(), |it| segment.add(&it));
+                record.as_ref().map_or_else(|| is_damaged = true, |it| segment.add(it));
+                last_stretches.extend(record.filter(Record::is_stretch).map(|it| (it.ledger, it)));
             }
             segments.push_back(segment);
         }
-        Ok(Self {
+        if is_damaged {
+            summary.complete_after.clear();
+            last_stretches.clear();
+        }
+        let kept = |it: &Record| Some((it.ledger, KeptTail::after(it.mark, &it.stretch()?)));
+        let is_own = |it: &&Record| it.mark.is_signed_by(&config.network, it.ledger);
+        let journal = Self {
             disk,
             summary,
             // The last run may have died before it had made the summary durable.
@@ -90,7 +103,8 @@ impl Journal {
             dropped: Vec::new(),
             begun: 0,
             durable: 0,
-        })
+        };
+        Ok((journal, last_stretches.values().filter(is_own).filter_map(kept).collect()))
     }
 
     pub(super) fn summary(&self) -> &Summary {
@@ -102,8 +116,18 @@ impl Journal {
         &mut self.summary
     }
 
-    pub(super) fn append(&mut self, ledger: Name, note: &Note) {
-        self.gathered.push(Record { ledger, mark: note.mark, singles: wire::encode(&note.singles).into() });
+    pub(super) fn append(&mut self, record: Record) {
+        self.gathered.push(record);
+    }
+
+    /// Whether it is to be given no more of any tail. Nothing that it has may be dropped to make room.
+    pub(super) fn is_full(&self, host: &mut dyn Host) -> bool {
+        self.segments.len() >= NotesPage::ROOM || self.segments.len() > 1 && host.is_short_of_room()
+    }
+
+    /// Whether so much waits for the disk that no more is to be fetched.
+    pub(super) fn is_behind(&self) -> bool {
+        self.gathered.iter().map(|it| it.body.len()).sum::<usize>() > MAX_GATHERED_BYTES
     }
 
     /// The write after which all that it has been given so far is durable.
@@ -124,7 +148,7 @@ impl Journal {
         self.segments.iter().flat_map(|it| &it.marks).map(|(&(ledger, _), &mark)| (ledger, mark))
     }
 
-    /// What is durable of the segments that have notes of `ledger`, from the number `from` on.
+    /// What is durable of the segments that have records of `ledger`, from the number `from` on.
     pub(super) fn extents_of(&self, ledger: Name, from: u64) -> impl Iterator<Item = Extent> {
         let has_notes =
             move |it: &&Segment| it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some();
@@ -159,7 +183,7 @@ impl Journal {
         }
         self.begun += 1;
         let appended = (!self.gathered.is_empty()).then(|| self.take_gathered());
-        if self.segments.len() > MAX_SEGMENTS {
+        if self.segments.len() > MAX_SEGMENTS_OF_NOTES && !are_tails_kept(host) {
             self.drop_oldest();
         }
         let summary = mem::take(&mut self.has_new_summary).then(|| self.summary.clone());

@@ -1,14 +1,18 @@
-//! Notes of what ledgers have told this gateway before their archives had it.
+//! What ledgers have told this gateway before their archives had it.
 //!
 //! A single must be final in 2 s even while the archives are down, so a ledger then answers with an *unprotected* mark.
-//! The gateway makes a note of such an answer durable before any client hears it. If the ledger then loses its disks,
-//! its recovery [collects](collection) the notes, and so can list what is lost. Notes are dropped once the archives
-//! have caught up. While they keep up, nothing is written.
+//! Before any client hears such an answer, the gateway has the ledger's [tail] up to that mark on its disk. If the
+//! ledger then loses its disks, its recovery [collects](collection) the tails, and loses nothing.
+//!
+//! A *note* of what was told follows the tail. By the notes a recovery lists what no tail can bring back: the singles of
+//! format 9, which has no tails, and those of a ledger that has since gone on from old disks.
+//! Both are dropped once the archives have caught up. While they keep up, nothing is written.
 
 mod collection;
 mod format;
 mod journal;
 mod singles;
+mod tail;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,14 +21,17 @@ use std::{
 
 pub(crate) use collection::PageRead;
 use collection::Question;
+use format::Record;
 use journal::{Journal, WriteNumber};
-use sb_group::{CallEvent, Message, Note, SignedMark, Witness, WitnessMessage};
+use sb_group::{CallEvent, Message, Note, Route, SignedMark, TailAnswer, Witness, WitnessMessage};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Name, Network, sabotage::Bug};
+use sb_replica::are_tails_kept;
+use tail::Tail;
 
 use crate::{GatewayConfig, gateway::Purpose};
 
-/// An answer whose note takes longer than this is given up, so that its client can try another gateway.
+/// An answer whose tail and note take longer than this is given up, so that its client can try another gateway.
 const MAX_HELD_MS: u64 = 1000;
 /// Between two looks for notes that are archived.
 const SWEEP_MS: u64 = 500;
@@ -32,7 +39,8 @@ const SWEEP_MS: u64 = 500;
 /// An event that waits for its own note, or behind one that does.
 struct Held {
     event: CallEvent<Purpose>,
-    write: WriteNumber,
+    /// `None` while it waits for the tail, and has no note yet.
+    write: Option<WriteNumber>,
     since_ms: u64,
 }
 
@@ -54,6 +62,9 @@ pub(crate) struct Notes {
     journal: Journal,
     /// Each ledger's, in order, since an outcome must not overtake the acknowledgement of its single.
     held: BTreeMap<Name, VecDeque<Held>>,
+    tails: BTreeMap<Name, Tail>,
+    /// Whether the journal takes no more of any tail.
+    is_full: bool,
     /// The last note that names no single.
     last_noted: BTreeMap<Name, (SignedMark, WriteNumber)>,
     archived: BTreeMap<Name, Archived>,
@@ -72,10 +83,22 @@ impl Notes {
         config: &GatewayConfig,
         witness: &mut Witness,
     ) -> Result<Self, Fatal> {
-        let journal = Journal::open(disk, config)?;
+        let (journal, kept) = Journal::open(disk, config)?;
+        let tails = kept.into_iter().map(|(ledger, kept)| (ledger, Tail::new(kept))).collect();
         journal.marks().for_each(|(ledger, mark)| witness.note(&config.network, ledger, Some(mark), false));
         let (held, last_noted, archived, running_since, questions) = Default::default();
-        Ok(Self { journal, held, last_noted, archived, running_since, sweep_at_ms: 0, overdue: 0, questions })
+        Ok(Self {
+            journal,
+            held,
+            tails,
+            is_full: false,
+            last_noted,
+            archived,
+            running_since,
+            sweep_at_ms: 0,
+            overdue: 0,
+            questions,
+        })
     }
 
     /// The size of the notes on its disk.
@@ -87,9 +110,21 @@ impl Notes {
         !self.journal.is_durable(self.overdue)
     }
 
-    /// Takes a `message` of `group` before anything else does. Says whether it is to be heard, which one from
+    /// Whether it could pass on no answer about a new single of `ledger`, for lack of room for the tail.
+    pub(crate) fn lacks_room_for(&self, ledger: Name, now_ms: u64) -> bool {
+        self.is_full && self.wanted(ledger, now_ms).is_some()
+    }
+
+    /// Takes a `message` of a group before anything else does. Says whether it is to be heard, which one from
     /// replicas that a recovery has left behind is not.
-    pub(crate) fn admit(&mut self, network: &Network, group: Name, message: &Message) -> bool {
+    pub(crate) fn admit(
+        &mut self,
+        host: &dyn Host,
+        network: &Network,
+        route: &Route,
+        message: &Message,
+    ) -> bool {
+        let group = route.peer.group;
         let kept = match *message {
             Message::WitnessMessage(WitnessMessage::Keep { signed, replaces: None }) => Some(signed),
             _ => None,
@@ -98,6 +133,15 @@ impl Notes {
         let generation = message.stamp().map(|it| it.generation).or_else(|| unprotected?.unprotected_in());
         if is_fenced(&self.journal, group, generation) {
             return false;
+        }
+        if let Some(mark) = unprotected.filter(|_| are_tails_kept(host) && network.ledger(group).is_some()) {
+            let tail = self.tails.entry(group).or_default();
+            match message {
+                Message::WitnessMessage(_) => tail.follow(route, mark, host.uptime_ms()),
+                // A follower that has helped out may be behind.
+                Message::Tail(_) => {}
+                _ => tail.hear_by(route),
+            }
         }
         // These two kinds of mark cover all that the ledger has told so far, and so all that an earlier disk held.
         if let Some(mark) = kept.or(unprotected)
@@ -123,28 +167,65 @@ impl Notes {
     }
 
     /// Gives `event` back, unless it must wait for the disk.
-    pub(crate) fn pass(&mut self, event: CallEvent<Purpose>, now_ms: u64) -> Option<CallEvent<Purpose>> {
+    pub(crate) fn pass(&mut self, host: &dyn Host, event: CallEvent<Purpose>) -> Option<CallEvent<Purpose>> {
         let (CallEvent::Answer { group, .. }
         | CallEvent::Outcomes { group, .. }
         | CallEvent::WatchesLost(group)) = event
         else {
             return Some(event);
         };
-        let write = unprotected_mark(&event)
-            .filter(|_| !Bug::PassWithoutNote.is_planted())
-            .map_or(0, |mark| self.note(group, &Note { mark, singles: singles::told_by(&event) }));
-        if self.journal.is_durable(write) && !self.held.contains_key(&group) {
+        let write = self.note_if_covered(host, group, &event);
+        if write.is_some_and(|it| self.journal.is_durable(it)) && !self.held.contains_key(&group) {
             return Some(event);
         }
-        self.held.entry(group).or_default().push_back(Held { event, write, since_ms: now_ms });
+        self.held.entry(group).or_default().push_back(Held { event, write, since_ms: host.uptime_ms() });
         None
+    }
+
+    /// Returns the write after which `event` may be told, unless it must first wait for the tail.
+    fn note_if_covered(
+        &mut self,
+        host: &dyn Host,
+        ledger: Name,
+        event: &CallEvent<Purpose>,
+    ) -> Option<WriteNumber> {
+        let Some(mark) = unprotected_mark(event).filter(|_| !Bug::PassWithoutNote.is_planted()) else {
+            return Some(0);
+        };
+        let may_be_told =
+            !self.is_fenced(ledger, &mark) && (!are_tails_kept(host) || self.covers(ledger, &mark));
+        may_be_told.then(|| self.note(ledger, &Note { mark, singles: singles::told_by(event) }))
+    }
+
+    /// Whether a recovery can rebuild the log of `ledger` up to `mark`, once the journal is durable.
+    fn covers(&self, ledger: Name, mark: &SignedMark) -> bool {
+        self.tails.get(&ledger).is_some_and(|it| it.covers(mark))
+            || self.archived.get(&ledger).is_some_and(|it| it.covers(mark, || false))
+    }
+
+    /// The mark up to which the tail of `ledger` is needed next.
+    fn wanted(&self, ledger: Name, now_ms: u64) -> Option<SignedMark> {
+        let waiting = self.held.get(&ledger).into_iter().flatten().filter(|it| it.write.is_none());
+        let followed = self.tails.get(&ledger)?.followed(now_ms);
+        let mut marks = waiting.filter_map(|it| unprotected_mark(&it.event)).chain(followed);
+        marks.find(|it| !self.covers(ledger, it) && !self.is_fenced(ledger, it))
+    }
+
+    /// Takes a replica's `answer`, which has been [admitted](Self::admit).
+    pub(crate) fn hear_tail(&mut self, network: &Network, route: &Route, answer: &TailAnswer) {
+        let ledger = route.peer.group;
+        let is_taken =
+            !self.is_full && self.tails.get_mut(&ledger).is_some_and(|it| it.take(network, route, answer));
+        if is_taken && !answer.stretch.entries.is_empty() {
+            self.journal.append(Record::of_stretch(ledger, answer.mark, &answer.stretch));
+        }
     }
 
     fn note(&mut self, ledger: Name, note: &Note) -> WriteNumber {
         match self.last_noted.get(&ledger) {
             Some(&(mark, write)) if mark == note.mark && note.singles.is_empty() => write,
             _ => {
-                self.journal.append(ledger, note);
+                self.journal.append(Record::of_note(ledger, note));
                 if note.singles.is_empty() {
                     self.last_noted.insert(ledger, (note.mark, self.journal.covering_write()));
                 }
@@ -154,20 +235,27 @@ impl Notes {
     }
 
     /// The events that are to wait no longer.
-    pub(crate) fn release(&mut self, now_ms: u64) -> Vec<Released> {
-        let mut released = Vec::new();
-        self.held.retain(|&group, held| {
-            let is_due =
-                |it: &mut Held| self.journal.is_durable(it.write) || now_ms >= it.since_ms + MAX_HELD_MS;
-            while let Some(Held { event, write, .. }) = held.pop_front_if(is_due) {
-                self.overdue = self.overdue.max(write);
-                let generation = unprotected_mark(&event).and_then(|it| it.unprotected_in());
-                let may_be_told =
-                    self.journal.is_durable(write) && !is_fenced(&self.journal, group, generation);
-                released.push(if may_be_told { Released::Noted(event) } else { Released::GivenUp(event) });
+    pub(crate) fn release(&mut self, host: &dyn Host) -> Vec<Released> {
+        let (mut all_held, mut released) = (std::mem::take(&mut self.held), Vec::new());
+        all_held.retain(|&group, held| {
+            for waiting in held.iter_mut().filter(|it| it.write.is_none()) {
+                waiting.write = self.note_if_covered(host, group, &waiting.event);
+            }
+            let is_durable = |it: &Held| it.write.is_some_and(|write| self.journal.is_durable(write));
+            let is_due = |it: &mut Held| is_durable(it) || host.uptime_ms() >= it.since_ms + MAX_HELD_MS;
+            while let Some(due) = held.pop_front_if(is_due) {
+                self.overdue = self.overdue.max(due.write.unwrap_or(0));
+                let generation = unprotected_mark(&due.event).and_then(|it| it.unprotected_in());
+                let may_be_told = is_durable(&due) && !is_fenced(&self.journal, group, generation);
+                released.push(if may_be_told {
+                    Released::Noted(due.event)
+                } else {
+                    Released::GivenUp(due.event)
+                });
             }
             !held.is_empty()
         });
+        self.held = all_held;
         released
     }
 
@@ -176,8 +264,8 @@ impl Notes {
         self.journal.written();
     }
 
-    /// Begins the writes and reads that are due.
-    pub(crate) fn advance(&mut self, host: &mut dyn Host, witness: &Witness) {
+    /// Begins the writes, reads and questions that are due. Returns when to be called again.
+    pub(crate) fn advance(&mut self, host: &mut dyn Host, network: &Network, witness: &Witness) -> u64 {
         if host.uptime_ms() >= self.sweep_at_ms {
             self.sweep_at_ms = host.uptime_ms() + SWEEP_MS;
             self.journal.drop_archived(|ledger, noted| {
@@ -187,6 +275,18 @@ impl Notes {
         }
         self.journal.advance(host);
         self.read_pages(host);
+        self.is_full = self.journal.is_full(host);
+        self.ask_for_tails(host, network)
+    }
+
+    fn ask_for_tails(&mut self, host: &mut dyn Host, network: &Network) -> u64 {
+        let has_room = !self.is_full && !self.journal.is_behind();
+        let wanted =
+            self.tails.keys().map(|&ledger| self.wanted(ledger, host.uptime_ms()).filter(|_| has_room));
+        let tails = Vec::from_iter(wanted).into_iter().zip(&mut self.tails);
+        tails
+            .map(|(wanted, (&ledger, tail))| tail.ask(host, network, ledger, wanted))
+            .fold(u64::MAX, u64::min)
     }
 }
 

@@ -3,12 +3,12 @@
 use sb_client::ApiError;
 use sb_group::{
     Acquaintance, Fence, Message, Note, NotedSingle, NotesPage, RecoveryMessage, SignedMark, Signer,
-    WitnessMessage,
+    TailAnswer, TailQuestion, WitnessMessage,
 };
 use sb_host::Disk;
-use sb_protocol::{GroupKey, wire};
+use sb_protocol::{GroupKey, Refusal, format::Format, wire};
 use sb_replica::{
-    Mark,
+    Entry, Mark, Payload, Stretch,
     probe::{Position, Progress},
 };
 
@@ -228,6 +228,82 @@ fn an_emptied_gateway_answers_only_for_what_the_ledger_has_done_since() {
 fn another_gateways_directory_is_refused() {
     let refusal = Stage::new().start_as(1).err().expect("a refusal").to_string();
     assert!(refusal.contains("belongs to gateway/0"), "{refusal}");
+}
+
+fn with_tails() -> Stage {
+    let mut stage = without_archives();
+    stage.host.format = Format::newest().number;
+    stage
+}
+
+/// The ledger says that it has come to `index`. Returns what the gateway then asks of its tail.
+fn announce(stage: &mut Stage, index: u64) -> Option<TailQuestion> {
+    stage.testimony.clear();
+    stage.say(
+        MONEY,
+        &Message::WitnessMessage(WitnessMessage::Keep { signed: unprotected(index), replaces: None }),
+    );
+    stage.pass(200);
+    stage.testimony.iter().find_map(|it| if let Message::WantTail(it) = it { Some(**it) } else { None })
+}
+
+/// The same, and gives it an entry at `index` that fills a segment.
+fn lengthen_tail(stage: &mut Stage, index: u64) {
+    let question = announce(stage, index).expect("it asks");
+    let payload = Payload::Command(vec![7; 1 << 20].into());
+    let entries = vec![Entry { position: Position { term: 0, index }, previous_term: 0, payload }];
+    let answer = TailAnswer { question, mark: unprotected(index), stretch: Stretch { entries, end: None } };
+    stage.say(MONEY, &Message::Tail(Box::new(answer)));
+}
+
+#[test]
+fn an_unprotected_answer_waits_until_its_tail_is_on_disk_or_is_archived() {
+    for is_archived in [false, true] {
+        let mut stage = with_tails();
+        let sending = stage.send([payment(1)], None);
+        let asked = stage.asked(MONEY);
+        stage.judge(&asked, &Ok(PENDING));
+        lengthen_tail(&mut stage, 19);
+        stage.is_disk_hung = true;
+        if is_archived {
+            stage.stamp(MONEY).mark = Some(archived(20));
+        } else {
+            lengthen_tail(&mut stage, 20);
+        }
+        assert!(stage.answer(&sending).is_none());
+        stage.is_disk_hung = false;
+        stage.pass(200);
+        assert_eq!(stage.items(&sending), [Ok(id_of(&payment(1)))]);
+    }
+}
+
+#[test]
+fn a_tail_goes_on_after_a_restart_unless_it_is_damaged() {
+    for is_damaged in [false, true] {
+        let mut stage = with_tails();
+        [11, 12].into_iter().for_each(|index| lengthen_tail(&mut stage, index));
+        if is_damaged {
+            stage.disk.flip_byte(&segments(&stage)[0].0, 1000);
+        }
+        stage.restart();
+        assert_eq!(announce(&mut stage, 13).unwrap().kept.map(|it| it.index), (!is_damaged).then_some(12));
+    }
+}
+
+#[test]
+fn with_no_room_for_the_tail_singles_are_refused_and_nothing_is_dropped() {
+    let mut stage = with_tails();
+    [11, 12].into_iter().for_each(|index| lengthen_tail(&mut stage, index));
+    stage.host.is_short_of_room = true;
+    assert_eq!(announce(&mut stage, 13), None);
+    let sending = stage.send([payment(1)], None);
+    assert!(matches!(stage.items(&sending)[..], [Err(ApiError::Refused(Refusal::Overloaded { .. }))]));
+    assert_eq!(segments(&stage).len(), 2);
+
+    stage.stamp(MONEY).mark = Some(archived(20));
+    stage.pass(1000);
+    assert_eq!(segments(&stage), []);
+    save(&mut stage, 1);
 }
 
 mod slow {

@@ -293,3 +293,34 @@ fn a_wait_ends_at_its_timeout_though_its_home_answers_no_read() {
     let late_s = (0..10).find(has_ended).expect("it never ends");
     assert!(late_s == 0, "it has ended {late_s} s late");
 }
+
+#[test]
+fn a_subscriber_is_warned_again_when_an_unavailable_id_is_in_doubt() {
+    let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
+    let feed = stage.open_feed(5);
+    stage.kill_leader(MONEY);
+    stage.call(sb_client::api::WatchOutcomes { subscription: 5, ids: vec![id] });
+    stage.pass(6000);
+    stage.elect(MONEY);
+    for _ in 0..100 {
+        stage.pass(100);
+        for asked in stage.all_asked(MONEY) {
+            stage.respond(&asked, Response::Statuses(vec![Err(sb_group::NoStatus::InDoubt)]));
+        }
+    }
+    assert_eq!(stage.untold, [(feed, id, ApiError::Unavailable), (feed, id, ApiError::InDoubt)]);
+}
+
+#[test]
+fn an_id_is_unavailable_and_not_in_doubt_until_its_builder_group_has_reported_a_change() {
+    let mut stage = Stage::new();
+    for (revision, told) in [(0, Err(ApiError::Unavailable)), (1, Ok(Status::Never))] {
+        stage.revise(BUILDER, revision);
+        stage.pass(200);
+        let call = stage.call(sb_client::api::GetStatus { id: id_of(&purchase(1)) });
+        while let [asked] = &stage.all_asked(BUILDER)[..] {
+            stage.respond(asked, Response::Statuses(vec![Ok(Status::Never)]));
+        }
+        assert_eq!(stage.answer(&call).unwrap().map(|it| it.status), told);
+    }
+}

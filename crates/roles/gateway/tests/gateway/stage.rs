@@ -115,7 +115,7 @@ pub(crate) struct Stage {
     pub(crate) gateway: Gateway,
     /// Who makes the next calls.
     pub(crate) origin: Origin,
-    host: MemoryHost<()>,
+    pub(crate) host: MemoryHost<()>,
     config: GatewayConfig,
     pub(crate) disk: Arc<MemoryDisk>,
     /// While set, no job ends.
@@ -417,7 +417,9 @@ impl Stage {
         let leader = self.leader(group);
         match wire::decode(bytes).unwrap() {
             Message::Time { .. } => {}
-            message @ (Message::WitnessMessage(_) | Message::Recovery(_)) => self.testimony.push(message),
+            message @ (Message::WitnessMessage(_) | Message::Recovery(_) | Message::WantTail(_)) => {
+                self.testimony.push(message)
+            }
             Message::Poll { ids, .. } => self.polled.push((NodeId { group, number }, ids)),
             _ if leader.cut_off.contains(&number) => {}
             Message::Ping { .. } if leader.number != number => {

@@ -2,7 +2,7 @@
 
 use sb_group::RecoveryStatus;
 use sb_host::MemoryDisk;
-use sb_protocol::{Name, NodeId};
+use sb_protocol::{Name, NodeId, format::Format};
 use sb_replica::{Operation, Protection};
 
 use crate::{Check, archived::Archived, dice::Dice, faults::Faults, world::World};
@@ -43,6 +43,8 @@ pub(super) struct Override {
     interrupted_after_ms: Option<u64>,
     /// Whether anything can have kept the group from its archives. If not, no single may be lost.
     may_be_unprotected: bool,
+    /// Whether the group may have gone on from old disks. If not, the gateways' tails hold all that they have told.
+    may_have_forked: bool,
     /// Most archives had all that was committed by then. Known once the first attempt has begun.
     archived_until_ms: Option<u64>,
     dice: Dice,
@@ -58,6 +60,7 @@ impl Override {
             begin_ms: world.now_ms,
             interrupted_after_ms: None,
             may_be_unprotected: true,
+            may_have_forked: true,
             archived_until_ms: Some(archived_until_ms),
             dice: Dice::new(world.plan.seed, "override"),
         }
@@ -83,6 +86,7 @@ impl Override {
             begin_ms: loss_ms + dice.mostly_small(MAX_ABSENCE_MS),
             interrupted_after_ms: dice.percent(40).then(|| dice.mostly_small(MAX_INTERRUPTED_AFTER_MS)),
             may_be_unprotected: is_cut_off || !plan.faults.is_empty() || plan.episode.is_some(),
+            may_have_forked: false,
             archived_until_ms: None,
             dice,
         }
@@ -167,7 +171,10 @@ impl Override {
             }
             (_, Some(from_ms)) if leads_alone => {
                 if status.replica.protection == Protection::Protected {
-                    if world.network.ledger(group).is_some() {
+                    let has_tails = world.plan.format > Format::FIRST && !self.may_have_forked;
+                    if world.network.ledger(group).is_some()
+                        && !(has_tails && world.given_up.end_lossless_recovery())
+                    {
                         world.given_up.end_recovery(group, from_ms..world.now_ms);
                     }
                     return Some(chosen);

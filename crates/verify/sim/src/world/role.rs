@@ -125,7 +125,7 @@ impl Role {
     }
 
     pub(crate) fn lost_singles(&self) -> Vec<sb_group::ListedSingle> {
-        if let Self::Ledger(ledger) = self { ledger.lost_singles().collect() } else { Vec::new() }
+        if let Self::Ledger(ledger) = self { ledger.lost_singles(0).collect() } else { Vec::new() }
     }
 
     /// A checksum of a replica's state, once it is loaded. A ledger's covers every write it has made.

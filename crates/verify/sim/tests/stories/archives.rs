@@ -38,8 +38,11 @@ struct Shop {
 impl Shop {
     fn open(seed: u64, delay_ms: u64) -> Self {
         let network = Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) };
-        let mut shop =
-            Self { story: Story::start(seed, network, genesis(2, BALANCE)), landed: Vec::new(), seats: 0 };
+        Self::open_in(Story::start(seed, network, genesis(2, BALANCE)))
+    }
+
+    fn open_in(story: Story) -> Self {
+        let mut shop = Self { story, landed: Vec::new(), seats: 0 };
         shop.story.wait_ms(2000);
         shop.buy_within(RETURN_MS);
         shop
@@ -379,9 +382,8 @@ fn a_single_is_in_time_whenever_all_archives_fail() {
     });
 }
 
-#[test]
-fn a_bundle_that_rests_on_an_unprotected_single_waits_and_is_not_split_when_that_is_lost() {
-    let mut shop = Shop::open(0, 1);
+/// A purchase needs a gift that is told unprotected. An override begins on the replica that has missed it.
+fn override_while_a_purchase_waits_for_a_gift(shop: &mut Shop) -> (NodeId, [BundleId; 2]) {
     shop.story.kill(archive(0));
     shop.buy_within(SINGLE_MS);
     let survivor = follower(&mut shop.story, CASH);
@@ -403,6 +405,27 @@ fn a_bundle_that_rests_on_an_unprotected_single_waits_and_is_not_split_when_that
 
     kill_all_but(story, survivor);
     story.begin_recovery(survivor);
+    (survivor, [gift, id])
+}
+
+#[test]
+fn a_bundle_that_rests_on_an_unprotected_single_waits_and_lands_after_an_override() {
+    let mut shop = Shop::open(0, 1);
+    let (survivor, ids @ [_, id]) = override_while_a_purchase_waits_for_a_gift(&mut shop);
+    shop.story.finish_recovery(survivor);
+    shop.story.wait_ms(5000);
+    assert_eq!(shop.story.tally(&ids), [("applied", 2)].into());
+    for ledger in [CASH, TICKETS] {
+        assert!(matches!(shop.story.ask(0, GetPart { ledger, id }), Ok(PartStatus::Included { .. })));
+    }
+}
+
+#[test]
+fn a_bundle_that_rests_on_an_unprotected_single_waits_and_is_not_split_when_that_is_lost() {
+    let mut shop =
+        Shop::open_in(Story::start_unswitched(0, Story::network(&CASH_AND_TICKETS), genesis(2, BALANCE)));
+    let (survivor, [gift, id]) = override_while_a_purchase_waits_for_a_gift(&mut shop);
+    let (story, buyer) = (&mut shop.story, Story::user(9));
     story.await_recovery(survivor);
     assert!(story.operate(survivor, Operation::AcceptLoss));
     story.wait_ms(100);

@@ -18,7 +18,10 @@ use sb_sim::Story;
 use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     clocks::pay_on,
-    machines::{back_up, boot, has_stopped, kill, kill_peers, put_back, switch_off},
+    machines::{
+        back_up, boot, has_stopped, kill, kill_all_but, kill_peers, put_back, recover_in_doubt_within,
+        switch_off,
+    },
     messages::is_vote,
     sale::{OTHER_BUILDER, Sale, TIPS, fall_behind, four_ledgers},
 };
@@ -199,7 +202,8 @@ fn lost_parts_come_back_beside_a_builder_group_that_is_on_old_disks() {
         switch_off(&mut sale.story, &[BUILDER, CASH, GATEWAYS]);
         put_back(&mut sale.story, &backups);
         boot(&mut sale.story, &[BUILDER, FEES, TIPS, GATEWAYS]);
-        sale.override_on(survivor, 3000);
+        kill_all_but(&mut sale.story, survivor);
+        recover_in_doubt_within(&mut sale.story, survivor, 8000);
         for _ in 0..links_meanwhile {
             let payments = pay_on(&mut sale.story, &[FEES, TIPS], 60);
             assert_eq!(sale.story.send(&payments), Err(ApiError::Unavailable));

@@ -1,5 +1,6 @@
 //! What many stories do to whole groups of machines.
 
+use sb_group::RecoveryStatus;
 use sb_host::MemoryDisk;
 use sb_protocol::{Name, NodeId};
 use sb_replica::Operation;
@@ -74,6 +75,25 @@ pub(crate) fn recover_within(story: &mut Story, survivor: NodeId, duration_ms: u
 pub(crate) fn override_on(story: &mut Story, survivor: NodeId) {
     kill_all_but(story, survivor);
     recover_within(story, survivor, 5000);
+}
+
+/// A ledger's recovery lists no single, but cannot answer for a gateway that is down or has restarted. The operator consents.
+#[track_caller]
+pub(crate) fn accept_doubt(story: &mut Story, survivor: NodeId) {
+    assert_eq!(story.await_recovery(survivor), RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
+    assert!(story.operate(survivor, Operation::AcceptLoss));
+}
+
+/// [`recover_within`], for a ledger whose gateways have restarted.
+#[track_caller]
+pub(crate) fn recover_in_doubt_within(story: &mut Story, survivor: NodeId, duration_ms: u64) {
+    let end_ms = story.now_ms() + duration_ms;
+    story.begin_recovery(survivor);
+    if matches!(story.await_recovery(survivor), RecoveryStatus::NeedsConsent { .. }) {
+        accept_doubt(story, survivor);
+    }
+    story.finish_recovery(survivor);
+    story.wait_ms(end_ms.checked_sub(story.now_ms()).expect("the recovery is late"));
 }
 
 /// Gives a group that has only `survivor` the replicas 3 and 4, and waits until they vote.

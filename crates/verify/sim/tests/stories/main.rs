@@ -63,6 +63,7 @@ mod snapshots;
 mod stalled_bundles;
 mod stalls;
 mod struck_archives;
+mod tails;
 mod two_histories;
 mod two_voters;
 mod unprotected;

@@ -17,7 +17,8 @@ use crate::{
     clocks::pay_on,
     genesis, is_certificate, is_offer,
     machines::{
-        Backups, back_up, boot, grow_back, has_stopped, kill, kill_peers, override_on, put_back, switch_off,
+        Backups, accept_doubt, back_up, boot, grow_back, has_stopped, kill, kill_peers, override_on,
+        put_back, switch_off,
     },
     messages::{is_vote, is_witness_message},
     purchases::{assert_applied, ending},
@@ -480,6 +481,7 @@ fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link(
     story.boot(survivor);
     story.wait_ms(3000);
     story.begin_recovery(survivor);
+    accept_doubt(&mut story, survivor);
     story.wait_ms(30_000);
     assert_no_status(&mut story, id);
     assert_eq!(has_part(&mut story, TICKETS, id), Ok(true));

@@ -16,7 +16,10 @@ use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
     genesis, is_certificate, is_offer,
-    machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, override_on, put_back, switch_off},
+    machines::{
+        back_up, boot, has_stopped, kill, kill_all_but, nodes, put_back, recover_in_doubt_within,
+        recover_within, switch_off,
+    },
     messages::{is_vote, request},
     restarted_builder::{has_part, open_a_link, outlast_the_remembered_leads},
 };
@@ -189,7 +192,12 @@ fn nothing_is_lost(strike: Strike) {
             ));
 
             let Scene { mut story, mut auditor, .. } = scene;
-            groups.iter().for_each(|&group| override_on(&mut story, NodeId { group, number: 0 }));
+            for survivor in groups.iter().map(|&group| NodeId { group, number: 0 }) {
+                kill_all_but(&mut story, survivor);
+                let recover =
+                    if survivor.group == BUILDER { recover_within } else { recover_in_doubt_within };
+                recover(&mut story, survivor, 5000);
+            }
             if matches!(setback, Setback::Snapshots(_)) {
                 // A group takes no bundles until it has believed the step of its clocks.
                 nodes(&story, groups).into_iter().for_each(|id| story.set_clock_right(id));
@@ -297,16 +305,16 @@ fn pay_unknown_to(unaware: &'static [Name]) -> (Scene, BundleId) {
 }
 
 #[test]
-fn a_payment_that_only_gateways_have_seen_is_listed_as_lost_though_those_restart() {
+fn a_payment_that_only_gateways_have_seen_comes_back_though_those_restart() {
     tell_each([Setback::Laggard, Setback::OldDisks, Setback::EmptyDisks], |setback| {
         let (mut scene, id) = pay_unknown_to(&[BUILDER, ARCHIVES]);
         scene.go_back(&[CASH], setback, Strike::PutBack(3));
         scene.restart_the_gateways();
         scene.assert_no_status(&[id]);
-        assert_eq!(scene.try_to_override(CASH), RecoveryStatus::NeedsConsent { lost: 1, is_complete: false });
+        assert_eq!(scene.try_to_override(CASH), RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
         assert!(scene.story.operate(NodeId { group: CASH, number: 0 }, Operation::AcceptLoss));
         scene.story.wait_ms(3000);
-        assert_eq!(scene.story.tally(&[id]), [("lost", 1)].into());
+        assert_eq!(scene.story.tally(&[id]), [("applied", 1)].into());
     });
 }
 

@@ -1,4 +1,6 @@
 //! What is told while the archives are out of reach, and what a recovery makes of that.
+//!
+//! These are mostly about what it must list. `tails` has what it brings back.
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
@@ -22,14 +24,19 @@ use crate::{
 
 const ARCHIVES: Name = Story::ARCHIVES;
 const GATEWAYS: Name = NodeId::GATEWAYS;
-const CASH_0: NodeId = NodeId { group: CASH, number: 0 };
+pub(crate) const CASH_0: NodeId = NodeId { group: CASH, number: 0 };
 const BUILDER_0: NodeId = NodeId { group: BUILDER, number: 0 };
 
-fn start(seed: u64) -> Story {
+pub(crate) fn start(seed: u64) -> Story {
     Story::start(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
 }
 
-fn payment(story: &mut Story, amount: u64) -> SignedBundle {
+/// Its gateways keep only notes.
+fn start_unswitched(seed: u64) -> Story {
+    Story::start_unswitched(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
+}
+
+pub(crate) fn payment(story: &mut Story, amount: u64) -> SignedBundle {
     story.sign(&Story::user(1), 60, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, amount)])
 }
 
@@ -37,13 +44,13 @@ fn purchase(story: &mut Story, seat: u32) -> SignedBundle {
     story.sign(&Story::user(1), 120, buy_seats(Story::user(1).address(), CASH, seat, 1))
 }
 
-fn outcome(story: &mut Story, gateway: u16, id: BundleId) -> Status {
+pub(crate) fn outcome(story: &mut Story, gateway: u16, id: BundleId) -> Status {
     story.ask(gateway, WaitForOutcome { id, timeout_ms: None }).unwrap().status
 }
 
 /// Sends `signed`, and waits until it is applied.
 #[track_caller]
-fn land(story: &mut Story, gateway: u16, signed: SignedBundle) -> NotedSingle {
+pub(crate) fn land(story: &mut Story, gateway: u16, signed: SignedBundle) -> NotedSingle {
     let id = story.ask(gateway, SendBundle { bundle: signed.clone().into() }).unwrap();
     let status = outcome(story, gateway, id);
     assert!(matches!(status, Status::Applied { .. }), "{status:?}");
@@ -51,7 +58,7 @@ fn land(story: &mut Story, gateway: u16, signed: SignedBundle) -> NotedSingle {
 }
 
 #[track_caller]
-fn pay(story: &mut Story, gateway: u16, amount: u64) -> NotedSingle {
+pub(crate) fn pay(story: &mut Story, gateway: u16, amount: u64) -> NotedSingle {
     let signed = payment(story, amount);
     land(story, gateway, signed)
 }
@@ -62,11 +69,11 @@ fn buy(story: &mut Story, seat: u32) -> BundleId {
     land(story, 0, signed).id
 }
 
-fn cut_off_from_archives(story: &mut Story, group: Name) {
+pub(crate) fn cut_off_from_archives(story: &mut Story, group: Name) {
     story.lose(move |_, from, to, _| (from.group, to.group) == (group, ARCHIVES));
 }
 
-fn lose_every_disk(story: &mut Story, group: Name) {
+pub(crate) fn lose_every_disk(story: &mut Story, group: Name) {
     switch_off(story, &[group]);
     nodes(story, &[group]).into_iter().for_each(|id| story.wipe(id));
     story.heal();
@@ -74,14 +81,14 @@ fn lose_every_disk(story: &mut Story, group: Name) {
     story.wait_ms(1000);
 }
 
-fn restart(story: &mut Story, groups: &[Name]) {
+pub(crate) fn restart(story: &mut Story, groups: &[Name]) {
     switch_off(story, groups);
     boot(story, groups);
     story.wait_ms(3000);
 }
 
 /// Begins a recovery, and waits until it has ended or needs the operator.
-fn try_recovery(story: &mut Story, id: NodeId) -> RecoveryStatus {
+pub(crate) fn try_recovery(story: &mut Story, id: NodeId) -> RecoveryStatus {
     story.begin_recovery(id);
     story.wait_for("the recovery", |story| {
         !matches!(story.recovery(id), None | Some(RecoveryStatus::Working(_)))
@@ -89,23 +96,30 @@ fn try_recovery(story: &mut Story, id: NodeId) -> RecoveryStatus {
     story.recovery(id).unwrap()
 }
 
-fn consent(story: &mut Story, id: NodeId) {
+pub(crate) fn consent(story: &mut Story, id: NodeId) {
     assert!(story.operate(id, Operation::AcceptLoss));
     story.finish_recovery(id);
     story.wait_ms(1000);
 }
 
 #[track_caller]
-fn recover_whole(story: &mut Story, id: NodeId) {
+pub(crate) fn recover_whole(story: &mut Story, id: NodeId) {
     let status = try_recovery(story, id);
     assert!(matches!(status, RecoveryStatus::Done { lost: 0, is_complete: true, .. }), "{status:?}");
     story.finish_recovery(id);
     story.wait_ms(1000);
 }
 
+/// Nothing is listed, but a gateway is down or has restarted.
+#[track_caller]
+pub(crate) fn recover_in_doubt(story: &mut Story, id: NodeId) {
+    assert_eq!(try_recovery(story, id), RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
+    consent(story, id);
+}
+
 #[test]
 fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
-    let mut story = start(0);
+    let mut story = start_unswitched(0);
     let kept = pay(&mut story, 0, 1);
     cut_off_from_archives(&mut story, CASH);
     let first = pay(&mut story, 0, 10);
@@ -137,7 +151,7 @@ fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
 #[test]
 fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
     for is_heard in [true, false] {
-        let mut story = start(1);
+        let mut story = start_unswitched(1);
         story.wait_until_slot_age(100);
         let signed = payment(&mut story, 1);
         let id = story.send(&signed).unwrap();
@@ -160,7 +174,7 @@ fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
 
 #[test]
 fn the_list_is_incomplete_if_only_a_block_has_shown_the_outcome_of_an_archived_single() {
-    let mut story = start(9);
+    let mut story = start_unswitched(9);
     story.wait_until_slot_age(100);
     let signed = payment(&mut story, 1);
     let id = story.send(&signed).unwrap();
@@ -229,9 +243,9 @@ fn a_single_that_old_disks_have_landed_in_another_block_is_listed_with_that_and_
 }
 
 #[test]
-fn no_consent_is_needed_if_the_archives_have_caught_up_or_the_survivor_has_the_log() {
-    for has_survivor in [false, true] {
-        let mut story = start(2);
+fn nothing_is_listed_if_the_archives_have_caught_up_or_the_survivor_has_the_log() {
+    for (has_survivor, do_gateways_restart) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut story = start_unswitched(2);
         cut_off_from_archives(&mut story, CASH);
         let paid = pay(&mut story, 0, 1);
         let survivor = follower(&mut story, CASH);
@@ -245,8 +259,13 @@ fn no_consent_is_needed_if_the_archives_have_caught_up_or_the_survivor_has_the_l
             story.wait_ms(1000);
             lose_every_disk(&mut story, CASH);
         }
-        restart(&mut story, &[GATEWAYS]);
-        recover_whole(&mut story, survivor);
+        if do_gateways_restart {
+            restart(&mut story, &[GATEWAYS]);
+            recover_in_doubt(&mut story, survivor);
+        } else {
+            story.wait_ms(3000);
+            recover_whole(&mut story, survivor);
+        }
         assert_eq!(story.status(paid.id), paid.status);
     }
 }
@@ -254,7 +273,7 @@ fn no_consent_is_needed_if_the_archives_have_caught_up_or_the_survivor_has_the_l
 #[test]
 fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_doubt() {
     for (is_back, is_emptied) in [(false, false), (true, true), (true, false)] {
-        let mut story = start(3);
+        let mut story = start_unswitched(3);
         let old_disk = if is_emptied { MemoryDisk::new() } else { story.back_up(NodeId::gateway(1)) };
         cut_off_from_archives(&mut story, CASH);
         let [resent, left] = [1, 10].map(|amount| pay(&mut story, 1, amount));
@@ -317,16 +336,11 @@ fn the_list_is_incomplete_though_every_gateway_is_put_back() {
     assert_eq!(override_with_gateways_put_back(&[CASH, GATEWAYS, BUILDER]), asks);
 }
 
-/// Every node sees what it would if the ledger and the gateways had died when they were cut off. All that the recovery
-/// can do is to name the gateways on whose disks its list rests.
-// Known issue: a list of lost singles is called complete if every node that has heard the ledger unprotected is put back.
+/// Every node sees what it would if the ledger and the gateways had died when they were cut off.
 #[test]
-#[should_panic(expected = "it says that nothing is lost")]
 fn the_list_is_incomplete_though_only_the_gateways_that_are_put_back_had_heard_the_ledger() {
-    let status = override_with_gateways_put_back(&[CASH, GATEWAYS]);
-    assert!(!matches!(&status, RecoveryStatus::Done { restarted, .. } if *restarted != [0, 1]), "{status:?}");
     let asks = RecoveryStatus::NeedsConsent { lost: 0, is_complete: false };
-    assert_eq!(status, asks, "it says that nothing is lost");
+    assert_eq!(override_with_gateways_put_back(&[CASH, GATEWAYS]), asks);
 }
 
 /// An archived payment is applied unprotected. Its ledger is then put back, and decides it again `after_ms`, unknown to
@@ -427,7 +441,7 @@ fn replicas_that_run_on_after_a_recovery_can_tell_no_client_anything() {
 
 #[test]
 fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gateways_restart() {
-    let mut story = start(5);
+    let mut story = start_unswitched(5);
     switch_off(&mut story, &[ARCHIVES]);
     story.wait_ms(1000);
     let backups = back_up(&story, &[CASH]);
@@ -475,7 +489,8 @@ fn one_replica_with_no_leader_is_enough_to_refuse_a_recovery_that_would_split_a_
 fn a_group_that_was_down_and_has_heard_more_stops_the_recovered_one_before_either_acts() {
     for (survivor, witness) in [(CASH_0, BUILDER), (BUILDER_0, CASH)] {
         let mut story = put_back_with_archives(survivor.group, &[witness, TICKETS]);
-        recover_whole(&mut story, survivor);
+        let recover = if survivor == CASH_0 { recover_in_doubt } else { recover_whole };
+        recover(&mut story, survivor);
         let has_voted = Rc::new(Cell::new(false));
         let seen = has_voted.clone();
         story.lose(move |_, from, _, message| {

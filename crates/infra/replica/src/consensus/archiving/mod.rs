@@ -6,12 +6,14 @@ mod reports;
 mod seats;
 mod shipping;
 mod stream;
+mod tail;
 mod trail;
 
 use bytes::Bytes;
 use sb_host::Host;
 use sb_protocol::{ArchiveSet, GroupKey, Name};
 
+pub use self::tail::{Stretch, are_tails_kept};
 pub(crate) use self::{protection::Archived, seats::Archives};
 use self::{protection::Fences, recovery::Attempt, trail::Trail};
 use super::Consensus;
@@ -81,9 +83,10 @@ impl Consensus {
     }
 
     /// Appends the entries that a leader owes to its archives.
-    pub(super) fn log_for_archives(&mut self) {
+    pub(super) fn log_for_archives(&mut self, host: &dyn Host) {
         self.bind_to_archives();
         self.give_helpers_an_entry();
+        self.log_start_of_tail(host);
     }
 
     /// Does all that is due, and returns when to be called again.

@@ -42,6 +42,8 @@ pub(super) struct Attempt {
     is_state_doubted: bool,
     /// Whether its own log has turned out to be of another history than the archives'.
     has_parted: bool,
+    /// Whether it has given up its own entries for a gateway's. Gateways may hold two histories, so it does that once.
+    has_yielded: bool,
     /// The archive whose log is taken, and what it holds.
     source: Option<(NodeId, Holding)>,
     /// Another archive, whose older checkpoint is taken, and whose log leads from there to the source's checkpoint.
@@ -139,11 +141,11 @@ impl Consensus {
         }
     }
 
-    fn recovery_step(&self) -> Option<&RecoveryStep> {
+    pub(super) fn recovery_step(&self) -> Option<&RecoveryStep> {
         self.recovery().map(|recovery| &recovery.step)
     }
 
-    fn set_step(&mut self, step: RecoveryStep) {
+    pub(super) fn set_step(&mut self, step: RecoveryStep) {
         self.archiving.recovery.as_mut().expect("a recovery has begun").step = step;
     }
 
@@ -449,9 +451,10 @@ impl Consensus {
             attempt.base = older.map(|(id, _)| id).filter(|_| started_over_in.is_none());
             return true;
         } else if relation != Relation::Ahead {
-            self.keep_own_tail();
-            self.set_step(RecoveryStep::Applying);
-            self.become_ready();
+            self.set_step(RecoveryStep::Collecting);
+            if !self.has_tail(host) {
+                self.end_collecting();
+            }
         } else if self.log().bytes_after(self.local.applied.min(self.durable_index())) < MAX_BACKLOG_BYTES {
             let last = holding.end().map_or(commit, |end| end.index());
             let (from, up_to) = base.map_or((source, last), |base| (base, holding.checkpoint));
@@ -492,12 +495,34 @@ impl Consensus {
         }
     }
 
-    /// Commits whatever its own log holds beyond the archives'. It may have been told unprotected.
-    fn keep_own_tail(&mut self) {
+    /// Commits whatever its own log holds beyond the archives' and the gateways'. A gateway that is down may have told it.
+    /// This comes last, since the group may have committed other entries in its place.
+    pub(crate) fn end_collecting(&mut self) {
+        if self.recovery_step() != Some(&RecoveryStep::Collecting) {
+            return;
+        }
         let tail = self.claimed_tail().unwrap_or_else(|| self.log().after(self.commit()).cloned().collect());
         if tail.last().map(|entry| entry.position) != self.attempt().unsound_end {
             self.take_as_committed(&tail);
         }
+        self.set_step(RecoveryStep::Applying);
+        self.become_ready();
+    }
+
+    /// Begins again from the archives' log, if the `newer` entries of a gateway that came late contradict its own beyond
+    /// that log. Returns whether it does.
+    pub(super) fn yield_own_tail(&mut self, newer: &[Entry]) -> bool {
+        let &mut Attempt { source, has_yielded, .. } = self.attempt();
+        let archived = source.and_then(|(_, holding)| holding.end()).map(|end| end.index());
+        let mut positions = newer.iter().flat_map(|entry| [entry.previous(), entry.position]);
+        let parting = positions.find(|it| self.log().position(it.index).is_some_and(|own| own != *it));
+        let yields = !has_yielded && parting.zip(archived).is_some_and(|(it, archived)| it.index > archived);
+        if yields {
+            let attempt = self.attempt();
+            (attempt.has_yielded, attempt.has_parted, attempt.moved.0) = (true, true, [0; 2]);
+            self.set_step(RecoveryStep::Fetching);
+        }
+        yields
     }
 
     fn become_ready(&mut self) {

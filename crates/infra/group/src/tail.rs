@@ -1,0 +1,69 @@
+//! How a gateway gets a ledger's tail: the committed entries that the archives lack.
+//!
+//! The gateway asks, and says how far it has come. So any replica can answer, and none remembers anything.
+
+use sb_host::Host;
+use sb_replica::{Machine, Replica, Standing, Stretch};
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, Route, SignedMark, Signer};
+
+/// How far a gateway has a tail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptTail {
+    /// A mark of the log that the tail is of, at `index` or beyond.
+    pub mark: SignedMark,
+    /// Each entry up to here is with the gateway, or is archived.
+    pub index: u64,
+}
+
+impl KeptTail {
+    /// With one more `stretch` on the way to `mark`.
+    pub fn after(mark: SignedMark, stretch: &Stretch) -> Self {
+        Self { mark, index: stretch.entries.last().map_or(mark.position(), |it| it.position).index }
+    }
+}
+
+/// A gateway's request for the next stretch of a tail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailQuestion {
+    /// An unprotected mark that the tail must come to cover.
+    pub wanted: SignedMark,
+    /// What it has of that generation.
+    pub kept: Option<KeptTail>,
+}
+
+/// The answer of a replica whose log has both marks of the question.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TailAnswer {
+    /// What was asked.
+    pub question: TailQuestion,
+    /// How far the replica has come.
+    pub mark: SignedMark,
+    /// It follows what is kept or archived, and stops short of `mark` only if it would be too long.
+    pub stretch: Stretch,
+}
+
+impl TailQuestion {
+    pub(crate) fn answer<M: Machine>(
+        self,
+        host: &mut dyn Host,
+        route: &Route,
+        signer: Signer,
+        replica: &Replica<M>,
+    ) {
+        let (Self { wanted, kept }, generation) = (self, Some(replica.generation()));
+        let has = |it: &SignedMark| it.unprotected_in() == generation && replica.accounts_for(&it.mark());
+        if replica.standing() == Standing::Good
+            && has(&wanted)
+            && kept.is_none_or(|it| has(&it.mark))
+            && let Some(mark) = replica.applied_mark()
+            && wanted.is_signed_by(signer.network, signer.group)
+            && let Some(stretch) =
+                replica.stretch(kept.map_or(0, |it| it.index), mark.progress.position.index, host.uptime_ms())
+        {
+            let answer = TailAnswer { question: self, mark: signer.sign(mark, generation), stretch };
+            route.hand_over(host, Message::Tail(Box::new(answer)));
+        }
+    }
+}

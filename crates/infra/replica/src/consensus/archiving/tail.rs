@@ -1,0 +1,134 @@
+//! A ledger's tail: the committed entries that its archives lack. Gateways keep it, and a recovery takes it back.
+
+use sb_host::Host;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Entry, Payload, Position, RecoveryStep,
+    archive::{Run, SignedEnd},
+    consensus::{Consensus, MAX_BACKLOG_BYTES},
+};
+
+const TAILS_FROM_FORMAT: u16 = 10;
+
+/// Whether the network's gateways keep tails. Otherwise they keep only notes of what they have told.
+pub fn are_tails_kept(host: &dyn Host) -> bool {
+    host.format() >= TAILS_FROM_FORMAT
+}
+
+/// Consecutive entries of a tail.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// There may be none.
+    pub entries: Vec<Entry>,
+    /// The end of the log with them. A replica that has restarted knows no hash from before its checkpoint, and then
+    /// the end of a later stretch must bear these entries out.
+    pub end: Option<SignedEnd>,
+}
+
+impl Stretch {
+    /// Adds the `next` one, which begins anew unless it follows these entries or repeats some of them.
+    pub fn extend(&mut self, next: Self) {
+        let Some(joint) = next.entries.first().map(Entry::previous) else { return };
+        self.entries
+            .truncate(self.entries.iter().rposition(|it| it.position == joint).map_or(0, |it| it + 1));
+        self.entries.extend(next.entries);
+        self.end = next.end;
+    }
+}
+
+/// A long tail is handed out only once its first entry has waited this long...
+const LONG_TAIL_AFTER_MS: u64 = 400;
+/// ...so that archives which are merely slow under load do not have a busy ledger send its log to every gateway too.
+const LONG_TAIL_BYTES: u64 = 256 << 10;
+/// The log says how far it is archived whenever another group has been heard, and otherwise after this long.
+const LOG_ARCHIVED_AFTER_MS: u64 = 3000;
+
+impl Consensus {
+    pub(super) fn has_tail(&self, host: &dyn Host) -> bool {
+        self.config.serves_unprotected && are_tails_kept(host)
+    }
+
+    /// The index up to which the archives need the log no more, and nor do the gateways. After a restart with no
+    /// archives, only the log itself can say where the tail begins.
+    pub(in crate::consensus) fn dispensable_index(&self, host: &dyn Host) -> u64 {
+        self.archived_index().min(if self.has_tail(host) { self.archival.archived } else { u64::MAX })
+    }
+
+    pub(super) fn log_start_of_tail(&mut self, host: &dyn Host) {
+        let (archived, logged) = (self.archived_index(), self.archival.archived);
+        let is_stale = |since_ms| host.uptime_ms() >= since_ms + LOG_ARCHIVED_AFTER_MS;
+        if self.has_tail(host)
+            && self.opening().is_some()
+            && self.archiving.trail.passed_at_ms(logged).is_some_and(is_stale)
+            && self.once_archived() < archived
+        {
+            self.append(&Payload::Heard { marks: Vec::new(), archived });
+        }
+    }
+
+    /// The next entries on the way to the index `up_to`, for a gateway that has the tail up to the index `kept`.
+    /// `None` if the gateway is to ask again, or ask another replica.
+    pub(crate) fn stretch(&self, kept: u64, up_to: u64, now_ms: u64) -> Option<Stretch> {
+        let key = &self.archives()?.key;
+        let archived = self.archived_index().max(self.once_archived()).max(Position::FOUNDED.index);
+        let after = archived.max(kept).min(up_to);
+        let is_early = self.log().bytes_after(archived) > LONG_TAIL_BYTES
+            && self.archiving.trail.passed_at_ms(archived).is_some_and(|it| now_ms < it + LONG_TAIL_AFTER_MS);
+        // Until a new generation is archived, the next recovery could take a log from which this tail does not go on.
+        if after < self.log().base().index
+            || is_early
+            || self.recovery_step() == Some(&RecoveryStep::Archiving)
+        {
+            return None;
+        }
+        let mut bytes = 0;
+        let entries = Vec::from_iter(self.log().after(after).cloned().take_while(|entry| {
+            let has_room = bytes < self.config.message_bytes;
+            bytes += entry.bytes();
+            has_room && entry.position.index <= up_to
+        }));
+        let last = after + entries.len() as u64;
+        let end = self.end_at(last).filter(|end| end.lead != 0).map(|end| SignedEnd::new(end, key));
+        (end.is_some() || last < up_to).then_some(Stretch { entries, end })
+    }
+
+    /// The index after which its recovery can take more of a tail now.
+    pub(crate) fn wanted_tail(&self) -> Option<u64> {
+        let backlog_bytes = self.log().bytes_after(self.local.applied.min(self.durable_index()));
+        (self.recovery_step()?.takes_tails() && backlog_bytes < MAX_BACKLOG_BYTES).then(|| self.commit())
+    }
+
+    /// Commits what `stretch` adds to the recovered log, and leaves in it what has yet to be borne out.
+    /// Returns `false` if it had entries that this log cannot take.
+    pub(crate) fn take_tail(&mut self, stretch: &mut Stretch) -> bool {
+        let Some(end) = stretch.end else {
+            let bytes: u64 = stretch.entries.iter().map(Entry::bytes).sum();
+            let is_possible = bytes <= 2 * self.config.unarchived_log_bytes;
+            stretch.entries.retain(|_| is_possible);
+            return is_possible;
+        };
+        let (mut entries, after) = (std::mem::take(stretch).entries, self.archival.end);
+        let is_wanted =
+            self.recovery().is_some_and(|it| it.step.takes_tails() && end.end.generation < it.generation);
+        if !is_wanted || !self.archives().is_some_and(|it| end.is_signed(&it.public_key)) {
+            return false;
+        }
+        if end.end.position > after.position && self.yield_own_tail(&entries) {
+            return false;
+        }
+        entries.retain(|entry| entry.position.index > after.index());
+        let run = Run { after, entries, end };
+        if run.entries.is_empty() {
+            return true;
+        }
+        let follows = run.ends().is_some();
+        if follows {
+            self.take_as_committed(&run.entries);
+            if self.recovery_step() == Some(&RecoveryStep::Ready) {
+                self.set_step(RecoveryStep::Applying);
+            }
+        }
+        follows
+    }
+}

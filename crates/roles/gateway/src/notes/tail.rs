@@ -1,0 +1,109 @@
+//! Following one ledger's tail: the committed entries that its archives lack.
+
+use sb_group::{KeptTail, Message, Route, SignedMark, TailAnswer, TailQuestion};
+use sb_host::Host;
+use sb_protocol::{Name, Network, NodeId};
+
+/// An unanswered question goes to the next replica after this long and a round trip...
+const REPEAT_MS: u64 = 30;
+/// ...times the rounds in which every replica has been asked, up to this many.
+const MAX_SLOWDOWN: u64 = 5;
+
+/// A mark that no answer waits for is asked about for this long. The ledger sends a newer one sooner.
+const FOLLOW_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(super) struct Tail {
+    /// With what is still being written.
+    kept: Option<KeptTail>,
+    /// A mark, perhaps of an earlier lead, that is known to be of the same log.
+    confirmed: Option<SignedMark>,
+    /// The last that the ledger has sent unasked, and when.
+    announced: Option<(SignedMark, u64)>,
+    /// The way by which the last unprotected answer came, or the first mark of a new lead.
+    route: Option<Route>,
+    /// How often the open question has been put, and when it is due again.
+    attempts: u64,
+    ask_at_ms: u64,
+}
+
+impl Tail {
+    pub(super) fn new(kept: KeptTail) -> Self {
+        Self { kept: Some(kept), ..Self::default() }
+    }
+
+    /// Whether each entry up to `mark` is in the journal, or is archived.
+    pub(super) fn covers(&self, mark: &SignedMark) -> bool {
+        let follows = |it: &SignedMark| {
+            it.mark() == mark.mark() || it.lead() == mark.lead() && it.position() > mark.position()
+        };
+        self.kept.is_some_and(|kept| {
+            kept.index >= mark.position().index && self.confirmed.iter().chain([&kept.mark]).any(follows)
+        })
+    }
+
+    /// A replica that speaks in place of another is asked at once, since the other may be dead.
+    pub(super) fn hear_by(&mut self, route: &Route) {
+        if self.route.replace(route.clone()).is_some_and(|last| last != *route) {
+            (self.attempts, self.ask_at_ms) = (0, 0);
+        }
+    }
+
+    /// A gateway keeps up even while it has nothing to tell, or its next answer would wait for the whole tail.
+    pub(super) fn follow(&mut self, route: &Route, mark: SignedMark, now_ms: u64) {
+        if self.announced.is_none_or(|(last, _)| last.lead() != mark.lead()) {
+            self.hear_by(route);
+        }
+        self.announced = Some((mark, now_ms));
+    }
+
+    pub(super) fn followed(&self, now_ms: u64) -> Option<SignedMark> {
+        self.announced.filter(|&(_, at_ms)| now_ms < at_ms + FOLLOW_MS).map(|(mark, _)| mark)
+    }
+
+    fn question(&self, wanted: SignedMark) -> TailQuestion {
+        TailQuestion {
+            wanted,
+            kept: self.kept.filter(|it| it.mark.unprotected_in() == wanted.unprotected_in()),
+        }
+    }
+
+    /// Asks for the next stretch on the way to the mark that is `wanted`, if that is due. Returns when to be called again.
+    pub(super) fn ask(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        ledger: Name,
+        wanted: Option<SignedMark>,
+    ) -> u64 {
+        let Some(wanted) = wanted else {
+            (self.attempts, self.ask_at_ms) = (0, 0);
+            return u64::MAX;
+        };
+        if host.uptime_ms() >= self.ask_at_ms {
+            let members = network.members(ledger).unwrap_or_default().iter();
+            let others = members.map(|&number| Route::direct(NodeId { group: ledger, number }));
+            let others = others.filter(|it| Some(it) != self.route.as_ref());
+            let routes = Vec::from_iter(self.route.clone().into_iter().chain(others));
+            let Some(rounds) = self.attempts.checked_div(routes.len() as u64) else { return u64::MAX };
+            let question = Message::WantTail(Box::new(self.question(wanted)));
+            routes[self.attempts as usize % routes.len()].send(host, &question);
+            self.attempts += 1;
+            self.ask_at_ms =
+                host.uptime_ms() + REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds) + 2 * network.delay_ms;
+        }
+        self.ask_at_ms
+    }
+
+    /// Takes an answer that goes on from what it has, and says whether it did. The stretch must then go to the journal.
+    pub(super) fn take(&mut self, network: &Network, route: &Route, answer: &TailAnswer) -> bool {
+        let &TailAnswer { question, mark, ref stretch } = answer;
+        let is_next =
+            question == self.question(question.wanted) && mark.is_signed_by(network, route.peer.group);
+        if is_next {
+            (self.kept, self.confirmed) = (Some(KeptTail::after(mark, stretch)), Some(question.wanted));
+            (self.attempts, self.ask_at_ms) = (0, 0);
+        }
+        is_next
+    }
+}

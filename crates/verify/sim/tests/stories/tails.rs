@@ -1,0 +1,261 @@
+//! Gateways keep the entries that a ledger's archives lack, so a recovery brings back all that they have told.
+
+use sb_client::{
+    ApiError,
+    api::{GetBlock, GetHead, GetStatus},
+};
+use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus};
+use sb_protocol::{Network, NodeId, Status, wire};
+use sb_replica::{Payload, Stretch};
+use sb_sim::Story;
+
+use crate::{
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, GATEWAYS, SHOP, TICKETS,
+    chance::tell_each,
+    genesis,
+    machines::{back_up, boot, follower, has_stopped, kill_peers, put_back, switch_off},
+    unprotected::{
+        CASH_0, consent, cut_off_from_archives, land, lose_every_disk, outcome, pay, payment,
+        recover_in_doubt, recover_whole, restart, start, try_recovery,
+    },
+};
+
+const FIRST: NodeId = NodeId::gateway(0);
+const SECOND: NodeId = NodeId::gateway(1);
+
+/// The singles are as they were `told`, and are all that has paid the shop this `sum`.
+#[track_caller]
+fn assert_kept(story: &mut Story, told: &[NotedSingle], sum: u64) {
+    told.iter().for_each(|it| assert_eq!(story.status(it.id), it.status));
+    assert_eq!(story.balance(CASH, SHOP), Ok(sum));
+}
+
+#[track_caller]
+fn pay_within_2_s(story: &mut Story, gateway: u16, amount: u64) -> NotedSingle {
+    let (sent_ms, paid) = (story.now_ms(), pay(story, gateway, amount));
+    assert!(story.now_ms() < sent_ms + 2000, "it took {} ms", story.now_ms() - sent_ms);
+    paid
+}
+
+/// Its replicas take checkpoints every few seconds.
+fn start_with_tiny_files() -> Story {
+    let mut story = Story::found_with_tiny_files(0, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000));
+    story.wait_ms(3000);
+    story
+}
+
+fn destroy(story: &mut Story, id: NodeId) {
+    story.kill(id);
+    story.wait_ms(100);
+    story.wipe(id);
+}
+
+#[test]
+fn singles_and_blocks_outlast_every_disk_of_a_ledger_that_has_no_archives() {
+    let mut story = start(0);
+    let archived = pay(&mut story, 0, 1);
+    switch_off(&mut story, &[ARCHIVES, TICKETS, BUILDER]);
+    let told = [archived, pay_within_2_s(&mut story, 0, 10), pay_within_2_s(&mut story, 1, 100)];
+    story.wait_ms(1500);
+    let height = story.ask(1, GetHead { ledger: CASH }).unwrap().height;
+    let block = story.ask(1, GetBlock { ledger: CASH, height }).unwrap();
+    let signed = payment(&mut story, 1000);
+    let saved = story.send(&signed).unwrap();
+    lose_every_disk(&mut story, CASH);
+    restart(&mut story, &[ARCHIVES, TICKETS, BUILDER]);
+
+    recover_whole(&mut story, CASH_0);
+
+    assert!(matches!(outcome(&mut story, 0, saved), Status::Applied { .. }));
+    assert_kept(&mut story, &told, 1111);
+    assert_eq!(story.ask(0, GetBlock { ledger: CASH, height }), Ok(block));
+    story.wait_ms(2000);
+    assert_eq!([0, 1].map(|it| story.gateway(it).notes_bytes), [0, 0]);
+}
+
+#[test]
+fn a_tail_outlasts_restarts_of_the_gateways_and_an_override_that_is_given_up() {
+    let mut story = start(1);
+    cut_off_from_archives(&mut story, CASH);
+    let first = pay(&mut story, 0, 1);
+    restart(&mut story, &[GATEWAYS]);
+    let told = [first, pay(&mut story, 1, 10)];
+    lose_every_disk(&mut story, CASH);
+    restart(&mut story, &[GATEWAYS]);
+    try_recovery(&mut story, CASH_0);
+    story.kill(CASH_0);
+
+    recover_in_doubt(&mut story, NodeId { number: 1, ..CASH_0 });
+
+    assert_kept(&mut story, &told, 11);
+}
+
+#[test]
+fn an_idle_gateway_has_what_a_destroyed_one_told_a_second_before() {
+    let mut story = start(2);
+    cut_off_from_archives(&mut story, CASH);
+    let told = pay(&mut story, 1, 1);
+    story.wait_ms(1000);
+    destroy(&mut story, SECOND);
+    lose_every_disk(&mut story, CASH);
+    recover_in_doubt(&mut story, CASH_0);
+    assert_kept(&mut story, &[told], 1);
+}
+
+#[test]
+fn a_single_that_only_a_destroyed_gateway_had_is_in_doubt() {
+    let mut story = start(3);
+    story.lose(|_, from, to, _| from.group == CASH && (to.group == ARCHIVES || to == FIRST));
+    let id = pay(&mut story, 1, 1).id;
+    destroy(&mut story, SECOND);
+    lose_every_disk(&mut story, CASH);
+    story.boot(SECOND);
+    recover_in_doubt(&mut story, CASH_0);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+}
+
+#[test]
+fn nothing_is_told_until_the_tail_has_come_and_any_replica_can_give_it() {
+    let mut story = start(4);
+    switch_off(&mut story, &[ARCHIVES]);
+    story.lose(|_, _, _, message| matches!(message, Some(Message::Tail(_))));
+    let signed = payment(&mut story, 1);
+    assert_eq!(story.send(&signed), Err(ApiError::OutcomeUnknown));
+    assert_eq!(story.balance(CASH, SHOP), Err(ApiError::Unavailable));
+
+    let leader = story.leader(CASH);
+    story.lose(move |_, from, _, message| from == leader && matches!(message, Some(Message::Tail(_))));
+    pay_within_2_s(&mut story, 0, 10);
+}
+
+/// The survivor has led, and has entries that nobody else got. The group has since committed others in their place.
+#[test]
+fn a_gateways_tail_counts_for_more_than_the_survivors_own_even_if_it_comes_late() {
+    tell_each([false, true], |is_late| {
+        let mut story = start(5);
+        let survivor = story.leader(CASH);
+        cut_off_from_archives(&mut story, CASH);
+        let first = pay(&mut story, 1, 1);
+        story.wait_until_slot_age(990);
+        story.lose(move |_, from, to, _| {
+            [from, to].contains(&survivor) || from.group == CASH && (to.group == ARCHIVES || to == FIRST)
+        });
+        story.wait_ms(2000);
+        let told = [first, pay(&mut story, 1, 10)];
+        kill_peers(&mut story, survivor);
+        story.lose(move |_, from, _, _| is_late && from == SECOND);
+        story.wait_ms(1000);
+        if is_late {
+            let asks = RecoveryStatus::NeedsConsent { lost: 0, is_complete: false };
+            assert_eq!(try_recovery(&mut story, survivor), asks);
+            story.heal();
+            story.wait_ms(5000);
+            story.finish_recovery(survivor);
+        } else {
+            recover_whole(&mut story, survivor);
+        }
+        assert_kept(&mut story, &told, 11);
+    });
+}
+
+/// The replicas then know no hash from before their checkpoints.
+#[test]
+fn an_empty_gateway_gets_a_long_tail_from_a_ledger_that_has_restarted() {
+    let mut story = start_with_tiny_files();
+    destroy(&mut story, SECOND);
+    switch_off(&mut story, &[ARCHIVES]);
+    let many = Vec::from_iter((0..1000).map(|_| payment(&mut story, 1)));
+    let ids = story.send_all(&many);
+    story.wait_ms(10_000);
+    restart(&mut story, &[CASH]);
+    story.boot(SECOND);
+    story.wait_ms(1000);
+    let told = pay_within_2_s(&mut story, 1, 1);
+    destroy(&mut story, FIRST);
+    lose_every_disk(&mut story, CASH);
+    restart(&mut story, &[ARCHIVES, GATEWAYS]);
+
+    recover_in_doubt(&mut story, CASH_0);
+
+    assert_kept(&mut story, &[told], 1001);
+    assert_eq!(story.tally(&ids), [("applied", 1000)].into());
+}
+
+#[test]
+fn a_leader_that_began_at_a_peers_checkpoint_leaves_no_gap_in_a_tail() {
+    tell_each([false, true], |do_all_restart| {
+        let mut story = start_with_tiny_files();
+        destroy(&mut story, SECOND);
+        switch_off(&mut story, &[ARCHIVES]);
+        let first = pay(&mut story, 0, 1);
+        story.wait_ms(10_000);
+        let refilled = follower(&mut story, CASH);
+        destroy(&mut story, refilled);
+        story.boot(refilled);
+        story.wait_ms(5000);
+        if do_all_restart {
+            restart(&mut story, &[CASH]);
+        }
+        story.make_leader(refilled);
+        story.boot(SECOND);
+        story.wait_ms(1000);
+        let told = [first, pay_within_2_s(&mut story, 1, 10)];
+        destroy(&mut story, FIRST);
+        lose_every_disk(&mut story, CASH);
+        restart(&mut story, &[ARCHIVES, GATEWAYS]);
+
+        recover_in_doubt(&mut story, CASH_0);
+
+        assert_kept(&mut story, &told, 11);
+    });
+}
+
+#[test]
+fn a_gateway_cannot_change_the_entries_that_it_gives_back() {
+    let mut story = start(6);
+    cut_off_from_archives(&mut story, CASH);
+    let told = pay(&mut story, 1, 1);
+    story.wait_ms(1000);
+    lose_every_disk(&mut story, CASH);
+    story.delay(SECOND, 300);
+    story.lie(|from, _, bytes| match wire::decode(&bytes) {
+        Ok(Message::Recovery(RecoveryMessage::Tail { nonce, mut page })) if from == FIRST => {
+            let mut stretches: Vec<Stretch> = wire::decode(&page.stretches).unwrap();
+            stretches.iter_mut().flat_map(|it| &mut it.entries).for_each(|it| it.payload = Payload::Blank);
+            page.stretches = wire::encode(&stretches).into();
+            wire::encode(&Message::Recovery(RecoveryMessage::Tail { nonce, page })).into()
+        }
+        _ => bytes,
+    });
+    recover_whole(&mut story, CASH_0);
+    assert_kept(&mut story, &[told], 1);
+}
+
+#[test]
+fn a_ledger_that_has_forked_doubts_only_the_ids_that_were_alive_since() {
+    let network = Network { max_lifetime_s: 12, ..Story::network(&CASH_AND_TICKETS) };
+    let mut story = Story::start(7, network.clone(), genesis(2, 1_000_000));
+    let sign = |story: &mut Story| story.sign_payment(&Story::user(1), 10, &[CASH]);
+    let long_before = sign(&mut story).bundle.id(&network).unwrap();
+    story.wait_ms(60_000);
+    cut_off_from_archives(&mut story, CASH);
+    let (backups, meanwhile) = (back_up(&story, &[CASH]), sign(&mut story).bundle.id(&network).unwrap());
+    let signed = sign(&mut story);
+    land(&mut story, 0, signed);
+    switch_off(&mut story, &[CASH, GATEWAYS]);
+    story.heal();
+    put_back(&mut story, &backups);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(60_000);
+    restart(&mut story, &[GATEWAYS]);
+    assert!(has_stopped(&story, CASH));
+
+    assert_eq!(
+        try_recovery(&mut story, CASH_0),
+        RecoveryStatus::NeedsConsent { lost: 1, is_complete: false }
+    );
+    consent(&mut story, CASH_0);
+
+    assert_eq!(story.ask(0, GetStatus { id: meanwhile }), Err(ApiError::InDoubt));
+    assert!(matches!(story.status(long_before), Status::Unknown | Status::Never));
+}
