@@ -8,9 +8,9 @@
 
 - `add-ledger` asks a majority of each running ledger for its issuer and its revoked creators, and seals the answer into the network file, where founders and the indexer read it.
   In format 9 the file cannot hold that, so the command refuses if anything has changed. It asks again before the ledger goes into service.
-- It refuses a `--genesis` file that names a retired issuer: that of `init`, or one that an added ledger has inherited.
+- It refuses a `--genesis` file that names an issuer who [may be retired](a-second-retired-issuer.md).
 - From format 10, a new stock ledger's money asks the authority's predeploy who the issuer is.
-- From format 10, an older stock ledger refuses a mint unless the money's owner is the issuer. Rewriting the owner's slot was rejected, since no other EVM could then replay the blocks.
+- From format 10, an older stock ledger whose first issuer has handed over refuses a mint unless the money's owner is the issuer. Rewriting the owner's slot was rejected, since no other EVM could then replay the blocks.
 
 **Cost.** `add-ledger` needs `--issuer` if the issuers differ or no ledger answers. A mint makes one more call. On an older stock ledger, nobody can mint between a handover and the old key's `transferOwnership`.
 

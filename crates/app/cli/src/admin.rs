@@ -244,6 +244,11 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         if let Some(issuer) = issuer {
             note!("The issuer of {name} is to be {issuer}.");
         }
+        for creator in deployment.file().authorities.get(&name).iter().flat_map(|it| &it.revoked) {
+            note!(
+                "The creator {creator} gets no grant there: it is retired, or a ledger that is down may have revoked it."
+            );
+        }
     }
     let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address)?,

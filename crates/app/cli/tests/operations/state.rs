@@ -109,11 +109,35 @@ async fn retired_keys_have_no_rights_on_added_ledgers_and_cannot_mint() {
     says(send(&fleet, &new, &[&for_gas, &mint]).await, "applied");
     says(send(&fleet, &old, &[&mint]).await, "reverted");
 
-    let stale = tempfile::NamedTempFile::new().unwrap();
-    let genesis = Genesis { issuer: old.address(), ..Genesis::default() };
-    sb_contracts::write_genesis(&genesis, Name::new("rollup"), 1, stale.as_file()).unwrap();
-    let command = format!("admin add-ledger rollup --kind evm --genesis {}", stale.path().display());
-    says(fleet.run(&command).await.unwrap_err(), "name the present issuer");
+    // The ledgers cannot tell any other key from one that was the issuer between the two.
+    for named in [&old, &creator] {
+        let stale = tempfile::NamedTempFile::new().unwrap();
+        let genesis = Genesis { issuer: named.address(), ..Genesis::default() };
+        sb_contracts::write_genesis(&genesis, Name::new("rollup"), 1, stale.as_file()).unwrap();
+        let command = format!("add-ledger rollup --kind evm --genesis {}", stale.path().display());
+        says(fleet.try_change(&command).await.unwrap_err(), "name the present issuer");
+    }
+}
+
+#[tokio::test]
+async fn a_creator_whom_a_down_ledger_has_revoked_gets_no_grant_on_an_added_one() {
+    let [issuer, creator] = [0, 1].map(|number| Wallet::derive(0, "revoked", number));
+    let settings = format!(
+        "issuer = '{}'\ncreators = ['{}']\nnetwork.slot_ms = 250\nnetwork.ledgers = {{ payments = 1 }}",
+        issuer.address(),
+        creator.address()
+    );
+    let mut fleet = Fleet::describe(3, &settings);
+    fleet.run("init hosts.toml --out .").await.unwrap();
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    fleet.change("add-ledger ticketing-0 --kind ticketing --replicas 1 --on h2").await;
+    says(send(&fleet, &issuer, &[&format!("ticketing-0 revoke to={}", creator.address())]).await, "applied");
+    fleet.stop(2).await;
+    fleet.change("add-ledger ticketing-1 --kind ticketing --replicas 1 --on h1").await;
+    let event = "ticketing-1 create-event asset=gig amount=9 price=1 accepts=payments";
+    says(send(&fleet, &creator, &[event]).await, "not_authorised");
+    says(send(&fleet, &issuer, &[event]).await, "applied");
 }
 
 #[tokio::test]

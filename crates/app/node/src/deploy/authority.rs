@@ -29,7 +29,7 @@ struct Rights {
 
 impl Deployment {
     /// Gives the ledger `name`, which is about to be added, the issuer that the running ledgers have now, or the `chosen`
-    /// one, and returns it. A creator whom any of them has revoked gets no grant.
+    /// one, and returns it. A creator gets no grant if any of them has revoked it, or is down and so may have.
     pub async fn inherit_authority(&mut self, name: Name, chosen: Option<Address>) -> Result<Address> {
         ensure!(self.role(name).is_err(), "there is a group {name} already");
         let genesis = self.genesis_at_hand()?;
@@ -48,34 +48,42 @@ impl Deployment {
         revoked.extend(
             Some(genesis.issuer).filter(|first| *first != issuer && genesis.creators.contains(first)),
         );
+        if is_partial {
+            revoked.extend(&genesis.creators);
+        }
         if self.file.format_number() >= OWN_AUTHORITY_FROM_FORMAT {
-            if issuers.is_empty() && is_partial {
-                revoked.extend(&genesis.creators);
-            }
             self.file.authorities.insert(name, Authority { issuer, revoked: Vec::from_iter(revoked) });
         } else {
             ensure!(
                 issuer == genesis.issuer && revoked.is_empty() || self.is_test_network() && chosen.is_none(),
                 "in this format, {name} would open with the issuer and the creators that `init` was given, which \
-                 have changed: first run `superbuilder admin switch-format`"
+                 {}: first run `superbuilder admin switch-format`",
+                if is_partial {
+                    "a ledger that is down or not upgraded may have changed"
+                } else {
+                    "have changed"
+                }
             );
         }
         self.estate.inherited_issuer = issuers.contains(&issuer).then_some(issuer);
         Ok(issuer)
     }
 
-    /// The issuer that the EVM genesis at `path` names. One that has handed over is refused, unless it is the `chosen` one.
+    /// The issuer that the EVM genesis at `path` names. One that may have handed over is refused, unless it is the `chosen` one.
+    /// Ledgers keep no list of past issuers, so after any handover that is every key but a present issuer.
     pub async fn check_issuer_in(&mut self, path: &Path, chosen: Option<Address>) -> Result<Option<Address>> {
         let named = issuer_in(path)?;
         ensure!(chosen.is_none() || chosen == named, "{} does not name that issuer", path.display());
         self.estate.inherited_issuer = None;
         let Some(issuer) = named.filter(|_| chosen.is_none()) else { return Ok(named) };
         let genesis = self.genesis_at_hand()?;
-        let issuers = self.present_rights(&genesis).await?.issuers;
+        let Rights { issuers, is_partial, .. } = self.present_rights(&genesis).await?;
+        let may_have_changed = !self.is_test_network()
+            && (issuers.is_empty() && is_partial || issuers.iter().any(|&it| it != genesis.issuer));
         let has_been =
             issuer == genesis.issuer || self.file.authorities.values().any(|it| it.issuer == issuer);
         ensure!(
-            !has_been || issuers.contains(&issuer),
+            !(has_been || may_have_changed) || issuers.contains(&issuer),
             "{} names the issuer {issuer}, and no ledger says that it still has that one: name the present issuer \
              there, or confirm this one with `--issuer`",
             path.display()
@@ -85,17 +93,23 @@ impl Deployment {
     }
 
     /// Keeps the new ledger `name` out of service if rights that it has inherited have been retired since.
-    pub(super) async fn check_inheritance(&self, name: Name) -> Result<()> {
-        let Some(issuer) = self.estate.inherited_issuer else { return Ok(()) };
+    /// Returns what there is to wait for, if that cannot be told now.
+    pub(super) async fn check_inheritance(&self, name: Name) -> Result<Option<String>> {
+        let issuer = self.estate.inherited_issuer;
         let mut genesis = self.file.genesis_of(name, self.genesis_at_hand()?);
         genesis.creators.retain(|_| !self.has_own_genesis(name));
-        let Rights { issuers, revoked, .. } = self.present_rights(&genesis).await?;
+        if issuer.is_none() && genesis.creators.is_empty() {
+            return Ok(None);
+        }
+        let Rights { issuers, revoked, is_partial } = self.present_rights(&genesis).await?;
         ensure!(
-            (issuers.is_empty() || issuers.contains(&issuer)) && revoked.is_empty(),
+            (issuers.is_empty() || issuer.is_none_or(|it| issuers.contains(&it))) && revoked.is_empty(),
             "the issuer has handed over, or revoked a creator, since {name} was added: run `superbuilder admin \
              withdraw-ledger {name}`, and add it again"
         );
-        Ok(())
+        Ok((is_partial && !genesis.creators.is_empty()).then(|| {
+            format!("every ledger to say which creators it has revoked, or for {name} to be withdrawn and added again")
+        }))
     }
 
     /// Only the hosts of such a network have its genesis, and its keys are no secret.
@@ -115,7 +129,7 @@ impl Deployment {
     }
 
     /// A ledger with a genesis of its own may be another party's, so those are asked only if there is no other.
-    /// One that is down is passed over: a key that is still the issuer of all the others has not been retired.
+    /// For the issuer, one that is down is passed over: a key that is still the issuer of all the others has not been retired.
     async fn present_rights(&self, genesis: &Genesis) -> Result<Rights> {
         let (admin, mut rights) = (self.admin()?, Rights::default());
         let ledgers = self.file.network.ledgers.iter().map(|ledger| ledger.name);

@@ -122,7 +122,9 @@ impl Deployment {
         }
         self.note_commits()?;
         if let Some(new) = self.file.new_ledger().filter(|&new| self.founding_awaits(new).is_none()) {
-            self.check_inheritance(new).await?;
+            if let Some(awaited) = self.check_inheritance(new).await? {
+                return Ok(Some(awaited));
+            }
             self.estate.inherited_issuer = None;
         }
         if self.put_into_service() {

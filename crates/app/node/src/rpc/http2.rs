@@ -2,9 +2,10 @@
 
 use std::{
     convert::Infallible,
+    io,
     pin::{Pin, pin},
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -16,7 +17,10 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{sleep, timeout},
+};
 
 use super::{
     faults::{Cause, Fault},
@@ -59,6 +63,7 @@ pub(super) async fn serve(wire: Wire, session: &Arc<Session>) -> Result<(), Faul
         .max_concurrent_streams((limits.unanswered_bytes as usize / LEAST_CALL_BYTES + SPARE_STREAMS) as u32);
     // What a stream holds while it waits is kept small, and its headers are not among it.
     let service = service_fn(|request| answer(session.clone(), Box::new(request)));
+    let wire = Metered { wire, session: session.clone(), unnoted_bytes: 0 };
     let mut connection = pin!(builder.serve_connection(TokioIo::new(wire), service));
     let ended = tokio::select! {
         biased;
@@ -80,6 +85,40 @@ async fn until_stalled(session: &Session) {
     let stall = Duration::from_millis(session.port.limits.stall_ms);
     while let Some(left) = stall.checked_sub(session.stalled_for()) {
         sleep(left).await;
+    }
+}
+
+/// A wire that notes flow for each frame's worth of bytes that it has taken. The library may buffer all the answers at
+/// once, and then only this shows that they move. A few replies to pings do not add up to that.
+struct Metered {
+    wire: Wire,
+    session: Arc<Session>,
+    unnoted_bytes: usize,
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.wire).poll_read(context, out)
+    }
+}
+
+impl AsyncWrite for Metered {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.wire).poll_write(context, bytes))?;
+        self.unnoted_bytes += written;
+        if self.unnoted_bytes >= FRAME_BYTES {
+            self.unnoted_bytes = 0;
+            self.session.note_flow();
+        }
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.wire).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.wire).poll_shutdown(context)
     }
 }
 

@@ -1,7 +1,10 @@
 //! What browsers, phones, proxies and stock libraries expect of the port.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use futures_util::{FutureExt, StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Bytes, Frame};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::crypto::{CryptoProvider, ring};
 use sb_client::api::{GetTraffic, WaitForHeight};
@@ -15,7 +18,7 @@ use tokio::{
 
 use crate::{
     open,
-    port::{EVM_LEDGER, LEDGER, POST, Port, at_last, call, frame, http2, post, post_by},
+    port::{EVM_LEDGER, LEDGER, POST, Port, at_last, call, frame, http2, post, post_by, posting},
 };
 
 /// A call that waits until it is made to stop, on a port whose ledger is far away.
@@ -311,6 +314,41 @@ async fn a_client_of_http2_that_gives_its_answers_no_window_is_refused_more_and_
     port.until_fault("no_memory").await;
     port.until_fault("stalled").await;
     let _ = at_last(connection).await;
+}
+
+#[tokio::test]
+async fn a_client_of_http2_that_reads_many_answers_over_a_slow_line_gets_them_all() {
+    let port = Port::with_limits(Limits { stall_ms: 3_000, ..Limits::default() }).await;
+    let (near, far) = tokio::io::duplex(1 << 20);
+    let (mut from_client, mut to_client) = tokio::io::split(far);
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(128 << 10).unwrap();
+    let (mut from_port, mut to_port) = socket.connect(port.address).await.unwrap().into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_port).await });
+    tokio::spawn(async move {
+        let (mut chunk, mut pace) = (vec![0; 20_000], tokio::time::interval(Duration::from_millis(10)));
+        while let Ok(length @ 1..) = from_port.read(&mut chunk).await {
+            to_client.write_all(&chunk[..length]).await.unwrap();
+            pace.tick().await;
+        }
+        to_client.shutdown().await
+    });
+    let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+    builder.initial_stream_window_size(1 << 20).initial_connection_window_size(1 << 30);
+    let (sender, connection) = builder.handshake(TokioIo::new(near)).await.unwrap();
+    tokio::spawn(connection);
+    let id = "i".repeat(200_000);
+    let long = Bytes::from(json!({ "jsonrpc": "2.0", "id": id, "method": "sb_getTraffic" }).to_string());
+    let calls = (0..100).map(async |_| {
+        // The requests end together, so that all answers are on their way at once.
+        let end = tokio::time::sleep(Duration::from_secs(2)).map(|()| Bytes::from(" "));
+        let body = stream::iter([long.clone()]).chain(stream::once(end.boxed()));
+        let body = StreamBody::new(body.map(|it| Ok::<_, Infallible>(Frame::data(it))));
+        let response = sender.clone().send_request(posting().body(body).unwrap()).await.unwrap();
+        let answer = response.collect().await.unwrap().to_bytes();
+        assert!(serde_json::from_slice::<Value>(&answer).unwrap()["id"] == *id);
+    });
+    at_last(futures_util::future::join_all(calls)).await;
 }
 
 #[tokio::test]

@@ -1,23 +1,37 @@
-//! The stock money of format 9 keeps its own copy of the first issuer, which no handover reaches.
+//! The stock money of format 9 has an owner of its own, whom no handover reaches.
 //!
-//! Its code and storage cannot be changed, or no other EVM could replay the blocks. So the ledger refuses a mint unless
-//! that copy is the present issuer.
+//! Its code and storage cannot be changed, or no other EVM could replay the blocks. So once the first issuer has handed
+//! over, the ledger refuses a mint unless the owner is the present issuer, and any change of owner but to that issuer.
 
-use alloy_primitives::keccak256;
+use alloy_primitives::{U256, keccak256};
 use sb_contracts::{MINT_FOLLOWS_ISSUER_FROM_FORMAT, MONEY, OWNER_SLOT, SUPPLY_SLOT, code};
 use sb_eth::authority;
 
 use super::state::State;
 use crate::{Config, Key};
 
-/// The slots with the money's owner and the ledger's issuer.
-pub(super) const OWNER_AND_ISSUER: [Key; 2] =
-    [Key::Slot(MONEY, OWNER_SLOT), Key::Slot(authority::ADDRESS, authority::ISSUER)];
+const SUPPLY: Key = Key::Slot(MONEY, SUPPLY_SLOT);
+const OWNER: Key = Key::Slot(MONEY, OWNER_SLOT);
+const ISSUER: Key = Key::Slot(authority::ADDRESS, authority::ISSUER);
 
-/// Whether the run that has just ended has minted that money, on a ledger that has an issuer.
-pub(super) fn needs_issuer(config: &Config, state: &State) -> bool {
+/// The slots that [`is_rightful`] depends on.
+pub(super) const OWNER_AND_ISSUER: [Key; 2] = [OWNER, ISSUER];
+
+/// Whether the run that has just ended has minted that money or changed its owner, on a ledger that has an issuer.
+pub(super) fn has_owner_acted(config: &Config, state: &State) -> bool {
     config.format >= MINT_FOLLOWS_ISSUER_FROM_FORMAT
         && config.settings.issuer.is_some()
-        && state.writes.get(&Key::Slot(MONEY, SUPPLY_SLOT)).is_some()
+        && [SUPPLY, OWNER].iter().any(|key| state.writes.get(key).is_some())
         && state.settled_account(MONEY).code_hash == keccak256(code::MONEY.runtime())
+}
+
+/// A mint goes by the state before the run, which could otherwise mint and then hand the money to the issuer.
+pub(super) fn is_rightful(config: &Config, state: &State) -> bool {
+    let is_first = |issuer: U256| {
+        config.settings.issuer.is_some_and(|first| first.into_word().0 == issuer.to_be_bytes())
+    };
+    let before = state.settled(&ISSUER);
+    let after = state.writes.get(&ISSUER).unwrap_or(before);
+    (state.writes.get(&SUPPLY).is_none() || is_first(before) || state.settled(&OWNER) == before)
+        && state.writes.get(&OWNER).is_none_or(|owner| is_first(after) || owner == after)
 }

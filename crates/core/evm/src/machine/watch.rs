@@ -130,19 +130,17 @@ impl<'w> Watch<'w> {
         Err(Fault::StateFull)
     }
 
-    /// It goes by the state before the run, which could otherwise mint and then hand the money to the issuer.
     fn admit_mint(&mut self, state: &mut State) -> Result<(), Fault> {
-        if !mint::needs_issuer(self.config, state) {
+        if !mint::has_owner_acted(self.config, state) {
             return Ok(());
         }
-        let [owner, issuer] = mint::OWNER_AND_ISSUER.map(|key| {
+        for key in mint::OWNER_AND_ISSUER {
             if self.is_tracking {
                 self.tracker.pin_key(key, state);
             }
             state.reads.push(key);
-            state.settled(&key)
-        });
-        (owner == issuer).then_some(()).ok_or(Fault::NotIssuer)
+        }
+        mint::is_rightful(self.config, state).then_some(()).ok_or(Fault::NotIssuer)
     }
 
     /// Refuses a creation unless one of these accounts has a grant.

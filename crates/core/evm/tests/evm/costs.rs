@@ -184,14 +184,59 @@ fn a_read_that_asks_for_all_memory_just_fails() {
     assert!(matches!(&answer, Some(Outcome::Failed(why)) if why.contains("out of gas")), "{answer:?}");
 }
 
+alloy_sol_types::sol! {
+    function transferOwnership(address);
+    function renounceOwnership();
+}
+
+fn on_money(from: sb_protocol::Address, call: &impl SolCall) -> Step {
+    Step::call(HERE, from, from_eth(MONEY), &call.abi_encode()[..])
+}
+
+fn mint(from: sb_protocol::Address) -> Step {
+    on_money(from, &Money::mintCall::new((sb_eth::to_eth(from), U256::from(5))))
+}
+
+fn give_money(from: sb_protocol::Address, to: sb_protocol::Address) -> Step {
+    on_money(from, &transferOwnershipCall::new((sb_eth::to_eth(to),)))
+}
+
+#[test]
+fn the_money_of_format_9_is_minted_by_any_owner_until_a_handover() {
+    let mut ledger = Ledger::small();
+    let [treasury, other, heir] = [0, 1, 2].map(|user| ledger.users[user].address());
+    ledger.evm.set_format(9);
+    assert_eq!(ledger.land_one(give_money(ISSUER, treasury)), Yes);
+    ledger.evm.set_format(10);
+    for step in [mint(treasury), give_money(treasury, other), mint(other), by_issuer(NAME_ISSUER, heir)] {
+        assert_eq!(ledger.land_one(step), Yes);
+    }
+    assert_eq!(ledger.land_one(Step::new(HERE, BECOME_ISSUER, heir)), Yes);
+    assert_eq!(fault(&ledger.land_one(mint(other))), Fault::NotIssuer);
+}
+
+#[test]
+fn a_retired_key_can_give_the_money_of_format_9_only_to_the_issuer() {
+    let mut ledger = Ledger::small();
+    let [heir, thief] = [0, 1].map(|user| ledger.users[user].address());
+    ledger.evm.set_format(10);
+    assert_eq!(ledger.land_one(by_issuer(NAME_ISSUER, heir)), Yes);
+    let part = ledger.open(Step::new(HERE, BECOME_ISSUER, heir));
+    assert_eq!(ledger.land_one(give_money(ISSUER, thief)), Depends);
+    ledger.settle(&part, true);
+    for step in [give_money(ISSUER, thief), on_money(ISSUER, &renounceOwnershipCall::new(()))] {
+        assert_eq!(fault(&ledger.land_one(step)), Fault::NotIssuer);
+    }
+    for step in [give_money(ISSUER, heir), mint(heir)] {
+        assert_eq!(ledger.land_one(step), Yes);
+    }
+}
+
 #[test]
 fn the_money_of_format_9_is_minted_only_by_the_present_issuer() {
     let mut ledger = Ledger::small();
-    let (heir, to) = (ledger.users[0].address(), ledger.user(0));
-    let call = |from, data: Vec<u8>| Step::call(HERE, from, from_eth(MONEY), &data[..]);
-    let mint = |from| call(from, Money::mintCall::new((to, U256::from(5))).abi_encode());
-    alloy_sol_types::sol!(function transferOwnership(address););
-    let hand_on = call(ISSUER, transferOwnershipCall::new((to,)).abi_encode());
+    let heir = ledger.users[0].address();
+    let hand_on = give_money(ISSUER, heir);
     let take_over = Step::new(HERE, BECOME_ISSUER, heir);
     ledger.evm.set_format(10);
     assert_eq!(ledger.land_one(by_issuer(NAME_ISSUER, heir)), Yes);
