@@ -174,3 +174,13 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The index kept a ledger that a restore had lost](the-index-kept-a-lost-ledger.md)
 - [`checkout.py` waited for ever on a frozen gateway](the-python-example-had-no-timeout.md)
 - [The SDK never learned of a new ledger](the-sdk-missed-new-ledgers.md)
+- [An applied single became `lost`](109-lost-single.md)
+- [A long list of lost singles kept a ledger down](304-long-lost-list.md)
+- [A retired key could end minting for good](a-retired-key-ended-minting.md)
+- [A revoked creator had a grant on a ledger that was added during an outage](a-revoked-creator-returned.md)
+- [`add-ledger --genesis` took a file that named the second retired issuer](a-second-retired-issuer.md)
+- [A client of HTTP/2 that read all the time was cut off as stalled](a-steady-reader-called-stalled.md)
+- [A subscriber did not hear that an unavailable id was in doubt](issue-64-second-warning.md)
+- [A ledger that had forked doubted all its unknown ids](issue-73-doubt-after-a-fork.md)
+- [A bundle that was never saved was in doubt during a change](issue-74-needless-doubt.md)
+- [The switch to format 10 stopped a rightful minter](the-switch-stopped-a-minter.md)

@@ -116,12 +116,10 @@ pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Clai
         disk.salvage(MARKER_FILE, 0, &mut bytes)?;
     } else if !has_log && Store::has_frames(disk)? {
         // Frames name no owner. These may be a former member's, of a history that an override gave up.
-        tracing::error!(
-            node = %config.id,
-            "its data directory holds a store, but no marker or log to say whose. It starts as on an empty disk, and \
-             the files `stray-*` can be deleted once it is ready"
-        );
-        Store::set_aside(disk)?;
+        return Err(Fatal::Mismatch(format!(
+            "the data directory of {} holds a store, but no marker or log to say whose: empty it",
+            config.id
+        )));
     }
     let mut copies: Vec<Marker> = record::scan(&bytes, MARKER_SALT).flatten().collect();
     let is_whole = copies.len() == MARKER_COPIES;
