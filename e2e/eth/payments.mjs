@@ -37,6 +37,17 @@ export async function payWhilePaying() {
   assert.equal(Number(await call('eth_getBalance', to, 'latest')), 4)
 }
 
+/** Both payments ask for their nonce before either is sent. */
+export async function payAtOnce() {
+  const [account, to] = [freshAccount(), stranger()]
+  const prepare = async () => sign(account, { nonce: Number(await call('eth_getTransactionCount', account.address, 'pending')), to, value: 1n })
+  const payments = await Promise.all([prepare(), prepare()])
+  const hashes = await Promise.all(payments.map((raw) => call('eth_sendRawTransaction', raw)))
+  for (const hash of hashes) assert.equal((await call('eth_getTransactionReceipt', hash)).status, '0x1')
+  const arrived = Number(await call('eth_getBalance', to, 'latest'))
+  assert.equal(arrived, 2, `${arrived} of 2 confirmed payments arrived`)
+}
+
 export async function payThroughOutage(t) {
   // Over a WebSocket, ethers throws the first error of the send and of the read that it makes beside it.
   const provider = new ethers.WebSocketProvider(DIRECT_URL.replace('http', 'ws'))

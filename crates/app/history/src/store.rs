@@ -98,3 +98,35 @@ pub(crate) fn runtime() -> Result<&'static Runtime> {
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic stops the process")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+    use crate::Copies;
+
+    /// Known issue 92.
+    #[test]
+    #[should_panic(expected = "the slow store hides its mirror")]
+    fn the_mirror_answers_a_client_while_the_store_is_slow() {
+        let folder = tempfile::tempdir().unwrap();
+        let [store, mirror] = [2_500, 0].map(Duration::from_millis).map(|wait_get_per_call| {
+            let place = History::new(Location::Folder(folder.path().into()), Credentials::Environment);
+            let config = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
+            place.objects.get_or_init(|| Box::new(ThrottledStore::new(InMemory::new(), config)));
+            place.create().unwrap();
+            place
+        });
+        let copies = Copies(vec![store, mirror.clone()]);
+        let object = copies.visit(HistoryUse::Move).put(b"block").unwrap();
+        assert_eq!(mirror.visit(HistoryUse::Probe).read(object, 0..5).unwrap(), b"block");
+
+        let read = copies.visit(HistoryUse::Answer).read(object, 0..5);
+
+        assert_eq!(read.expect("the slow store hides its mirror"), b"block");
+    }
+}

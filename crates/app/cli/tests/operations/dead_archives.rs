@@ -7,7 +7,7 @@ use sb_protocol::Name;
 use crate::archives::lose_and_recover;
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::Load;
-use crate::operators::{edit, found_with_archives_apart, ready};
+use crate::operators::{edit, found_with_archives_apart, open, ready};
 use crate::{ARCHIVES, eventually};
 
 const NEW: Name = Name::new("payments-1");
@@ -128,4 +128,23 @@ async fn a_host_whose_archive_is_still_needed_gives_that_up_last() {
     fleet.destroy(1).await;
     fleet.finish().await.unwrap();
     fleet.all_is_well().await;
+}
+
+/// Known issue 91.
+#[tokio::test]
+#[should_panic(expected = "two replicas of archive-0 cannot share the host h1")]
+async fn a_postponed_archive_is_replaced_though_another_has_moved_to_its_host() {
+    let mut fleet = crate::operators::found(3, 3, "").await;
+    fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();
+    let [first, second] = [0, 1].map(|host| fleet.node_on(host, ARCHIVES));
+    fleet.run(&format!("admin replace-replica {first} --on h3 --patience-s 1")).await.unwrap_err();
+    let never_started = fleet.node_on(3, ARCHIVES);
+    let replacing = format!("admin replace-host h1 --address {} --patience-s 3", fleet.address(101));
+    fleet.run(&replacing).await.unwrap_err();
+    assert!(open(&fleet).await.is_postponed(second));
+
+    assert!(open(&fleet).await.replace_replica(never_started, &[Name::new("h1")]).is_ok());
+
+    fleet.finish().await.unwrap();
+    assert!(!fleet.file().nodes.contains_key(&second));
 }

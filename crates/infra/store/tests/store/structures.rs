@@ -1,10 +1,11 @@
 //! Each structure's bounds, and sizes that the random logs do not reach.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
-use sb_host::{Disk, MemoryDisk};
+use sb_host::{Disk, HistoryObject, MemoryDisk};
 use sb_protocol::Hash;
 use sb_store::{
     Found, HashIndex, Id, IdIndex, Moved, Needed, RecordLog, Store, StoreConfig, StoreError, StreamId, Table,
@@ -323,5 +324,37 @@ fn a_store_and_its_checkpoint_need_exactly_the_objects_that_hold_unpruned_record
             written.manifest().unwrap().needed_objects(|range| sb_store::fetch::serve(&*disk, range).ok()),
             Some(expected)
         );
+    }
+}
+
+/// Adds records with these `keys`, and moves all that may move. Gives the new objects.
+fn put_and_move(store: &mut Store, record_log: &mut RecordLog, keys: Range<u64>) -> Vec<HistoryObject> {
+    keys.clone().for_each(|key| record_log.put(store, key, vec![1; 100].into()));
+    let mut objects = Vec::new();
+    while let Some(span) = store.next_to_move(6000, &Needed::default()) {
+        let moved = Moved { span, hash: Hash(hash(keys.start + objects.len() as u64)) };
+        store.note_moved(moved, 6000);
+        objects.push(moved.object());
+    }
+    objects
+}
+
+/// Known issue 90.
+#[test]
+#[should_panic(expected = "a pruned object is needed again")]
+fn a_pruned_object_stays_pruned_when_pruning_stops_and_moves_go_on() {
+    for pruned_below in 40..60 {
+        let (_, mut store) = create(StoreConfig::TINY);
+        let mut record_log = RecordLog::open(&mut store, STREAM).unwrap();
+        let is_pruned = |store: &Store, it| store.moved_objects(&store.unpruned().unwrap()).is_pruned(it);
+        let mut pruned = put_and_move(&mut store, &mut record_log, 0..100);
+        record_log.prune_below(&mut store, pruned_below);
+        pruned.retain(|&it| is_pruned(&store, it));
+        assert!(!pruned.is_empty());
+
+        // So many that the index moves too.
+        put_and_move(&mut store, &mut record_log, 100..500);
+
+        assert!(pruned.iter().all(|&it| is_pruned(&store, it)), "a pruned object is needed again");
     }
 }

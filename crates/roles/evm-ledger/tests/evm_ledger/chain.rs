@@ -155,3 +155,15 @@ fn block_time_is_soon_right_after_clocks_that_were_a_year_behind() {
     chain.time_ms += 1000 * YEAR_S as u64;
     assert_eq!(chain.lead_s_after(3), 0);
 }
+
+/// Known issue 79.
+#[test]
+#[should_panic(expected = "block time stays ahead of the mended clocks")]
+fn clocks_that_were_an_hour_ahead_for_two_minutes_leave_block_time_right() {
+    let mut chain = Chain::found(10);
+    assert_eq!(chain.lead_s_after(3), 0);
+    chain.time_ms += 3_600_000;
+    chain.lead_s_after(120);
+    chain.time_ms -= 3_600_000;
+    assert_eq!(chain.lead_s_after(60), 0, "block time stays ahead of the mended clocks");
+}
