@@ -19,6 +19,8 @@ use crate::{
 
 /// The most reads that wait for their turn at one group. Beyond that, the clients who have queued most lose their newest.
 const MAX_QUEUED: usize = 8_192;
+/// An address with fewer reads in the queue is not what makes it long, unless there are very many such.
+const FEW_QUEUED: usize = 16;
 /// The most calls that share one read. Those beyond it queue like any other, which bounds what they hold.
 const MAX_SHARERS: usize = 1 << 16;
 /// For how long small reads are gathered. A client that reads one thing after another by itself is never held.
@@ -123,9 +125,12 @@ impl Reads {
         shared.places.push(place);
     }
 
-    /// Whether reads that can wait elsewhere should, so that the queue keeps room for the others.
-    pub(crate) fn is_backed_up(&self) -> bool {
-        self.queued.len() >= MAX_QUEUED / 4
+    /// Whether reads of `address` that can wait elsewhere should, so that the queue keeps room for the others.
+    pub(crate) fn is_backed_up_for(&self, address: IpAddr) -> bool {
+        let is_modest = || {
+            self.queued.has_fewer(address, FEW_QUEUED) && self.queued.parties() * FEW_QUEUED < MAX_QUEUED / 2
+        };
+        self.queued.len() >= MAX_QUEUED / 4 && !is_modest()
     }
 
     /// Takes the reads whose turn it is, as far as the window has room. Returns what to ask the leader now.

@@ -87,6 +87,17 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
         self.flows.get(&party).is_some_and(|flows| flows.contains_key(&flow))
     }
 
+    /// How many parties have something waiting.
+    pub fn parties(&self) -> usize {
+        self.flows.len()
+    }
+
+    /// Whether fewer than `bound` items of `party` are waiting.
+    pub fn has_fewer(&self, party: P, bound: usize) -> bool {
+        let flows = self.flows.get(&party).into_iter().flat_map(BTreeMap::values);
+        flows.take(bound).map(|flow| flow.waiting).sum::<usize>() < bound
+    }
+
     /// The cost of all that is waiting.
     pub fn cost(&self) -> usize {
         self.cost

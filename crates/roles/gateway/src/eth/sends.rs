@@ -4,7 +4,10 @@
 //! wrapper of a transaction land. So a wrapper's failure is not yet the transaction's: the ledger is first asked
 //! whether another has landed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+};
 
 use alloy_consensus::Transaction;
 use sb_client::{
@@ -60,9 +63,9 @@ struct Sequel {
 pub(crate) struct RawSends {
     waiting: Map<CallId, RawSend>,
     ended: Vec<Sequel>,
-    /// Those with a question, by ledger, each with the uptime by which it is asked in any case. One cut can end more
+    /// Those with a question, by ledger and address, each with the uptime by which it is asked in any case. One cut can end more
     /// wrappers than the queue of reads holds, and each call that got no answer would be sent again.
-    held_back: BTreeMap<Name, VecDeque<(u64, Sequel)>>,
+    held_back: BTreeMap<(Name, IpAddr), VecDeque<(u64, Sequel)>>,
 }
 
 impl RawSends {
@@ -122,15 +125,16 @@ impl Gateway {
         let (now_ms, mut held_back) = (self.advanced_ms, std::mem::take(&mut self.raw_sends.held_back));
         for sequel in std::mem::take(&mut self.raw_sends.ended) {
             if let Ok(Plan::Ask(questions, _)) = &sequel.plan {
-                held_back.entry(questions[0].0).or_default().push_back((now_ms + MAX_HELD_BACK_MS, sequel));
+                let line = held_back.entry((questions[0].0, sequel.origin.address)).or_default();
+                line.push_back((now_ms + MAX_HELD_BACK_MS, sequel));
             } else {
                 self.pursue(host, sequel.call, sequel.origin, sequel.plan);
             }
         }
-        held_back.retain(|ledger, line| {
-            while let Some((_, Sequel { call, origin, plan })) =
-                line.pop_front_if(|(by_ms, _)| *by_ms <= now_ms || !self.groups[ledger].reads.is_backed_up())
-            {
+        held_back.retain(|(ledger, address), line| {
+            while let Some((_, Sequel { call, origin, plan })) = line.pop_front_if(|(by_ms, _)| {
+                *by_ms <= now_ms || !self.groups[ledger].reads.is_backed_up_for(*address)
+            }) {
                 self.pursue(host, call, origin, plan);
             }
             !line.is_empty()

@@ -251,6 +251,21 @@ fn each_repeat_gets_its_hash_though_one_cut_ends_more_than_the_queue_of_reads_ho
     assert!(calls.into_iter().all(|call| matches!(scene.stage.reply(call), Some(Ok(Reply::Eth(Ok(_)))))));
 }
 
+#[test]
+fn a_send_is_answered_though_others_have_filled_the_queue_of_reads() {
+    let (mut scene, save) = Scene::sending();
+    scene.stage.judge(&save, &Ok(PENDING));
+    scene.stage.origin.address = [192, 0, 2, 99].into();
+    for number in 0..8_000_u64 {
+        let method = EthMethod::Receipt(U256::from(number).into());
+        scene.stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }));
+    }
+    let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
+    scene.stage.notify(MONEY, vec![(id_of(&save.bundles()[0]), too_low)]);
+    (0..3).for_each(|_| scene.respond(|_| Some(said(&Answer::Landed(true)))));
+    assert_eq!(scene.answer(), Some(its_hash()));
+}
+
 fn is_long(asked: &Asked) -> bool {
     matches!(asked.request, Request::Query { cost: Request::LONG_READ_COST, .. })
 }

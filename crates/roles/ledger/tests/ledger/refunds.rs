@@ -35,11 +35,26 @@ fn points_take_back_no_ticket_that_money_may_have_bought() {
     assert_eq!(vetoes(Net::start(), &[POINTS], &ALICE, POINTS), []);
 }
 
+fn with_points_as_money() -> Net {
+    let mut network = network();
+    network.ledgers.iter_mut().filter(|it| it.name == POINTS).for_each(|it| it.kind = kind::PAYMENTS);
+    Net::start_on(network, &sb_execution::Rulebook::standard())
+}
+
+#[test]
+fn another_money_takes_back_no_ticket_that_the_family_payments_may_have_bought() {
+    assert_eq!(vetoes(with_points_as_money(), &[CASH, POINTS], &ALICE, POINTS), [(0, Veto::Never)]);
+    assert_eq!(vetoes(with_points_as_money(), &[CASH, POINTS], &ALICE, CASH), []);
+    assert_eq!(
+        vetoes(with_points_as_money(), &[POINTS, TICKETS], &ALICE, POINTS),
+        [],
+        "it is the only money"
+    );
+}
+
 #[test]
 #[should_panic(expected = "refunded in other money than was paid")]
 fn a_refund_is_in_the_very_money_that_was_paid() {
-    let mut network = network();
-    network.ledgers.iter_mut().filter(|it| it.name == POINTS).for_each(|it| it.kind = kind::PAYMENTS);
-    let net = Net::start_on(network, &sb_execution::Rulebook::standard());
-    assert_ne!(vetoes(net, &[CASH, POINTS], &ALICE, POINTS), [], "refunded in other money than was paid");
+    let vetoes = vetoes(with_points_as_money(), &[POINTS, CASH], &ALICE, CASH);
+    assert_ne!(vetoes, [], "refunded in other money than was paid");
 }

@@ -16,18 +16,23 @@ use sb_protocol::{
 use crate::LedgerState;
 
 /// At an event that accepts several families of ledgers, a refund must be paid in money, unless the holder has signed.
+/// If several of them are money, only the family `payments` will do, since the organizer may issue another itself.
 pub(super) fn review(network: &Network, chain: &LedgerState, ledger: Name, bundle: &Bundle) -> Option<Veto> {
     let is_of_kind = |ledger, kind| network.ledger(ledger).is_some_and(|it| it.kind == kind);
+    let is_money = |ledger: Name| is_of_kind(ledger, kind::PAYMENTS) || ledger.is_in_family(kind::PAYMENTS);
+    let has_money =
+        |family| network.ledgers.iter().any(|it| it.name.is_in_family(family) && is_money(it.name));
     let steps = bundle.part(ledger).map(|(_, step)| step);
     steps.filter(|step| step.action == REFUND_TICKET && is_of_kind(ledger, kind::TICKETING)).find_map(
         |refund| {
             let paid_on = bundle.payment_of(refund)?.ledger;
-            let is_money = is_of_kind(paid_on, kind::PAYMENTS) || paid_on.is_in_family(kind::PAYMENTS);
-            if is_money || bundle.steps.iter().any(|step| step.from == refund.to) {
+            if paid_on.is_in_family(kind::PAYMENTS) || bundle.steps.iter().any(|step| step.from == refund.to)
+            {
                 return None;
             }
             let Some(event) = event(chain, refund.asset) else { return Some(Veto::NotNow) };
-            event.terms.accepts.iter().any(|it| first_word(it) != first_word(&paid_on)).then_some(Veto::Never)
+            let mut others = event.terms.accepts.iter().filter(|it| first_word(it) != first_word(&paid_on));
+            others.any(|&other| !is_money(paid_on) || has_money(other)).then_some(Veto::Never)
         },
     )
 }
