@@ -184,3 +184,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A ledger that had forked doubted all its unknown ids](issue-73-doubt-after-a-fork.md)
 - [A bundle that was never saved was in doubt during a change](issue-74-needless-doubt.md)
 - [The switch to format 10 stopped a rightful minter](the-switch-stopped-a-minter.md)
+- [A raw send's answer waited behind others' reads](a-send-waited-behind-others-reads.md)
+- [A gateway that cannot keep a tail fails singles](gateways-that-cannot-keep-a-tail.md)

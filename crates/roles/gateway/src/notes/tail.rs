@@ -8,6 +8,10 @@ use sb_protocol::{Name, Network, NodeId};
 const REPEAT_MS: u64 = 30;
 /// ...times the rounds in which every replica has been asked, up to this many.
 const MAX_SLOWDOWN: u64 = 5;
+/// After a stretch of this size with more entries left than it had, the next will be long too...
+const LONG_STRETCH_BYTES: u64 = 256 << 10;
+/// ...and has this long to come. Each repeat would put another copy on a link that is full already.
+const LONG_REPEAT_MS: u64 = 1000;
 
 /// A mark that no answer waits for is asked about for this long. The ledger sends a newer one sooner.
 const FOLLOW_MS: u64 = 1000;
@@ -25,6 +29,7 @@ pub(super) struct Tail {
     /// How often the open question has been put, and when it is due again.
     attempts: u64,
     ask_at_ms: u64,
+    is_far_behind: bool,
 }
 
 impl Tail {
@@ -77,7 +82,7 @@ impl Tail {
         wanted: Option<SignedMark>,
     ) -> u64 {
         let Some(wanted) = wanted else {
-            (self.attempts, self.ask_at_ms) = (0, 0);
+            (self.attempts, self.ask_at_ms, self.is_far_behind) = (0, 0, false);
             return u64::MAX;
         };
         if host.uptime_ms() >= self.ask_at_ms {
@@ -89,8 +94,9 @@ impl Tail {
             let question = Message::WantTail(Box::new(self.question(wanted)));
             routes[self.attempts as usize % routes.len()].send(host, &question);
             self.attempts += 1;
-            self.ask_at_ms =
-                host.uptime_ms() + REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds) + 2 * network.delay_ms;
+            let repeat_ms =
+                if self.is_far_behind { LONG_REPEAT_MS } else { REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds) };
+            self.ask_at_ms = host.uptime_ms() + repeat_ms + 2 * network.delay_ms;
         }
         self.ask_at_ms
     }
@@ -103,6 +109,9 @@ impl Tail {
         if is_next {
             (self.kept, self.confirmed) = (Some(KeptTail::after(mark, stretch)), Some(question.wanted));
             (self.attempts, self.ask_at_ms) = (0, 0);
+            let left = question.wanted.position().index.saturating_sub(self.kept.map_or(0, |it| it.index));
+            self.is_far_behind = left > stretch.entries.len() as u64
+                && stretch.entries.iter().map(|entry| entry.bytes()).sum::<u64>() >= LONG_STRETCH_BYTES;
         }
         is_next
     }

@@ -250,6 +250,10 @@ fn announce(stage: &mut Stage, index: u64) -> Option<TailQuestion> {
 /// The same, and gives it an entry at `index` that fills a segment.
 fn lengthen_tail(stage: &mut Stage, index: u64) {
     let question = announce(stage, index).expect("it asks");
+    answer_up_to(stage, question, index);
+}
+
+fn answer_up_to(stage: &mut Stage, question: TailQuestion, index: u64) {
     let payload = Payload::Command(vec![7; 1 << 20].into());
     let entries = vec![Entry { position: Position { term: 0, index }, previous_term: 0, payload }];
     let answer = TailAnswer { question, mark: unprotected(index), stretch: Stretch { entries, end: None } };
@@ -275,6 +279,18 @@ fn an_unprotected_answer_waits_until_its_tail_is_on_disk_or_is_archived() {
         stage.pass(200);
         assert_eq!(stage.items(&sending), [Ok(id_of(&payment(1)))]);
     }
+}
+
+#[test]
+fn a_gateway_that_is_far_behind_gives_each_long_stretch_time_to_come() {
+    let mut stage = with_tails();
+    let question = announce(&mut stage, 50).expect("it asks");
+    stage.testimony.clear();
+    answer_up_to(&mut stage, question, 11);
+    stage.pass(700);
+    assert_eq!(stage.testimony.iter().filter(|it| matches!(it, Message::WantTail(_))).count(), 1);
+    stage.pass(400);
+    assert!(announce(&mut stage, 50).is_some(), "a lost answer is asked for again");
 }
 
 #[test]
