@@ -10,6 +10,6 @@ The mirror needs credentials of its own, and the same rule gives the store its o
 
 `a_store_and_its_mirror_fill_each_other_and_either_can_be_lost` and `a_deployment_on_several_machines_needs_a_retention_or_two_places_for_old_history` show it.
 
-An independent test of this fix found two bugs in it. A restart forgot a sweep, so a half-filled mirror looked full: now each new leader's process sweeps, and `status` counts what is left. No test of the project's own shows that. And S3 calls a missing object forbidden if the caller may not list, so nothing was mended: now any copy that cannot be read is written again (`a_copy_that_gives_an_error_is_mended_like_one_that_is_missing`).
+An independent test of this fix found two bugs in it. A restart forgot a sweep, so a half-filled mirror looked full: now each new leader's process sweeps, and is degraded until it has finished. No test of the project's own shows that. And S3 calls a missing object forbidden if the caller may not list, so nothing was mended: now any copy that cannot be read is written again (`a_copy_that_gives_an_error_is_mended_like_one_that_is_missing`).
 
 Still open: a leader whose host is stolen can log an object that it never stored. Each node would have to keep a segment until its own read-back. That has not been tried.

@@ -78,11 +78,5 @@ pub(crate) fn report(file: &NetworkFile, statuses: &[&NodeStatus]) -> Vec<String
             "All history stays on the disks, until you add `[history]` to the network file.".into()
         }
     };
-    let unchecked: f64 = statuses.iter().filter_map(|it| gauge(it, "history_unchecked")).sum();
-    let sweep = (unchecked > 0.0).then(|| {
-        format!(
-            "{unchecked} objects of old history are not yet known to be in both places, so replace neither."
-        )
-    });
-    std::iter::once(history).chain(sweep).chain(worst.into_iter().filter_map(line)).collect()
+    std::iter::once(history).chain(worst.into_iter().filter_map(line)).collect()
 }

@@ -198,11 +198,20 @@ fn singles_ignore_holds_never_half() {
     assert_no_breach(auditor, &mut story);
 }
 
-/// A gateway asks for one of the longest records a million times over.
+/// From format 10 a long answer is sent in pieces, so only in format 9 can it make a message too long.
 #[test]
 fn look_without_bound_message_too_long() {
-    let network = Story::network(&[(PAYMENTS, 0)]);
-    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    for start in [Story::start_unswitched, Story::start] {
+        ask_for_a_long_record_a_million_times(start(
+            0,
+            Story::network(&[(PAYMENTS, 0)]),
+            Story::genesis(2, 100),
+        ));
+    }
+}
+
+fn ask_for_a_long_record_a_million_times(mut story: Story) {
+    let mut auditor = Auditor::default();
     let issuer = Story::user(0);
     let accepts = (0..8).map(|number| Name::new(&format!("{number:0>23}"))).collect();
     let programme = Step { amount: 1, price: 1, accepts, ..Step::new(CASH, RUN_PROGRAMME, issuer.address()) };

@@ -238,13 +238,18 @@ impl Mover {
             None => (self.object_count(store) > 0)
                 .then(|| "old history cannot be read: put `[history]` back into the network file".into()),
         };
+        let unchecked = self.scrubber.unchecked(self.object_count(store));
         gauges.extend([
             Gauge::new("history_recent_bytes", store.recent_bytes()),
             Gauge::new("history_objects", self.object_count(store)),
-            Gauge::new("history_unchecked", self.scrubber.unchecked(self.object_count(store))),
+            Gauge::new("history_unchecked", unchecked),
             Gauge::new("history_store_fails", trouble.is_some().into()),
         ]);
-        trouble
+        let is_sweeping = unchecked > 0 && machine.history.is_some();
+        trouble.or_else(|| {
+            is_sweeping
+                .then(|| format!("{unchecked} objects of old history are not yet known to be in both places"))
+        })
     }
 
     fn object_count(&self, store: &Store) -> u64 {
