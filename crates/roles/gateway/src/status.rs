@@ -97,10 +97,11 @@ impl Gateway {
     }
 
     /// A leader that answers does not count once it has long been unable to serve, as when its followers' disks hang.
+    /// Nor does the last one of a group that is lost.
     fn serving_leader(&self, host: &dyn Host, name: Name) -> Option<NodeId> {
-        self.caller
-            .leader(host, name)
-            .filter(|_| !self.groups[&name].is_down(host.uptime_ms(), &self.config.network))
+        let group = &self.groups[&name];
+        let is_given_up = group.reach.is_lost() || group.is_down(host.uptime_ms(), &self.config.network);
+        self.caller.leader(host, name).filter(|_| !is_given_up)
     }
 
     /// Whether it can be of any use to a client.

@@ -79,6 +79,26 @@ fn a_ping_fails_and_subscribers_are_let_go_only_when_no_group_is_left() {
     }
 }
 
+/// The search of the first cut is still on, so the second is noticed before the leaders count as missing.
+#[test]
+fn a_gateway_that_lets_its_subscribers_go_at_a_second_cut_fails_pings_from_that_moment() {
+    let mut stage = Stage::new();
+    stage.open_feed(1);
+    stage.send([payment(1)], Some(1));
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    for (cut_off, for_ms) in [(ALL, 300), (&[][..], 100), (ALL, 0)] {
+        [MONEY, BUILDER, TICKETS].into_iter().for_each(|group| stage.cut_off(group, cut_off));
+        stage.pass(for_ms);
+    }
+    let lets_go = (0..LETS_GO_MS).any(|_| {
+        stage.pass(1);
+        !stage.gateway.stranded_feeds().is_empty()
+    });
+    let ping = stage.call(Ping {});
+    assert_eq!((lets_go, stage.answer(&ping)), (true, Some(Err(ApiError::Unavailable))));
+}
+
 #[test]
 fn what_is_sent_for_a_group_that_is_lost_costs_its_sender_no_credit() {
     let mut stage = Stage::new();
