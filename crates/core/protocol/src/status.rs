@@ -79,7 +79,7 @@ reasons! {
     /// A single might have needed what undecided bundles held, and its ledger had no time to find out within its 2 s.
     /// Or an EVM ledger had no time to run its part. Sign a new one.
     TooBusy = "too_busy",
-    /// A single was answered while its ledger could not reach its archives, and the ledger then lost its disks. It has
+    /// A single was answered before its ledger's archives had it, and the ledger then lost its disks. It has
     /// no effect, whatever was said of it before. Sign a new one.
     Lost = "lost",
     /// Only an event's organizer may change its sale, or refund its tickets.
