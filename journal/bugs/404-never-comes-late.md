@@ -1,9 +1,14 @@
-# Each change of leader puts `never` off (open)
+# Each change of leader put `never` off
 
 **Found by** an independent check of clients' records. After 40 hand-overs, with no slot missed, `never` came 41.7 s after the expiry, and with none, 7.7 s.
 
-**Cause.** A leader logs each second how long it has run. The time between its last such entry and the next leader's start is in no entry, so it is doubted for a day, like an outage.
+**Cause.** A leader logs each second how long it has run. The time between its last such entry and the next leader's start was in no entry, so it was doubted for a day, like an outage.
 
-**No fix was tried.** A leader could log that time before it hands over, which would leave elections as they are.
+**Fix.** Every replica notes its own uptime when it applies such an entry. From format 10, a new leader adds the time since then to its first one (`infra/group/src/time/unlogged.rs`).
+The old leader had measured its time before the entry was applied, so the sum still never outruns the true time. At most 3 s are added, since more is an outage, and they do not count towards the retention.
 
-**Test.** `changes_of_leader_do_not_put_never_off` is expected to fail.
+**Not chosen.** A leader could log its time before it hands over, but that does nothing for a crash or an election.
+
+**Cost.** With a retention, one more small entry for each change of leader. A replica that has only just restarted has little or nothing to add, as after any outage.
+
+**Test.** `changes_of_leader_do_not_put_never_off`, which was an expected failure.

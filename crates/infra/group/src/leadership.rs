@@ -122,6 +122,8 @@ pub(crate) struct Leadership<L> {
     tidied_second: u64,
     /// The uptime up to which the log has been told of the running time.
     tidied_ms: u64,
+    /// The running time from before this lead that the log has yet to be told of.
+    unlogged_ms: u64,
     /// The last entry that had been applied by then.
     tidied_index: u64,
     /// The seconds of expiry that the next housekeeping is to close.
@@ -132,7 +134,7 @@ pub(crate) struct Leadership<L> {
 }
 
 impl<L: Leader> Leadership<L> {
-    pub(crate) fn new(cx: &mut Context<L>) -> Self {
+    pub(crate) fn new(cx: &mut Context<L>, unlogged_ms: u64) -> Self {
         // What an earlier lead has left there will never be applied.
         cx.machine().0.proposed.borrow_mut().clear();
         Self {
@@ -155,6 +157,7 @@ impl<L: Leader> Leadership<L> {
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
             tidied_ms: cx.host.uptime_ms(),
+            unlogged_ms: if cx.machine().0.format.number >= HAS_UNTOLD { unlogged_ms } else { 0 },
             tidied_index: cx.applied_index(),
             to_close: BTreeSet::new(),
             confirmed_pulse: Pulse::default(),
@@ -596,10 +599,13 @@ impl<L: Leader> Leadership<L> {
             }
             let now_ms = cx.host.uptime_ms();
             self.latecomers.forget_before(now_ms.saturating_sub(2 * cx.network.slot_ms));
-            let ran_ms = now_ms - mem::replace(&mut self.tidied_ms, now_ms);
+            let unlogged_ms = mem::take(&mut self.unlogged_ms);
+            let ran_ms = unlogged_ms + now_ms - mem::replace(&mut self.tidied_ms, now_ms);
             let was_silent = cx.confirmed_index() < mem::replace(&mut self.tidied_index, cx.applied_index());
-            if was_silent && cx.network.retention_s.is_some() && cx.machine().0.format.number >= HAS_UNTOLD {
-                cx.propose_any(&Command::Untold(ran_ms));
+            let untold_ms = if was_silent { ran_ms } else { unlogged_ms };
+            if untold_ms > 0 && cx.network.retention_s.is_some() && cx.machine().0.format.number >= HAS_UNTOLD
+            {
+                cx.propose_any(&Command::Untold(untold_ms));
             }
             cx.propose_any(&Command::Tidy(Tidy { ran_ms, outside_time: cx.outside_time(), changes: 0 }));
         }

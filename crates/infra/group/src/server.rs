@@ -31,7 +31,7 @@ use crate::{
         responder::{RecentCalls, Responder},
     },
     signed_mark::{CheckedMarks, OwnMarks, Tellable},
-    time::{leader::LeaderClock, outside::Readings},
+    time::{leader::LeaderClock, outside::Readings, unlogged::UnloggedTime},
     witness::{self, Marking},
 };
 
@@ -108,6 +108,7 @@ pub struct Server<L: Leader> {
     fence_at_ms: u64,
     readings: Readings,
     teller: TimeTeller,
+    unlogged_time: UnloggedTime,
     /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
     log_ahead_ms: u64,
     /// The uptime at which it last had a leader, or asked its peers for a newer revision.
@@ -164,6 +165,7 @@ impl<L: Leader> Server<L> {
             fence_at_ms: 0,
             readings: Readings::default(),
             teller: TimeTeller::default(),
+            unlogged_time: UnloggedTime::default(),
             log_ahead_ms: 0,
             led_ms: 0,
             asked_outsider: None,
@@ -398,6 +400,7 @@ impl<L: Leader> Server<L> {
         let Self { group, settings, replica, readings, key, .. } = self;
         let (logged, _) = replica.machine().expect("a leader's state is loaded");
         let clock = LeaderClock::new(logged.time_ms, host.uptime_ms());
+        let unlogged_ms = self.unlogged_time.since_ms(logged.running.now_ms(), host.uptime_ms());
         let early_calls = self.early_calls.take().filter(|early_calls| early_calls.term == replica.term());
         let (responder, calls) = early_calls.map_or_else(
             || (Responder::new(host, replica.generation()), Vec::new()),
@@ -416,7 +419,7 @@ impl<L: Leader> Server<L> {
             key,
         };
         cx.keep_time();
-        let lead = Leadership::new(cx);
+        let lead = Leadership::new(cx, unlogged_ms);
         self.lead = Some((lead, resources));
         self.complaints.begin_lead(host.uptime_ms());
         calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
@@ -442,6 +445,9 @@ impl<L: Leader> Server<L> {
                     let tidied = applied.tidied;
                     self.as_leader(host, |lead, cx| lead.applied(cx, applied, proposal_id));
                     if tidied {
+                        if let Some((machine, _)) = self.replica.machine() {
+                            self.unlogged_time.note(machine.running.now_ms(), host.uptime_ms());
+                        }
                         self.replica.checkpoint_if_due(host);
                     }
                 }

@@ -3,3 +3,4 @@
 pub(crate) mod leader;
 pub(crate) mod outside;
 pub(crate) mod running;
+pub(crate) mod unlogged;

@@ -5,8 +5,8 @@
 //! which. So service follows the step at once, while forgetting, pruning and failing as expired do not.
 //!
 //! Small steps add up, so no step is too small to doubt. The time is believed only as far as it has stayed
-//! ahead of the running time for a whole day. In a healthy group the rest is one day's drift, and about a
-//! second for each change of leader in that day.
+//! ahead of the running time for a whole day. In a healthy group the rest is one day's drift, and
+//! some milliseconds for each change of leader in that day.
 //!
 //! Witnesses can shorten the doubt, and show that the time is wrong. What most gateways say counts only
 //! together with a second source: most witness groups, or a step in the group's own past.
@@ -22,7 +22,7 @@ use crate::OutsideTime;
 pub(super) const AGREEMENT_MS: u64 = 1000;
 /// A cut may come this much late, or hear witnesses whose readings took that much less time to come.
 const CUT_SLACK_MS: u64 = 200;
-/// A pending bundle's life may be this much off, since each change of leader loses some running time.
+/// A pending bundle's life may be this much off, since a change of leader can lose some running time.
 const BELIEVED_STEP_MS: u64 = 10_000;
 /// Steps are gathered until they come to this much, so that drift does not make a record each second.
 const LEAST_RECORDED_STEP_MS: i64 = 1000;

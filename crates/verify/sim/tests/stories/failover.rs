@@ -71,9 +71,7 @@ fn bundles_land_whatever_delay_a_ledgers_leader_gains_at_20_ms_each_way() {
     }
 }
 
-// Known issue: each new leader doubts the time since its predecessor's last entry, as if the group had been down.
 #[test]
-#[should_panic(expected = "after 40 hand-overs, it is Unknown 12 s after its expiry")]
 fn changes_of_leader_do_not_put_never_off() {
     for hand_overs in [0, 40] {
         let network = Story::network(&CASH_AND_TICKETS);
