@@ -1,10 +1,10 @@
 //! Builder groups that share wallets, or lie far apart.
 
 use sb_host::Point;
-use sb_protocol::{Name, Network, NodeId, SignedBundle, Step, action::kind::PAYMENTS};
+use sb_protocol::{Name, Network, NodeId, SignedBundle, Step, Wallet, action::kind::PAYMENTS};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, chance::Dice, genesis};
+use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, buy_seats, chance::Dice, genesis};
 
 fn with_three_groups(mut network: Network) -> Network {
     network.builders.extend([1, 2].map(|number| Story::builder(number, 0)));
@@ -46,6 +46,20 @@ fn groups_that_share_busy_wallets_do_not_veto_each_other() {
     assert_eq!(story.times_reached(Point::VetoedPart), first_vetoes);
     let tally = story.tally(&sent[..8].concat());
     assert!(tally["applied"] > 1000 && tally.get("pending").is_none_or(|&it| it < 50), "{tally:?}");
+}
+
+/// After the first sale the groups read in turns, so the later ones find the seat held and link nothing.
+#[test]
+fn the_losers_of_a_seat_hear_in_the_winners_slot_whichever_group_is_their_home() {
+    let mut story = Story::start(0, with_three_groups(Story::network(&THREE_LEDGERS)), genesis(25, 100));
+    for seat in 1..=5 {
+        story.wait_until_slot_age(700);
+        let buy = |buyer: Wallet| story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, seat, 1));
+        let purchases = Vec::from_iter((1..=24).map(Story::user).map(buy));
+        let ids = story.send_all(&purchases);
+        story.wait_until_slot_age(600);
+        assert_eq!(story.tally(&ids), [("applied", 1), ("seat_taken", 23)].into(), "seat {seat}");
+    }
 }
 
 /// [`CASH`], [`FEES`], the first builder group and the gateways are 40 ms from the other groups. Archives are near everyone.

@@ -10,7 +10,7 @@ use sb_host::Point;
 use sb_protocol::{BundleId, Load, Name};
 
 use super::{
-    Phase, Slot, Step, World,
+    Phase, Slot, Step, Unvoted, World,
     copy::Asking,
     deferrals::credited,
     draft::{Draft, Drafted, Lane, Limits},
@@ -465,6 +465,14 @@ impl Slot {
             simulation
                 .other_parts_of_blocked(&origin.draft)
                 .for_each(|(ledger, id)| self.held.judge_also_on(ledger, id));
+            let unused = origin.draft.lanes.iter().filter(|lane| !lane.is_used);
+            self.unvoted.extend(unused.filter_map(|Lane { copy, .. }| {
+                Some(Unvoted {
+                    ledger: copy.ledger,
+                    height: copy.base()?.height,
+                    first_late_turn: origin.first_late_turn,
+                })
+            }));
         }
         tracing::debug!(
             target: sb_group::SLOT_LOG,

@@ -33,7 +33,7 @@ mod voting;
 use std::mem;
 
 use sb_group::{CallId, Pulse, Request, Response};
-use sb_protocol::{Base, BundleId, LinkAt, Name, Timing, sabotage::Bug};
+use sb_protocol::{Base, BundleId, LinkAt, Name, Timing, action, sabotage::Bug};
 
 use self::{
     deferrals::Deferrals,
@@ -77,6 +77,14 @@ enum Phase {
     Voting(Box<Voting>),
 }
 
+/// A ledger's block in which other builder groups' parts may take what this group's bundles need.
+struct Unvoted {
+    ledger: Name,
+    height: u64,
+    /// As in [`voting::Origin`].
+    first_late_turn: u64,
+}
+
 /// The next phase, and the uptime at which to look at it again.
 type Step = (Phase, u64);
 
@@ -97,6 +105,8 @@ pub(crate) struct Slot {
     confirms_bases: bool,
     /// Its reads, passes and looks, which lose their point when the next begins.
     calls: Vec<CallId>,
+    /// Its ledgers on which bundles were blocked, and which have no part of its link to vote on.
+    unvoted: Vec<Unvoted>,
     /// For the slot after it.
     next: Draft,
     /// How much weight the last whole draft left out because of one ledger. Each has its own bound.
@@ -121,6 +131,7 @@ impl Slot {
             timing: cx.network.timing(),
             confirms_bases: false,
             calls: Vec::new(),
+            unvoted: Vec::new(),
             next: Draft::default(),
             passed_over: 0,
             close: Close::default(),
@@ -199,6 +210,7 @@ impl Slot {
             Phase::Voting(voting) => self.collect_votes(world, voting),
         };
         self.enter(world.cx, phase);
+        self.judge_unvoted(world);
         self.liveness.tell_the_late(world.cx, world.ledgers);
         let next_ms = if self.growing().is_none() { self.prepare_next(world) } else { u64::MAX };
         wake_ms.min(next_ms).min(world.cx.uptime_at(now + 1, 0))
@@ -284,6 +296,7 @@ impl Slot {
         }
         (self.slot, self.confirms_bases) = (slot, cx.network.confirms_bases(self.next.weight));
         self.calls.drain(..).for_each(|call| drop(world.ledgers.cancel(call)));
+        self.unvoted.clear();
         if may_begin {
             let draft = mem::take(&mut self.next);
             let phase = self.begin(world, draft);
@@ -329,6 +342,32 @@ impl Slot {
             let ids = self.held.take_out_of_tries(ledger);
             self.judge(world, ledger, ids, Moment::Open);
         }
+    }
+
+    /// A look sees no hold before its block is sealed (B8). Where there is no vote, a pulse shows the seal.
+    fn judge_unvoted(&mut self, world: &mut World) {
+        let is_sealed =
+            |it: &mut Unvoted| world.ledgers.pulse(it.ledger).is_some_and(|pulse| pulse.height >= it.height);
+        for Unvoted { ledger, first_late_turn, .. } in Vec::from_iter(self.unvoted.extract_if(.., is_sealed))
+        {
+            self.judge_losers(world, ledger, Vec::new(), first_late_turn);
+        }
+    }
+
+    /// Once `ledger` has sealed, judges the bundles that were blocked on it, and those that it has `vetoed`.
+    fn judge_losers(&mut self, world: &mut World, ledger: Name, vetoed: Vec<BundleId>, first_late_turn: u64) {
+        let (mut ids, core) = (self.held.take_blocked_on(ledger), world.cx.core());
+        ids.retain(|id| !self.deferrals.has(id));
+        // What another group's bundles got first may be gone for good, too.
+        ids.extend(vetoed);
+        let is_late = |id: &mut BundleId| core.turn(id).is_none_or(|turn| turn >= first_late_turn);
+        let buys_seats = |id: &BundleId| {
+            core.bundle(id)
+                .is_some_and(|it| it.bundle.part(ledger).any(|(_, it)| it.action == action::BUY_TICKET))
+        };
+        let late_buyers = ids.extract_if(.., is_late).filter(buys_seats).collect();
+        self.judge(world, ledger, ids, Moment::Settled);
+        self.judge(world, ledger, late_buyers, Moment::LastSeats);
     }
 
     fn judge(

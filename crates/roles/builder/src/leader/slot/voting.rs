@@ -2,13 +2,12 @@
 
 use sb_group::Response;
 use sb_host::Point;
-use sb_protocol::{BundleId, Load, Name, Veto, action, sabotage::Bug};
+use sb_protocol::{Load, Name, Veto, sabotage::Bug};
 
 use super::{
     Phase, Slot, Step, World,
     draft::Draft,
     offers::{Answer, Offers},
-    recheck::Moment,
     schedule::{Progress, Schedule},
     size::LinkSize,
 };
@@ -242,27 +241,19 @@ impl Slot {
         // Any other veto fails its bundle, which then takes no room from new ones.
         let put_off = vetoed.iter().filter(|it| it.1 == Veto::NotNow).count();
         self.admission.left_over(ledger, Load::ordinary(put_off));
-        // What another group's bundles got first may be gone for good, too.
-        let mut ids = self.held.take_blocked_on(ledger);
-        ids.retain(|id| !self.deferrals.has(id));
-        for (id, veto) in vetoed {
+        for &(id, veto) in &vetoed {
             tracing::debug!(target: sb_group::BUNDLE_LOG, %id, %ledger, link = voting.offers.number, ?veto, "vetoed");
-            ids.push(id);
             if let Some(bundle) = cx.core().bundle(&id).filter(|_| veto == Veto::NotNow) {
                 world.staging.put_off(ledger, bundle);
             }
         }
-        let is_late =
-            |id: &mut BundleId| cx.core().turn(id).is_none_or(|turn| turn >= origin.first_late_turn);
-        let buys_seats = |id: &BundleId| {
-            cx.core()
-                .bundle(id)
-                .is_some_and(|it| it.bundle.part(ledger).any(|(_, it)| it.action == action::BUY_TICKET))
-        };
-        let late_buyers = ids.extract_if(.., is_late).filter(buys_seats).collect();
         self.fail_if_held(world, ledger, base);
-        self.judge(world, ledger, ids, Moment::Settled);
-        self.judge(world, ledger, late_buyers, Moment::LastSeats);
+        self.judge_losers(
+            world,
+            ledger,
+            vetoed.into_iter().map(|(id, _)| id).collect(),
+            origin.first_late_turn,
+        );
     }
 
     /// An entry has decided or booked bundles of the open link. With `any_missed`, a ledger has missed some. With
