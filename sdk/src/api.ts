@@ -350,7 +350,7 @@ export interface Methods {
        */
       id: BundleId
       /**
-       * How long to wait: 30,000 at most, which is the default.
+       * How long to wait: 30,000 at most, which is the default. The home gets 800 ms to answer in any case.
        */
       timeoutMs?: number | null
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use sb_group::{Request, Space};
+use sb_group::Space;
 use sb_protocol::Network;
 
 use crate::{
@@ -10,7 +10,7 @@ use crate::{
     outcomes::HeightWait,
     overload::intake::Intake,
     reach::Reach,
-    reads::Reads,
+    reads::{Lane, Reads},
     sends::Batch,
     watches::{RESERVED_WAITS, Watches},
 };
@@ -41,9 +41,8 @@ pub(crate) struct Group {
     pub(crate) intake: Intake,
     /// How many [resends](crate::sends::Resends) it is looking up.
     pub(crate) resends: usize,
-    pub(crate) reads: Reads,
-    /// Those whose answers may take long to come. They have a window of their own, so that no other read waits for them.
-    pub(crate) long_reads: Reads,
+    /// By their [`Lane`].
+    pub(crate) reads: [Reads; Lane::COUNT],
     pub(crate) watches: Watches,
     pub(crate) height_waits: BTreeMap<CallId, HeightWait>,
     pub(crate) height_shares: Space<IpAddr>,
@@ -58,17 +57,11 @@ impl Group {
             batch: Batch::default(),
             intake,
             resends: 0,
-            reads: Reads::default(),
-            long_reads: Reads::default(),
+            reads: Default::default(),
             watches: Watches::new(seed),
             height_waits: BTreeMap::new(),
             height_shares: Space::new(MAX_HEIGHT_WAITS, RESERVED_WAITS),
         }
-    }
-
-    /// Where a read of this `cost` takes its turn.
-    pub(crate) fn reads_of(&mut self, cost: usize) -> &mut Reads {
-        if cost >= Request::LONG_READ_COST.into() { &mut self.long_reads } else { &mut self.reads }
     }
 
     /// Notes that a ledger which runs contracts has so many `singles` waiting. If it were given up during their cut,

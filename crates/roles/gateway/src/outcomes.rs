@@ -19,19 +19,25 @@ use crate::{
 };
 
 const HEIGHT_WAIT_MS: u64 = 5_000;
+/// Only the home can say that a bundle is still pending, so a wait asks it this long before its time is up, plus two
+/// round trips. That outlasts an election. A shorter wait asks at once, and gives its home as long to answer.
+const LAST_READ_MS: u64 = 800;
 
 /// The calls that wait for an outcome.
 #[derive(Default)]
 pub(crate) struct Waits {
-    by_deadline: BTreeSet<(u64, CallId)>,
+    by_due: BTreeSet<(u64, CallId)>,
     by_call: BTreeMap<CallId, Wait>,
 }
 
-#[derive(Clone, Copy)]
 struct Wait {
     id: BundleId,
     origin: Origin,
     deadline_ms: u64,
+    /// When it next acts: by reading the status or, once it `has_asked`, by ending.
+    due_ms: u64,
+    has_asked: bool,
+    read: Option<Result<Report, ApiError>>,
     /// For a call that sent the bundle itself: the status with which the home acknowledged it.
     saved_as: Option<Status>,
 }
@@ -39,12 +45,21 @@ struct Wait {
 impl Waits {
     fn end(&mut self, call: CallId) -> Wait {
         let wait = self.by_call.remove(&call).expect("a call that waits");
-        self.by_deadline.remove(&(wait.deadline_ms, call));
+        self.by_due.remove(&(wait.due_ms, call));
         wait
+    }
+
+    fn add(&mut self, call: CallId, wait: Wait) {
+        self.by_due.insert((wait.due_ms, call));
+        self.by_call.insert(call, wait);
     }
 }
 
 impl Wait {
+    fn new(id: BundleId, origin: Origin, deadline_ms: u64, saved_as: Option<Status>) -> Self {
+        Self { id, origin, deadline_ms, due_ms: deadline_ms, has_asked: false, read: None, saved_as }
+    }
+
     /// A call that saved the bundle must not end in an error, which would say that it saved nothing. The status in
     /// the acknowledgement held at a moment within the call, so it is still a right answer.
     fn answer(&self, report: Result<Report, ApiError>) -> Result<Reply, ApiError> {
@@ -102,7 +117,7 @@ impl Gateway {
         self.check_reach(home)?;
         self.check_share(home, origin, 1)?;
         let deadline_ms = wait_deadline_ms(host.uptime_ms(), timeout_ms);
-        self.begin_wait(call, Wait { id, origin, deadline_ms, saved_as: None }, host.wall_ms());
+        self.begin_wait(call, Wait::new(id, origin, deadline_ms, None), host.wall_ms());
         Ok(())
     }
 
@@ -114,19 +129,28 @@ impl Gateway {
         saved: Report,
         deadline_ms: u64,
     ) {
-        let wait = Wait { id: saved.id, origin, deadline_ms, saved_as: Some(saved.status) };
+        let wait = Wait::new(saved.id, origin, deadline_ms, Some(saved.status));
         match self.config.network.home(&saved.id) {
             Some(_) if deadline_ms > self.advanced_ms => self.begin_wait(call, wait, 0),
             _ => self.answer(call, Ok(Reply::SendAndWait(saved))),
         }
     }
 
-    fn begin_wait(&mut self, call: CallId, wait: Wait, time_ms: u64) {
+    fn begin_wait(&mut self, call: CallId, mut wait: Wait, time_ms: u64) {
         let home = self.config.network.home(&wait.id).expect("a watched id has a home");
         let watcher = Watcher::Call { call, connection: wait.origin.connection };
         self.group(home).watches.add(wait.id, wait.origin, watcher, time_ms);
-        self.waits.by_deadline.insert((wait.deadline_ms, call));
-        self.waits.by_call.insert(call, wait);
+        let read_at_ms = wait.deadline_ms.saturating_sub(self.last_read_ms());
+        // An acknowledgement that has just come is as good as a read.
+        wait.has_asked = wait.saved_as.is_some() && read_at_ms <= self.advanced_ms;
+        if !wait.has_asked {
+            wait.due_ms = read_at_ms;
+        }
+        self.waits.add(call, wait);
+    }
+
+    fn last_read_ms(&self) -> u64 {
+        LAST_READ_MS + 4 * self.config.network.delay_ms
     }
 
     /// Has a call that waits for an outcome or a block end as if its time were up. Other calls are not affected.
@@ -134,15 +158,13 @@ impl Gateway {
         if let Some(sending) = self.sendings.get_mut(&call) {
             return sending.hurry();
         }
-        match self.waits.by_call.get_mut(&call) {
-            // What its home said when it was saved will do, and costs no read.
-            Some(Wait { saved_as: Some(_), .. }) => {
-                let answer = self.abandon_wait(call).answer(Err(ApiError::Unavailable));
-                self.answer(call, answer);
-            }
-            Some(wait) => {
-                self.waits.by_deadline.remove(&(std::mem::take(&mut wait.deadline_ms), call));
-                self.waits.by_deadline.insert((0, call));
+        match self.waits.by_call.get(&call) {
+            // What its home has said within the call will do, and costs no read.
+            Some(wait) if wait.saved_as.is_some() || wait.read.is_some() => self.end_wait(call),
+            Some(_) => {
+                let wait = self.waits.end(call);
+                let due_ms = if wait.has_asked { wait.due_ms } else { 0 };
+                self.waits.add(call, Wait { deadline_ms: 0, due_ms, ..wait });
             }
             None => {
                 let has_call = |name: &&Name| self.groups[name].height_waits.contains_key(&call);
@@ -156,13 +178,14 @@ impl Gateway {
         }
     }
 
-    /// Ends a wait whose bundle is still watched.
-    fn abandon_wait(&mut self, call: CallId) -> Wait {
-        let wait = self.waits.end(call);
+    /// Ends a wait whose bundle is still watched, with what it has read.
+    fn end_wait(&mut self, call: CallId) {
+        let mut wait = self.waits.end(call);
         let home = self.config.network.home(&wait.id).expect("a watched id has a home");
         let watcher = Watcher::Call { call, connection: wait.origin.connection };
         self.group(home).watches.remove_watcher(&wait.id, watcher);
-        wait
+        let read = wait.read.take().unwrap_or(Err(ApiError::Unavailable));
+        self.answer(call, wait.answer(read));
     }
 
     fn check_share(&self, home: Name, origin: Origin, more: usize) -> Result<(), ApiError> {
@@ -254,15 +277,31 @@ impl Gateway {
         }
     }
 
-    /// A wait that runs out reads the status afresh, since only the home can say that it is still pending.
+    pub(crate) fn take_status_for_wait(&mut self, call: CallId, read: Result<Report, ApiError>) {
+        if !self.waits.by_call.contains_key(&call) {
+            return;
+        }
+        let wait = self.waits.end(call);
+        let is_over = wait.deadline_ms <= self.advanced_ms
+            || read.as_ref().is_ok_and(|it| !matches!(it.status, Status::Pending(_)));
+        self.waits.add(call, Wait { due_ms: wait.deadline_ms, read: Some(read), ..wait });
+        if is_over {
+            self.end_wait(call);
+        }
+    }
+
     pub(crate) fn end_overdue_waits(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
-        while let Some(&(deadline_ms, call)) = self.waits.by_deadline.first()
-            && deadline_ms <= now_ms
+        while let Some(&(due_ms, call)) = self.waits.by_due.first()
+            && due_ms <= now_ms
         {
-            let wait = self.abandon_wait(call);
-            let plan = plans::status(&self.config.network, wait.id, move |report| wait.answer(report));
-            self.pursue(host, call, wait.origin, Ok(plan));
+            if self.waits.by_call[&call].has_asked {
+                self.end_wait(call);
+                continue;
+            }
+            let wait @ Wait { id, origin, .. } = self.waits.end(call);
+            self.waits.add(call, Wait { has_asked: true, due_ms: now_ms + self.last_read_ms(), ..wait });
+            self.pursue(host, call, origin, Ok(plans::status_for_wait(&self.config.network, id)));
         }
         // The chain may be going on under a leader that this gateway has never heard of.
         let is_in_vain = |it: &Group| !it.height_waits.is_empty() && it.is_down(now_ms, &self.config.network);
@@ -339,8 +378,7 @@ impl Gateway {
         let is_lost = |wait: &Wait| self.config.network.home(&wait.id).is_some_and(|it| groups.contains(&it));
         let lost = self.waits.by_call.iter().filter(|(_, wait)| is_lost(wait)).map(|(&call, _)| call);
         for call in lost.collect::<Vec<_>>() {
-            let answer = self.abandon_wait(call).answer(Err(ApiError::Unavailable));
-            self.answer(call, answer);
+            self.end_wait(call);
         }
         groups.iter().for_each(|&group| self.end_height_waits(group, |_| true, &Err(ApiError::Unavailable)));
     }

@@ -11,11 +11,12 @@ use crate::{
     group::Group,
     merged_reads::{Merged, Share},
     plans::{Heard, Plan, Sequel},
-    reads::{Question, Read, Topic},
+    reads::{Lane, Question, Read, Topic},
 };
 
 /// A plan that waits for leaders' answers.
 pub(crate) struct Query {
+    call: CallId,
     origin: Origin,
     heard: Vec<Heard>,
     missing: usize,
@@ -24,7 +25,8 @@ pub(crate) struct Query {
 
 /// Where a leader's answer goes.
 pub(crate) struct Place {
-    call: CallId,
+    /// Its key. A call can have two queries, since a wait may end before its read does.
+    query: u64,
     index: usize,
 }
 
@@ -46,17 +48,21 @@ impl Gateway {
                 self.pursue(host, call, origin, plan);
             }
             Ok(Plan::Compute(work)) => self.work.push((call, work)),
+            Ok(Plan::ForWait(report)) => self.take_status_for_wait(call, report),
             Ok(Plan::Ask(questions, sequel)) => {
                 let heard = questions.iter().map(|_| Err(ApiError::Unavailable)).collect();
-                let query = Query { origin, heard, missing: questions.len(), sequel };
+                let query = Query { call, origin, heard, missing: questions.len(), sequel };
+                self.queries_made += 1;
                 for (index, (name, request)) in questions.into_iter().enumerate() {
                     let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
                     let cost = request.read_cost(host.wall_ms());
                     let topic = Topic::of(&request, self.sealed_height(name));
-                    let question = Question { request, topic, cost, deadline_ms };
-                    self.group(name).reads_of(cost).push(origin, question, Place { call, index });
+                    let lane = Lane::of(&request, cost);
+                    let question = Question { request, topic, lane, cost, deadline_ms };
+                    let place = Place { query: self.queries_made, index };
+                    self.group(name).reads[lane as usize].push(origin, question, place);
                 }
-                self.resume(host, call, query);
+                self.resume(host, self.queries_made, query);
             }
         }
     }
@@ -66,8 +72,8 @@ impl Gateway {
     pub(crate) fn send_reads(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
         let time_ms = host.wall_ms();
-        for (name, Group { reads, long_reads, reach, .. }) in self.groups.stirred() {
-            for reads in [reads, long_reads] {
+        for (name, Group { reads, reach, .. }) in self.groups.stirred() {
+            for reads in reads {
                 let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
                 sent.extend(reads.start(now_ms, time_ms).into_iter().map(|started| (name, started)));
                 failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
@@ -77,7 +83,11 @@ impl Gateway {
             self.ask(host, name, request, purpose);
         }
         failed.into_iter().for_each(|(name, place)| self.take_answer(host, name, &place, None));
-        self.groups.stirred().map(|(_, group)| group.reads.flush_at_ms()).min().unwrap_or(u64::MAX)
+        self.groups
+            .stirred()
+            .map(|(_, group)| group.reads[Lane::Short as usize].flush_at_ms())
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     pub(crate) fn split_answer(
@@ -102,14 +112,14 @@ impl Gateway {
         read: Read,
         response: Option<Response>,
     ) {
-        let places = self.group(group).reads_of(read.cost).finish(read);
+        let places = self.group(group).reads[read.lane as usize].finish(read);
         for (response, place) in std::iter::repeat_n(response, places.len()).zip(places) {
             self.take_answer(host, group, &place, response);
         }
     }
 
     fn take_answer(&mut self, host: &mut dyn Host, group: Name, place: &Place, response: Option<Response>) {
-        let mut query = self.queries.remove(&place.call).expect("an inquiry waits for all its answers");
+        let mut query = self.queries.remove(&place.query).expect("an inquiry waits for all its answers");
         query.missing -= 1;
         query.heard[place.index] = match response {
             None | Some(Response::Trouble(Trouble::Unavailable)) => Err(ApiError::Unavailable),
@@ -124,18 +134,18 @@ impl Gateway {
             }
             Some(response) => Ok(response),
         };
-        self.resume(host, place.call, query);
+        self.resume(host, place.query, query);
     }
 
-    fn resume(&mut self, host: &mut dyn Host, call: CallId, query: Query) {
+    fn resume(&mut self, host: &mut dyn Host, key: u64, query: Query) {
         if query.missing > 0 {
-            self.queries.insert(call, query);
+            self.queries.insert(key, query);
             return;
         }
         let plan = (query.sequel)(query.heard);
         if matches!(plan, Err(ApiError::InDoubt)) {
             host.reach(Point::InDoubtRead);
         }
-        self.pursue(host, call, query.origin, plan);
+        self.pursue(host, query.call, query.origin, plan);
     }
 }

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
+use sb_eth::Query;
 use sb_execution::Key;
 use sb_group::{FairQueue, Request, Turn};
 use sb_protocol::{Hash, Hasher};
@@ -27,6 +28,35 @@ const MAX_SHARERS: usize = 1 << 16;
 const GATHER_MS: u64 = 4;
 /// The most reads in one message.
 const MAX_MERGED: usize = 1_000;
+
+/// Each has a queue and a window of its own, so that no kind of read waits for a slower kind.
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    Short,
+    /// Statuses or keys, by the hundred.
+    Many,
+    /// Blocks and certificates.
+    Blocks,
+    /// Logs, and whatever else a contract can make as long as it likes.
+    Searches,
+}
+
+impl Lane {
+    pub(crate) const COUNT: usize = Self::Searches as usize + 1;
+
+    pub(crate) fn of(request: &Request, cost: usize) -> Self {
+        match request {
+            _ if cost < Request::LONG_READ_COST.into() => Self::Short,
+            Request::Status { .. } | Request::Look { .. } => Self::Many,
+            Request::Query { question, .. }
+                if !matches!(Query::decode(question), Some(Query::Block { .. })) =>
+            {
+                Self::Searches
+            }
+            _ => Self::Blocks,
+        }
+    }
+}
 
 /// What several calls can share a read of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,12 +97,14 @@ impl Topic {
 pub(crate) struct Question {
     pub(crate) request: Request,
     pub(crate) topic: Option<Topic>,
+    pub(crate) lane: Lane,
     pub(crate) cost: usize,
     pub(crate) deadline_ms: u64,
 }
 
 /// A read that has had its turn and has no answer yet.
 pub(crate) struct Read {
+    pub(crate) lane: Lane,
     pub(crate) cost: usize,
     askers: Askers,
 }
@@ -137,13 +169,13 @@ impl Reads {
     pub(crate) fn start(&mut self, now_ms: u64, time_ms: u64) -> Vec<(Request, Purpose)> {
         let mut asked = Vec::new();
         while self.under_way < Request::READ_WINDOW
-            && let Some((Question { request, cost, .. }, askers)) = self.queued.pop()
+            && let Some((Question { request, lane, cost, .. }, askers)) = self.queued.pop()
         {
             if let Askers::AllOf(topic) = askers {
                 self.shared.get_mut(&topic).expect("a queued read is listed").turn = None;
             }
             self.under_way += cost;
-            match (Kind::of(&request, time_ms), Read { cost, askers }) {
+            match (Kind::of(&request, time_ms), Read { lane, cost, askers }) {
                 (Some(kind), read) => self.gathered.push((kind, request, read)),
                 (None, read) => asked.push((request, Purpose::Query(self.close(read)))),
             }

@@ -168,7 +168,7 @@ methods! {
     "sb_waitForOutcome": WaitForOutcome {
         /// The bundle.
         id: BundleId,
-        /// How long to wait: 30,000 at most, which is the default.
+        /// How long to wait: 30,000 at most, which is the default. The home gets 800 ms to answer in any case.
         #[serde(default, deserialize_with = "text::optional_number")]
         timeout_ms: Option<u64>,
     } -> Report;

@@ -8,8 +8,8 @@ use crate::{FairQueue, Request};
 /// The cost of any call, which is all that a builder's read counts for: its slot bounds those.
 pub(crate) const CALL_COST: usize = 4;
 /// The most that one caller's unanswered reads may cost. Each caller has this to itself, and it has
-/// room for what a gateway has under way, for its watches, and for reads that it has given up.
-pub(crate) const CALLER_ALLOWANCE: usize = 4 * Request::READ_WINDOW;
+/// room for a gateway's four windows, for its watches, and for reads that it has given up.
+pub(crate) const CALLER_ALLOWANCE: usize = 6 * Request::READ_WINDOW;
 /// The reads from disk that run at a time. Those that wait can still be put in a fair order.
 const MAX_RUNNING: usize = 4;
 /// The same for those that wait for the history store.

@@ -11,7 +11,7 @@ use sb_protocol::{BundleId, NodeId, Status, wire};
 use smallvec::SmallVec;
 
 use crate::{
-    Message, PieceId, Pulse, Request, Response, Route, SignedMark, Stamp,
+    Message, PieceId, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, leaves_enough,
     overload::reads::CALLER_ALLOWANCE,
     rpc::pieces::{Delivery, PIECES_FORMAT, SHORT_ANSWER_BYTES},
     signed_mark::{OwnMarks, Tellable},
@@ -24,6 +24,10 @@ const MAX_REMEMBERED_CALLS: usize = 8192;
 const MAX_NOTICE_OUTCOMES: usize = 4096;
 /// With so much held for one caller, further answers to it are dropped, as the network might drop them.
 const MAX_HELD: usize = 1 << 15;
+/// The gateways share so much for the long answers that are on their way to them.
+const MAX_DELIVERED_BYTES: usize = 256 << 20;
+/// An answer of this length always has room, so that longer ones keep out no ordinary block. The allowance bounds these.
+const MODEST_ANSWER_BYTES: usize = 2 << 20;
 
 /// A call that awaits its answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -162,6 +166,8 @@ impl Responder {
         let mut stamp = self.stamp(call.from, index);
         stamp.notices = notices.unwrap_or(stamp.notices);
         let can_wait = call.from.is_gateway() && !response.tells_statuses() && host.format() >= PIECES_FORMAT;
+        let has_room = !can_wait || self.has_room_for(call.from, &response);
+        let response = if has_room { response } else { Response::Trouble(Trouble::Unavailable) };
         let answer = Message::Answer { serial: call.serial, stamp, response };
         match can_wait.then(|| wire::encode(&answer)) {
             Some(bytes) if bytes.len() > SHORT_ANSWER_BYTES => {
@@ -173,6 +179,18 @@ impl Responder {
                 self.close(call);
                 self.routes[&call.from].hand_over(host, answer);
             }
+        }
+    }
+
+    /// An answer's own length does not count, so that one of any length can be sent in its turn.
+    fn has_room_for(&self, gateway: NodeId, response: &Response) -> bool {
+        let (Response::Block(bytes) | Response::Queried { answer: bytes, .. }) = response else {
+            return true;
+        };
+        bytes.len() <= MODEST_ANSWER_BYTES || {
+            let all = self.deliveries.values().map(Delivery::bytes).sum();
+            let own = self.deliveries.get(&gateway).map_or(0, Delivery::bytes);
+            leaves_enough(own + 1, all, MAX_DELIVERED_BYTES)
         }
     }
 

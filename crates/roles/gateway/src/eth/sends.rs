@@ -26,6 +26,7 @@ use super::{
 use crate::{
     CallId, Gateway, Map, Origin, Seed,
     plans::{Heard, Plan, encoded_bytes},
+    reads::Lane,
     sends::Sending,
 };
 
@@ -133,7 +134,8 @@ impl Gateway {
         }
         held_back.retain(|(ledger, address), line| {
             while let Some((_, Sequel { call, origin, plan })) = line.pop_front_if(|(by_ms, _)| {
-                *by_ms <= now_ms || !self.groups[ledger].reads.is_backed_up_for(*address)
+                *by_ms <= now_ms
+                    || !self.groups[ledger].reads[Lane::Short as usize].is_backed_up_for(*address)
             }) {
                 self.pursue(host, call, origin, plan);
             }

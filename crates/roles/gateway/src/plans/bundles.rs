@@ -10,22 +10,22 @@ use sb_protocol::{
 
 use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
 
-pub(crate) fn status(
-    network: &Network,
-    id: BundleId,
-    wrap: impl FnOnce(Result<Report, ApiError>) -> Result<Reply, ApiError> + Send + 'static,
-) -> Plan {
-    reports(network, vec![id], move |mut items| wrap(items.pop().expect("one id").0))
+pub(super) fn status(network: &Network, id: BundleId) -> Plan {
+    reports(network, vec![id], |mut items| reply(Reply::GetStatus(items.pop().expect("one id").0?)))
+}
+
+pub(crate) fn status_for_wait(network: &Network, id: BundleId) -> Plan {
+    reports(network, vec![id], |mut items| Ok(Plan::ForWait(items.pop().expect("one id").0)))
 }
 
 pub(super) fn statuses(network: &Network, ids: Vec<BundleId>) -> Plan {
-    reports(network, ids, |items| Ok(Reply::GetStatuses(items)))
+    reports(network, ids, |items| reply(Reply::GetStatuses(items)))
 }
 
 fn reports(
     network: &Network,
     ids: Vec<BundleId>,
-    wrap: impl FnOnce(Vec<Item<Report>>) -> Result<Reply, ApiError> + Send + 'static,
+    then: impl FnOnce(Vec<Item<Report>>) -> Result<Plan, ApiError> + Send + 'static,
 ) -> Plan {
     let mut places_by_home = BTreeMap::<Name, Vec<usize>>::new();
     for (place, id) in ids.iter().enumerate() {
@@ -54,7 +54,7 @@ fn reports(
                 items[place] = Item(status.map(|status| Report { id: ids[place], status }));
             }
         }
-        reply(wrap(items)?)
+        then(items)
     };
     Plan::Ask(questions, Box::new(sequel))
 }

@@ -6,9 +6,9 @@ mod evm;
 mod simulation;
 mod state;
 
-pub(crate) use bundles::{error_of, status};
+pub(crate) use bundles::{error_of, status_for_wait};
 use sb_client::{
-    ApiError,
+    ApiError, Report,
     api::{Reply, Request as Call},
 };
 use sb_group::{Request, Response};
@@ -39,6 +39,8 @@ pub(crate) enum Plan {
     Time(TimedSequel),
     /// Work that is too slow for the gateway's thread.
     Compute(Work),
+    /// Give this status to the call's wait, if that has not ended meanwhile.
+    ForWait(Result<Report, ApiError>),
 }
 
 /// All that is left to do for a call: making its reply of a leader's long answer, which other calls may share.
@@ -108,7 +110,7 @@ pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiEr
 pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError> {
     let network = &config.network;
     match call {
-        Call::GetStatus(it) => Ok(status(network, it.id, |report| report.map(Reply::GetStatus))),
+        Call::GetStatus(it) => Ok(bundles::status(network, it.id)),
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),

@@ -5,15 +5,15 @@ use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256};
 use sb_client::{
     ApiError,
-    api::Reply,
+    api::{GetBlock, GetStatuses, Reply},
     eth::{EthCall, EthError, EthMethod, EthReply, EthResult, SignedTransaction},
 };
-use sb_eth::{Answer, Outcome, Query, Unanswerable, chain_id, from_eth};
+use sb_eth::{Answer, At, Detail, LogFilter, Outcome, Query, Unanswerable, chain_id, from_eth};
 use sb_gateway::CallId;
 use sb_group::{Request, Response, Trouble};
 use sb_protocol::{AsOf, Failure, Hash, Name, Reason, Refusal, Status, Wallet, action::kind, wire};
 
-use crate::stage::{APPLIED, Asked, MONEY, PENDING, Stage, id_of, network};
+use crate::stage::{APPLIED, Asked, MONEY, PENDING, Stage, id_of, network, payment};
 
 const TARGET: Address = Address::repeat_byte(2);
 const NONCE: u64 = 5;
@@ -288,6 +288,28 @@ fn a_read_at_length_does_not_join_an_equal_short_one() {
         asked.iter().for_each(|it| scene.stage.respond(it, Response::Trouble(Trouble::TooLong)));
         asked = scene.stage.all_asked(MONEY);
     }
+}
+
+#[test]
+fn statuses_and_blocks_do_not_wait_behind_searches_of_logs() {
+    let Scene { mut stage, .. } = Scene::new(EthMethod::ChainId);
+    let read = |stage: &mut Stage, method| {
+        stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }));
+    };
+    for number in 0..40 {
+        let filter = LogFilter { addresses: vec![Address::repeat_byte(number)], ..LogFilter::default() };
+        read(&mut stage, EthMethod::Logs(filter.into()));
+    }
+    assert!(stage.all_asked(MONEY).len() < 40, "they have not filled a window");
+
+    read(&mut stage, EthMethod::Block { at: At::Latest, detail: Detail::Hashes });
+    assert!(is_long(&stage.asked(MONEY)));
+    stage.call(GetBlock { ledger: MONEY, height: 1 });
+    assert!(matches!(stage.asked(MONEY).request, Request::Block(1)));
+    let mut expired = payment(1);
+    expired.bundle.expires_at = 1;
+    stage.call(GetStatuses { ids: vec![id_of(&expired); 300] });
+    assert!(matches!(stage.asked(MONEY).request, Request::Status { .. }));
 }
 
 #[test]

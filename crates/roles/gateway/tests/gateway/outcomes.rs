@@ -42,7 +42,7 @@ fn an_outcome_is_told_once_however_often_it_was_sent_and_noticed() {
 
 fn send_and_wait(stage: &mut Stage, verdict: &Result<Status, Refusal>) -> Ticket<SendAndWait> {
     stage.pass_batch_gap();
-    let call = stage.call(SendAndWait { bundle: payment(1).into(), timeout_ms: Some(500) });
+    let call = stage.call(SendAndWait { bundle: payment(1).into(), timeout_ms: Some(1300) });
     let asked = stage.asked(MONEY);
     stage.judge(&asked, verdict);
     call
@@ -71,6 +71,7 @@ fn a_call_that_has_saved_its_bundle_never_ends_in_an_error() {
             stage.pass(600);
             let asked = stage.asked(MONEY);
             stage.respond(&asked, Response::Trouble(Trouble::Unavailable));
+            stage.pass(800);
         },
         |stage| {
             stage.cut_off(MONEY, &[0, 1, 2]);
@@ -278,10 +279,8 @@ fn a_wait_for_a_height_ends_when_it_is_sealed_or_after_a_while() {
     assert_eq!(stage.answer(&far), Some(Ok(3)));
 }
 
-// Known issue: the read that ends a wait begins at the timeout, and has 2 s of its own.
-// A leader that cannot reach its archives is heard, but answers no such read.
+/// A leader that cannot reach its archives is heard, but answers no such read.
 #[test]
-#[should_panic(expected = "it has ended 2 s late")]
 fn a_wait_ends_at_its_timeout_though_its_home_answers_no_read() {
     let (mut stage, _, id) = watching();
     let wait = stage.call(WaitForOutcome { id, timeout_ms: Some(5000) });
@@ -292,6 +291,31 @@ fn a_wait_ends_at_its_timeout_though_its_home_answers_no_read() {
     };
     let late_s = (0..10).find(has_ended).expect("it never ends");
     assert!(late_s == 0, "it has ended {late_s} s late");
+}
+
+#[test]
+fn a_wait_that_has_read_its_status_goes_on_until_its_timeout_or_the_outcome() {
+    let held = Status::Pending(WaitingFor::Hold);
+    for (is_read_answered, ending) in [(true, held), (true, APPLIED), (false, APPLIED)] {
+        let (mut stage, _, id) = watching();
+        let wait = stage.call(WaitForOutcome { id, timeout_ms: Some(3000) });
+        stage.pass(2400);
+        let asked = stage.asked(MONEY);
+        let answer_read = |stage: &mut Stage| stage.respond(&asked, Response::Statuses(vec![Ok(held)]));
+        if is_read_answered {
+            answer_read(&mut stage);
+        }
+        stage.pass(500);
+        assert_eq!(stage.answer(&wait), None);
+        if ending == APPLIED {
+            stage.notify(MONEY, vec![(id, APPLIED)]);
+        }
+        if !is_read_answered {
+            answer_read(&mut stage);
+        }
+        stage.pass(200);
+        assert_eq!(stage.answer(&wait), Some(Ok(Report { id, status: ending })));
+    }
 }
 
 #[test]

@@ -69,6 +69,11 @@ impl Delivery {
         }
     }
 
+    /// The length of the answers that it holds.
+    pub(crate) fn bytes(&self) -> usize {
+        self.answers.values().map(|answer| answer.bytes.len()).sum()
+    }
+
     /// Sends the pieces that the window has room for.
     pub(crate) fn send(&mut self, host: &mut dyn Host, route: &Route, session: u64) {
         while let Some(piece) = self.next(session, host.uptime_ms()) {

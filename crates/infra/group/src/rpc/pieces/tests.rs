@@ -1,7 +1,8 @@
-use sb_protocol::Name;
+use sb_host::MemoryHost;
+use sb_protocol::{Name, NodeId};
 
 use super::*;
-use crate::CallId;
+use crate::{Call, CallId, Message, Request, Route, Trouble, rpc::responder::Responder};
 
 const LONG: u64 = 1 << 16;
 const SHORT: u64 = 2 << 16;
@@ -81,4 +82,25 @@ fn one_groups_unfinished_answers_leave_room_for_anothers() {
     let mut begin = |group, call: u64| add(&mut assemblies, group, piece(call << 16, 0, 256));
     assert!((1..100).any(|call| matches!(begin("payments-0", call), Progress::NoRoom)));
     assert!(matches!(begin("payments-1", 100), Progress::Partial));
+}
+
+#[test]
+fn a_leader_holds_only_so_many_bytes_for_one_gateway_and_has_room_for_others_and_for_short_blocks() {
+    let mut host = MemoryHost::new(0);
+    host.format = PIECES_FORMAT;
+    let (mut responder, mut serials) = (Responder::new(&mut host, 0), 0..);
+    let mut is_refused = |gateway, bytes| {
+        let call = Call { from: NodeId::gateway(gateway), serial: serials.next().unwrap() };
+        responder.accept(call, Route::direct(call.from), &Request::Block(1));
+        responder.answer_unconfirmed(&mut host, call, Response::Block(vec![0; bytes].into()));
+        host.sent.drain(..).any(|sent| {
+            matches!(
+                sb_protocol::wire::decode(&sent.bytes),
+                Ok(Message::Answer { response: Response::Trouble(Trouble::Unavailable), .. })
+            )
+        })
+    };
+    assert_eq!([0; 4].map(|gateway| is_refused(gateway, 50 << 20)), [false, false, false, true]);
+    assert!(!is_refused(0, 1 << 20));
+    assert!(!is_refused(1, 50 << 20));
 }
