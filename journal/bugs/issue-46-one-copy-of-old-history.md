@@ -12,4 +12,15 @@ The mirror needs credentials of its own, and the same rule gives the store its o
 
 An independent test of this fix found two bugs in it. A restart forgot a sweep, so a half-filled mirror looked full: now each new leader's process sweeps, and is degraded until it has finished. No test of the project's own shows that. And S3 calls a missing object forbidden if the caller may not list, so nothing was mended: now any copy that cannot be read is written again (`a_copy_that_gives_an_error_is_mended_like_one_that_is_missing`).
 
-Still open: a leader whose host is stolen can log an object that it never stored. Each node would have to keep a segment until its own read-back. That has not been tried.
+## Letting go on a leader's word
+
+A leader whose host was stolen could log an object that it had never stored, and all let go of those blocks. A replica whose folder was not the shared one did the same on the majority's word, and could not serve them when it led.
+
+`Moved` still takes a span out of the checkpoints, so the replicated state is unchanged and applying reads no store. But each replica now keeps those segments until it has compared the object with its own disk. If it does not find it, it stores it. If that gives another hash than the logged one, it keeps that span and the later ones, serves them from its disk, and raises the alarm.
+What it has read back is not stored, so after a restart it reads back whatever is still on its disk.
+
+The cost: every replica reads each object, and the disk of one that cannot reach the store grows.
+
+What is left: archives have no credentials for the store, and follow the checkpoints. So behind a false hash the history is only on the honest replicas, and in the store under a name that no catalog has. A new replica cannot serve it, and backups fail as incomplete, which keeps the older ones. No command corrects a catalog.
+
+`no_block_is_lost_though_a_stolen_leader_logs_objects_that_it_never_stored`, `replicas_keep_what_they_have_not_read_back_through_checkpoints_and_restarts` and `a_replica_whose_folder_is_not_the_shared_one_loses_no_block` show it.

@@ -57,7 +57,7 @@ impl<S: Source> Copy<'_, S> {
         let cut =
             Cut::of(logs, &self.file.known(), |group, range| confirmed(group, range, &sources(group)).ok())?;
         let old_history =
-            needed::old_history(&cut, |group, range| Ok(confirmed(group, range, &sources(group))?))?;
+            needed::old_history(&cut, |group, range| Ok(confirmed(group, range, &sources(group))?))?.needed;
         let groups = cut.groups.par_iter().map(|(&group, kept)| Ok((group, self.write_log(kept)?)));
         let mut groups: BTreeMap<_, _> = groups.collect::<Result<_>>()?;
         groups

@@ -22,6 +22,7 @@ mod folder;
 mod format;
 mod live;
 mod needed;
+mod old_history;
 mod out;
 mod pieces;
 mod repository;

@@ -59,6 +59,12 @@ impl Repository {
         Ok(self.list(LACKING, |name| const_hex::decode_to_array(name).ok())?.into_keys().collect())
     }
 
+    /// The hashes of all its objects of old history.
+    pub(crate) fn old_history(&self) -> Result<BTreeSet<Hash>> {
+        let parse = |name: &str| const_hex::decode_to_array(name.rsplit('/').next()?).ok().map(Hash);
+        Ok(self.list(sb_history::FOLDER, parse)?.into_keys().collect())
+    }
+
     pub(crate) fn note_as_lacking(&self, hash: &[u8; 32], is_lacking: bool) -> Result<()> {
         let path = format!("{LACKING}/{}", const_hex::encode(hash));
         if is_lacking { self.put(path, b"").map(drop) } else { self.remove(path) }
@@ -95,10 +101,10 @@ impl Repository {
         assert!(keep >= 2, "a backup that is under way may build on the last but one");
         let manifests = self.manifests()?;
         let Some(newest) = manifests.last().map(|id| id.number) else { return Ok(()) };
-        let last_of_series = BTreeMap::from_iter(manifests.iter().map(|id| (id.series, id.number)));
+        let outdated = outdated(&manifests, keep);
         let mut unneeded = BTreeSet::from_iter(self.objects()?.into_keys().filter(|id| id.number < newest));
         for id in manifests {
-            if newest - id.number >= keep && last_of_series[&id.series] != id.number {
+            if outdated.contains(&id) {
                 self.remove(id.path())?;
                 continue;
             }
@@ -169,6 +175,14 @@ impl Repository {
             .map_err(briefly)
             .with_context(|| format!("cannot write {path} to {}", self.location))
     }
+}
+
+/// Those of `manifests`, which are in order, that are neither among the newest `keep` nor the last of their series.
+pub(crate) fn outdated(manifests: &[ManifestId], keep: u64) -> Vec<ManifestId> {
+    let newest = manifests.last().map_or(0, |id| id.number);
+    let last_of_series = BTreeMap::from_iter(manifests.iter().map(|id| (id.series, id.number)));
+    let is_outdated = |id: &ManifestId| newest - id.number >= keep && last_of_series[&id.series] != id.number;
+    manifests.iter().copied().filter(is_outdated).collect()
 }
 
 #[cfg(test)]

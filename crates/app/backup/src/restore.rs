@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use sb_archive::restore::{Cut, Disks, Source, Survivors};
-use sb_history::{Copies, Depth, History};
+use sb_history::{Copies, Depth, History, Lacking};
 use sb_host::HistoryObject;
 use sb_node::deploy::{Renewed, Setup};
 use sb_node::{NetworkFile, OperatorFolder};
@@ -98,9 +98,7 @@ impl Restorable {
         if let Origin::Backup(_) = self.origin {
             self.read_frames(&|_, _| Ok(()))?;
         }
-        let lacking = self.history.lost(self.needed_history()?);
-        ensure!(lacking.0.is_empty(), "the source is incomplete: {lacking}. {ADVICE}");
-        Ok(())
+        self.check_complete(self.history.lost(self.needed_history()?))
     }
 
     /// Lays the network out, with new `addresses` for some hosts. Returns false if that has been done already.
@@ -125,7 +123,7 @@ impl Restorable {
     }
 
     fn write(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<()> {
-        let Renewed { file, keys, disks } = self.setup.renew(directory, addresses)?;
+        let Renewed { file, keys, disks } = self.setup.renew(directory, addresses, &self.cut.lost_groups)?;
         let disks = Disks {
             network: &file.network,
             archives: &file.archives,
@@ -143,8 +141,11 @@ impl Restorable {
             (self.needed_history()?, self.setup.history_stores(directory, self.credentials)?);
         let all = Copies([&self.history.0[..], &stores.0].concat());
         let lost = all.lost(needed.clone());
+        if !may_lack_history {
+            self.check_complete(lost.clone())?;
+        }
+        Setup::note_lost_history(directory, lost.0.iter().map(|object| object.hash).collect())?;
         if !lost.0.is_empty() {
-            ensure!(may_lack_history, "the source is incomplete: {lost}. {ADVICE}");
             tracing::warn!("{lost}. Questions about it will get `unavailable`");
         }
         let fill = |store: &History| {
@@ -162,12 +163,21 @@ impl Restorable {
     }
 
     fn needed_history(&self) -> Result<Vec<HistoryObject>> {
-        needed::old_history(&self.cut, |group, range| match &self.origin {
-            Origin::Backup(stored) => {
-                stored.read_range(group, range, &self.cut.groups[&group].log.checkpoint().manifest)
+        let catalog = match &self.origin {
+            Origin::Backup(stored) => stored.catalog(&self.cut),
+            Origin::Archives(archives) => {
+                needed::old_history(&self.cut, |group, range| Ok(archives[&group].frames(group, range)?))
             }
-            Origin::Archives(archives) => Ok(archives[&group].frames(group, range)?),
-        })
+        };
+        Ok(catalog?.needed)
+    }
+
+    /// Refuses if any of the `lost` objects was not given up by an earlier restore.
+    fn check_complete(&self, mut lost: Lacking) -> Result<()> {
+        let given_up = self.setup.lost_history()?;
+        lost.0.retain(|object| !given_up.contains(&object.hash));
+        ensure!(lost.0.is_empty(), "the source is incomplete: {lost}. {ADVICE}");
+        Ok(())
     }
 
     fn read_frames(&self, sink: &FrameSink) -> Result<()> {

@@ -10,9 +10,10 @@ use sb_archive::restore::{Cut, GroupLog};
 use sb_node::deploy::Setup;
 use sb_protocol::{Name, Network, wire};
 use sb_replica::Checkpoint;
-use sb_store::{FrameRange, Manifest as Checkpointed};
+use sb_store::{Catalog, FrameRange, Manifest as Checkpointed};
 
 use crate::format::{GroupBackup, Manifest, ManifestId, Piece};
+use crate::needed;
 use crate::repository::{Damage, Repository};
 
 pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
@@ -45,19 +46,9 @@ impl Stored {
         if let Some(earlier) = manifests.iter().rfind(|earlier| earlier.number < id.number) {
             refusal += &format!(" (`--number {}` tries the one before)", earlier.number);
         }
-        let read = |&id: &ManifestId| {
-            let manifest = repository.read_manifest(id)?;
-            let stored = Self {
-                repository: repository.clone(),
-                manifest,
-                number: id.number,
-                refusal: refusal.clone(),
-            };
-            stored.read_logs().map(|(setup, cut)| (stored, setup, cut))
-        };
         let (mut intact, mut failures) = (Vec::new(), Vec::new());
         for twin in manifests.iter().filter(|twin| twin.number == id.number) {
-            match read(twin) {
+            match Self::read(&repository, *twin, refusal.clone()) {
                 Ok(backup) => intact.push(backup),
                 Err(error) if error.is::<Damage>() => failures.push(error),
                 Err(error) => return Err(error.context(refusal)),
@@ -70,6 +61,23 @@ impl Stored {
             .iter()
             .for_each(|error| tracing::warn!("another backup {} is passed over: {error:#}", id.number));
         Ok(latest)
+    }
+
+    /// Reads all of one backup but for its frames.
+    pub(crate) fn read(
+        repository: &Arc<Repository>,
+        id: ManifestId,
+        refusal: String,
+    ) -> Result<(Self, Setup, Cut)> {
+        let manifest = repository.read_manifest(id)?;
+        let stored = Self { repository: repository.clone(), manifest, number: id.number, refusal };
+        stored.read_logs().map(|(setup, cut)| (stored, setup, cut))
+    }
+
+    pub(crate) fn catalog(&self, cut: &Cut) -> Result<Catalog> {
+        needed::old_history(cut, |group, range| {
+            self.read_range(group, range, &cut.groups[&group].log.checkpoint().manifest)
+        })
     }
 
     fn read_logs(&self) -> Result<(Setup, Cut)> {
@@ -93,12 +101,7 @@ impl Stored {
         Ok((setup, Cut::of(logs, &file.known(), frames)?))
     }
 
-    pub(crate) fn read_range(
-        &self,
-        group: Name,
-        range: FrameRange,
-        manifest: &Checkpointed,
-    ) -> Result<Bytes> {
+    fn read_range(&self, group: Name, range: FrameRange, manifest: &Checkpointed) -> Result<Bytes> {
         let has_some =
             |piece: &&Piece| manifest.ranges(piece.stream, piece.frames.clone()).any(|it| it.overlaps(range));
         let mut frames = Vec::new();

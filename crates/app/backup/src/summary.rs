@@ -1,6 +1,6 @@
 //! What a backup holds, and what a restore would give up, in words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use chrono::{DateTime, SecondsFormat};
@@ -8,11 +8,12 @@ use sb_archive::restore::{Cut, Kept};
 use sb_protocol::Name;
 
 /// A [`Cut`] without its logs.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Default)]
 pub struct Summary {
     /// Every group keeps all that it had logged before this time.
     pub time_ms: u64,
     groups: BTreeMap<Name, Row>,
+    lost_groups: BTreeSet<Name>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -44,6 +45,7 @@ impl Summary {
         };
         Self {
             time_ms: cut.time_ms(),
+            lost_groups: cut.lost_groups.clone(),
             groups: cut.groups.iter().map(|(&group, kept)| (group, row(kept))).collect(),
         }
     }
@@ -63,7 +65,9 @@ impl fmt::Display for Summary {
                 )?,
             }
         }
-        Ok(())
+        self.lost_groups.iter().try_for_each(|group| {
+            write!(formatter, "\n{group} was added after the cut, and is given up whole.")
+        })
     }
 }
 
@@ -81,13 +85,17 @@ mod tests {
 
     #[test]
     fn a_cut_before_the_first_time_was_logged_is_not_in_1970() {
-        assert!(Summary { time_ms: 0, groups: BTreeMap::new() }.to_string().starts_with("cut: its founding"));
+        assert!(Summary::default().to_string().starts_with("cut: its founding"));
     }
 
     #[test]
     fn a_cut_lags_even_if_the_archived_logs_stand_still_with_it() {
         let row = Row { index: 7, time_ms: 1_000, entries_beyond: 0, beyond_ms: 0 };
-        let summary = Summary { time_ms: 1_000, groups: [("payments-0".parse().unwrap(), row)].into() };
+        let summary = Summary {
+            time_ms: 1_000,
+            groups: [("payments-0".parse().unwrap(), row)].into(),
+            ..Summary::default()
+        };
         assert_eq!([500, 71_000].map(|begun_ms| summary.lag_ms(begun_ms)), [0, 70_000]);
     }
 }

@@ -1,21 +1,22 @@
 //! Taking a backup.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sb_archive::restore::{Cut, Source, Unrestorable};
-use sb_history::{Depth, Filled, History, Lacking};
 use sb_host::HistoryObject;
 use sb_node::OperatorFolder;
 use sb_node::deploy::Setup;
-use sb_protocol::{Name, NodeId, wire};
+use sb_protocol::{Hash, Name, NodeId, wire};
 use tokio::runtime::Handle;
 
 use crate::copy::{Copied, Copy};
 use crate::format::{Manifest, ManifestId};
 use crate::live::LiveArchive;
-use crate::repository::{Damage, Repository};
+use crate::old_history::OldHistory;
+use crate::repository::{Damage, Repository, outdated};
 use crate::workers::Workers;
 use crate::writer::Writer;
 use crate::{Credentials, Location, Summary, folder};
@@ -29,7 +30,7 @@ const RETRY_GAP: Duration = Duration::from_millis(300);
 pub struct BackupOptions {
     /// How many of the newest backups stay. At least 2.
     pub keep: u64,
-    /// Whether the objects of the last backup are read and checked before this one builds on them.
+    /// Whether all old history is read and checked, and not only what has moved of late.
     pub verify: bool,
     /// For an S3-compatible store.
     pub credentials: Credentials,
@@ -87,7 +88,8 @@ pub fn take_from<S: Source>(
     );
     location.create(&folder::PARTS).with_context(|| format!("cannot create {location}"))?;
     let Workers { runtime, pool } = Workers::start()?;
-    let repository = Repository::open(location, options.credentials, runtime.handle())?;
+    let location = &location.clone().in_format(file.format_number());
+    let repository = Arc::new(Repository::open(location, options.credentials, runtime.handle())?);
     pool.install(|| {
         for round in 0..MAX_TRIES {
             let manifests = repository.manifests()?;
@@ -98,19 +100,20 @@ pub fn take_from<S: Source>(
             let number = manifests.last().map_or(1, |last| last.number + 1);
             // The first round settles all damage. Reading everything again would only get it overtaken again.
             let options = BackupOptions { verify: options.verify && round == 0, ..options };
-            let writer =
-                Writer::new(&repository, number, base.as_ref().map(|it| &it.manifest), options.verify)?;
+            let history = OldHistory::new(operator, &repository, options);
+            let writer = Writer::new(&repository, number, base.as_ref().map(|it| &it.manifest), round == 0)?;
             let backup = Backup {
                 operator,
                 repository: &repository,
-                options,
+                history: &history,
+                keep: options.keep,
                 writer,
                 number,
                 base,
                 earlier: manifests,
             };
-            if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
-                let pruned = repository.prune(options.keep);
+            if let Some((taken, needed)) = backup.take(|id| connect(id, runtime.handle()))? {
+                let pruned = repository.prune(options.keep).and_then(|()| history.prune(&needed));
                 pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
                 return Ok(taken);
             }
@@ -138,7 +141,8 @@ struct Backup<'a> {
     writer: Writer<'a>,
     number: u64,
     base: Option<Base>,
-    options: BackupOptions,
+    history: &'a OldHistory<'a>,
+    keep: u64,
     /// The backups that there were when it began.
     earlier: Vec<ManifestId>,
 }
@@ -151,8 +155,12 @@ struct Written {
 }
 
 impl Backup<'_> {
-    /// `None` if another backup has overtaken it. One that lacks old history is kept for its state, but is an error.
-    fn take<S: Source>(mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Taken>> {
+    /// Returns it with the old history that it needs, or `None` if another backup has overtaken it. One that lacks old
+    /// history is kept for its state, but is an error.
+    fn take<S: Source>(
+        mut self,
+        connect: impl Fn(NodeId) -> S,
+    ) -> Result<Option<(Taken, Vec<HistoryObject>)>> {
         let mut tries = 0;
         let Written { manifest, summary, old_history } = loop {
             tries += 1;
@@ -167,12 +175,11 @@ impl Backup<'_> {
             }
         };
         let Self { repository, number, .. } = self;
-        let copied = self.copy_history(&old_history);
-        let id = repository.write_manifest(
-            number,
-            self.base.as_ref().map_or(number, |base| base.id.series),
-            &manifest,
-        )?;
+        let series = self.base.as_ref().map_or(number, |base| base.id.series);
+        let with_this =
+            [&self.earlier[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
+        let copied = self.history.copy(&old_history, outdated(&with_this, self.keep).first().copied());
+        let id = repository.write_manifest(number, series, &manifest)?;
         self.writer.settle_damage()?;
         let is_overtaken = self.is_overtaken(id, &manifest)?;
         let copied =
@@ -180,29 +187,8 @@ impl Backup<'_> {
         let bytes =
             BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
         let written_bytes = self.writer.written_bytes() + copied;
-        Ok((!is_overtaken).then_some(Taken {
-            number,
-            summary,
-            bytes,
-            written_bytes,
-            old_objects: old_history.len(),
-        }))
-    }
-
-    /// Fails unless the destination then has all that is `needed`. Returns how much it has written.
-    fn copy_history(&self, needed: &[HistoryObject]) -> Result<u64> {
-        let own = History::new(self.repository.location.clone(), self.options.credentials);
-        // What a `--verify` could not mend must not pass the next, shallower check.
-        let noted = self.repository.noted_as_lacking()?;
-        let (doubted, others): (Vec<_>, Vec<_>) =
-            needed.iter().partition(|it| self.options.verify || noted.contains(&it.hash.0));
-        let rotten = own.lacking(&doubted, Depth::Whole)?.0;
-        let copied = self.fill(&own, Lacking([&rotten[..], &own.lacking(&others, Depth::Table)?.0].concat()));
-        match copied {
-            Ok(_) => noted.iter().try_for_each(|hash| self.repository.note_as_lacking(hash, false))?,
-            Err(_) => rotten.iter().try_for_each(|it| self.repository.note_as_lacking(&it.hash.0, true))?,
-        }
-        copied
+        let taken = Taken { number, summary, bytes, written_bytes, old_objects: old_history.len() };
+        Ok((!is_overtaken).then_some((taken, old_history)))
     }
 
     fn setup_of_base(&self) -> Result<Option<Setup>> {
@@ -211,20 +197,6 @@ impl Backup<'_> {
             Some(Err(error)) if !error.is::<Damage>() => Err(error),
             _ => Ok(None),
         }
-    }
-
-    fn fill(&self, own: &History, lacking: Lacking) -> Result<u64> {
-        let (credentials, folder) = (self.options.credentials, self.operator.path());
-        if lacking.0.is_empty() {
-            return Ok(0);
-        }
-        // The store may have been changed since this backup began.
-        let stores =
-            Setup::read(self.operator)?.history_stores(folder.parent().unwrap_or(folder), credentials)?;
-        ensure!(!stores.0.is_empty(), "the network file has no `[history]`, and {lacking}");
-        let Filled { bytes, lacking } = stores.fill(own, lacking)?;
-        ensure!(lacking.0.is_empty(), "in the history store, {lacking}");
-        Ok(bytes)
     }
 
     /// Whether there is now a backup with a higher number, which may have removed the objects of this one, or one with

@@ -20,9 +20,9 @@ pub(crate) struct Arguments {
     /// How many of the newest backups to keep there.
     #[arg(long, default_value_t = 3, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(2..))]
     keep: u64,
-    // Gain: an object that has rotted in the store is found and written again, so that later backups do not inherit
-    // the damage. Off because it reads the whole backup. Turn it on once a day. Journal: journal/backups.md.
-    /// First read the last backup back, and write again whatever is damaged.
+    // Gain: an object of old history that has rotted is found and written again. Off because it reads all old history,
+    // which has no bound. Turn it on once a day. Journal: journal/bugs/issue-83-backups-built-on-rot.md.
+    /// Also read all old history back, and write again whatever is damaged.
     #[arg(long)]
     verify: bool,
     #[command(flatten)]

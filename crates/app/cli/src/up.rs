@@ -160,10 +160,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
                 );
             }
             say!("Carrying on with the network in {} ...", directory.display())?;
-            if file.archives.is_empty() {
+            if site.is_incomplete()? {
                 // Its file changes only once its data has opened, since the previous release cannot read the new file.
                 reopen(site.clone()).await?.ready(READY_PATIENCE).await?;
-                site.add_archive()?;
+                site.complete()?;
             }
             reopen(site).await?
         } else {

@@ -9,7 +9,8 @@ use anyhow::{Result, ensure};
 use sb_host::{Depth, HistoryObject, HistoryStore, HistoryUse};
 use sb_protocol::HistorySettings;
 
-use crate::store::lock;
+use crate::store::Lag;
+use crate::visit::Visit;
 use crate::{Credentials, Filled, History, Lacking, Location};
 
 /// What may stand before the `AWS_` variables of the store, and of the mirror.
@@ -20,20 +21,39 @@ const VARIABLES: [&str; 2] = ["HISTORY_", "MIRROR_"];
 pub struct Copies(pub Vec<Arc<History>>);
 
 impl Copies {
-    /// Those that `settings` name, with a relative folder counted from `base`. It does no I/O.
-    pub fn of(settings: &HistorySettings, base: &Path, credentials: Credentials) -> Result<Self> {
+    /// Those that `settings` name, for a network of this `format`, with a relative folder counted from `base`. It does no I/O.
+    pub fn of(
+        settings: &HistorySettings,
+        base: &Path,
+        credentials: Credentials,
+        format: u16,
+    ) -> Result<Self> {
         let open = |(place, variables): (&str, _)| {
-            Ok(History::with_variables(place.parse::<Location>()?.within(base), credentials, variables))
+            Ok(History::with_variables(
+                place.parse::<Location>()?.within(base).in_format(format),
+                credentials,
+                variables,
+            ))
         };
         settings.places().zip(VARIABLES).map(open).collect::<Result<_>>().map(Self)
     }
 
     /// All of them for one job, whose time begins now. It does no I/O.
     pub fn visit(&self, purpose: HistoryUse) -> Arc<dyn HistoryStore> {
-        let mut copies = self.clone();
-        // One that hangs would use up a client's time.
-        copies.0.sort_by_cached_key(|it| lock(&it.silent_since).is_some());
-        Arc::new(Visits { visits: copies.0.iter().map(|it| it.visit(purpose)).collect(), copies })
+        let mut places = self.0.clone();
+        places.sort_by_cached_key(|it| it.lag());
+        let mut visits = Vec::from_iter(places.iter().map(|it| Visit::new(it.clone(), purpose)));
+        // One that turns out to be slow must leave a client's time to the next. It is asked again if that fails.
+        if purpose == HistoryUse::Answer && places.get(1).is_some_and(|next| next.lag() == Lag::None) {
+            visits.rotate_left(1);
+            visits.insert(0, Visit::new(places[0].clone(), purpose).hasty());
+        }
+        Arc::new(Visits { visits, copies: Self(places) })
+    }
+
+    /// Whether `other` is in one of these places.
+    pub fn include(&self, other: &History) -> bool {
+        self.0.iter().any(|place| place.location.is_same(&other.location))
     }
 
     /// Those of the `needed` objects that cannot be shown to be intact in any of them.
@@ -74,7 +94,7 @@ impl Copies {
 
 struct Visits {
     copies: Copies,
-    visits: Vec<Arc<dyn HistoryStore>>,
+    visits: Vec<Visit>,
 }
 
 impl Visits {
@@ -83,9 +103,10 @@ impl Visits {
         &self,
         request: impl Fn(&dyn HistoryStore) -> io::Result<T>,
     ) -> impl Iterator<Item = io::Result<T>> {
-        self.visits.iter().zip(&self.copies.0).map(move |(visit, place)| {
-            request(&**visit)
-                .map_err(|error| io::Error::new(error.kind(), format!("at {}, {error}", place.location)))
+        self.visits.iter().map(move |visit| {
+            request(visit).map_err(|error| {
+                io::Error::new(error.kind(), format!("at {}, {error}", visit.history.location))
+            })
         })
     }
 

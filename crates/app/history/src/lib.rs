@@ -14,12 +14,14 @@ mod copy;
 mod location;
 mod object;
 mod patience;
+mod prefix;
 mod store;
 mod visit;
 
 pub use copies::Copies;
 pub use copy::{Filled, Lacking};
 pub use location::{Credentials, Location, briefly};
+pub use object::{FOLDER, path};
 pub use patience::patiently;
 pub use sb_host::Depth;
 pub use store::History;

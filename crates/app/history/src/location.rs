@@ -11,8 +11,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use sb_protocol::format::Format;
+
+use crate::prefix::under_prefix;
 
 /// A store that does not answer is given up after a few seconds. The command can be repeated.
 const MAX_RETRIES: usize = 5;
@@ -32,6 +34,8 @@ pub enum Location {
         name: String,
         /// What the objects' names begin with. It may be empty.
         prefix: String,
+        /// That of the network for which it is written to. See [`Location::in_format`].
+        format: u16,
     },
 }
 
@@ -61,6 +65,7 @@ impl FromStr for Location {
                 Ok(Self::Bucket {
                     name: name.into(),
                     prefix: object_store::path::Path::parse(prefix)?.into(),
+                    format: Format::FIRST,
                 })
             }
             Some((scheme, _)) => {
@@ -74,7 +79,7 @@ impl fmt::Display for Location {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Folder(path) => path.display().fmt(formatter),
-            Self::Bucket { name, prefix } => write!(formatter, "s3://{name}/{prefix}"),
+            Self::Bucket { name, prefix, .. } => write!(formatter, "s3://{name}/{prefix}"),
         }
     }
 }
@@ -102,11 +107,11 @@ impl Location {
         credentials: Credentials,
         variables: &str,
     ) -> Result<Box<dyn ObjectStore>> {
-        let (name, prefix) = match self {
+        let (name, prefix, format) = match self {
             Self::Folder(path) => {
                 return Ok(Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
             }
-            Self::Bucket { name, prefix } => (name, prefix),
+            Self::Bucket { name, prefix, format } => (name, prefix, *format),
         };
         let text =
             |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
@@ -114,7 +119,7 @@ impl Location {
         let builder = configure(builder, credentials)?.with_bucket_name(name);
         #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
         let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
-        Ok(under_prefix(builder.build()?, prefix))
+        Ok(under_prefix(builder.build()?, prefix, format)?)
     }
 
     /// Whether they are in one bucket, or one folder is within the other.
@@ -126,14 +131,27 @@ impl Location {
         }
     }
 
+    /// The same place, written to as a network of the format with this `number` may. Reading is the same in all.
+    pub fn in_format(mut self, number: u16) -> Self {
+        if let Self::Bucket { format, .. } = &mut self {
+            *format = number;
+        }
+        self
+    }
+
+    /// Whether they are one place, as far as names and symbolic links show.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        let plainest = |place: &Self| match place {
+            Self::Folder(path) => Self::Folder(path.canonicalize().unwrap_or(path.clone())),
+            bucket => bucket.clone().in_format(Format::FIRST),
+        };
+        plainest(self) == plainest(other)
+    }
+
     /// The same place, with a relative folder counted from `base`.
     pub fn within(self, base: &Path) -> Self {
         if let Self::Folder(path) = self { Self::Folder(base.join(path)) } else { self }
     }
-}
-
-fn under_prefix(bucket: impl ObjectStore, prefix: &str) -> Box<dyn ObjectStore> {
-    Box::new(PrefixStore::new(bucket, prefix))
 }
 
 /// Each of a store's errors repeats its causes, so the whole chain would say the same many times.
@@ -180,29 +198,13 @@ fn configure(builder: AmazonS3Builder, credentials: Credentials) -> Result<Amazo
 
 #[cfg(test)]
 mod tests {
-    use object_store::{ObjectStoreExt, memory::InMemory, path::Path as Key};
-
     use super::*;
-
-    // Known issue 88: the prefix is escaped.
-    #[tokio::test]
-    #[should_panic(expected = r#"nothing is found under ["café", "a~b", "100%"]"#)]
-    async fn what_another_tool_has_copied_to_a_prefix_is_found_whatever_its_letters() {
-        let mut missed = Vec::new();
-        for prefix in ["plain/one", "café", "a~b", "100%"] {
-            let bucket = InMemory::new();
-            bucket.put(&Key::parse(format!("{prefix}/object")).unwrap(), "bytes".into()).await.unwrap();
-            if under_prefix(bucket, prefix).head(&"object".into()).await.is_err() {
-                missed.push(prefix);
-            }
-        }
-        assert!(missed.is_empty(), "nothing is found under {missed:?}");
-    }
 
     #[test]
     fn a_location_is_a_folder_or_a_bucket() {
-        let bucket =
-            |name: &str, prefix: &str| Some(Location::Bucket { name: name.into(), prefix: prefix.into() });
+        let bucket = |name: &str, prefix: &str| {
+            Some(Location::Bucket { name: name.into(), prefix: prefix.into(), format: Format::FIRST })
+        };
         let table = [
             ("/mnt/backups", Some(Location::Folder("/mnt/backups".into()))),
             ("s3://safe", bucket("safe", "")),

@@ -10,7 +10,8 @@ use object_store::path::Path;
 use sb_host::HistoryObject;
 use sb_protocol::Hash;
 
-pub(crate) const FOLDER: &str = "history";
+/// The part of a place that has the objects.
+pub const FOLDER: &str = "history";
 /// Before compression. A look-up fetches one piece.
 pub(crate) const PIECE_BYTES: u64 = 256 << 10;
 /// Most of history is signatures and hashes, so a higher level gains little.
@@ -25,7 +26,8 @@ fn hash(bytes: &[u8]) -> Hash {
     Hash(blake3::hash(bytes).into())
 }
 
-pub(crate) fn path(hash: Hash) -> Path {
+/// Where in a place the object with this `hash` is.
+pub fn path(hash: Hash) -> Path {
     let name = const_hex::encode(hash.0);
     Path::from_iter([FOLDER, &name[..2], &name])
 }

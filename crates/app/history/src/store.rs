@@ -1,5 +1,6 @@
 //! One history store, as a process keeps it open.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
@@ -29,6 +30,18 @@ pub struct History {
     pub(crate) pieces: Mutex<LruCache<Hash, Bytes>>,
     /// When a request last went unanswered, unless one has been answered since.
     pub(crate) silent_since: Mutex<Option<Instant>>,
+    /// Whether its last short read took long.
+    pub(crate) is_slow: AtomicBool,
+    /// For a folder. Each call that hangs keeps a thread, so it must not use up those of the other places.
+    own_runtime: OnceLock<Runtime>,
+}
+
+/// How a place has answered of late, from best to worst.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lag {
+    None,
+    Slow,
+    Silent,
 }
 
 impl History {
@@ -51,6 +64,8 @@ impl History {
             tables: LruCache::new(CACHED_TABLES).into(),
             pieces: LruCache::new(CACHED_PIECES).into(),
             silent_since: Mutex::default(),
+            is_slow: false.into(),
+            own_runtime: OnceLock::new(),
         })
     }
 
@@ -62,6 +77,23 @@ impl History {
     /// Makes its folder, if it is one. No node may: where a mount is missing, it would make one on its own disk.
     pub fn create(&self) -> Result<()> {
         self.location.create(&[FOLDER]).with_context(|| format!("cannot create {}", self.location))
+    }
+
+    pub(crate) fn lag(&self) -> Lag {
+        match *lock(&self.silent_since) {
+            Some(_) => Lag::Silent,
+            None if self.is_slow.load(Relaxed) => Lag::Slow,
+            None => Lag::None,
+        }
+    }
+
+    /// What a node's requests run on.
+    pub(crate) fn runtime(&self) -> Result<&Runtime> {
+        if let Location::Folder(_) = self.location { started(&self.own_runtime) } else { runtime() }
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.objects.get().is_some()
     }
 
     pub(crate) fn check_folder(&self) -> Result<()> {
@@ -85,14 +117,24 @@ impl History {
     }
 }
 
+impl Drop for History {
+    fn drop(&mut self) {
+        self.own_runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
 /// Drives the sockets of all stores. It is never dropped, since that would wait for any call that hangs.
 pub(crate) fn runtime() -> Result<&'static Runtime> {
     static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-    if let Some(runtime) = RUNTIME.get() {
+    started(&RUNTIME)
+}
+
+fn started(runtime: &OnceLock<Runtime>) -> Result<&Runtime> {
+    if let Some(runtime) = runtime.get() {
         return Ok(runtime);
     }
     let new = Builder::new_multi_thread().worker_threads(1).thread_name("history").enable_all().build()?;
-    Ok(RUNTIME.get_or_init(|| new))
+    Ok(runtime.get_or_init(|| new))
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -101,6 +143,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
     use std::time::Duration;
 
     use object_store::memory::InMemory;
@@ -109,24 +152,37 @@ mod tests {
     use super::*;
     use crate::Copies;
 
-    /// Known issue 92.
-    #[test]
-    #[should_panic(expected = "the slow store hides its mirror")]
-    fn the_mirror_answers_a_client_while_the_store_is_slow() {
-        let folder = tempfile::tempdir().unwrap();
-        let [store, mirror] = [2_500, 0].map(Duration::from_millis).map(|wait_get_per_call| {
-            let place = History::new(Location::Folder(folder.path().into()), Credentials::Environment);
+    /// A store and a mirror in which each read takes so long, and an object that both have.
+    fn delayed(folder: &Path, delays_ms: [u64; 2]) -> (Copies, HistoryObject) {
+        let copies = Copies(Vec::from(delays_ms.map(Duration::from_millis).map(|wait_get_per_call| {
+            let place = History::new(Location::Folder(folder.into()), Credentials::Environment);
             let config = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
             place.objects.get_or_init(|| Box::new(ThrottledStore::new(InMemory::new(), config)));
             place.create().unwrap();
             place
-        });
-        let copies = Copies(vec![store, mirror.clone()]);
+        })));
         let object = copies.visit(HistoryUse::Move).put(b"block").unwrap();
-        assert_eq!(mirror.visit(HistoryUse::Probe).read(object, 0..5).unwrap(), b"block");
+        (copies, object)
+    }
+
+    #[test]
+    fn the_mirror_answers_a_client_while_the_store_is_slow() {
+        let folder = tempfile::tempdir().unwrap();
+        let (copies, object) = delayed(folder.path(), [2_500, 0]);
+        assert_eq!(copies.0[1].visit(HistoryUse::Probe).read(object, 0..5).unwrap(), b"block");
 
         let read = copies.visit(HistoryUse::Answer).read(object, 0..5);
 
         assert_eq!(read.expect("the slow store hides its mirror"), b"block");
+    }
+
+    #[test]
+    fn a_store_that_is_too_slow_for_any_client_fails_its_probe() {
+        let folder = tempfile::tempdir().unwrap();
+        let (copies, object) = delayed(folder.path(), [2_500, 0]);
+
+        let probed = copies.visit(HistoryUse::Probe).read_every_copy(object, 0..1);
+
+        assert!(probed.unwrap_err().to_string().contains("does not answer in time"));
     }
 }

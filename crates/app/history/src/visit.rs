@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use sb_host::{HistoryObject, HistoryStore, HistoryUse};
 use sb_protocol::Hash;
 
 use crate::object::{self, PIECE_BYTES, Piece, Table};
-use crate::store::{lock, runtime};
+use crate::store::lock;
 use crate::{History, briefly};
 
 /// A request that is given up after this long shows that the store hangs...
@@ -21,12 +22,15 @@ const HUNG_AFTER: Duration = Duration::from_secs(1);
 /// ...and then clients' reads fail at once for this long, or until a probe is answered. Otherwise they would fill the
 /// gateways' windows, and hold up the reads of recent blocks.
 const SHUNNED_FOR: Duration = Duration::from_secs(3);
+/// A place that takes this long over a short read is asked after the others. A look-up takes two such reads, or four.
+const SLOW_AFTER: Duration = Duration::from_millis(400);
 /// The most requests that one job has under way.
 const MAX_TOGETHER: usize = 32;
 
 pub(crate) struct Visit {
-    history: Arc<History>,
-    is_for_client: bool,
+    pub(crate) history: Arc<History>,
+    purpose: HistoryUse,
+    is_hasty: bool,
     deadline: Instant,
     answered_at: Mutex<Option<Instant>>,
     turns: Mutex<BTreeMap<Hash, Arc<Mutex<()>>>>,
@@ -34,38 +38,59 @@ pub(crate) struct Visit {
 
 impl Visit {
     pub(crate) fn new(history: Arc<History>, purpose: HistoryUse) -> Self {
-        let patience = Duration::from_millis(match purpose {
-            // A gateway waits for 2 s.
-            HistoryUse::Answer => 1_800,
-            HistoryUse::Probe => 10_000,
-            HistoryUse::Move => 120_000,
-        });
+        let patience = Duration::from_millis(purpose.patience_ms());
         Self {
             history,
-            is_for_client: purpose == HistoryUse::Answer,
+            purpose,
+            is_hasty: false,
             deadline: Instant::now() + patience,
             answered_at: Mutex::default(),
             turns: Mutex::default(),
         }
     }
 
-    fn ask<T>(&self, request: impl AsyncFnOnce(&dyn ObjectStore) -> object_store::Result<T>) -> Result<T> {
+    /// One that gives up as soon as its place is slow.
+    pub(crate) fn hasty(self) -> Self {
+        Self { is_hasty: true, ..self }
+    }
+
+    fn is_for_client(&self) -> bool {
+        self.purpose == HistoryUse::Answer
+    }
+
+    fn ask<T>(
+        &self,
+        deadline: Instant,
+        request: impl AsyncFnOnce(&dyn ObjectStore) -> object_store::Result<T>,
+    ) -> Result<T> {
+        if !self.history.is_open() {
+            self.on_another_thread(deadline, |history| history.objects().map(drop))?;
+        }
+        let answer = self.in_time(deadline, request(self.history.objects()?))?.map_err(briefly)?;
+        *lock(&self.history.silent_since) = None;
+        *lock(&self.answered_at) = Some(Instant::now());
+        Ok(answer)
+    }
+
+    /// Even a look at a folder can hang.
+    fn on_another_thread(&self, deadline: Instant, look: fn(&History) -> Result<()>) -> Result<()> {
+        let history = self.history.clone();
+        self.in_time(deadline, async { tokio::task::spawn_blocking(move || look(&history)).await })??
+    }
+
+    fn in_time<T>(&self, deadline: Instant, work: impl Future<Output = T>) -> Result<T> {
         let (began, silent_since) = (Instant::now(), &self.history.silent_since);
         let is_shunned =
-            self.is_for_client && lock(silent_since).is_some_and(|it| it.elapsed() < SHUNNED_FOR);
-        ensure!(began < self.deadline && !is_shunned, "it does not answer in time");
-        let objects = self.history.objects()?;
-        let in_time = async { tokio::time::timeout_at(self.deadline.into(), request(objects)).await };
-        let Ok(answer) = runtime()?.block_on(in_time) else {
+            self.is_for_client() && lock(silent_since).is_some_and(|it| it.elapsed() < SHUNNED_FOR);
+        ensure!(began < deadline && !is_shunned, "it does not answer in time");
+        let in_time = async { tokio::time::timeout_at(deadline.into(), work).await };
+        let Ok(result) = self.history.runtime()?.block_on(in_time) else {
             if began.elapsed() >= HUNG_AFTER && !self.has_asked_too_much() {
                 *lock(silent_since) = Some(Instant::now());
             }
             bail!("it does not answer in time");
         };
-        let answer = answer.map_err(briefly)?;
-        *lock(silent_since) = None;
-        *lock(&self.answered_at) = Some(Instant::now());
-        Ok(answer)
+        Ok(result)
     }
 
     /// Whether its time has run out while the store was answering.
@@ -75,7 +100,22 @@ impl Visit {
     }
 
     fn fetch(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Bytes> {
-        self.ask(async |objects| objects.get_range(&object::path(object.hash), offsets).await)
+        let get =
+            async |objects: &dyn ObjectStore| objects.get_range(&object::path(object.hash), offsets).await;
+        if self.purpose == HistoryUse::Move {
+            return self.ask(self.deadline, get);
+        }
+        let (began, is_slow) = (Instant::now(), &self.history.is_slow);
+        ensure!(!(self.is_hasty && is_slow.load(Relaxed)), "it does not answer in time");
+        // An answer that no client could wait for does not pass a probe.
+        let patience =
+            if self.is_hasty { SLOW_AFTER } else { Duration::from_millis(HistoryUse::Answer.patience_ms()) };
+        let answer = self.ask(self.deadline.min(began + patience), get);
+        let took_long = began.elapsed() >= SLOW_AFTER;
+        if answer.is_ok() || took_long {
+            is_slow.store(took_long, Relaxed);
+        }
+        answer
     }
 
     /// Threads that want what has this `hash` take turns, so that one fetches it and the others find it cached.
@@ -86,11 +126,11 @@ impl Visit {
     }
 
     fn table(&self, object: HistoryObject) -> Result<Arc<Table>> {
-        if let Some(table) = lock(&self.history.tables).get(&object).filter(|_| self.is_for_client) {
+        if let Some(table) = lock(&self.history.tables).get(&object).filter(|_| self.is_for_client()) {
             return Ok(table.clone());
         }
         let table = Arc::new(Table::decode(object, &self.fetch(object, 0..Table::bytes(object.bytes))?)?);
-        if self.is_for_client {
+        if self.is_for_client() {
             lock(&self.history.tables).insert(object, table.clone());
         }
         Ok(table)
@@ -99,14 +139,14 @@ impl Visit {
     /// The contents of some consecutive `pieces`, by one request at most.
     fn contents(&self, object: HistoryObject, pieces: &[Piece]) -> Result<Vec<Bytes>> {
         let cached = pieces.iter().map(|piece| lock(&self.history.pieces).get(&piece.hash).cloned());
-        if let Some(all) = self.is_for_client.then(|| cached.collect()).flatten() {
+        if let Some(all) = self.is_for_client().then(|| cached.collect()).flatten() {
             return Ok(all);
         }
         let Some((first, last)) = pieces.first().zip(pieces.last()) else { return Ok(Vec::new()) };
         let stored = self.fetch(object, first.offsets.start..last.offsets.end)?;
         let decode = |piece: &Piece| {
             let contents = piece.decode(&stored, first.offsets.start)?;
-            if self.is_for_client {
+            if self.is_for_client() {
                 lock(&self.history.pieces).insert(piece.hash, contents.clone());
             }
             Ok(contents)
@@ -134,9 +174,9 @@ impl HistoryStore for Visit {
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
         let written = object::encode(contents).and_then(|(object, parts)| {
             // A write would make the folder again, if its mount has gone since it was opened.
-            self.history.check_folder()?;
+            self.on_another_thread(self.deadline, History::check_folder)?;
             let (path, payload) = (object::path(object.hash), PutPayload::from_iter(parts));
-            self.ask(async |objects| objects.put(&path, payload).await).map(|_| object)
+            self.ask(self.deadline, async |objects| objects.put(&path, payload).await).map(|_| object)
         });
         written.map_err(|error| io::Error::other(format!("cannot write: {error:#}")))
     }

@@ -325,7 +325,7 @@ impl<L: Leader> Context<'_, L> {
     /// Runs `read` on a thread that may wait for the history store. Returns false if there is no such store.
     pub fn read_ahead(&mut self, read: impl FnOnce() + Send + 'static) -> bool {
         let (machine, _) = self.replica.machine().expect("a leader's state is loaded");
-        let Some(history) = machine.history_store(self.host, HistoryUse::Probe) else { return false };
+        let Some(history) = machine.history_store(self.host, HistoryUse::Move) else { return false };
         let job = move || {
             reaching(history, read);
             Box::new(HistoryDone::ReadAhead) as _

@@ -57,3 +57,15 @@ pub enum HistoryUse {
     /// A whole object is written, or read back.
     Move,
 }
+
+impl HistoryUse {
+    /// How long such a job may wait for the store.
+    pub fn patience_ms(self) -> u64 {
+        match self {
+            // A gateway waits for 2 s.
+            Self::Answer => 1_800,
+            Self::Probe => 10_000,
+            Self::Move => 120_000,
+        }
+    }
+}

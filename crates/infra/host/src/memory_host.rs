@@ -1,10 +1,11 @@
 //! A [`Host`] for tests that drive a process by hand.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use sb_protocol::{NodeId, SignatureCode};
+use sb_protocol::{HistorySettings, NodeId, SignatureCode};
 
-use crate::{Bytes, Channel, Host, Job, Lane, Point};
+use crate::{Bytes, Channel, HistoryStore, HistoryUse, Host, Job, Lane, Point};
 
 /// Only writes down what a process asks of it. The test moves its clock, runs the jobs and delivers the messages.
 pub struct MemoryHost<R = u64> {
@@ -28,6 +29,8 @@ pub struct MemoryHost<R = u64> {
     pub format: u16,
     /// Whether its disk is nearly full.
     pub is_short_of_room: bool,
+    /// What it gives as the history store.
+    pub history: Option<Arc<dyn HistoryStore>>,
     epoch_ms: u64,
     draw: fn(&mut R) -> u64,
 }
@@ -69,6 +72,7 @@ impl<R> MemoryHost<R> {
             signature_code,
             format,
             is_short_of_room,
+            history: None,
             epoch_ms,
             draw,
         }
@@ -104,6 +108,10 @@ impl<R> Host for MemoryHost<R> {
 
     fn format(&self) -> u16 {
         self.format
+    }
+
+    fn history_store(&mut self, _: &HistorySettings, _: HistoryUse) -> Option<Arc<dyn HistoryStore>> {
+        self.history.clone()
     }
 
     fn is_short_of_room(&mut self) -> bool {

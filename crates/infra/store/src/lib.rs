@@ -37,7 +37,7 @@
 //! # Old history
 //!
 //! The start of a record log's streams can [move](Store::note_moved) to a store outside the nodes. Readers then find it
-//! there, if they run within [`reaching`].
+//! there, if they run within [`reaching`]. Its segments stay until the replica [releases](Store::release) it.
 //!
 //! # Files
 //!
@@ -62,6 +62,7 @@ mod manifest;
 mod map;
 mod moved;
 mod record_log;
+mod retained;
 mod run;
 mod series;
 mod store;
@@ -84,6 +85,6 @@ pub use series::Series;
 pub use store::{Store, StoreConfig};
 pub use stream::StreamId;
 pub use table::{Key, Table};
-pub use unpruned::MovedObjects;
+pub use unpruned::{Catalog, MovedObjects};
 pub use value::Value;
 pub use writer::{StoreJob, Written};

@@ -12,6 +12,7 @@ use sb_host::{HistoryObject, HistoryStore};
 use sb_protocol::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::retained::Retained;
 use crate::value::take_array;
 use crate::{Store, StoreError, StreamId};
 
@@ -57,7 +58,7 @@ pub fn read_each<T: Send>(
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub(crate) stream: StreamId,
-    start: u64,
+    pub(crate) start: u64,
     pub(crate) end: u64,
 }
 
@@ -70,6 +71,11 @@ impl Needed {
     fn spare(&self, span: Span) -> Span {
         let needed = self.0.iter().filter(|(stream, _)| *stream == span.stream);
         Span { end: needed.fold(span.end, |end, &(_, offset)| end.min(offset)).max(span.start), ..span }
+    }
+
+    /// What either needs.
+    pub fn and(self, other: Self) -> Self {
+        Self([self.0, other.0].concat())
     }
 
     /// Whether any of `span` is needed.
@@ -107,15 +113,25 @@ impl Moved {
 
 /// What has moved of one stream, in order. It only grows, so readers share it and it is never copied.
 #[derive(Clone, Default)]
-pub(crate) struct MovedSpans(Arc<RwLock<Vec<Moved>>>);
+pub(crate) struct MovedSpans(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    all: RwLock<Vec<Moved>>,
+    retained: Retained,
+}
 
 impl MovedSpans {
     pub(crate) fn all(&self) -> RwLockReadGuard<'_, Vec<Moved>> {
-        self.0.read().expect("a panic stops the process")
+        self.0.all.read().expect("a panic stops the process")
+    }
+
+    pub(crate) fn retained(&self) -> &Retained {
+        &self.0.retained
     }
 
     fn push(&self, moved: Moved) {
-        self.0.write().expect("a panic stops the process").push(moved);
+        self.0.all.write().expect("a panic stops the process").push(moved);
     }
 
     fn find(&self, offset: u64) -> Option<Moved> {
@@ -163,15 +179,16 @@ impl Store {
             && self.recent_bytes() > keep_bytes
     }
 
-    /// A job that reads some offsets of `span`, which count from its start. Blocks.
+    /// A job that reads some offsets of `span`, which count from its start, from this replica's own copy. Blocks.
     pub fn span_reader(&self, span: Span) -> impl Fn(Range<u64>) -> Result<Vec<u8>, StoreError> + use<> {
         let reader = self.reader(span.stream);
         move |offsets| {
-            reader.read(span.start + offsets.start..span.start.saturating_add(offsets.end).min(span.end))
+            let (end, mut bytes) = (span.start.saturating_add(offsets.end).min(span.end), Vec::new());
+            reader.read_own(span.start + offsets.start..end, &mut bytes).map(|()| bytes)
         }
     }
 
-    /// Lets go of a span that is in the history store, if it [may move](Self::may_move).
+    /// Notes that a span is in the history store, if it [may move](Self::may_move).
     pub fn note_moved(&mut self, moved: Moved, keep_bytes: u64) {
         if self.may_move(moved.span, keep_bytes) {
             self.stream(CATALOG).append_with(|buffer| moved.encode(buffer));

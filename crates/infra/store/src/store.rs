@@ -69,7 +69,8 @@ impl Store {
     ///
     /// It discards later frames. Damage is found as the structures are opened and read.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig, manifest: &Manifest) -> Result<Self, StoreError> {
-        cut_back(&*disk, manifest)?;
+        let segments = Segment::list(&*disk)?;
+        cut_back(&*disk, manifest, &segments)?;
         let layout = manifest.layout;
         let owned = &manifest.streams[..manifest.streams.len().min(STREAMS_PER_LEVEL.into())];
         let used = owned.iter().rposition(|it| *it != StreamSummary::default()).map_or(0, |last| last + 1);
@@ -77,6 +78,7 @@ impl Store {
         let streams = summaries.map(|(id, summary)| Stream::open(id, layout, summary)).collect();
         let mut store = Self::new(disk, StoreConfig { layout, ..config }, streams, Hashes::open(manifest));
         store.read_catalog()?;
+        store.release_before(&segments);
         Ok(Self { hash_frames: hash_frames(manifest), ..store })
     }
 
@@ -225,8 +227,8 @@ fn hash_frames(manifest: &Manifest) -> BTreeMap<StreamId, Range<u64>> {
 }
 
 /// Discards the frames after the checkpoint, which may be torn.
-fn cut_back(disk: &dyn Disk, manifest: &Manifest) -> io::Result<()> {
-    for segment in Segment::list(disk)? {
+fn cut_back(disk: &dyn Disk, manifest: &Manifest, segments: &[Segment]) -> io::Result<()> {
+    for segment in segments {
         let end = manifest.frames(segment.stream).end;
         let (last, last_bytes) = (manifest.layout.segment_of(end), manifest.layout.file_offset(end));
         if segment.number > last {

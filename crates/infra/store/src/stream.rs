@@ -239,6 +239,13 @@ impl StreamReader {
         self.newest.end()
     }
 
+    /// The segments that hold history which has moved, and is not yet released.
+    pub(crate) fn retained_segments(&self) -> Range<u64> {
+        let offsets = self.moved.as_ref().and_then(MovedSpans::retained_offsets).unwrap_or_default();
+        let segment_bytes = self.layout.segment_payload_bytes();
+        offsets.start / segment_bytes..offsets.end.div_ceil(segment_bytes)
+    }
+
     /// Reads and checks the bytes at `offsets`. Blocks.
     pub(crate) fn read(&self, offsets: Range<u64>) -> Result<Vec<u8>, StoreError> {
         let mut bytes = Vec::new();
@@ -282,7 +289,7 @@ impl StreamReader {
 
     fn read_onto(&self, mut offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
         if let Some(moved) = self.moved.as_ref().filter(|_| offsets.start < self.start) {
-            moved.read(offsets.start..offsets.end.min(self.start), bytes)?;
+            self.read_moved(moved, offsets.start..offsets.end.min(self.start), bytes)?;
             if offsets.end <= self.start {
                 return Ok(());
             }
@@ -291,6 +298,28 @@ impl StreamReader {
         if offsets.start < self.start || offsets.start > offsets.end || offsets.end > self.end() {
             return Err(StoreError::Malformed("index"));
         }
+        self.read_own(offsets, bytes)
+    }
+
+    /// From the history store, but for what this disk [serves](crate::Store::serve_retained) and has.
+    fn read_moved(
+        &self,
+        moved: &MovedSpans,
+        offsets: Range<u64>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        let own_from = moved.served_from().unwrap_or(u64::MAX).min(offsets.end).max(offsets.start);
+        moved.read(offsets.start..own_from, bytes)?;
+        let length = bytes.len();
+        if own_from < offsets.end && self.read_own(own_from..offsets.end, bytes).is_err() {
+            bytes.truncate(length);
+            moved.read(own_from..offsets.end, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the bytes at `offsets` to `bytes`, from the disk and from memory, even if they are before the start. Blocks.
+    pub(crate) fn read_own(&self, offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
         let memory_start = self.chunks.front().unwrap_or(&self.newest).offset;
         let on_disk = offsets.start..offsets.end.min(memory_start);
         read_frames(self.layout, self.id, on_disk, bytes, |range| range.read_intact(&*self.disk))?;

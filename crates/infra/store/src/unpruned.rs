@@ -28,6 +28,11 @@ impl MovedObjects<'_> {
         })
     }
 
+    /// [Releases](Store::release) those that are pruned.
+    pub fn release_pruned(&self) {
+        self.0.iter().for_each(|(spans, pruned)| spans.release_first(*pruned));
+    }
+
     /// Whether `object` holds a span that is pruned.
     pub fn is_pruned(&self, object: HistoryObject) -> bool {
         self.0.iter().any(|(spans, pruned)| spans.all()[..*pruned].iter().any(|it| it.object() == object))
@@ -37,6 +42,10 @@ impl MovedObjects<'_> {
 impl Store {
     /// What is not pruned, of each record log that has moved in part. Blocks if some of such a log is pruned.
     pub fn unpruned(&self) -> Result<Needed, StoreError> {
+        self.unpruned_by(true)
+    }
+
+    fn unpruned_by(&self, reads_indexes: bool) -> Result<Needed, StoreError> {
         let has_moved = self.moved_spans().filter(|(_, spans)| !spans.all().is_empty()).map(|(id, _)| id);
         let is_history = |id| self.streams().any(|(it, stream)| it == id && stream.is_history);
         let mut needed = Vec::new();
@@ -47,6 +56,9 @@ impl Store {
                 (log, self.note(log)),
                 directory_start,
                 |id, offsets| {
+                    if id == log.next() && !reads_indexes {
+                        return Ok(Vec::new());
+                    }
                     let reader = self.reader(id);
                     match reader.read(offsets.start..offsets.end.min(reader.end())) {
                         Err(StoreError::Moved) => Ok(Vec::new()),
@@ -58,6 +70,17 @@ impl Store {
         Ok(Needed(needed))
     }
 
+    /// The pages of indexes without which [`Self::unpruned`] would call a pruned object needed again. Blocks as that does.
+    pub fn needed_to_tell_pruned(&self) -> Result<Needed, StoreError> {
+        let (exact, by_signposts) = (self.unpruned()?, self.unpruned_by(false)?);
+        let (exact_counts, counts) = (self.moved_objects(&exact).0, self.moved_objects(&by_signposts).0);
+        let streams = self.moved_spans().zip(exact_counts.iter().zip(&counts));
+        let indexes = Vec::from_iter(
+            streams.filter(|(_, (one, other))| one.1 != other.1).map(|((id, _), _)| id.next()),
+        );
+        Ok(Needed(exact.0.into_iter().filter(|(id, _)| indexes.contains(id)).collect()))
+    }
+
     /// What has moved, by an earlier answer of [`Self::unpruned`].
     pub fn moved_objects(&self, unpruned: &Needed) -> MovedObjects<'_> {
         let pruned = |id, spans: &MovedSpans| {
@@ -67,18 +90,26 @@ impl Store {
         MovedObjects(self.moved_spans().map(|(id, spans)| (spans, pruned(id, spans))).collect())
     }
 
-    fn moved_spans(&self) -> impl Iterator<Item = (StreamId, &MovedSpans)> {
+    pub(crate) fn moved_spans(&self) -> impl Iterator<Item = (StreamId, &MovedSpans)> {
         self.streams().filter_map(|(id, stream)| Some((id, stream.moved.as_ref()?)))
     }
 }
 
+/// The objects to which history has moved.
+#[derive(Debug, Default)]
+pub struct Catalog {
+    /// Those that can still be asked for.
+    pub needed: Vec<HistoryObject>,
+    /// Those of spans that a retention has pruned. Another span may have the same bytes, and so need the same object.
+    pub pruned: Vec<HistoryObject>,
+}
+
 impl Manifest {
-    /// The objects of the history store that this checkpoint still needs, unless its catalog cannot be read.
-    /// `frames` gives all those of a range.
-    pub fn needed_objects<F: AsRef<[u8]>>(
+    /// That of this checkpoint, unless it cannot be read. `frames` gives all those of a range.
+    pub fn catalog<F: AsRef<[u8]>>(
         &self,
         mut frames: impl FnMut(FrameRange) -> Option<F>,
-    ) -> Option<Vec<HistoryObject>> {
+    ) -> Option<Catalog> {
         let summary = |id: StreamId| self.streams.get(id.index());
         let mut read = |id, offsets: std::ops::Range<u64>| {
             let offsets = offsets.start..offsets.end.min(summary(id).map_or(0, |it| it.end));
@@ -96,7 +127,10 @@ impl Manifest {
             let (note, directory_start) = (&summary(log)?.note[..], summary(log.next().next())?.start);
             needed.0.extend(first_unpruned(self.layout, (log, note), directory_start, &mut read).ok()?);
         }
-        Some(moved.iter().filter(|it| needed.overlaps(it.span)).map(Moved::object).collect())
+        let objects = |is_needed| {
+            moved.iter().filter(|it| needed.overlaps(it.span) == is_needed).map(Moved::object).collect()
+        };
+        Some(Catalog { needed: objects(true), pruned: objects(false) })
     }
 }
 

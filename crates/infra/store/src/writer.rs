@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -77,7 +78,7 @@ impl StoreJob {
         progress.streams.iter_mut().try_for_each(|(&id, progress)| writer.sync_frames(id, progress))?;
         progress.hashes.summarize(manifest, &writer.disk);
         manifest.write(&*writer.disk)?;
-        writer.remove_dropped_segments(manifest, progress)
+        writer.remove_dropped_segments(manifest, &self.streams, progress)
     }
 }
 
@@ -104,8 +105,8 @@ struct Progress {
     hashes: Hashes,
     /// For each checkpoint that lingers, oldest first, the first segment of each stream.
     lingering: VecDeque<Vec<u64>>,
-    /// By stream id, the segment below which all are known to be gone.
-    removed_below: Vec<u64>,
+    /// By stream id, the segment below which all are known to be gone, but for those in the range.
+    removed_below: Vec<(u64, Range<u64>)>,
     failure: Option<(io::ErrorKind, String)>,
 }
 
@@ -158,17 +159,26 @@ impl Writer {
         Ok(())
     }
 
-    /// Removes the segments that neither `manifest` nor a checkpoint that lingers has a use for.
-    fn remove_dropped_segments(&self, manifest: &Manifest, progress: &mut Progress) -> io::Result<()> {
+    /// Removes the segments that neither `manifest` nor a checkpoint that lingers has a use for, unless they are retained.
+    fn remove_dropped_segments(
+        &self,
+        manifest: &Manifest,
+        streams: &[StreamReader],
+        progress: &mut Progress,
+    ) -> io::Result<()> {
         let first_segment = |id| manifest.layout.segment_of(manifest.frames(id).start);
         progress.lingering.push_back(manifest.stream_ids().map(first_segment).collect());
         if progress.lingering.len() <= self.config.linger_checkpoints {
             return Ok(());
         }
         let oldest = progress.lingering.pop_front().expect("one was just added");
+        let retained = |index: usize| streams.get(index).map_or(0..0, StreamReader::retained_segments);
+        let oldest = Vec::from_iter(oldest.into_iter().zip((0..).map(retained)));
         if oldest != progress.removed_below {
             for segment in Segment::list(&*self.disk)? {
-                if oldest.get(segment.stream.index()).is_some_and(|first| segment.number < *first) {
+                if oldest.get(segment.stream.index()).is_some_and(|(first, retained)| {
+                    segment.number < *first && !retained.contains(&segment.number)
+                }) {
                     self.disk.remove(&segment.file)?;
                 }
             }

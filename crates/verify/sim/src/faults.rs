@@ -140,6 +140,7 @@ pub(crate) struct Faults {
     /// The sets of archives of which more were harmed at once than a set can do without.
     pub(crate) ruined_sets: BTreeSet<Name>,
     backups: BTreeMap<NodeId, MemoryDisk>,
+    has_begun_outage: bool,
     dice: Dice,
 }
 
@@ -155,6 +156,7 @@ impl Faults {
             harmed: BTreeSet::new(),
             ruined_sets: BTreeSet::new(),
             backups: BTreeMap::new(),
+            has_begun_outage: false,
             dice,
         }
     }
@@ -176,6 +178,9 @@ impl Faults {
                 self.backups.insert(id, world.node(id).disk.copy());
             }
         }
+        if world.plan.has_long_outage && !self.has_begun_outage {
+            self.begin_long_outage(world);
+        }
         if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {
             self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
             let kind = self.dice.pick(&world.plan.faults);
@@ -190,6 +195,17 @@ impl Faults {
             self.ambush.take_if(|(_, step, before)| world.times_reached(*step) > *before)
         {
             self.strike(world, kind);
+        }
+    }
+
+    /// Stops a ledger that is between a vote and its certificate, if any is, for as long as there are faults.
+    fn begin_long_outage(&mut self, world: &mut World) {
+        let mut leaders = world.network.ledgers.iter().filter_map(|ledger| world.leader(ledger.name));
+        if let Some(leader) = leaders.find(|&id| world.node(id).role().is_some_and(|it| it.keys_held() > 0)) {
+            let (nodes, until_ms) = (world.members(leader.group), world.plan.storm_ms);
+            nodes.iter().for_each(|&id| world.stop(id));
+            self.add(world, Fault { nodes, ailment: Ailment::Down, until_ms });
+            self.has_begun_outage = true;
         }
     }
 

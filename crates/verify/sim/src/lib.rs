@@ -69,7 +69,7 @@ pub use run::run;
 pub use story::Story;
 use tracing::subscriber::{self, NoSubscriber};
 pub use waits::Waits;
-pub use world::{Backup, ResumedClocks};
+pub use world::{Backup, ResumedClocks, history::StoreFault};
 
 /// Runs `seeds`, `jobs` at a time and without logs, and shows `each` outcome as it comes.
 pub fn run_many(

@@ -26,6 +26,7 @@ use crate::{
     faults::FaultKind,
     liar::{LiarPlan, LiarRole, Lie},
     operator::Change,
+    world::history::StoreFault,
     // Gain: every seed tests wrong clocks, and not one in twenty. The gain in bugs found was not measured. Off
     // because ordinary seeds should mostly test ordinary faults. Turn it on after a change to time or expiry.
     // Journal: journal/bugs/21-wrong-clocks-and-expiry.md, journal/bugs/46-the-simulator-was-kind.md.
@@ -35,6 +36,9 @@ use crate::{
 /// Under a small cap, timed bundles take turns to move so many grants to and fro. That is more than are sent
 /// in the longest lifetime, so that none waits for another.
 pub(crate) const SPARE_GRANTS: u64 = 200;
+
+/// Time enough for the links of a ledger that is down to be set aside, and for later ones to move.
+const LONG_OUTAGE_MS: u64 = 25_000;
 
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -62,8 +66,11 @@ pub struct Focus {
     #[arg(long)]
     pub keep_bytes: Option<u64>,
     /// Have that store fail from the middle of the faults until the groups have come to rest without it.
-    #[arg(long, requires = "keep_bytes")]
-    pub failing_store: bool,
+    #[arg(long, requires = "keep_bytes", num_args = 0..=1, default_missing_value = "down")]
+    pub failing_store: Option<StoreFault>,
+    /// Have the faults last longer, and the first ledger that has a link open stay down until they end.
+    #[arg(long)]
+    pub long_outage: bool,
     /// Run networks of this format, instead of the newest.
     #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(Format::FIRST)..=Format::newest().number.into()))]
     pub format: Option<u16>,
@@ -126,7 +133,8 @@ pub(crate) struct Plan {
     pub(crate) has_tiny_files: bool,
     /// How much history stays on each disk, if there is a history store.
     pub(crate) keep_bytes: Option<u64>,
-    pub(crate) has_failing_store: bool,
+    pub(crate) failing_store: Option<StoreFault>,
+    pub(crate) has_long_outage: bool,
     /// The number of the network's format.
     pub(crate) format: u16,
     /// Of every builder. No seed has so much load that a link would grow by batches without it.
@@ -200,12 +208,13 @@ impl Plan {
             wallets,
             has_tiny_files: dice.percent(85),
             keep_bytes: focus.keep_bytes,
-            has_failing_store: focus.failing_store,
+            failing_store: focus.failing_store,
+            has_long_outage: focus.long_outage,
             format: focus.format.unwrap_or(Format::newest().number),
             min_close_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
-            storm_ms: dice.within(10_000..=22_000),
+            storm_ms: dice.within(10_000..=22_000) + if focus.long_outage { LONG_OUTAGE_MS } else { 0 },
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
             traders_percent: Dice::new(seed, "traders").pick(&[0, 0, 70]),
@@ -234,7 +243,8 @@ impl Plan {
     pub(crate) fn calm(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self {
             keep_bytes: None,
-            has_failing_store: false,
+            failing_store: None,
+            has_long_outage: false,
             format: Format::newest().number,
             seed,
             archives: archive_sets(&network, 1, |_| 0),
@@ -372,7 +382,10 @@ impl Plan {
                 Change::ReplaceMachine | Change::Override | Change::ReplaceInOutage | Change::Restore
             )
         };
-        self.faults.is_empty() && self.episode.is_none() && !self.changes.iter().any(loses_machines)
+        self.faults.is_empty()
+            && !self.has_long_outage
+            && self.episode.is_none()
+            && !self.changes.iter().any(loses_machines)
     }
 
     /// The EVM ledgers that the network is founded with.

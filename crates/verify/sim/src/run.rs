@@ -208,7 +208,10 @@ impl Run {
             self.tick_with_traffic();
             self.faults.tick(&mut self.world);
             let world = &mut self.world;
-            world.history.is_down = world.plan.has_failing_store && 2 * world.now_ms >= world.plan.storm_ms;
+            if let Some(fault) = world.plan.failing_store.filter(|_| 2 * world.now_ms >= world.plan.storm_ms)
+            {
+                world.history.fail(fault);
+            }
         }
         self.faults.heal(&mut self.world);
         Liar::stop(&mut self.world);
@@ -219,9 +222,9 @@ impl Run {
             run.operator.unfinished().or(is_idle.then(|| "the new builder group's turn".into()))
         };
         self.wait(Self::tick_with_traffic, is_changing);
-        if self.world.history.is_down {
+        if self.world.plan.failing_store.is_some() {
             self.wait(Self::tick, |run| monitor::unrest(&run.world));
-            self.world.history.is_down = false;
+            self.world.history.heal();
         }
     }
 

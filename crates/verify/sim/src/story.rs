@@ -105,6 +105,12 @@ impl Story {
         Self::of(Plan { format: sb_protocol::format::Format::FIRST, ..Plan::calm(seed, network, genesis) })
     }
 
+    /// The same, with sizes at which a few links fill an object of the history store.
+    pub fn start_unswitched_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
+        let format = sb_protocol::format::Format::FIRST;
+        Self::of(Plan { format, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    }
+
     /// The same, with links that grow by batches until `close_ms` into each slot, and with frequent checkpoints.
     pub fn start_with_close(seed: u64, network: Network, genesis: Genesis, close_ms: u64) -> Self {
         Self::of(Plan { min_close_ms: close_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
@@ -444,9 +450,14 @@ impl Story {
         self.revise(|_| {});
     }
 
-    /// From now on, what `id` puts into that store reaches nobody else.
-    pub fn fake_history_store(&mut self, id: NodeId) {
-        self.world.history.set_apart(id);
+    /// From now on, what `id` puts into that store reaches nobody else. It may also give it false hashes.
+    pub fn fake_history_store(&mut self, id: NodeId, has_false_hashes: bool) {
+        self.world.history.set_apart(id, has_false_hashes);
+    }
+
+    /// Makes that store fail in this way, for all nodes.
+    pub fn break_history_store(&mut self, fault: crate::StoreFault) {
+        self.world.history.fail(fault);
     }
 
     /// Makes that store fail for these `nodes`, and for no others.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt::Debug, thread};
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 use sb_host::Point;
 use sb_protocol::{Reason, format::Format};
-use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, Tally, run, run_many};
+use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, StoreFault, Tally, run, run_many};
 
 /// Runs `seeds`, all of which must pass.
 fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
@@ -84,7 +84,29 @@ fn seeds_pass_while_their_history_moves() {
 
 #[test]
 fn seeds_come_to_rest_while_their_history_store_fails() {
-    pass(580..612, &Focus { keep_bytes: Some(1000), failing_store: true, ..Focus::default() });
+    pass(
+        580..612,
+        &Focus { keep_bytes: Some(1000), failing_store: Some(StoreFault::Down), ..Focus::default() },
+    );
+}
+
+#[test]
+fn no_fault_of_the_store_keeps_an_outage_a_retention_an_override_or_a_restore_from_ending() {
+    let mut first = 620;
+    for fault in ["down", "hung", "emptied", "rotten"] {
+        for beside in [
+            "--long-outage",
+            "--long-outage --format 9",
+            "--long-outage --retention-s 4",
+            "--changes override,override",
+            "--changes override,restore",
+        ] {
+            let options = format!("--keep-bytes 1000 --failing-store {fault} {beside}");
+            println!("{options}");
+            pass(first..first + 3, &focus_of(options.split(' ')));
+            first += 3;
+        }
+    }
 }
 
 /// The seeds of each line of `failed-seeds.txt`, and the options with which they were found.

@@ -130,9 +130,7 @@ async fn a_host_whose_archive_is_still_needed_gives_that_up_last() {
     fleet.all_is_well().await;
 }
 
-/// Known issue 91.
 #[tokio::test]
-#[should_panic(expected = "two replicas of archive-0 cannot share the host h1")]
 async fn a_postponed_archive_is_replaced_though_another_has_moved_to_its_host() {
     let mut fleet = crate::operators::found(3, 3, "").await;
     fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();

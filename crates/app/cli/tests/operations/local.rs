@@ -6,7 +6,7 @@ use std::process::Stdio;
 use sb_client::{Client, api};
 use sb_lab::local::{LocalNetwork, Shape, Site};
 use sb_node::{NetworkFile, OperatorFolder};
-use sb_protocol::{Bundle, Genesis, Salt, Status, Step, Wallet, action::kind};
+use sb_protocol::{Bundle, Genesis, HistorySettings, Salt, Status, Step, Wallet, action::kind};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -94,4 +94,18 @@ async fn up_gives_an_archive_to_a_network_that_has_none() {
     let kept =
         admin.status(file.archives.nodes().next().unwrap()).await.unwrap().role.archive.unwrap().groups;
     assert!(file.network.groups().all(|group| kept[&group].end.is_some()), "{kept:?}");
+}
+
+#[tokio::test]
+async fn up_gives_a_history_store_to_a_network_that_has_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let site = Site::new(directory.path(), BINARY);
+    let shape = Shape { ledgers: vec![(kind::PAYMENTS, 1)], history: None, ..Shape::default() };
+    LocalNetwork::create(site, &shape, &Genesis::default()).unwrap().ready(GIVE_UP).await.unwrap();
+
+    let (_up, _, file) = up(directory.path()).await;
+
+    assert_eq!(file.history, Some(HistorySettings::local()));
+    let store = directory.path().join("host/store/history");
+    eventually("the store is in use", async || std::fs::read_dir(&store).unwrap().next()).await.unwrap();
 }

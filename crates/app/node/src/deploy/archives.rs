@@ -205,8 +205,13 @@ impl Deployment {
         if let Some(id) = new.first().filter(|_| !lacks_one) {
             return Some(format!("{id} to serve"));
         }
-        let old = set.nodes().find(|id| self.estate.postponed.contains_key(id));
-        let mut awaited = old.map(|old| format!("{} to be able to do without {old}", set.name));
+        let postponed = set.nodes().find_map(|id| self.estate.postponed.get_key_value(&id));
+        let mut awaited = postponed.map(|(old, &host)| match self.host_for_archive(set.name, host) {
+            Ok(_) => format!("{} to be able to do without {old}", set.name),
+            Err(_) => {
+                format!("{old} to get a host: run `superbuilder admin replace-replica {old} --on HOST`")
+            }
+        });
         if self.has_majority(set.name, None) && new.is_empty() {
             for leader in set.groups.iter().filter_map(|&group| self.leader(group)) {
                 awaited = awaited.or(advance_seeding(admin, leader).await);

@@ -90,8 +90,10 @@ impl Deployment {
 
     /// Replaces an archive that [`Deployment::replace_host`] has put off, if one can now be spared. Says whether so.
     pub(super) fn replace_postponed(&mut self) -> Result<bool> {
-        let spared = self.estate.postponed.iter().find(|&(&old, _)| self.check_spared(old).is_ok());
-        let Some((&old, &host)) = spared else { return Ok(false) };
+        let mut spared = self.estate.postponed.iter().filter(|&(&old, _)| self.check_spared(old).is_ok());
+        let placed =
+            spared.find_map(|(&old, &host)| Some((old, self.host_for_archive(old.group, host).ok()?)));
+        let Some((old, host)) = placed else { return Ok(false) };
         self.replace(&[old], &[host])?;
         self.save_revision().map(|()| true)
     }
@@ -268,6 +270,13 @@ impl Deployment {
         ensure!(self.role(name)? == role, "{name} is a group of another kind");
         let is_new = [self.file.new_ledger(), self.file.new_builder()].contains(&Some(name));
         ensure!(is_new, "{name} is in service, and cannot be withdrawn");
+        self.remove_group(name);
+        self.file.announcement.take_if(|_| role == Role::Builder);
+        self.estate.inherited_issuer.take_if(|_| role == Role::Ledger);
+        self.save_revision()
+    }
+
+    pub(super) fn remove_group(&mut self, name: Name) {
         self.file.group(name).into_iter().for_each(|id| self.retire(id));
         self.estate.leaving.retain(|id, _| id.group != name);
         self.estate.overriding.remove(&name);
@@ -275,12 +284,9 @@ impl Deployment {
         self.file.network.ledgers.retain(|ledger| ledger.name != name);
         self.file.network.builders.retain(|builder| builder.name != name);
         self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
-        self.file.announcement.take_if(|_| role == Role::Builder);
         self.file.founding.remove(&name);
         self.file.evm.remove(&name);
         self.file.balances.remove(&name);
         self.file.authorities.remove(&name);
-        self.estate.inherited_issuer.take_if(|_| role == Role::Ledger);
-        self.save_revision()
     }
 }

@@ -103,6 +103,14 @@ impl Deployment {
         self.estate.postponed.remove(&id);
     }
 
+    /// The `preferred` host, unless another archive of `set` has come to it.
+    pub(super) fn host_for_archive(&self, set: Name, preferred: Name) -> Result<Name> {
+        if self.has_place(self.host(preferred)?, set) {
+            return Ok(preferred);
+        }
+        Ok(self.roomiest(set, Role::Archive)?.name)
+    }
+
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
     /// replica 0, so those are spread too.
     fn roomiest(&self, group: Name, role: Role) -> Result<&Host> {

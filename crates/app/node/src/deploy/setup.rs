@@ -4,8 +4,9 @@
 //! can join it, and numbers for its nodes that the backup had not given out.
 
 mod check;
+mod lost_history;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
@@ -107,8 +108,10 @@ impl Setup {
 
     /// Where the network keeps its old history, if its folders are in `directory`.
     pub fn history_stores(&self, directory: &Path, credentials: Credentials) -> Result<Copies> {
-        let open = |settings| Copies::of(&settings, &directory.join(LOCAL_HOST), credentials);
-        self.file()?.history.map_or(Ok(Copies::default()), open)
+        let file = self.file()?;
+        let open =
+            |settings| Copies::of(settings, &directory.join(LOCAL_HOST), credentials, file.format_number());
+        file.history.as_ref().map_or(Ok(Copies::default()), open)
     }
 
     /// Refuses `addresses` unless they are possible ones, for hosts that the network has.
@@ -121,7 +124,13 @@ impl Setup {
     }
 
     /// Writes the restored network's folders into the empty `directory`. Some hosts may have new `addresses`.
-    pub fn renew(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<Renewed> {
+    /// It does not have the `lost_groups`.
+    pub fn renew(
+        &self,
+        directory: &Path,
+        addresses: &BTreeMap<Name, String>,
+        lost_groups: &BTreeSet<Name>,
+    ) -> Result<Renewed> {
         for (path, bytes) in self.files.iter().filter(|(path, _)| path.starts_with(OPERATOR)) {
             let is_inside = path.components().all(|part| matches!(part, Component::Normal(_)));
             ensure!(is_inside, "{} is not in the operator's folder", path.display());
@@ -140,7 +149,7 @@ impl Setup {
         operator.renew_authority()?;
         match self.is_local() {
             true => self.renew_local(&operator, old),
-            false => self.renew_deployment(operator, addresses),
+            false => self.renew_deployment(operator, addresses, lost_groups),
         }
     }
 
@@ -148,8 +157,10 @@ impl Setup {
         &self,
         operator: OperatorFolder,
         addresses: &BTreeMap<Name, String>,
+        lost_groups: &BTreeSet<Name>,
     ) -> Result<Renewed> {
         let mut deployment = Deployment::take_turn(operator)?;
+        lost_groups.iter().for_each(|&group| deployment.remove_group(group));
         let predecessors = deployment.renumber(addresses)?;
         deployment.file.note_restore();
         deployment.save_revision()?;

@@ -41,8 +41,8 @@ pub(crate) struct RealHost {
     reserve: Reserve,
     /// The folder of its network file, from which a history store's relative path counts.
     folder: PathBuf,
-    /// The history store that was last asked for.
-    history: Option<(HistorySettings, Copies)>,
+    /// The history store that was last asked for, and in which format.
+    history: Option<(HistorySettings, u16, Copies)>,
     lanes: Lanes,
     done: Mailbox<Done>,
     /// The number of the format that the data directory has noted.
@@ -185,12 +185,13 @@ impl Host for RealHost {
         settings: &HistorySettings,
         purpose: HistoryUse,
     ) -> Option<Arc<dyn HistoryStore>> {
-        if self.history.as_ref().is_none_or(|(last, _)| last != settings) {
+        if self.history.as_ref().is_none_or(|(last, format, _)| (last, *format) != (settings, self.format)) {
             let credentials =
                 if settings.instance_credentials { Credentials::Instance } else { Credentials::Environment };
-            self.history = Some((settings.clone(), Copies::of(settings, &self.folder, credentials).ok()?));
+            let copies = Copies::of(settings, &self.folder, credentials, self.format).ok()?;
+            self.history = Some((settings.clone(), self.format, copies));
         }
-        self.history.as_ref().map(|(_, history)| history.visit(purpose))
+        self.history.as_ref().map(|(.., history)| history.visit(purpose))
     }
 
     fn is_short_of_room(&mut self) -> bool {

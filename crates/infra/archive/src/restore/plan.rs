@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sb_group::{Reached, SealCheck};
-use sb_host::HistoryObject;
 use sb_protocol::{Name, Network, PublicKey, sabotage::Bug};
 use sb_replica::restore::History;
-use sb_store::{FrameRange, fetch};
+use sb_store::{Catalog, FrameRange, fetch};
 
 use super::{Catalogues, GroupLog, Source, Unrestorable};
 use crate::cut::{Heard, LogSpan, greatest_cut};
@@ -18,6 +17,8 @@ use crate::export::Listing;
 pub struct Cut {
     /// By group.
     pub groups: BTreeMap<Name, Kept>,
+    /// The groups that were added after it, and that the restored network does not have.
+    pub lost_groups: BTreeSet<Name>,
 }
 
 /// What one group keeps.
@@ -81,7 +82,7 @@ impl Cut {
             }
             groups.insert(group, Kept { log, index, time_ms: kept.time_ms, end_time_ms: all.time_ms });
         }
-        Ok(Self { groups })
+        Ok(Self { groups, lost_groups: BTreeSet::new() })
     }
 
     /// Every group keeps all that it had logged before this time. One that has just been founded has logged no time yet.
@@ -133,10 +134,12 @@ impl<'a, S: Source> Survivors<'a, S> {
     pub fn read(sources: &'a [S], known: &Known) -> Result<Self, Unrestorable> {
         let (network, catalogues) = (known.network, Catalogues::of(sources));
         let (mut logs, mut holders, mut damage) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        let mut lost_groups = BTreeSet::new();
         for group in network.groups() {
             let key = network.key(group).expect("it is one of the network's");
             let candidates = catalogues.holders(group, &key);
-            if candidates.is_empty() && known.founding.contains(&group) {
+            if candidates.is_empty() {
+                lost_groups.extend(Some(group).filter(|it| !known.founding.contains(it)));
                 continue;
             }
             check_same_restore(group, key, &candidates)?;
@@ -145,14 +148,31 @@ impl<'a, S: Source> Survivors<'a, S> {
             logs.insert(group, log);
             holders.insert(group, candidates);
         }
+        check_added_later(&lost_groups, &logs, known)?;
         let frames =
             |group, range| holders[&group].iter().find_map(|(source, _)| source.frames(group, range).ok());
         let (mut cut, mut sources) = (Cut::of(logs, known, frames)?, BTreeMap::new());
         for (&group, kept) in &mut cut.groups {
             sources.insert(group, kept.move_to_intact_checkpoint(group, &holders[&group])?);
         }
-        Ok(Self { cut, sources, damage })
+        Ok(Self { cut: Cut { lost_groups, ..cut }, sources, damage })
     }
+}
+
+/// Refuses to do without the `lost` groups, unless the `logs` show that they end before those were in service.
+fn check_added_later(
+    lost: &BTreeSet<Name>,
+    logs: &BTreeMap<Name, GroupLog>,
+    known: &Known,
+) -> Result<(), Unrestorable> {
+    let Some(first) = known.network.groups().find(|it| lost.contains(it)) else { return Ok(()) };
+    let mut rest = known.network.clone();
+    rest.ledgers.retain(|it| !lost.contains(&it.name));
+    rest.builders.retain(|it| !lost.contains(&it.name));
+    let last_revision = |log| reached(log, u64::MAX).revisions.into_iter().rfind(|it| known.seal_check.0(it));
+    let logged = Vec::from_iter(logs.values().filter_map(last_revision));
+    let is_shown = !logged.is_empty() && logged.iter().all(|it| it.has_its_groups_in(&rest));
+    is_shown.then_some(()).ok_or(Unrestorable::NoLog(first))
 }
 
 /// Refuses logs that a restore has parted. Neither length nor generation says which of them was given up.
@@ -206,14 +226,11 @@ fn longest_log<S: Source>(
 }
 
 impl Kept {
-    /// The objects of the history store that the group needs at the cut. `frames` reads those of its checkpoint.
-    pub fn needed_objects(
-        &self,
-        frames: impl FnMut(FrameRange) -> Option<Bytes>,
-    ) -> Option<Vec<HistoryObject>> {
-        let mut objects = self.log.checkpoint.manifest.needed_objects(frames)?;
-        objects.extend(reached(&self.log, self.index).moved);
-        Some(objects)
+    /// The objects of the history store that the group has at the cut. `frames` reads those of its checkpoint.
+    pub fn catalog(&self, frames: impl FnMut(FrameRange) -> Option<Bytes>) -> Option<Catalog> {
+        let mut catalog = self.log.checkpoint.manifest.catalog(frames)?;
+        catalog.needed.extend(reached(&self.log, self.index).moved);
+        Some(catalog)
     }
 
     /// Begins the log at the newest checkpoint before the cut whose frames are all there. Returns who has them.

@@ -16,6 +16,8 @@ const PROBE: &[u8] = b"superbuilder";
 pub(crate) enum HistoryDone {
     Put(Result<Stored, StoreError>),
     Verified(Stored, Result<(), StoreError>),
+    /// See [`read_back`].
+    ReadBack(Stored, Result<Logged, StoreError>),
     /// The object that was to be read, unless not even the probe could be written.
     Probed(Option<HistoryObject>, io::Result<()>),
     /// Whether a copy of that object had to be mended.
@@ -47,6 +49,28 @@ pub(super) fn verify(
         }
     }
     Ok(())
+}
+
+/// What a replica has found of an object that its group has logged.
+pub(crate) enum Logged {
+    WasStored,
+    /// This replica had to store it.
+    IsStoredNow,
+    /// That history has another hash.
+    IsFalse,
+}
+
+/// Sees to it that what `own` reads is stored, which should be the logged `object`.
+pub(super) fn read_back(
+    history: &dyn HistoryStore,
+    object: HistoryObject,
+    own: impl Fn(Range<u64>) -> Result<Vec<u8>, StoreError>,
+) -> Result<Logged, StoreError> {
+    match verify(history, object, &own) {
+        Err(StoreError::History(_)) if put(history, &own)? == object => Ok(Logged::IsStoredNow),
+        Err(StoreError::History(_)) => Ok(Logged::IsFalse),
+        result => result.map(|()| Logged::WasStored),
+    }
 }
 
 /// Reads the byte of `object` that `draw` picks. With no object, it first writes one.

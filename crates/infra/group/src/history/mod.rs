@@ -2,6 +2,7 @@
 
 pub(crate) mod jobs;
 pub(crate) mod mover;
+mod read_back;
 pub(crate) mod room;
 mod scrubber;
 

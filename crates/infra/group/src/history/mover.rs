@@ -1,12 +1,12 @@
 //! Moves a group's oldest history to the history store, one object at a time.
 //!
 //! The leader writes the object. A majority of the replicas each read every copy of it back, and compare it with their own disk.
-//! Only then does the leader log [`Command::Moved`], by which all let go of it. So nothing is dropped on the word of
-//! one machine's memory, or for a copy in a folder that only one machine sees.
+//! Only then does the leader log [`Command::Moved`], which takes it out of the checkpoints. Each replica still keeps it
+//! until [its own read-back](ReadBack). So nothing is dropped on another machine's word.
 //!
 //! The store may fail, so what the role [still needs](RoleState::needed_history) is neither written nor verified.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use sb_host::{HistoryObject, HistoryStore, HistoryUse, Host, Lane};
 use sb_protocol::{HistorySettings, Network, NodeId, wire};
@@ -16,6 +16,7 @@ use sb_store::{Moved, Needed, Store, StoreError};
 use super::{
     HistoryMessage, Stored,
     jobs::{self, HistoryDone},
+    read_back::ReadBack,
     scrubber::Scrubber,
 };
 use crate::{Command, Gauge, GroupMachine, Message, RoleState};
@@ -28,23 +29,25 @@ const PROBE_MS: u64 = 10_000;
 const RETRY_MS: u64 = 2_000;
 /// An object that no majority has verified after this long is written again.
 const VERIFY_PATIENCE_MS: u64 = 60_000;
+/// A job that takes this much longer than [it may](HistoryUse::patience_ms) hangs where no deadline reaches.
+const HUNG_AFTER_MS: u64 = 5_000;
 
 /// One replica's part in it.
 #[derive(Default)]
 pub(crate) struct Mover {
     /// The revision that all the rest is about.
     revision: u64,
-    has_job: bool,
+    /// While it has a job, when that must have ended.
+    job_due_ms: Option<u64>,
     /// What was not pruned when it last looked, and when it looks again.
     unpruned: Needed,
     unpruned_at_ms: u64,
     scrubber: Scrubber,
+    read_back: ReadBack,
     look_at_ms: u64,
     put_at_ms: u64,
     probe_at_ms: u64,
     offer: Option<Offer>,
-    /// The last object that this replica has found to be right.
-    verified: Option<Stored>,
     /// The last object that a probe could read.
     probed: Option<HistoryObject>,
     /// One that could not be read. Probes stay with it, so that the alarm lasts as long as its cause.
@@ -99,7 +102,8 @@ impl Mover {
         {
             *self = Self {
                 revision,
-                has_job: self.has_job,
+                job_due_ms: self.job_due_ms,
+                read_back: self.read_back.renewed(),
                 scrubber: self.scrubber.renewed(),
                 ..Self::default()
             };
@@ -109,11 +113,13 @@ impl Mover {
         {
             self.unpruned_at_ms = now_ms + PROBE_MS;
             self.unpruned = read.map_err(|error| replica.report(error)).unwrap_or_default();
+            replica.machine().inspect(|(_, store)| store.moved_objects(&self.unpruned).release_pruned());
         }
         let Some(view) = View::of(replica) else { return u64::MAX };
         let objects = view.store.moved_objects(&self.unpruned);
         self.suspect.take_if(|it| objects.is_pruned(*it));
         self.scrubber.advance(host, view.settings, &objects, (self.suspect, replica.is_leading()));
+        self.read_back.advance(host, view.settings, self.revision, view.store);
         self.look_at_ms = now_ms + LOOK_MS;
         let next = needed.and_then(|needed| view.store.next_to_move(view.keep_bytes, &needed));
         let is_over =
@@ -124,7 +130,10 @@ impl Mover {
         if self.offer.take_if(|it| now_ms >= it.since_ms + VERIFY_PATIENCE_MS).is_some() {
             self.move_failure = Some("most replicas cannot read what this one has written".into());
         }
-        if self.has_job {
+        if let Some(due_ms) = self.job_due_ms {
+            if now_ms >= due_ms + HUNG_AFTER_MS {
+                note_failure(&mut self.read_failure, &io::Error::other("it hangs"));
+            }
         } else if now_ms >= self.probe_at_ms {
             let last = || self.probed.filter(|&it| !objects.is_pruned(it));
             let object = self.suspect.or(objects.get(host.random())).or_else(last);
@@ -153,9 +162,9 @@ impl Mover {
         replica: &mut Replica<GroupMachine<impl RoleState>>,
         stored: Stored,
     ) {
-        if self.verified == Some(stored) {
+        if self.read_back.has_verified(stored) {
             tell_leader(host, replica, HistoryMessage::Verified(stored));
-        } else if !self.has_job
+        } else if self.job_due_ms.is_none()
             && host.uptime_ms() >= self.put_at_ms
             && needed_if_due(replica).is_some_and(|needed| !needed.overlaps(stored.moved.span))
             && let Some(view) = View::of(replica).filter(|view| view.awaits(stored))
@@ -188,12 +197,18 @@ impl Mover {
                 self.look_at_ms = 0;
                 return self.scrubber.complete(now_ms, object, result);
             }
+            HistoryDone::ReadBack(Stored { moved, revision }, result) => {
+                self.look_at_ms = 0;
+                let store = View::of(replica).filter(|it| it.network.revision == revision).map(|it| it.store);
+                return self.read_back.complete(now_ms, store, moved, result);
+            }
             HistoryDone::Put(Ok(stored)) => {
+                self.read_back.note_verified(stored);
                 let (term, verified_by) = (replica.term(), [replica.id().number].into());
                 self.offer = Some(Offer { stored, term, since_ms: now_ms, verified_by, is_proposed: false });
             }
             HistoryDone::Verified(stored, Ok(())) => {
-                self.verified = Some(stored);
+                self.read_back.note_verified(stored);
                 tell_leader(host, replica, HistoryMessage::Verified(stored));
             }
             HistoryDone::Probed(object, Ok(())) => {
@@ -220,7 +235,7 @@ impl Mover {
                 replica.report(own);
             }
         }
-        (self.has_job, self.look_at_ms) = (false, 0);
+        (self.job_due_ms, self.look_at_ms) = (None, 0);
     }
 
     /// Adds its figures to `gauges`, and returns what is amiss.
@@ -231,10 +246,13 @@ impl Mover {
     ) -> Option<String> {
         let (machine, store) = replica.machine()?;
         let trouble = match &machine.history {
-            Some(HistorySettings { store, .. }) => {
-                (self.read_failure.as_deref().or(self.move_failure.as_deref()).or(self.scrubber.trouble()))
-                    .map(|why| format!("the history store {store} fails: {why}"))
-            }
+            Some(HistorySettings { store, .. }) => (self
+                .read_back
+                .trouble()
+                .or(self.read_failure.as_deref())
+                .or(self.move_failure.as_deref())
+                .or(self.scrubber.trouble()))
+            .map(|why| format!("the history store {store} fails: {why}")),
             None => (self.object_count(store) > 0)
                 .then(|| "old history cannot be read: put `[history]` back into the network file".into()),
         };
@@ -264,8 +282,8 @@ impl Mover {
         job: impl FnOnce(&dyn HistoryStore) -> HistoryDone + Send + 'static,
     ) {
         let history: Option<Arc<dyn HistoryStore>> = host.history_store(view.settings, purpose);
-        self.has_job = history.is_some();
         if let Some(history) = history {
+            self.job_due_ms = Some(host.uptime_ms() + purpose.patience_ms());
             host.spawn(Lane::History, Box::new(move || Box::new(job(&*history))));
         }
     }
@@ -290,7 +308,8 @@ fn needed_if_due(replica: &mut Replica<GroupMachine<impl RoleState>>) -> Option<
     if machine.history.is_none() || store.recent_bytes() <= machine.keep_bytes() {
         return None;
     }
-    machine.core.needed_history(store).map_err(|error| replica.report(error)).ok()
+    let needed = machine.core.needed_history(store).and_then(|it| Ok(it.and(store.needed_to_tell_pruned()?)));
+    needed.map_err(|error| replica.report(error)).ok()
 }
 
 pub(super) fn tell_leader(
@@ -303,7 +322,7 @@ pub(super) fn tell_leader(
     }
 }
 
-fn note_failure(failure: &mut Option<String>, error: &std::io::Error) {
+fn note_failure(failure: &mut Option<String>, error: &io::Error) {
     if failure.replace(error.to_string()).is_none() {
         tracing::warn!(%error, "the history store fails");
     }

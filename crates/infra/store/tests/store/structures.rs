@@ -321,7 +321,11 @@ fn a_store_and_its_checkpoint_need_exactly_the_objects_that_hold_unpruned_record
         let objects = store.moved_objects(&store.unpruned().unwrap());
         assert_eq!(Vec::from_iter((0..objects.count()).filter_map(|place| objects.get(place))), expected);
         assert_eq!(
-            written.manifest().unwrap().needed_objects(|range| sb_store::fetch::serve(&*disk, range).ok()),
+            written
+                .manifest()
+                .unwrap()
+                .catalog(|range| sb_store::fetch::serve(&*disk, range).ok())
+                .map(|it| it.needed),
             Some(expected)
         );
     }
@@ -331,7 +335,7 @@ fn a_store_and_its_checkpoint_need_exactly_the_objects_that_hold_unpruned_record
 fn put_and_move(store: &mut Store, record_log: &mut RecordLog, keys: Range<u64>) -> Vec<HistoryObject> {
     keys.clone().for_each(|key| record_log.put(store, key, vec![1; 100].into()));
     let mut objects = Vec::new();
-    while let Some(span) = store.next_to_move(6000, &Needed::default()) {
+    while let Some(span) = store.next_to_move(6000, &store.needed_to_tell_pruned().unwrap()) {
         let moved = Moved { span, hash: Hash(hash(keys.start + objects.len() as u64)) };
         store.note_moved(moved, 6000);
         objects.push(moved.object());
@@ -339,9 +343,7 @@ fn put_and_move(store: &mut Store, record_log: &mut RecordLog, keys: Range<u64>)
     objects
 }
 
-/// Known issue 90.
 #[test]
-#[should_panic(expected = "a pruned object is needed again")]
 fn a_pruned_object_stays_pruned_when_pruning_stops_and_moves_go_on() {
     for pruned_below in 40..60 {
         let (_, mut store) = create(StoreConfig::TINY);

@@ -37,6 +37,8 @@ struct Owed {
     /// The uptime from which its pulse is heeded again.
     may_ask_ms: u64,
     old_link: OldLink,
+    /// Whether it has answered one in this turn.
+    has_just_settled: bool,
 }
 
 #[derive(Default)]
@@ -84,11 +86,18 @@ impl Certificates {
 
     pub(crate) fn answered(&mut self, cx: &Context, ledger: Name) {
         let owed = self.owed.get_mut(&ledger).expect("it was sent to");
-        owed.answered_ms = Some(cx.host.uptime_ms());
+        (owed.answered_ms, owed.has_just_settled) = (Some(cx.host.uptime_ms()), true);
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
         for (&ledger, owed) in &mut self.owed {
+            // The usual question may always come while the newest link of a run is open.
+            if std::mem::take(&mut owed.has_just_settled)
+                && cx.drops_history()
+                && cx.core().keeps_run_from(ledger, self.releasing[1])
+            {
+                self.asking.push(ledgers.call(cx.host, ledger, Request::OpenLinks, Asked::OpenLinks));
+            }
             while let Some(answered_ms) = owed.answered_ms
                 && let Some(link) = owed.links.pop_first()
             {

@@ -155,6 +155,12 @@ impl BuilderState {
         self.head.kept.get(&ledger).map_or(0, |it| it.0.len())
     }
 
+    /// Whether a link up to `number` is kept for `ledger` in one run with later ones, so that only all can be let go.
+    pub(crate) fn keeps_run_from(&self, ledger: Name, number: u64) -> bool {
+        let oldest = self.head.kept.get(&ledger).and_then(|it| it.0.first_key_value());
+        oldest.is_some_and(|(&first, run)| first <= number && run.last > first)
+    }
+
     /// The ledgers that have had a link.
     pub(crate) fn linked_ledgers(&self) -> impl Iterator<Item = Name> {
         self.head.kept.keys().copied()

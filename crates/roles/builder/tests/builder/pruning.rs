@@ -1,7 +1,14 @@
 //! A link is kept until its own ledgers have settled it, and no other ledger has a say in that.
 
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+
 use sb_group::{Request, Response, Trouble};
-use sb_protocol::{LinkAt, Veto, Vote};
+use sb_host::{HistoryObject, HistoryStore};
+use sb_protocol::{Hasher, LinkAt, Veto, Vote};
 
 use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 
@@ -301,4 +308,50 @@ fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_
     // Links of that size are set aside two at a time.
     stage.wait_ms(12 * LONG_MS);
     assert!(!is_kept(&mut stage, other), "the others' link is still kept");
+}
+
+#[derive(Default)]
+struct Objects(Mutex<Vec<(HistoryObject, Vec<u8>)>>);
+
+impl HistoryStore for Objects {
+    fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
+        let object = HistoryObject {
+            hash: Hasher::new("history").bytes(contents).finish(),
+            bytes: contents.len() as u64,
+        };
+        self.0.lock().unwrap().push((object, contents.into()));
+        Ok(object)
+    }
+
+    fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
+        let objects = self.0.lock().unwrap();
+        let (_, contents) = objects.iter().find(|it| it.0 == object).ok_or(io::ErrorKind::NotFound)?;
+        Ok(contents[offsets.start as usize..offsets.end as usize].into())
+    }
+}
+
+/// Release 0.2.0 moved links that were still open. Here the ledger lists one as open only after it has moved.
+#[test]
+fn a_link_that_has_moved_is_certified_as_before_once_the_store_has_it_and_never_as_void() {
+    let ([a, b, c], objects) = (LEDGERS, Arc::new(Objects::default()));
+    let mut stage = Stage::start_with_history(objects.clone());
+    let moved = link(&mut stage);
+    let before = stage.ledger(b).certificates.pop().unwrap();
+    for _ in 0..10 {
+        stage.save_many([a, c], 50);
+        stage.wait_ms(1000);
+    }
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(LONG_MS);
+    let stored = std::mem::take(&mut *objects.0.lock().unwrap());
+    stage.ledger(b).certificates.clear();
+
+    stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![moved]);
+    stage.wait_ms(LONG_MS);
+    assert_eq!(stage.ledger(b).certificates, []);
+    *objects.0.lock().unwrap() = stored;
+    stage.wait_ms(LONG_MS);
+
+    assert_eq!(stage.ledger(b).certificates.first(), Some(&before));
 }

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use sb_builder::{Builder, BuilderConfig};
 use sb_execution::Rulebook;
-use sb_group::{Holding, Message, Request, Response, RoleState, SealCheck, WitnessMessage};
-use sb_host::{Channel, MemoryDisk, MemoryHost, Process, Sent};
+use sb_group::{Configuration, Holding, Message, Request, Response, RoleState, SealCheck, WitnessMessage};
+use sb_host::{Channel, HistoryStore, MemoryDisk, MemoryHost, Process, Sent};
 use sb_protocol::{
-    Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
-    SignedBundle, Step, Wallet, action::kind, wire,
+    Address, BuilderInfo, Bundle, BundleId, GroupKey, HistorySettings, LedgerInfo, Name, Network, NodeId,
+    Refusal, Salt, SignedBundle, Step, Wallet, action::kind, wire,
 };
 use sb_replica::ReplicaConfig;
 
@@ -45,17 +45,23 @@ impl Stage {
     pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
         let mut network = network();
         adjust(&mut network);
-        Self::start_on(network, 0)
+        Self::start_on(network, 0, None)
     }
 
     /// One whose links take bundles until `min_close_ms` into their slots.
     pub(crate) fn start_with_close(min_close_ms: u64) -> Self {
-        Self::start_on(network(), min_close_ms)
+        Self::start_on(network(), min_close_ms, None)
     }
 
-    fn start_on(network: Network, min_close_ms: u64) -> Self {
+    /// One that moves all that it can to `history`.
+    pub(crate) fn start_with_history(history: Arc<dyn HistoryStore>) -> Self {
+        Self::start_on(network(), 0, Some(history))
+    }
+
+    fn start_on(network: Network, min_close_ms: u64, history: Option<Arc<dyn HistoryStore>>) -> Self {
         let (network, disk, mut machine) =
             (Arc::new(network), Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
+        machine.history = history;
         sb_replica::found(&*disk, &replica(&network)).unwrap();
         let builder = start_builder(&network, &disk, &mut machine, min_close_ms);
         let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
@@ -360,10 +366,14 @@ fn start_builder(
     min_close_ms: u64,
 ) -> Builder {
     let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
+    let mut file = Configuration::from(network);
+    if machine.history.is_some() {
+        file = file.with_history(HistorySettings { keep_bytes: 0, ..HistorySettings::local() });
+    }
     sb_builder::start(
         BuilderConfig {
             replica,
-            file: network.into(),
+            file,
             seal_check: SealCheck::accept_all(),
             key: key(),
             rulebook,

@@ -21,7 +21,7 @@ use sb_node::admin::{Admin, Health, NodeStatus, Operation};
 pub use sb_node::deploy::Shape;
 use sb_node::rpc::PublicTls;
 use sb_node::{Endpoint, HostFolder, NetworkFile, NodeConfig, NodeProcess, OperatorFolder, Switches};
-use sb_protocol::{Genesis, Name, Network, NodeId};
+use sb_protocol::{Genesis, HistorySettings, Name, Network, NodeId};
 
 /// The file that marks a directory as wholly written.
 const FOUNDED: &str = "founded";
@@ -84,14 +84,31 @@ impl Site {
         HostFolder::at(&self.directory.join("host"))
     }
 
-    /// Gives an archive to a stopped network that has none. Once that runs, see [`LocalNetwork::protected`].
-    pub fn add_archive(&self) -> Result<()> {
+    /// Whether its network has no archive, or nothing that keeps the disk from filling, as those of format 8 had not.
+    pub fn is_incomplete(&self) -> Result<bool> {
+        self.file().map(|file| file.archives.is_empty() || keeps_all_history(&file))
+    }
+
+    /// Gives a stopped network what it so lacks. Once that runs, see [`LocalNetwork::protected`].
+    pub fn complete(&self) -> Result<()> {
         let (_lock, operator) = (self.lock()?, OperatorFolder::open(&self.operator())?);
         let mut file = self.file()?;
-        file.archives = Shape { archives: Some(1), ..Shape::default() }.archives_for(&file.network)?;
         file.network.revision += 1;
-        file.archives.nodes().try_for_each(|id| operator.provision(&self.host(), &file, id, |_| {}))?;
+        if file.archives.is_empty() {
+            file.archives = Shape { archives: Some(1), ..Shape::default() }.archives_for(&file.network)?;
+            file.archives.nodes().try_for_each(|id| operator.provision(&self.host(), &file, id, |_| {}))?;
+        }
+        if keeps_all_history(&file) {
+            file.history = Some(HistorySettings::local());
+            self.create_history_store(&file)?;
+        }
         self.give_addresses(&operator, &mut file).map(drop)
+    }
+
+    fn create_history_store(&self, file: &NetworkFile) -> Result<()> {
+        let Some(history) = &file.history else { return Ok(()) };
+        let location = history.store.parse::<sb_history::Location>()?.within(self.host().path());
+        sb_history::History::new(location, sb_history::Credentials::Environment).create()
     }
 
     /// The network file that its nodes start on.
@@ -161,10 +178,7 @@ impl LocalNetwork {
         let mut file = shape.file(&operator, genesis)?;
         let host = site.host();
         host.write_genesis(genesis)?;
-        if let Some(history) = &file.history {
-            let location = history.store.parse::<sb_history::Location>()?.within(host.path());
-            sb_history::History::new(location, sb_history::Credentials::Environment).create()?;
-        }
+        site.create_history_store(&file)?;
         let ports = site.give_addresses(&operator, &mut file)?;
         for id in file.members() {
             operator.provision(&host, &file, id, |_| {})?;
@@ -370,4 +384,8 @@ fn tail(log: &Path) -> String {
     let text = fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<&str> = text.lines().collect();
     lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+}
+
+fn keeps_all_history(file: &NetworkFile) -> bool {
+    file.history.is_none() && file.network.retention_s.is_none()
 }

@@ -43,7 +43,8 @@ impl Backup {
         let may_be_damaged =
             world.plan.faults.iter().any(|kind| matches!(kind, FaultKind::Corrupt | FaultKind::Unreadable));
         let ahead_ms = wrong_times(world).iter().map(|it| it.ahead_ms).fold(0, i64::max).unsigned_abs();
-        match world.restore(&self.copies) {
+        // The clients of a seed cannot do without a group, so its operator takes a later backup instead.
+        match world.restore(&self.copies, false) {
             Ok(cut_ms) => {
                 let from_ms = cut_ms.saturating_sub(EPOCH_MS + CLOCK_ERROR_MS + ahead_ms);
                 world.given_up.note_restore(&world.network, from_ms..world.now_ms + 1);

@@ -4,17 +4,33 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use sb_host::{HistoryObject, HistoryStore};
 use sb_protocol::{Hash, Hasher, NodeId};
 
+/// How the store fails, for all nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum StoreFault {
+    /// Every request fails at once.
+    Down,
+    /// Every job fails after a minute, whatever its deadline.
+    Hung,
+    /// It has lost all its objects, and takes new ones.
+    Emptied,
+    /// Half of its objects fail their checksums, until they are written again.
+    Rotten,
+}
+
+const HUNG_FOR_MS: u64 = 60_000;
+
 #[derive(Default)]
 pub(crate) struct SharedHistory {
     objects: Arc<Objects>,
-    /// Whether it fails for all nodes. To a node, an object that is missing or has rotted is the same error.
-    pub(crate) is_down: bool,
+    fault: Option<StoreFault>,
+    /// What that fault has destroyed. It comes back in the end, as from a backup, so that the record can be checked.
+    destroyed: BTreeMap<[u8; 32], Vec<u8>>,
     /// The nodes for which it fails anyway.
     pub(crate) is_down_for: BTreeSet<NodeId>,
     /// The objects of nodes that only pretend to use the store.
@@ -22,7 +38,16 @@ pub(crate) struct SharedHistory {
 }
 
 #[derive(Default)]
-struct Objects(Mutex<BTreeMap<[u8; 32], Vec<u8>>>);
+struct Objects {
+    by_hash: Mutex<BTreeMap<[u8; 32], Vec<u8>>>,
+    has_false_hashes: bool,
+}
+
+impl Objects {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<[u8; 32], Vec<u8>>> {
+        self.by_hash.lock().expect("nothing panics here")
+    }
+}
 
 struct Down;
 
@@ -31,12 +56,34 @@ impl SharedHistory {
         self.objects.clone()
     }
 
-    pub(crate) fn set_apart(&mut self, node: NodeId) {
-        self.apart.entry(node).or_default();
+    pub(crate) fn set_apart(&mut self, node: NodeId, has_false_hashes: bool) {
+        self.apart.insert(node, Arc::new(Objects { has_false_hashes, ..Objects::default() }));
+    }
+
+    /// Begins `fault`, unless one has begun.
+    pub(crate) fn fail(&mut self, fault: StoreFault) {
+        if self.fault.is_none() {
+            let is_hit = |hash: &[u8; 32]| {
+                fault == StoreFault::Emptied || fault == StoreFault::Rotten && hash[0] < 128
+            };
+            self.destroyed = self.objects.lock().extract_if(.., |hash, _| is_hit(hash)).collect();
+            self.fault = Some(fault);
+        }
+    }
+
+    pub(crate) fn heal(&mut self) {
+        self.objects.lock().append(&mut self.destroyed);
+        self.fault = None;
+    }
+
+    /// How much longer than usual a job takes that begins now.
+    pub(super) fn delay_ms(&self) -> u64 {
+        if self.fault == Some(StoreFault::Hung) { HUNG_FOR_MS } else { 0 }
     }
 
     pub(super) fn seen_by(&self, node: NodeId) -> Arc<dyn HistoryStore> {
-        if self.is_down || self.is_down_for.contains(&node) {
+        if matches!(self.fault, Some(StoreFault::Down | StoreFault::Hung)) || self.is_down_for.contains(&node)
+        {
             return Arc::new(Down);
         }
         self.apart.get(&node).unwrap_or(&self.objects).clone()
@@ -45,13 +92,14 @@ impl SharedHistory {
 
 impl HistoryStore for Objects {
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
-        let hash: Hash = Hasher::new("history").bytes(contents).finish();
-        self.0.lock().expect("nothing panics here").insert(hash.0, contents.to_vec());
+        let hash: Hash =
+            Hasher::new(if self.has_false_hashes { "false" } else { "history" }).bytes(contents).finish();
+        self.lock().insert(hash.0, contents.to_vec());
         Ok(HistoryObject { hash, bytes: contents.len() as u64 })
     }
 
     fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {
-        let objects = self.0.lock().expect("nothing panics here");
+        let objects = self.lock();
         let bytes =
             objects.get(&object.hash.0).and_then(|it| it.get(offsets.start as usize..offsets.end as usize));
         Ok(bytes.ok_or(io::ErrorKind::NotFound)?.to_vec())

@@ -3,7 +3,7 @@
 mod archives;
 mod backups;
 mod control;
-mod history;
+pub(crate) mod history;
 mod node;
 mod restore;
 mod role;
@@ -22,7 +22,7 @@ pub(crate) use role::Role;
 use sb_client::api::Request;
 use sb_gateway::{CallId, FeedId, Origin, Output};
 use sb_group::Message;
-use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
+use sb_host::{Bytes, Channel, Fatal, Host, Lane, MAX_MESSAGE_BYTES, Point};
 use sb_protocol::{ArchiveSets, BuilderInfo, Name, Network, NodeId, wire};
 pub(crate) use stalls::LongStall;
 
@@ -371,7 +371,8 @@ impl World {
                 self.jobs_spawned += 1;
                 running.jobs.insert(self.jobs_spawned, (lane, job));
                 let at_ms = node.finish_ms(lane, self.now_ms, self.plan.disk_ms, &mut self.dice);
-                self.schedule(at_ms, place, Input::Job(self.jobs_spawned));
+                let hung_ms = if lane == Lane::History { self.history.delay_ms() } else { 0 };
+                self.schedule(at_ms + hung_ms, place, Input::Job(self.jobs_spawned));
             }
         }
     }

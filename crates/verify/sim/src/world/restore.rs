@@ -20,7 +20,7 @@ impl Story {
     ///
     /// Replicas and archives get new numbers. Gateways keep theirs, and have empty disks.
     pub fn restore(&mut self, archives: &[MemoryDisk]) -> Result<u64, Unrestorable> {
-        let cut_ms = self.world.restore(archives)?;
+        let cut_ms = self.world.restore(archives, true)?;
         self.forget_outcomes();
         self.members(NodeId::GATEWAYS).into_iter().for_each(|id| self.boot(id));
         Ok(cut_ms.saturating_sub(EPOCH_MS))
@@ -29,16 +29,26 @@ impl Story {
 
 impl World {
     /// As [`Story::restore`], but the time is the groups' own, since 1970. A disk that cannot be opened is left out.
-    pub(crate) fn restore(&mut self, archives: &[MemoryDisk]) -> Result<u64, Unrestorable> {
+    pub(crate) fn restore(
+        &mut self,
+        archives: &[MemoryDisk],
+        may_lose_groups: bool,
+    ) -> Result<u64, Unrestorable> {
         let sources =
             Vec::from_iter(archives.iter().flat_map(|disk| StoppedArchive::open(Arc::new(disk.copy()))));
         let known =
             Known { network: &self.network, founding: &[].into(), seal_check: SealCheck::accept_all() };
         let Survivors { cut, sources, .. } = Survivors::read(&sources, &known)?;
+        if let Some(&group) = cut.lost_groups.first().filter(|_| !may_lose_groups) {
+            return Err(Unrestorable::NoLog(group));
+        }
 
         self.all_ids().into_iter().for_each(|id| self.switch_off(id));
         let first = self.unused_number();
         self.draft(|network, archives| {
+            network.ledgers.retain(|it| !cut.lost_groups.contains(&it.name));
+            network.builders.retain(|it| !cut.lost_groups.contains(&it.name));
+            archives.0.iter_mut().for_each(|set| set.groups.retain(|it| !cut.lost_groups.contains(it)));
             let renumber = |members: &mut Vec<u16>| *members = (first..).take(members.len()).collect();
             network.ledgers.iter_mut().for_each(|it| renumber(&mut it.members));
             network.builders.iter_mut().for_each(|it| renumber(&mut it.members));

@@ -4,8 +4,8 @@ use std::{cell::Cell, rc::Rc};
 
 use sb_client::{ApiError, api};
 use sb_group::{HistoryMessage, Message};
-use sb_protocol::{BundleId, Name, PartStatus, Refusal, SignedBundle, Status, Step};
-use sb_sim::Story;
+use sb_protocol::{Block, BundleId, Name, Network, NodeId, PartStatus, Refusal, SignedBundle, Status, Step};
+use sb_sim::{StoreFault, Story};
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis, messages::is_certificate};
 
@@ -152,41 +152,133 @@ fn nothing_is_dropped_for_a_store_that_only_the_leader_can_read() {
     story.wait_for("a majority to do", |story| story.gauge(leader, "history_objects") > Some(0));
 }
 
-// Known issue 46: followers let go of whatever their leader logs as moved.
-// The forged messages go only to the stolen machine, and stand for a program that asks nobody.
+/// Has the leader of `CASH` log objects that only it can read, and then kills it.
+/// The forged messages go only to the stolen machine, and stand for a program that asks nobody.
+fn log_as_a_thief(story: &mut Story, asks_nobody: bool, has_false_hashes: bool) -> NodeId {
+    let (thief, offer) = (story.leader(CASH), Rc::new(Cell::new(None)));
+    let withheld = offer.clone();
+    story.lose(move |_, from, to, message| match message {
+        Some(&Message::History(HistoryMessage::Verify(stored))) if asks_nobody && from == thief => {
+            withheld.set(Some((to, stored)));
+            true
+        }
+        _ => false,
+    });
+    story.fake_history_store(thief, has_false_hashes);
+    story.keep_history(KEEP_BYTES);
+    for _ in 0..200 {
+        story.wait_ms(100);
+        if let Some((follower, stored)) = offer.take() {
+            story.forge(follower, thief, &Message::History(HistoryMessage::Verified(stored)));
+        }
+    }
+    assert_eq!(story.gauge(thief, "history_objects") > Some(0), asks_nobody);
+    story.kill(thief);
+    story.wait_ms(3000);
+    thief
+}
+
+fn first_block(story: &mut Story) -> Result<Block, ApiError> {
+    story.ask(0, api::GetBlock { ledger: CASH, height: 1 })
+}
+
 #[test]
-#[should_panic(expected = "the first block is lost, with a leader that asks nobody: true")]
 fn no_block_is_lost_though_a_stolen_leader_logs_objects_that_it_never_stored() {
     for asks_nobody in [false, true] {
         let mut story = start();
         age(&mut story);
-        let first_block = |story: &mut Story| story.ask(0, api::GetBlock { ledger: CASH, height: 1 });
-        let (before, thief) = (first_block(&mut story).unwrap(), story.leader(CASH));
-        let offer = Rc::new(Cell::new(None));
-        let withheld = offer.clone();
-        story.lose(move |_, from, to, message| match message {
-            Some(&Message::History(HistoryMessage::Verify(stored))) if asks_nobody && from == thief => {
-                withheld.set(Some((to, stored)));
-                true
-            }
-            _ => false,
-        });
-        story.fake_history_store(thief);
-        story.keep_history(KEEP_BYTES);
-        for _ in 0..200 {
-            story.wait_ms(100);
-            if let Some((follower, stored)) = offer.take() {
-                story.forge(follower, thief, &Message::History(HistoryMessage::Verified(stored)));
-            }
-        }
-        story.kill(thief);
-        story.wait_ms(3000);
+        let before = first_block(&mut story).unwrap();
+
+        log_as_a_thief(&mut story, asks_nobody, false);
 
         let after = first_block(&mut story);
         let is_lost = after == Err(ApiError::Unavailable);
         assert!(story.balance(CASH, SHOP).is_ok(), "the ledger does not serve");
         assert!(!is_lost, "the first block is lost, with a leader that asks nobody: {asks_nobody}");
         assert_eq!(after, Ok(before));
+    }
+}
+
+#[test]
+fn replicas_keep_what_they_have_not_read_back_through_checkpoints_and_restarts() {
+    for has_false_hashes in [false, true] {
+        let mut story = start();
+        age(&mut story);
+        let (before, leader) = (first_block(&mut story).unwrap(), story.leader(CASH));
+        let honest = Vec::from_iter(story.members(CASH).into_iter().filter(|&id| id != leader));
+        story.fail_history_store(&honest);
+        let thief = log_as_a_thief(&mut story, true, has_false_hashes);
+        story.boot(thief);
+        for &id in &honest {
+            age(&mut story);
+            story.kill(id);
+            story.boot(id);
+        }
+        age(&mut story);
+        story.kill(thief);
+
+        story.fail_history_store(&[]);
+        story.wait_ms(30_000);
+
+        assert_eq!(first_block(&mut story), Ok(before));
+        for id in honest {
+            assert_eq!(
+                story.troubles(id).concat().contains("false object"),
+                has_false_hashes,
+                "{:?}",
+                story.troubles(id)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_replica_whose_folder_is_not_the_shared_one_loses_no_block() {
+    let mut story = start();
+    age(&mut story);
+    let (before, leader) = (first_block(&mut story).unwrap(), story.leader(CASH));
+    let apart = story.members(CASH).into_iter().find(|&id| id != leader).unwrap();
+    story.fake_history_store(apart, false);
+    story.keep_history(KEEP_BYTES);
+    age(&mut story);
+    assert!(story.gauge(apart, "history_objects") > Some(0));
+
+    story.make_leader(apart);
+
+    assert_eq!(first_block(&mut story), Ok(before));
+}
+
+#[test]
+fn a_store_that_hangs_past_every_deadline_raises_an_alarm() {
+    let mut story = start();
+    story.keep_history(1 << 30);
+    story.wait_ms(3000);
+
+    story.break_history_store(StoreFault::Hung);
+    story.wait_ms(30_000);
+
+    for id in story.members(CASH) {
+        assert!(story.troubles(id).concat().contains("it hangs"), "{id}");
+    }
+}
+
+#[test]
+fn a_builder_group_of_format_9_goes_on_moving_though_every_slot_has_a_link() {
+    // It first asks the ledgers what they have settled when the store is named.
+    for (delay_ms, slot_age_ms) in [(0, 0), (0, 10), (20, 50), (20, 100), (20, 500)] {
+        let network = Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) };
+        let mut story = Story::start_unswitched_with_tiny_files(0, network, genesis(2, 10_000));
+        story.wait_ms(5000);
+        story.wait_until_slot_age(slot_age_ms);
+        story.keep_history(KEEP_BYTES);
+        let (leader, mut kept) = (story.leader(BUILDER), Vec::new());
+        for seat in 1..100 {
+            let bought = purchase(&mut story, seat);
+            story.wait_until_slot_age(500);
+            story.send(&bought).unwrap();
+            kept.extend(story.gauge(leader, "history_recent_bytes"));
+        }
+        assert!(kept.iter().all(|&bytes| bytes < 10 * KEEP_BYTES), "{delay_ms}, {slot_age_ms}: {kept:?}");
     }
 }
 

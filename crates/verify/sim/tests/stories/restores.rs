@@ -182,9 +182,7 @@ fn copies_that_are_too_far_apart_are_refused_and_so_is_a_missing_set() {
     assert!(matches!(shop.restore(&[early, late]), Err(Unrestorable::NoCut { .. })));
 }
 
-// Known issue 86: only a group that is still being founded may lack a log.
 #[test]
-#[should_panic(expected = "with a ledger added: true, the restore gives Err(NoLog(")]
 fn an_archive_that_was_down_while_a_ledger_was_added_restores_the_others() {
     for is_added in [false, true] {
         let mut network = Story::network(&THREE_LEDGERS);

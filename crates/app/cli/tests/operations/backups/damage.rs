@@ -55,9 +55,7 @@ async fn a_later_backup_writes_again_what_an_earlier_one_has_lost() {
     }
 }
 
-// Known issue 83: only `--verify` notices rot that leaves an object's length as it was.
 #[tokio::test]
-#[should_panic(expected = "a complete backup is built on rot")]
 async fn a_backup_that_is_not_verified_builds_on_no_rotten_object() {
     let fleet = Fleet::found(3).await;
     fleet.run("backup safe").await.unwrap();

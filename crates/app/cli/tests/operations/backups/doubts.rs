@@ -7,6 +7,7 @@ use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Bundle, BundleId, Name, Status};
 
 use super::repeats::go_back;
+use super::{copy, lose_everything, start_restored};
 use crate::PAYMENTS;
 use crate::fleet::Fleet;
 use crate::load::transaction;
@@ -34,12 +35,16 @@ async fn found_in_format_9() -> Fleet {
 /// Adds a ledger, and restores a backup from before that. Returns a single that had landed on it.
 async fn lose_a_ledger(fleet: &mut Fleet) -> BundleId {
     fleet.run("backup safe").await.unwrap();
+    let told = add_a_ledger(fleet).await;
+    go_back(fleet).await;
+    told
+}
+
+async fn add_a_ledger(fleet: &mut Fleet) -> BundleId {
     fleet.change("add-ledger payments-1 --kind payments").await;
     let single = transaction(fleet.file().network.name, Name::new("payments-1"), false);
     let told = fleet.client().send_and_wait(single).await.unwrap();
     assert!(matches!(told.status, Status::Applied { .. }));
-
-    go_back(fleet).await;
     told.id
 }
 
@@ -50,6 +55,35 @@ async fn a_ledger_that_is_added_again_denies_no_single_of_the_one_that_was_given
 
     fleet.change("add-ledger payments-1 --kind payments").await;
 
+    assert_in_doubt(&fleet, told).await;
+}
+
+#[tokio::test]
+async fn a_surviving_archive_that_missed_a_ledger_restores_the_rest_and_denies_no_single_of_it() {
+    let mut fleet = Fleet::found(3).await;
+    let (paid, archive) = (fleet.pay(true).await, fleet.node_on(0, Name::new("archive-0")));
+    // Once a later bundle has landed without another archive, this one has all that the first rests on.
+    fleet.stop(1).await;
+    fleet.pay(true).await;
+    fleet.boot(1, "");
+    fleet.all_is_well().await;
+    fleet.stop(0).await;
+    copy(&fleet.path(&format!("machine-0/nodes/archive-0.{}/data", archive.number)), &fleet.path("survivor"));
+    fleet.boot(0, "");
+    fleet.all_is_well().await;
+    let told = add_a_ledger(&mut fleet).await;
+    for host in 0..3 {
+        fleet.destroy(host).await;
+    }
+
+    let said = fleet.run("restore survivor --out restored --accept-data-loss").await.unwrap();
+
+    assert!(said.contains("payments-1 was added after the cut"), "{said}");
+    lose_everything(&mut fleet, []).await;
+    start_restored(&mut fleet).await;
+    let status = fleet.client().call(api::GetStatus { id: paid }).await.unwrap().status;
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
+    fleet.change("add-ledger payments-1 --kind payments").await;
     assert_in_doubt(&fleet, told).await;
 }
 

@@ -92,12 +92,17 @@ async fn revise(fleet: &Fleet, edit: impl FnOnce(&mut NetworkFile)) {
 /// A network that has moved its past to the folder `store`.
 async fn moved_to_a_folder() -> (Fleet, Past) {
     let fleet = Fleet::found(3).await;
-    fs::create_dir_all(fleet.path("store/history")).unwrap();
-    name_store(&fleet, fleet.path("store").to_str().unwrap()).await;
-    let (past, buyers) = (Past::make(&fleet).await, Buyers::start(&fleet).await);
-    past.grow_old(&fleet).await;
-    buyers.stop();
+    let past = move_to_a_folder(&fleet).await;
     (fleet, past)
+}
+
+async fn move_to_a_folder(fleet: &Fleet) -> Past {
+    fs::create_dir_all(fleet.path("store/history")).unwrap();
+    name_store(fleet, fleet.path("store").to_str().unwrap()).await;
+    let (past, buyers) = (Past::make(fleet).await, Buyers::start(fleet).await);
+    past.grow_old(fleet).await;
+    buyers.stop();
+    past
 }
 
 #[tokio::test]
@@ -217,6 +222,88 @@ async fn a_backup_is_complete_and_prunes_only_if_it_has_all_old_history_intact()
 
     restore_and_start(&mut fleet, "safe").await;
     past.assert_is_served(&fleet).await;
+}
+
+#[tokio::test]
+async fn history_that_a_restore_has_given_up_fails_no_later_backup_or_restore() {
+    let (mut fleet, _) = moved_to_a_folder().await;
+    back_up_old_history(&fleet).await;
+    lose_everything(&mut fleet, 0..3).await;
+    ["store/history", "safe/history"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
+    fleet.run("restore safe --out restored --accept-data-loss --accept-lost-history").await.unwrap();
+    ["operator", "hosts"]
+        .iter()
+        .for_each(|name| fs::rename(fleet.path("restored").join(name), fleet.path(name)).unwrap());
+    (0..3).for_each(|host| fleet.start(host, ""));
+    fleet.pay(true).await;
+
+    fleet.run("backup later").await.unwrap();
+
+    assert_refused(fleet.run("restore later --out new").await, "the source is intact");
+}
+
+#[tokio::test]
+async fn history_that_a_retention_has_pruned_leaves_with_the_last_backup_that_needs_it() {
+    let (fleet, _) = moved_to_a_folder().await;
+    let number = back_up_old_history(&fleet).await;
+    revise(&fleet, |file| file.network.retention_s = Some(3)).await;
+    eventually("a backup needs no old history", async || {
+        fleet
+            .run("backup safe --keep 1000000")
+            .await
+            .ok()
+            .filter(|said| !said.contains("objects of old history"))
+    })
+    .await;
+    assert_refused(
+        fleet.run(&format!("restore safe --number {number} --out new")).await,
+        "the source is intact",
+    );
+    let stored = files_in(&fleet.path("safe/history"));
+
+    for command in ["backup safe --keep 2", "backup store --keep 2"] {
+        eventually(command, async || {
+            fleet.run(command).await.unwrap();
+            files_in(&fleet.path("safe/history")).is_empty().then_some(())
+        })
+        .await;
+    }
+
+    assert_refused(fleet.run("restore safe --out new").await, "the source is intact");
+    for (file, _) in stored {
+        assert!(fleet.path("store").join(file.strip_prefix(fleet.path("safe")).unwrap()).exists());
+    }
+}
+
+#[tokio::test]
+async fn no_backup_that_has_the_frames_goes_for_one_whose_object_has_rotted_unseen() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    move_to_a_folder(&fleet).await;
+    back_up_old_history(&fleet).await;
+    rot(&fleet.path("safe/history"));
+
+    fleet.run("backup safe --keep 2").await.unwrap();
+
+    assert_refused(fleet.run("restore safe --out new").await, "the source is intact");
+}
+
+/// Takes backups to `safe` until one needs old history, and returns its number.
+async fn back_up_old_history(fleet: &Fleet) -> u64 {
+    eventually("a backup needs old history", async || {
+        let said = fleet.run("backup safe --keep 1000000").await.unwrap();
+        let number =
+            said.lines().find_map(|line| line.strip_prefix("Backup ")?.split(' ').next()?.parse().ok());
+        number.filter(|_| said.contains("objects of old history"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_store_with_a_relative_path_is_refused_in_an_edit_by_hand() {
+    let fleet = Fleet::init(3).await;
+    crate::operators::edit(&fleet, |file| file.history = Some(HistorySettings::at("store")));
+    assert_refused(fleet.run_admin("finish").await, "the whole path");
 }
 
 #[tokio::test]

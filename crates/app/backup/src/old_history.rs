@@ -1,0 +1,112 @@
+//! The old history at a backup's destination: bringing in what a backup needs, and removing what none needs any more.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use sb_history::{Copies, Depth, Filled, History, Lacking};
+use sb_host::HistoryObject;
+use sb_node::OperatorFolder;
+use sb_node::deploy::Setup;
+use sb_store::Catalog;
+
+use crate::BackupOptions;
+use crate::format::ManifestId;
+use crate::repository::Repository;
+use crate::stored::Stored;
+
+pub(crate) struct OldHistory<'a> {
+    operator: &'a OperatorFolder,
+    repository: &'a Arc<Repository>,
+    options: BackupOptions,
+    own: Arc<History>,
+}
+
+impl<'a> OldHistory<'a> {
+    pub(crate) fn new(
+        operator: &'a OperatorFolder,
+        repository: &'a Arc<Repository>,
+        options: BackupOptions,
+    ) -> Self {
+        Self {
+            operator,
+            repository,
+            options,
+            own: History::new(repository.location.clone(), options.credentials),
+        }
+    }
+
+    /// Fails unless the destination then has all that is `needed` by a backup which outdates the `oldest`. Returns how
+    /// much it has written.
+    pub(crate) fn copy(&self, needed: &[HistoryObject], oldest: Option<ManifestId>) -> Result<u64> {
+        let Self { own, repository, .. } = self;
+        // What a `--verify` could not mend must not pass the next, shallower check.
+        let noted = repository.noted_as_lacking()?;
+        // A backup that is about to go still has the frames of what has moved since. If it cannot be read, it is no loss.
+        let moved_before = oldest.filter(|_| !needed.is_empty()).and_then(|id| self.catalog_of(id).ok());
+        let moved_before: Option<HashSet<_>> = moved_before.map(|it| it.needed.into_iter().collect());
+        let (doubted, others): (Vec<_>, Vec<_>) = needed.iter().partition(|it| {
+            self.options.verify
+                || noted.contains(&it.hash.0)
+                || moved_before.as_ref().is_some_and(|before| !before.contains(*it))
+        });
+        let rotten = own.lacking(&doubted, Depth::Whole)?.0;
+        let copied = self.fill(Lacking([&rotten[..], &own.lacking(&others, Depth::Table)?.0].concat()));
+        match copied {
+            Ok(_) => noted.iter().try_for_each(|hash| repository.note_as_lacking(hash, false))?,
+            Err(_) => rotten.iter().try_for_each(|it| repository.note_as_lacking(&it.hash.0, true))?,
+        }
+        copied
+    }
+
+    /// Removes the objects that a retention has pruned, once no backup here needs them. The newest has `needed` some.
+    /// It leaves the network's own store alone, which other networks may share.
+    pub(crate) fn prune(&self, needed: &[HistoryObject]) -> Result<()> {
+        if self.stores(&Setup::read(self.operator)?)?.include(&self.own) {
+            return Ok(());
+        }
+        let mut spare = self.repository.old_history()?;
+        needed.iter().for_each(|it| _ = spare.remove(&it.hash));
+        if spare.is_empty() {
+            return Ok(());
+        }
+        let mut pruned = BTreeSet::new();
+        for id in self.repository.manifests()? {
+            // One that cannot be read may need any.
+            let Ok(catalog) = self.catalog_of(id) else { return Ok(()) };
+            catalog.needed.iter().for_each(|it| _ = spare.remove(&it.hash));
+            pruned.extend(catalog.pruned.iter().map(|it| it.hash));
+        }
+        spare
+            .intersection(&pruned)
+            .try_for_each(|&hash| self.repository.remove(sb_history::path(hash).into()))
+    }
+
+    fn catalog_of(&self, id: ManifestId) -> Result<Catalog> {
+        let (stored, _, cut) =
+            Stored::read(self.repository, id, format!("backup {} cannot be read", id.number))?;
+        stored.catalog(&cut)
+    }
+
+    fn fill(&self, lacking: Lacking) -> Result<u64> {
+        if lacking.0.is_empty() {
+            return Ok(0);
+        }
+        // The store may have been changed since this backup began.
+        let setup = Setup::read(self.operator)?;
+        let (stores, given_up) = (self.stores(&setup)?, setup.lost_history()?);
+        let (lost, lacking) = lacking.0.into_iter().partition(|it| given_up.contains(&it.hash));
+        let Filled { bytes, lacking } = stores.fill(&self.own, Lacking(lacking))?;
+        if !lacking.0.is_empty() {
+            ensure!(!stores.0.is_empty(), "the network file has no `[history]`, and {lacking}");
+            bail!("in the history store, {lacking}");
+        }
+        // What was given up may have been found since.
+        Ok(bytes + stores.fill(&self.own, Lacking(lost)).map_or(0, |filled| filled.bytes))
+    }
+
+    fn stores(&self, setup: &Setup) -> Result<Copies> {
+        let folder = self.operator.path();
+        setup.history_stores(folder.parent().unwrap_or(folder), self.options.credentials)
+    }
+}

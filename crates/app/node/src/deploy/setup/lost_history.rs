@@ -1,0 +1,35 @@
+//! The objects of old history that restores have given up, and that no later backup or restore demands.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::Result;
+use sb_protocol::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::{OPERATOR, Setup};
+use crate::files;
+
+const FILE: &str = "lost-history.toml";
+
+#[derive(Serialize, Deserialize)]
+struct LostHistory {
+    objects: BTreeSet<Hash>,
+}
+
+impl Setup {
+    /// Their hashes.
+    pub fn lost_history(&self) -> Result<BTreeSet<Hash>> {
+        let noted = self.parse_if_there::<LostHistory>(&Path::new(OPERATOR).join(FILE))?;
+        Ok(noted.map(|it| it.objects).unwrap_or_default())
+    }
+
+    /// Notes that the network which is restored in `directory` has lost just these `objects`.
+    pub fn note_lost_history(directory: &Path, objects: BTreeSet<Hash>) -> Result<()> {
+        let path = directory.join(OPERATOR).join(FILE);
+        if objects.is_empty() {
+            return Ok(files::remove(&path)?);
+        }
+        Ok(files::write_toml(&path, &LostHistory { objects })?)
+    }
+}
