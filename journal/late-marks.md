@@ -8,6 +8,8 @@ It did not if the group had had 128 leads since, or, in the same lead, if checkp
 
 ## It cannot be prevented
 
+It [has been since](bugs/110-old-machines.md), by letting that bundle wait. What follows still holds for an operator's false word, and for archives that go on from snapshots of their memory.
+
 In one run the power fails while a link is open, and one ledger stays down. In the other that ledger has heard a commit, and all else is then put back to that moment.
 Every running node sees the same. In the first run the bundle must become final soon after its expiry, and its other ledgers must release their holds. So the group voids it in both.
 

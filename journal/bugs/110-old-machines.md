@@ -2,11 +2,6 @@
 
 Found by: an independent check of clients' records, on real processes. It was known issue 2.
 
-**Not applied.** The fix below is [a patch](110-old-machines.patch). With it the first script and the new stories pass. But its log entries redraw every seed, and three tests of seeds then fail.
-Seed 100 has blocks that come too fast under a staircase with a hand-over, as in known issue 22. `failing_leaders_leave_slack_…` has 8 singles over 1,500 ms, as in known issue 38. Both passed in the draw of an earlier version of the patch.
-Seed 3 of `restores_split_no_bundle_…` meets the fix's own cost: all archives restart, one ledger has no leader for 5 s, and a bundle on two others takes 3.1 s. The monitor still times that bundle.
-The seeds of `failed-seeds.txt`, and two tests of seeds with wrong clocks, were run only on that earlier version. No seeds have been run with the patch since gateways keep tails, which redraws them again.
-
 **How it showed.** Three hosts of six were put back by a few seconds. They had the ticketing ledger, the builder group, the archives and the gateways. The payments ledger ran on.
 It stopped the builder group, but the ticketing ledger went on from its old disks. A bundle that had a receipt was then included on one ledger, and `absent` on the other.
 In the simulator, with the ledger that knew better down, the builder group also voided a link that it had committed.

@@ -99,7 +99,7 @@ Destroy their disks. What remains is the same, byte for byte, as in a run where 
 
 **P2. Everything within reach is put back together.** Copy all the disks at one moment, archives included. In one run the power fails at that moment. In the other the network goes on, and is later started from
 the copies. The nodes see the same in both. They must serve after a power cut, so they also serve from the copies. Emptying every disk looks like a first start in the same way.
-*What the product does:* a group stops as soon as anyone shows it a later mark.
+*What the product does:* a group stops as soon as anyone shows it a later mark. Bundles and denials [wait until every ledger is within reach](../bugs/110-old-machines.md).
 
 **P3. A trusted party lies.** A ledger holds a part while the bundle's other ledger is silent. If that ledger is dead, the hold must end on the builder's word that the bundle is void. If it is only cut off, a lying builder can
 send the same word here and a commit there. The first ledger receives the same messages in both runs. Likewise, only a ledger writes its own chain, so nobody can make it apply what it has voted for.

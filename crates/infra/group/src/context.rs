@@ -129,6 +129,8 @@ pub(crate) struct Resources {
     pub(crate) checkers: Checkers<Checking>,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
+    /// Whether the group may have been put back with its archives, and so must deny nothing.
+    pub(crate) may_have_gone_back: bool,
 }
 
 /// A leader's world.
@@ -250,7 +252,10 @@ impl<L: Leader> Context<'_, L> {
     }
 
     /// Answers a call, as soon as the present state may be told.
-    pub fn answer(&mut self, call: Call, response: Response) {
+    pub fn answer(&mut self, call: Call, mut response: Response) {
+        if self.resources.may_have_gone_back {
+            response.withhold_denials();
+        }
         if response.awaits_confirmation() && !self.resources.responder.is_unconfirmed(call) {
             self.resources.responder.answer(self.replica.applied_index(), call, response);
         } else {

@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::{Format, Medium};
 use sb_protocol::{BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, Status, wire};
-use sb_replica::{EncodeHead, Machine};
+use sb_replica::{EncodeHead, Machine, archive::Incarnations};
 use sb_store::{Needed, Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -124,6 +124,8 @@ pub enum Command<C> {
     Untold(u64),
     /// The ledger has had another history since this time, which is given up with no complete list. Its own time is not used.
     ForkedAt(u64),
+    /// From format 10: these incarnations of archives have not been put back with the group. Its time is not used.
+    TrustArchives(Incarnations),
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -152,7 +154,12 @@ impl<C> Command<C> {
     fn has_time(&self) -> bool {
         !matches!(
             self,
-            Self::Configure(_) | Self::Lost { .. } | Self::Unfenced(_) | Self::Moved(_) | Self::ForkedAt(_)
+            Self::Configure(_)
+                | Self::Lost { .. }
+                | Self::Unfenced(_)
+                | Self::Moved(_)
+                | Self::ForkedAt(_)
+                | Self::TrustArchives(_)
         )
     }
 
@@ -314,6 +321,8 @@ pub struct GroupMachine<C: RoleState> {
     /// Of all that was ever given to [`Change::compare`].
     digest: u32,
     pub(crate) given_up: GivenUp,
+    /// The last that a [`Command::TrustArchives`] has named of each archive.
+    pub(crate) trusted_archives: Incarnations,
     /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
     pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
 }
@@ -325,7 +334,7 @@ pub(crate) struct ProposedBundles<C> {
     pub(crate) command: Command<C>,
 }
 
-/// A checkpoint holds this, and then the [`GivenUp`].
+/// A checkpoint holds this, then the [`GivenUp`], and then the trusted archives if there are any.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Head<'a> {
     time_ms: u64,
@@ -343,7 +352,7 @@ impl<C: RoleState> GroupMachine<C> {
     fn open(
         (setup, seal_check): &(C::Setup, SealCheck),
         store: &mut Store,
-        (head, given_up): (Head, GivenUp),
+        ((head, given_up), trusted_archives): ((Head, GivenUp), Incarnations),
     ) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers, head.late)?;
         let Head { time_ms, running, configuration, witness, latest_saved_s, digest, core, .. } = head;
@@ -361,6 +370,7 @@ impl<C: RoleState> GroupMachine<C> {
             seal_check: seal_check.clone(),
             digest,
             given_up,
+            trusted_archives,
             proposed: RefCell::default(),
         })
     }
@@ -453,6 +463,7 @@ impl<C: RoleState> GroupMachine<C> {
             }
             Command::ForkedAt(at_ms) => self.given_up.begin(at_ms.saturating_sub(change.running.doubted_ms)),
             Command::Unfenced(gateways) => self.given_up.unfenced = gateways,
+            Command::TrustArchives(named) => self.trusted_archives.0.extend(named.0),
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
                 let latest_ms = time_ms.max(change.bounds.witnessed_ms);
@@ -537,7 +548,8 @@ impl<C: RoleState> Machine for GroupMachine<C> {
 
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
         let head = &Format::unpack(Medium::Stored, head).expect("a head that passed its checksum");
-        let head = wire::decode(head).or_else(|_| migrate::head(head));
+        let without_archives = || wire::decode(head).or_else(|_| migrate::head(head));
+        let head = wire::decode(head).or_else(|_| without_archives().map(|it| (it, Incarnations::default())));
         Self::open(setup, store, head.expect("a head that passed its checksum"))
     }
 
@@ -569,10 +581,11 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         let (ledgers, late, core) =
             (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
         let (given_up, format) = (self.given_up.clone(), self.format);
+        let trusted_archives = Some(self.trusted_archives.clone()).filter(|it| !it.0.is_empty());
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));
-            let plain = wire::encode(&(
+            let mut plain = wire::encode(&(
                 time_ms,
                 running,
                 configuration,
@@ -584,6 +597,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
                 core,
                 given_up,
             ));
+            plain.extend(trusted_archives.iter().flat_map(wire::encode));
             format.pack(Medium::Stored, plain)
         })
     }

@@ -1,6 +1,7 @@
 //! A ledger or builder node: a replica, and while it leads, a [`Leadership`].
 
 mod connections;
+mod continuity;
 mod recovery;
 mod returning;
 mod revisions;
@@ -12,7 +13,7 @@ use std::{
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
 use sb_protocol::{BundleId, GroupKey, Name, Network, NodeId, Status, wire};
-use sb_replica::{Event, Heard, Operation, OperationError, Replica, ReplicaConfig, Standing};
+use sb_replica::{Continuity, Event, Heard, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
@@ -96,6 +97,7 @@ pub struct Server<L: Leader> {
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
     marking: Marking,
+    doubt: continuity::Doubt,
     checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
@@ -157,6 +159,7 @@ impl<L: Leader> Server<L> {
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
             marking: Marking::default(),
+            doubt: Default::default(),
             checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
             unprotected: BTreeMap::new(),
@@ -318,7 +321,8 @@ impl<L: Leader> Server<L> {
 
     /// Carries out an operator's command.
     pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
-        self.replica.operate(host, operation)
+        let vouches = operation == Operation::Vouch;
+        self.replica.operate(host, operation).inspect(|()| self.doubt.is_vouched |= vouches)
     }
 
     /// The node's state.
@@ -341,6 +345,7 @@ impl<L: Leader> Server<L> {
         ];
         let mut troubles = health::troubles(&pulse, slot_ms);
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
+        troubles.extend(self.continuity_trouble());
         troubles.extend(self.mover.health(&self.replica, &mut gauges));
         if self.room.is_lacking {
             troubles
@@ -406,8 +411,13 @@ impl<L: Leader> Server<L> {
             || (Responder::new(host, replica.generation()), Vec::new()),
             |it| (it.responder, it.calls),
         );
-        let mut resources =
-            Resources { responder, checkers: Checkers::new(host, *group), reads: Default::default(), clock };
+        let mut resources = Resources {
+            responder,
+            checkers: Checkers::new(host, *group),
+            reads: Default::default(),
+            clock,
+            may_have_gone_back: false,
+        };
         let cx = &mut Context {
             host,
             network,
@@ -421,6 +431,7 @@ impl<L: Leader> Server<L> {
         cx.keep_time();
         let lead = Leadership::new(cx, unlogged_ms);
         self.lead = Some((lead, resources));
+        self.follow_continuity(host);
         self.complaints.begin_lead(host.uptime_ms());
         calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
     }
@@ -429,6 +440,7 @@ impl<L: Leader> Server<L> {
     fn drain(&mut self, host: &mut dyn Host) -> Result<bool, Fatal> {
         let mut any = false;
         loop {
+            self.follow_continuity(host);
             self.follow_configuration(host);
             self.replica.set_logged_time(self.replica.machine().map_or(0, |(machine, _)| machine.time_ms));
             let Some(event) = self.replica.poll(host)? else { break };
@@ -576,6 +588,7 @@ impl<L: Leader> Server<L> {
         {
             return witness::relay(host, &self.newest.network, leader, route, witness_message);
         }
+        let inquiry = self.doubt.nonce();
         match (witness_message, &mut self.lead, self.replica.machine()) {
             (WitnessMessage::Keep { signed, .. }, ..)
                 if from.group == self.group
@@ -597,6 +610,13 @@ impl<L: Leader> Server<L> {
                     route.refer(host, leader, &show);
                 }
             }
+            (&WitnessMessage::Swear { nonce, held, .. }, ..) if inquiry == Some(nonce) => {
+                self.hear_inquired(host, route, held)
+            }
+            (&WitnessMessage::Second { nonce }, ..) => {
+                let network = self.distances.network.applied_to(&self.newest.network);
+                self.marking.hear_second(host, &network, &mut self.replica, (from, nonce))
+            }
             (&WitnessMessage::Swear { nonce, held, has_been_led }, ..) => {
                 let oath = (from, nonce, held, has_been_led);
                 let network = self.distances.network.applied_to(&self.newest.network);
@@ -609,15 +629,27 @@ impl<L: Leader> Server<L> {
                 let now_ms = host.uptime_ms();
                 let would_know = self.replica.reaches(heard_index)
                     && (held.is_some() || acquaintance.is_old_enough(&self.replica, now_ms));
-                let is_early =
-                    acquaintance == Acquaintance::Founder && self.marking.is_in_first_round(&self.replica);
-                let nonce = nonce.filter(|_| would_know && !is_early && self.replica.is_current(now_ms));
-                if nonce.is_some() {
+                let is_early = match acquaintance {
+                    Acquaintance::Founder => self.marking.is_in_first_round(&self.replica),
+                    // Ledgers hear of each other only through a builder group, so that must have heard them all.
+                    Acquaintance::Doubter => {
+                        self.is_builder() && self.replica.continuity() != Continuity::Unbroken
+                    }
+                    _ => false,
+                };
+                let sworn = nonce.filter(|_| would_know && !is_early && self.replica.is_current(now_ms));
+                if sworn.is_some() {
                     self.reading(host)
                         .into_iter()
                         .for_each(|reading| Message::Time { reading, pass_on: true }.send(host, from));
                 }
-                witness::answer(host, held, from, nonce, self.replica.has_been_led())
+                witness::answer(host, held, from, sworn, self.replica.has_been_led());
+                if sworn.is_none() && self.replica.has_applied_its_log() {
+                    self.second(host, from, nonce, acquaintance);
+                }
+            }
+            (&WitnessMessage::Ask { nonce, acquaintance, .. }, _, None) => {
+                self.second(host, from, nonce, acquaintance)
             }
             (&WitnessMessage::Keep { signed, replaces }, Some(_), _) => {
                 self.end_silence(host, from.group);
@@ -629,6 +661,18 @@ impl<L: Leader> Server<L> {
                 self.note_heard(from.group, signed);
             }
             _ => {}
+        }
+    }
+
+    /// Answers a ledger's replica that has started, and to which it cannot swear.
+    fn second(&self, host: &mut dyn Host, asker: NodeId, nonce: Option<u64>, acquaintance: Acquaintance) {
+        if let Some(nonce) = nonce.filter(|_| acquaintance != Acquaintance::Doubter)
+            && host.format() >= continuity::NAMES_ARCHIVES
+            && self.is_builder()
+            && self.replica.standing() != Standing::Loading
+            && !self.replica.may_have_gone_back_with_archives()
+        {
+            WitnessMessage::Second { nonce }.send(host, asker);
         }
     }
 

@@ -11,6 +11,8 @@
 //! a replica that is current in its own group. A gateway vouches only by the marks that it has heard since it started: the
 //! backup that takes a group back would take back the disk of a gateway beside it too.
 //!
+//! Its archives vouch too. If they have restarted, most of a builder group must [second](WitnessMessage::Second) them.
+//!
 //! A group that holds no mark of the asker may be newer than the asker's disk, and have seen nothing. It
 //! vouches only if the asker shows that it is not: see [`Acquaintance`].
 //!
@@ -27,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Host;
 use sb_protocol::{GroupKey, Name, Network, NodeId};
-use sb_replica::{Heard, Machine, Mark, Replica};
+use sb_replica::{Continuity, Heard, Machine, Mark, Replica};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -40,9 +42,10 @@ use crate::{
 /// Between the marks that a leader sends to all its witnesses, whether or not it has told them anything.
 pub(crate) const MARK_EVERY_MS: u64 = 500;
 /// Between the questions of a replica that has started and has had no leader.
-const ASK_EVERY_MS: u64 = 100;
+pub(crate) const ASK_EVERY_MS: u64 = 100;
 /// One witness may have missed what another has seen, so the others get this long after it, besides the way.
-const HEARING_MS: u64 = 500;
+/// It ends just after a round of answers, so that all replicas go on with the next round, and elect at the first try.
+const HEARING_MS: u64 = 5 * ASK_EVERY_MS + 10;
 /// A witness that has shown a forgery gets no signature checked for this long.
 const IGNORE_FORGER_MS: u64 = 1000;
 
@@ -66,6 +69,8 @@ pub enum Acquaintance {
     Holds(Mark),
     /// It knows only other witnesses, or has yet to load its state.
     Stranger,
+    /// From format 10: it leads, its archives may have been put back with it, and it hears every witness group.
+    Doubter,
 }
 
 impl Acquaintance {
@@ -79,7 +84,7 @@ impl Acquaintance {
     /// Whether `witness` would have a mark of the asker if it had been sent one.
     pub(crate) fn is_old_enough<M: Machine>(self, witness: &Replica<M>, now_ms: u64) -> bool {
         match self {
-            Self::Newborn | Self::Founder => true,
+            Self::Newborn | Self::Founder | Self::Doubter => true,
             Self::Holds(mark) => witness.has_kept(&mark, now_ms),
             Self::Stranger => false,
         }
@@ -126,10 +131,16 @@ pub enum WitnessMessage {
         /// The gateways that need not be told, and the groups, each as its replica 0.
         in_touch: BTreeSet<NodeId>,
     },
+    /// From format 10, a builder's replica that cannot swear, to a ledger's that asked: it has shown what mark it has, and
+    /// has no sign that archives have been put back.
+    Second {
+        /// The question's.
+        nonce: u64,
+    },
 }
 
 impl WitnessMessage {
-    fn send(self, host: &mut dyn Host, to: NodeId) {
+    pub(crate) fn send(self, host: &mut dyn Host, to: NodeId) {
         Message::WitnessMessage(self).send(host, to);
     }
 
@@ -325,11 +336,13 @@ struct Hearing {
     sworn: BTreeSet<NodeId>,
     /// When the first of them vouched.
     vouched_ms: Option<u64>,
+    /// When each replica first seconded, and when last.
+    seconded_ms: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl Hearing {
     fn open(host: &mut dyn Host) -> Self {
-        Self { nonce: host.random(), sworn: BTreeSet::new(), vouched_ms: None }
+        Self { nonce: host.random(), sworn: BTreeSet::new(), vouched_ms: None, seconded_ms: BTreeMap::new() }
     }
 }
 
@@ -474,12 +487,38 @@ impl Marking {
         let (now_ms, vouches) = (host.uptime_ms(), has_mark || !witness.is_gateway());
         hearing.vouched_ms = hearing.vouched_ms.or(vouches.then_some(now_ms));
         let Some(vouched_ms) = hearing.vouched_ms else { return };
+        // A witness may learn meanwhile that it was put back with the archives, so one must still vouch at the end.
+        let still_holds = vouches || replica.continuity() == Continuity::Unbroken;
         // The archives get that time too. If they answer sooner, they vouch by themselves.
-        if now_ms >= vouched_ms + HEARING_MS + 2 * network.delay_ms
+        if still_holds && now_ms >= vouched_ms + HEARING_MS + 2 * network.delay_ms
             || !replica.has_archives()
                 && witnesses(network, group).all(|witness| hearing.sworn.contains(&witness))
         {
             replica.vouch(host);
+        }
+    }
+
+    /// Takes a [`WitnessMessage::Second`]. It counts once its sender has had the time to hear its own witnesses.
+    pub(crate) fn hear_second<M: Machine>(
+        &mut self,
+        host: &dyn Host,
+        network: &Network,
+        replica: &mut Replica<M>,
+        (witness, nonce): (NodeId, u64),
+    ) {
+        let (group, now_ms) = (replica.id().group, host.uptime_ms());
+        let counts = witnesses(network, group).any(|it| it == witness);
+        let Some(hearing) = self.hearing.as_mut().filter(|it| counts && it.nonce == nonce) else { return };
+        hearing.seconded_ms.entry(witness).or_insert((now_ms, now_ms)).1 = now_ms;
+        let has_lasted = |id| {
+            let span = hearing.seconded_ms.get(&id);
+            span.is_some_and(|(first_ms, last_ms)| last_ms - first_ms >= HEARING_MS + 2 * network.delay_ms)
+        };
+        let have_most = |(group, members): (Name, &[u16])| {
+            2 * members.iter().filter(|&&number| has_lasted(NodeId { group, number })).count() > members.len()
+        };
+        if witness_groups(network, group).any(have_most) {
+            replica.second_archives();
         }
     }
 

@@ -291,6 +291,21 @@ pub enum PartVerdict {
 }
 
 impl Response {
+    /// Takes out whatever says that the group has never had a transaction or a part.
+    pub(crate) fn withhold_denials(&mut self) {
+        match self {
+            Self::Statuses(statuses) => statuses
+                .iter_mut()
+                .filter(|it| matches!(it, Ok(Status::Unknown | Status::Never)))
+                .for_each(|it| *it = Err(NoStatus::Unavailable)),
+            Self::Part(PartStatus::Absent)
+            | Self::Cancelled(CancelOutcome::Status(Status::Unknown | Status::Never)) => {
+                *self = Self::Trouble(Trouble::Unavailable);
+            }
+            _ => {}
+        }
+    }
+
     /// Whether it must wait until a majority has had the state that it was made from.
     pub(crate) fn awaits_confirmation(&self) -> bool {
         match self {
@@ -337,7 +352,8 @@ pub enum NoStatus {
     NotItsHome,
     /// The group has no trace of it, and may have lost the log of a time in which it was alive.
     InDoubt,
-    /// Its status has moved to the history store, which does not answer.
+    /// Its status has moved to the history store, which does not answer. Or the group has no trace of it, and has yet to
+    /// hear that it was not put back with its archives.
     Unavailable,
 }
 

@@ -30,7 +30,7 @@ use raft::{
 use sb_host::{Disk, Host, Point};
 use sb_protocol::sabotage::Bug;
 
-pub use self::archiving::{Stretch, are_tails_kept};
+pub use self::archiving::{Continuity, Stretch, are_tails_kept};
 use self::{
     archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
     outbox::Outbox, rejoin::Floor, repair::Repair,

@@ -1,6 +1,7 @@
 //! The replica, as its role drives it.
 
 mod archives;
+mod continuity;
 mod marks;
 
 use std::{

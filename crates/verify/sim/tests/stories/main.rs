@@ -48,6 +48,7 @@ mod random_pruning;
 mod random_restarts;
 mod references;
 mod replacements;
+mod restarted_archives;
 mod restarted_builder;
 mod restores;
 mod retries;

@@ -18,7 +18,7 @@ use crate::{
     genesis, is_certificate, is_offer,
     machines::{
         back_up, boot, has_stopped, kill, kill_all_but, nodes, put_back, recover_in_doubt_within,
-        recover_within, switch_off,
+        recover_within, switch_off, vouch_for,
     },
     messages::{is_vote, request},
     restarted_builder::{has_part, open_a_link, outlast_the_remembered_leads},
@@ -436,17 +436,37 @@ fn a_builder_group_that_is_put_back_with_all_archives_does_not_decide_a_link_aga
     });
 }
 
-// Known issue: a builder group that is put back with all archives splits its open link, if each ledger that knows better is down.
 #[test]
-#[should_panic(expected = "she has paid and has no seat")]
 fn a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision() {
     let (Scene { mut story, .. }, id) =
         go_back_into_a_link(Setback::OldDisks, Strike::PutBack(3), 0, &[CASH]);
     assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "she has paid and has no seat");
 }
 
+#[test]
+fn nor_is_it_decided_again_on_snapshots_or_by_later_leaders() {
+    tell_each(TO_AN_EARLIER_STATE, |setback| {
+        let (Scene { mut story, .. }, id) = go_back_into_a_link(setback, Strike::PutBack(3), 0, &[CASH]);
+        kill(&mut story, &[BUILDER]);
+        boot(&mut story, &[BUILDER]);
+        story.wait_ms(400_000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
+        assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
+    });
+}
+
+/// The group tells its second decision. If the archives have restarted, that takes an operator's false word.
+fn decide_again(setback: Setback, strike: Strike, later_ms: u64) -> Scene {
+    let (mut scene, _) = go_back_into_a_link(setback, strike, later_ms, &[CASH]);
+    scene.story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+    vouch_for(&mut scene.story, BUILDER);
+    scene.story.wait_ms(5000);
+    scene.story.heal();
+    scene
+}
+
 fn stop_after_a_second_decision(setback: Setback, later_ms: u64) -> Story {
-    stop_when_cash_returns(go_back_into_a_link(setback, Strike::PutBack(3), later_ms, &[CASH]).0)
+    stop_when_cash_returns(decide_again(setback, Strike::PutBack(3), later_ms))
 }
 
 fn stop_when_cash_returns(mut scene: Scene) -> Story {
@@ -520,7 +540,7 @@ fn the_ledger_that_has_shown_a_second_decision_still_knows_of_it_after_a_restart
 }
 
 fn stop_long_after_a_second_decision(strike: Strike) {
-    let (mut scene, _) = go_back_into_a_link(Setback::Snapshots(ResumedClocks::Stale), strike, 0, &[CASH]);
+    let mut scene = decide_again(Setback::Snapshots(ResumedClocks::Stale), strike, 0);
     scene.story.wait_ms(600_000);
     assert_whole_after_a_restore(stop_when_cash_returns(scene));
 }
@@ -535,9 +555,7 @@ fn a_second_decision_in_the_middle_of_a_lead_is_noticed_after_checkpoints_have_r
     stop_long_after_a_second_decision(Strike::Resumed(3));
 }
 
-// Known issue: a ledger on snapshots, whose archives are all put back too, answers from its old state until it next hears a witness.
 #[test]
-#[should_panic(expected = "status: Unknown")]
 fn a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_back_too() {
     let mut scene = Scene::start();
     let (singles, _) = scene.trade();
@@ -550,7 +568,7 @@ fn a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_ba
 
 #[test]
 fn a_link_that_was_decided_again_ends_in_a_stop_though_its_ledger_is_down_for_many_leads() {
-    let (Scene { mut story, .. }, _) = go_back_into_a_link(Setback::OldDisks, Strike::PutBack(3), 0, &[CASH]);
+    let Scene { mut story, .. } = decide_again(Setback::OldDisks, Strike::PutBack(3), 0);
     outlast_the_remembered_leads(&mut story);
     boot(&mut story, &[CASH]);
     story.wait_ms(3000);

@@ -1,5 +1,6 @@
 //! The replica's side of the [archives' protocol](crate::archive).
 
+mod continuity;
 mod protection;
 mod recovery;
 mod reports;
@@ -13,9 +14,10 @@ use bytes::Bytes;
 use sb_host::Host;
 use sb_protocol::{ArchiveSet, GroupKey, Name};
 
+pub use self::continuity::Continuity;
 pub use self::tail::{Stretch, are_tails_kept};
+use self::{continuity::Trust, protection::Fences, recovery::Attempt, trail::Trail};
 pub(crate) use self::{protection::Archived, seats::Archives};
-use self::{protection::Fences, recovery::Attempt, trail::Trail};
 use super::Consensus;
 use crate::{Heard, Recovery, archive::End};
 
@@ -24,6 +26,7 @@ pub(super) struct Archiving {
     /// `None` until a network file lists any.
     archives: Option<Archives>,
     trail: Trail,
+    trust: Trust,
     /// Most archives have this log up to here. It is 0 until that is known of any entry.
     archived: u64,
     /// Since when this replica has been sending entries to the archives, as leader or to help one.

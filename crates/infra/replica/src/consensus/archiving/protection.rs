@@ -71,12 +71,19 @@ impl Consensus {
     /// How far most archives have told this replica that they have its log. Entries of an earlier generation count
     /// only together with the one that began this, or a later recovery could prefer another log.
     fn reported_index(&self) -> u64 {
-        let matched = |report: &Report| match self.relation(report.holding.end()) {
-            Relation::Within(index) if report.holding.fence.generation <= self.generation() => Some(index),
-            _ => None,
-        };
-        let index = self.archives().and_then(|archives| archives.by_majority(matched));
-        index.filter(|&index| index >= self.archival.recovered_at.index).unwrap_or(0)
+        self.by_counted_majority(|report| self.matched_index(report)).unwrap_or(0)
+    }
+
+    fn matched_index(&self, report: &Report) -> Option<u64> {
+        let Relation::Within(index) = self.relation(report.holding.end()) else { return None };
+        (report.holding.fence.generation <= self.generation() && index >= self.archival.recovered_at.index)
+            .then_some(index)
+    }
+
+    /// Whether most archives have the entry that began this generation, even if they are not trusted yet.
+    pub(super) fn is_generation_archived(&self) -> bool {
+        self.archiving.archived > 0
+            || self.archives().is_some_and(|it| it.most(|report| self.matched_index(report).is_some()))
     }
 
     pub(super) fn count_archived(&mut self) {
@@ -186,8 +193,7 @@ impl Consensus {
             report.holding.fence.generation <= self.generation()
                 && !matches!(self.relation(end), Relation::Ahead | Relation::Parted)
         };
-        let round =
-            self.archives().and_then(|it| it.by_majority(|it| shows_nothing_new(it).then_some(it.round)));
+        let round = self.by_counted_majority(|it| shows_nothing_new(it).then_some(it.round));
         let (archived, fences) = (self.archiving.archived, &mut self.archiving.fences);
         while let Some(check) =
             fences.checks.pop_front_if(|it| Some(it.round) < round || it.last_index < archived)

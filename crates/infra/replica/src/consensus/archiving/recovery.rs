@@ -186,7 +186,9 @@ impl Consensus {
                 return bytes_to_fetch.is_some() && self.is_recovering() && self.fetch_log(host);
             }
             Some(RecoveryStep::Applying) if !self.is_outbid() => self.become_ready(),
-            Some(RecoveryStep::Archiving) if self.archiving.archived > 0 => self.set_step(RecoveryStep::Done),
+            Some(RecoveryStep::Archiving) if self.is_generation_archived() => {
+                self.set_step(RecoveryStep::Done)
+            }
             Some(RecoveryStep::Archiving) if self.floor.is_none() => {
                 self.set_step(RecoveryStep::Refused("the group has stopped again".into()));
             }

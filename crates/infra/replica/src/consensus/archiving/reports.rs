@@ -188,7 +188,10 @@ impl Consensus {
         let (now_ms, hearing_ms) = (host.uptime_ms(), HEARING_MS + 2 * archives.round_trip_ms());
         self.archiving.vouch_at_ms =
             self.archiving.vouch_at_ms.or(Some(now_ms + hearing_ms)).filter(|_| can_vouch);
-        if self.archiving.vouch_at_ms.is_some_and(|at_ms| now_ms >= at_ms) && self.unanswered().is_empty() {
+        if self.archiving.vouch_at_ms.is_some_and(|at_ms| now_ms >= at_ms)
+            && self.unanswered().is_empty()
+            && self.may_start_on_archives()
+        {
             self.vouch(host);
         }
     }

@@ -120,7 +120,12 @@ impl Archives {
 
     /// The greatest `figure` that a majority reach, in reports that count together.
     pub(super) fn by_majority(&self, figure: impl Fn(&Report) -> Option<u64>) -> Option<u64> {
-        let figures = self.reports().filter_map(|(id, report)| Some((id, report, figure(report)?)));
+        self.by_majority_of(|_, report| figure(report))
+    }
+
+    /// The same, for a `figure` that depends on whose report it is.
+    pub(super) fn by_majority_of(&self, figure: impl Fn(NodeId, &Report) -> Option<u64>) -> Option<u64> {
+        let figures = self.reports().filter_map(|(id, report)| Some((id, report, figure(id, report)?)));
         let is_reached = |&(id, report, least): &(NodeId, &Report, u64)| {
             let backers =
                 figures.clone().filter(|it| it.2 >= least && count_together((id, report), (it.0, it.1)));

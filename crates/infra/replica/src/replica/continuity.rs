@@ -1,0 +1,37 @@
+//! Which archives a replica trusts not to have been put back with its group.
+
+use super::Replica;
+use crate::{Continuity, Machine, archive::Incarnations};
+
+impl<M: Machine> Replica<M> {
+    /// Gives it the incarnations that its state names, or `None` until that is loaded. With `is_strict`, no other
+    /// counts for what is archived.
+    pub fn trust_archives(&mut self, named: Option<Incarnations>, is_strict: bool) {
+        self.is_stirred |= self.consensus.trust_archives(named, is_strict) && self.has_started;
+    }
+
+    /// Whether most of those still run.
+    pub fn continuity(&self) -> Continuity {
+        self.consensus.continuity()
+    }
+
+    /// The incarnations that have answered, and that its state does not name.
+    pub fn restarted_archives(&self) -> Incarnations {
+        self.consensus.restarted_archives()
+    }
+
+    /// Those of them that a trusted majority has outlasted the start of. They have caught up with that majority.
+    pub fn rejoined_archives(&self) -> Incarnations {
+        self.consensus.rejoined_archives()
+    }
+
+    /// Lets it start on the word of archives that have restarted.
+    pub fn second_archives(&mut self) {
+        self.consensus.second_archives();
+    }
+
+    /// Whether it has been shown that its group had come further than its own log, or any archive's.
+    pub fn may_have_gone_back_with_archives(&self) -> bool {
+        self.consensus.may_have_gone_back_with_archives()
+    }
+}
