@@ -12,12 +12,12 @@ It goes through the 30 modes of `scripts/sweep` in rounds, from `FROM=3100000000
 | 3100700153 and 3100700200, `clocks`; 3101000200, `clocks-changes` | Too many blocks. | The same: each drew a staircase, and a lead went back. | Known issue 22 |
 | 3100000210, `default` | The audit found a single in a block that nobody had sent. | A lying gateway was altering all that it sent, and passed on a client's `raw` single under another id with the same expiry. Anyone may wrap a signed transaction anew, but the audit allows that only for those sent through `eth_`. | The audit's error, by the log and by reading. No fix was tried. |
 | 3102600153, `batches` | A subscription never told of a single. The run then stopped before it had asked again about another, so the audit lacked that one's outcome too. | The gateway was frozen during an override, whose list was therefore incomplete, and left the id in doubt. By reading: a subscriber is warned once, and had already heard `unavailable`. | Known issue 64, found after the last change to the nodes. |
-| 3102900086, `evm-disks` | The audit wanted an outcome for a single that an override had listed as lost. | The simulator's error. That attempt died before its loss was accepted, both gateways were then wiped, and the last attempt rightly called its list incomplete. | Passes with [the patch](final-seeds.patch). |
-| 3101500145, `stalls` | The run passed its bound of 5 million events. | The simulator's error. It counted an input again for each stall that it waited through, and only about 216,000 messages had been delivered. | Passes with the patch. |
+| 3102900086, `evm-disks` | The audit wanted an outcome for a single that an override had listed as lost. | The simulator's error. That attempt died before its loss was accepted, both gateways were then wiped, and the last attempt rightly called its list incomplete. | Passes since the simulator was mended. |
+| 3101500145, `stalls` | The run passed its bound of 5 million events. | The simulator's error. It counted an input again for each stall that it waited through, and only about 216,000 messages had been delivered. | Passes since the simulator was mended. |
 | 3101000252, `clocks-changes` | sovereignty: payments-1 reached block 79 faster than one block a slot | Not traced. | It looks like known issue 22. |
 | 3101500258, `stalls` | panic: the run does not end: at 50254 ms it waits for Some("ticketing-0/0 to have the entries that its leader has applied") | Not traced. | It looks like the other seed of `stalls`. |
 | 3101500264, `stalls` | panic: the run does not end: at 16066 ms it waits for Some("the operator's Begin(ReplaceMachine)") | Not traced. | It looks like the other seed of `stalls`. |
 
-The patch changes only the simulator. It is not applied, since there was no time to run all of CI's seeds with it.
+Blocks that came too fast across a change of leader [have since been fixed](../bugs/40-blocks-and-clock-steps.md#too-fast-while-the-lead-keeps-moving).
 
 In 3101500145, messages had also grown sevenfold in 4 s, and the commonest were relayed ones. The network came to rest once it was healed, and that growth was not traced.

@@ -47,6 +47,8 @@ pub(super) struct Override {
     may_have_forked: bool,
     /// Most archives had all that was committed by then. Known once the first attempt has begun.
     archived_until_ms: Option<u64>,
+    /// Whether the present attempt's loss has been accepted. A list that is lost before that never reaches the log.
+    has_consent: bool,
     dice: Dice,
 }
 
@@ -62,6 +64,7 @@ impl Override {
             may_be_unprotected: true,
             may_have_forked: true,
             archived_until_ms: Some(archived_until_ms),
+            has_consent: false,
             dice: Dice::new(world.plan.seed, "override"),
         }
     }
@@ -88,6 +91,7 @@ impl Override {
             may_be_unprotected: is_cut_off || !plan.faults.is_empty() || plan.episode.is_some(),
             may_have_forked: false,
             archived_until_ms: None,
+            has_consent: false,
             dice,
         }
     }
@@ -102,13 +106,20 @@ impl Override {
             peers(world, self.chosen).into_iter().for_each(|id| world.bring_back(id));
         }
         let Some(from_ms) = self.archived_until_ms else { return };
-        if world.network.ledger(self.chosen.group).is_some() {
-            let lost = world.node(self.chosen).role().map(|role| role.lost_singles()).unwrap_or_default();
-            let listed = lost.iter().map(|single| single.told.id).filter(|_| self.may_be_unprotected);
-            world.given_up.recovery(self.chosen.group, from_ms).listed.extend(listed);
-        }
+        self.note_list(world, from_ms);
         if self.interrupted_after_ms.take_if(|after_ms| self.begin_ms + *after_ms <= now_ms).is_some() {
             self.interrupt(world);
+        }
+    }
+
+    fn note_list(&self, world: &mut World, from_ms: u64) {
+        if world.network.ledger(self.chosen.group).is_some() {
+            let lost = world.node(self.chosen).role().map(|role| role.lost_singles()).unwrap_or_default();
+            let listed = lost
+                .iter()
+                .map(|single| single.told.id)
+                .filter(|_| self.may_be_unprotected && self.has_consent);
+            world.given_up.recovery(self.chosen.group, from_ms).listed.extend(listed);
         }
     }
 
@@ -163,6 +174,8 @@ impl Override {
             // Often it first waits for a gateway that is down.
             (Some(RecoveryStatus::NeedsConsent { is_complete, .. }), Some(from_ms)) => {
                 if (is_complete || self.dice.percent(10)) && world.operate(chosen, Operation::AcceptLoss) {
+                    self.has_consent = true;
+                    self.note_list(world, from_ms);
                     world.given_up.recovery(group, from_ms).is_complete &= is_complete;
                     if !is_complete {
                         self.switch_others_off(world);
@@ -200,6 +213,7 @@ impl Override {
     }
 
     fn begin(&mut self, world: &mut World, archived: &Archived) {
+        self.has_consent = false;
         if !world.operate(self.chosen, Operation::Override) {
             // It hears a leader.
             self.switch_others_off(world);

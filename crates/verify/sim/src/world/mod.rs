@@ -196,8 +196,8 @@ impl World {
                 due.remove();
                 continue;
             };
-            self.deliver(event);
             self.events += 1;
+            self.deliver(event);
             assert!(self.events < limit, "the nodes never come to rest at {} ms", self.now_ms);
         }
     }
@@ -229,6 +229,8 @@ impl World {
             Input::Wake if running.wake_ms > self.now_ms => return,
             Input::Resume => return self.resume(place),
             input if node.conditions.is_paused || running.busy.is_some() => {
+                // It counts once, however many stalls it waits through.
+                self.events -= 1;
                 return running.deferred.push(input);
             }
             Input::Wake => return self.advance(place),
