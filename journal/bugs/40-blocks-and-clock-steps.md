@@ -13,19 +13,29 @@ Merely delaying the cut was tried first. A block that is cut late takes no bundl
 
 **Tests.** `cargo test -p sb-sim --test staircase`, which also lands bundles throughout, and `a_staircase_of_small_steps_…` in `admitted.rs`.
 
-**Cost.** During a staircase only, an independent check saw singles take up to 1,560 ms, and bundles 1,854 ms. The budget begins anew with each leader.
+**Cost.** During a staircase only, an independent check saw singles take up to 1,560 ms, and bundles 1,854 ms.
 
 **An independent attempt to break it** read the budget against clocks that lean at the full 5%, short slots, a paused leader and a new one. None of them loses a slot, and no other group's time enters into it.
 
-## Too fast while the lead keeps moving: open
+## Too fast while the lead keeps moving
 
 An independent attempt ran the staircase with a hand-over every 7 s, or every 20 s on average. Each new leader had two spare cuts again, and 13 stories of 16 broke the bound, with up to 245 blocks in 205 s.
-Expected failure: `blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving`.
+The test, which was an expected failure, is `blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving`.
 
 **Tried, and failed.** A new leader began with no spare cuts (`may_cut_ms` in `Slot::new` set to the start of the present slot, or one gap later if that is cut). Ten of the 16 still failed, with up to 235 blocks.
 It still cuts at once a slot that its predecessor had let go by.
 
-The budget would have to go into the log. That was not built. A new leader cannot tell a step from an outage by the log alone, so it would sometimes let a slot go by after a failover, and a single would pass its 2 s.
+**Fix.** From format 10, a cut that uses any of the spare is followed in the log by `Command::Pace`, which says how soon the next may come. Each replica turns that into an uptime of its own as it applies it, and a new leader begins from there.
+
+| option (reasoned) | why not |
+| --- | --- |
+| Keep the budget in the state, by the group's time. | A step of the time refills it. |
+| Keep it by the running time. | That stands still in an outage. A new leader would let a slot go by after a failover, and a single would pass its 2 s. |
+| Log nothing, and have each follower count the cuts that it applies. | A replica that has just restarted has seen none, and the lead soon goes back to it. |
+
+**Cost.** One small entry more for each cut, for about 20 s after a late one.
+
+**What is left.** A replica that applies the entry late, as after a restart, takes its age from the group's time. It misses a step since that cut. No checkpoint holds the pace, so the same goes for one that starts from a checkpoint and leads before the next cut.
 
 ## Twice in a slot: open
 

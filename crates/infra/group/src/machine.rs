@@ -126,6 +126,9 @@ pub enum Command<C> {
     ForkedAt(u64),
     /// From format 10: these incarnations of archives have not been put back with the group. Its time is not used.
     TrustArchives(Incarnations),
+    /// From format 10: whoever leads, the role's next paced step comes so many milliseconds after this at the earliest.
+    /// That moment may be past.
+    Pace(i64),
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -294,6 +297,8 @@ pub struct Applied<E> {
     pub event: Option<E>,
     /// Whether this is the quiet moment of the slot, at which to checkpoint.
     pub tidied: bool,
+    /// The time and the content of a [`Command::Pace`].
+    pub pace: Option<(u64, i64)>,
 }
 
 /// A group's whole replicated state.
@@ -432,7 +437,7 @@ impl<C: RoleState> GroupMachine<C> {
             outcomes,
             told,
         };
-        let (mut event, mut tidied) = (None, false);
+        let (mut event, mut tidied, mut pace) = (None, false, None);
         match command {
             Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),
             Command::Save(bundles) => {
@@ -464,6 +469,7 @@ impl<C: RoleState> GroupMachine<C> {
             Command::ForkedAt(at_ms) => self.given_up.begin(at_ms.saturating_sub(change.running.doubted_ms)),
             Command::Unfenced(gateways) => self.given_up.unfenced = gateways,
             Command::TrustArchives(named) => self.trusted_archives.0.extend(named.0),
+            Command::Pace(wait_ms) => pace = Some((time_ms, wait_ms)),
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
                 let latest_ms = time_ms.max(change.bounds.witnessed_ms);
@@ -504,7 +510,7 @@ impl<C: RoleState> GroupMachine<C> {
                 event = Some(core.apply(&mut change, command))
             }
         }
-        Applied { outcomes: change.outcomes, told: change.told, event, tidied }
+        Applied { outcomes: change.outcomes, told: change.told, event, tidied, pace }
     }
 }
 

@@ -98,6 +98,8 @@ pub struct Server<L: Leader> {
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
     marking: Marking,
     doubt: continuity::Doubt,
+    /// The uptime that the last [`Command::Pace`] stands for.
+    pace_ms: Option<i64>,
     checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
@@ -160,6 +162,7 @@ impl<L: Leader> Server<L> {
             unconfirmed_polls: VecDeque::new(),
             marking: Marking::default(),
             doubt: Default::default(),
+            pace_ms: None,
             checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
             unprotected: BTreeMap::new(),
@@ -404,8 +407,8 @@ impl<L: Leader> Server<L> {
         let network = &self.network().expect("a leader has committed a revision");
         let Self { group, settings, replica, readings, key, .. } = self;
         let (logged, _) = replica.machine().expect("a leader's state is loaded");
-        let clock = LeaderClock::new(logged.time_ms, host.uptime_ms());
         let unlogged_ms = self.unlogged_time.since_ms(logged.running.now_ms(), host.uptime_ms());
+        let clock = LeaderClock::new(logged.time_ms, host.uptime_ms(), self.pace_ms);
         let early_calls = self.early_calls.take().filter(|early_calls| early_calls.term == replica.term());
         let (responder, calls) = early_calls.map_or_else(
             || (Responder::new(host, replica.generation()), Vec::new()),
@@ -454,6 +457,11 @@ impl<L: Leader> Server<L> {
                 Event::Applied { applied, proposal_id } => {
                     let logged_ms = self.replica.machine().map_or(0, |(machine, _)| machine.time_ms);
                     self.log_ahead_ms = logged_ms.saturating_sub(self.replica.time_ms(host));
+                    if let Some((given_ms, wait_ms)) = applied.pace {
+                        let age_ms = self.replica.time_ms(host).saturating_sub(given_ms);
+                        let due_ms = wait_ms.saturating_add_unsigned(host.uptime_ms());
+                        self.pace_ms = Some(due_ms.saturating_sub_unsigned(age_ms));
+                    }
                     let tidied = applied.tidied;
                     self.as_leader(host, |lead, cx| lead.applied(cx, applied, proposal_id));
                     if tidied {

@@ -39,9 +39,7 @@ fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps() {
     climb(|_| {});
 }
 
-// Known issue: each leader has a budget of its own for blocks.
 #[test]
-#[should_panic(expected = "too many blocks")]
 fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving() {
     climb(|story| {
         let leader = story.leader(CASH);

@@ -6,13 +6,15 @@
 use std::cell::Cell;
 
 use crate::{
-    Context, Leader, OutsideTime,
+    Command, Context, Leader, OutsideTime,
     time::running::{AGREEMENT_MS, TimeBounds},
 };
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
 const MAX_SLOWED_MS: u64 = 400;
+/// The first format that has [`Command::Pace`].
+const LOGS_PACE: u16 = 10;
 
 /// What a leader keeps of the time.
 pub(crate) struct LeaderClock {
@@ -20,12 +22,14 @@ pub(crate) struct LeaderClock {
     taken: Cell<(u64, u64)>,
     /// How far ahead of the group's time the slots begin.
     shift_ms: i64,
+    /// See [`Context::inherited_pace_ms`].
+    inherited_pace_ms: Option<i64>,
 }
 
 impl LeaderClock {
     /// Goes on from the time in the log.
-    pub(crate) fn new(time_ms: u64, uptime_ms: u64) -> Self {
-        Self { taken: Cell::new((time_ms, uptime_ms)), shift_ms: 0 }
+    pub(crate) fn new(time_ms: u64, uptime_ms: u64, inherited_pace_ms: Option<i64>) -> Self {
+        Self { taken: Cell::new((time_ms, uptime_ms)), shift_ms: 0, inherited_pace_ms }
     }
 }
 
@@ -111,6 +115,19 @@ impl<L: Leader> Context<'_, L> {
 
     pub(crate) fn latest_expiry_s_at(&self, time_ms: u64) -> u64 {
         time_ms.div_ceil(1000) + u64::from(self.network.max_lifetime_s)
+    }
+
+    /// Tells later leaders of an uptime before which they must not take the role's next paced step. Each replica
+    /// keeps that moment by its own uptime, so no step of the time moves it, and an outage counts in full.
+    pub fn hand_on_pace(&mut self, not_before_ms: i64) {
+        if self.machine().0.format.number >= LOGS_PACE {
+            self.propose_any(&Command::Pace(not_before_ms - self.host.uptime_ms() as i64));
+        }
+    }
+
+    /// The last moment that an earlier lead has [handed on](Self::hand_on_pace), as an uptime of this process.
+    pub fn inherited_pace_ms(&self) -> Option<i64> {
+        self.resources.clock.inherited_pace_ms
     }
 
     /// Begins slots by a time that is `ahead_ms` ahead of the group's own, from now on.

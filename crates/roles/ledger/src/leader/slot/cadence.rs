@@ -37,7 +37,7 @@ impl Cadence {
             seen_slot: cx.slot(),
             slot,
             start_ms: start_ms(cx, slot),
-            may_cut_ms: i64::MIN,
+            may_cut_ms: cx.inherited_pace_ms().unwrap_or(i64::MIN),
         }
     }
 
@@ -71,8 +71,9 @@ impl Cadence {
     pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64) {
         (self.slot, self.start_ms) = (slot, start_ms(cx, slot));
         let (now_ms, slot_ms) = (cx.host.uptime_ms() as i64, cx.network.slot_ms);
-        self.may_cut_ms = self.may_cut_ms.max(now_ms - (SPARE_CUTS * slot_ms) as i64)
-            + (slot_ms * 100 / FASTEST_PERCENT) as i64;
+        let all_spare_ms = now_ms - (SPARE_CUTS * slot_ms) as i64;
+        let uses_spare = self.may_cut_ms > all_spare_ms;
+        self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + (slot_ms * 100 / FASTEST_PERCENT) as i64;
         self.leading_since_ms = self.leading_since_ms.min(cx.time_ms());
         let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
         let in_time_from_ms = (cx.start_ms(slot + 1) + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
@@ -83,6 +84,10 @@ impl Cadence {
             patient_from_ms: in_time_from_ms.max(resent_until_ms),
             outside_time: cx.outside_time(),
         });
+        // Otherwise each new leader would have spare cuts of its own.
+        if uses_spare {
+            cx.hand_on_pace(self.may_cut_ms);
+        }
     }
 }
 
