@@ -52,6 +52,10 @@ impl BundleWaits {
     ) {
         self.clock_errors.look(world, episode);
         self.note_faults(world);
+        let builders = world.network.builders.iter().map(|builder| builder.name);
+        for builder in builders.filter(|&builder| awaits_an_ill_ledger(world, monitor, builder)) {
+            self.changed_ms.insert(builder, world.now_ms);
+        }
         for id in std::mem::take(&mut clients.timed_probes) {
             let probe = &clients.transactions[&id];
             let (sent_ms, slot_ms) = (probe.sent_ms, world.network.slot_ms);
@@ -115,6 +119,24 @@ impl BundleWaits {
 /// Its ledgers and its builder group.
 fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Item = Name> {
     probe.signed.bundle.ledgers().into_iter().chain(world.network.home(&id))
+}
+
+/// Whether rule 17 holds the group up: most of its archives have had a fault, and its leader tells the operator that it
+/// must therefore hear a ledger which is indeed not healthy. Its bundles must land in time once that ledger is.
+fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name) -> bool {
+    let archives = world.archives().serving(builder).map_or_else(Vec::new, |set| world.members(set.name));
+    let disturbed = archives.iter().filter(|&&id| world.node(id).undisturbed_since_ms != Some(0)).count();
+    let is_awaited = |ledger: Name| {
+        let status = world.leader(builder).and_then(|id| world.node(id).role()?.status());
+        let mut troubles = status.into_iter().flat_map(|it| it.troubles);
+        troubles.any(|it| it.contains("its archives have restarted") && it.contains(&ledger.to_string()))
+    };
+    2 * disturbed > archives.len()
+        && world
+            .network
+            .ledgers
+            .iter()
+            .any(|it| !monitor.is_healthy_now(world, it.name) && is_awaited(it.name))
 }
 
 /// Whether the ledger's own policy or clock may be keeping parts out now.

@@ -5,7 +5,8 @@ use std::{
     mem,
 };
 
-use sb_protocol::{BundleId, Name, NodeId};
+use sb_group::RecoveryStatus;
+use sb_protocol::{BundleId, Name, NodeId, format::Format};
 use sb_replica::{Protection, ReplicaStatus, Standing};
 
 use crate::{
@@ -138,7 +139,10 @@ impl Monitor {
         let is_overridden = |&(id, generation): &(NodeId, u64)| {
             (id.group, generation) == (replica.id.group, replica.generation)
         };
-        if replica.standing == Standing::Retired || world.overridden.iter().any(is_overridden) {
+        if replica.standing == Standing::Retired
+            || world.overridden.iter().any(is_overridden)
+            || is_still_recovering(world, replica)
+        {
             // The network file lists it until the operator has seen its removal, but it is part of no majority.
             self.caught_up_ms.remove(&replica.id);
         } else if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
@@ -170,6 +174,12 @@ impl Monitor {
         self.has_had_majority(world, group, sent.sent_ms)
             && world.plan.lying_group() != Some(group)
             && !sent.hindrance.excuses(world.now_ms)
+    }
+
+    /// Whether `group` is healthy at this moment, however briefly it has been.
+    pub(crate) fn is_healthy_now(&self, world: &World, group: Name) -> bool {
+        self.has_had_majority(world, group, world.now_ms + HEALTHY_BEFORE_MS)
+            && world.plan.lying_group() != Some(group)
     }
 
     /// Whether most of the replicas that the network file lists have been well since before `sent_ms`, or most of the
@@ -209,6 +219,15 @@ impl Monitor {
             world.breach(Check::Isolation, detail);
         }
     }
+}
+
+/// Whether its override has yet to end. Where gateways keep tails, it tells nothing until most archives have that.
+fn is_still_recovering(world: &World, replica: &ReplicaStatus) -> bool {
+    let recovery = || world.node(replica.id).role()?.status()?.recovery;
+    replica.generation > 0
+        && replica.archived_index == 0
+        && world.plan.format > Format::FIRST
+        && matches!(recovery(), Some(RecoveryStatus::Working(_)))
 }
 
 /// Whether its ledger's time may be so far ahead that by its cut it can no longer land, and cannot yet fail: a known

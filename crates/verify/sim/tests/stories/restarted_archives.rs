@@ -4,6 +4,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetStatus, WaitForOutcome},
 };
+use sb_group::RecoveryStatus;
 use sb_protocol::{BundleId, Name, NodeId, Status, Step};
 use sb_sim::Story;
 
@@ -11,7 +12,7 @@ use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
     genesis,
-    machines::{back_up, boot, has_stopped, kill, nodes, put_back, switch_off, vouch_for},
+    machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, put_back, switch_off, vouch_for},
     restarted_builder::has_part,
 };
 
@@ -149,4 +150,25 @@ fn bundles_wait_for_no_ledger_while_the_archives_restart_in_turn() {
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(3000);
     buy(&mut story, FEES);
+}
+
+/// Until two archives have the new generation, another override could choose a log that no tail goes on from.
+#[test]
+fn an_override_whose_archives_stop_at_its_last_step_tells_nothing_until_they_are_back() {
+    let (mut story, survivor) = (start(), NodeId { group: FEES, number: 0 });
+    kill_all_but(&mut story, survivor);
+    story.begin_recovery(survivor);
+    while story.replica(survivor).unwrap().generation == 0 {
+        assert!(story.now_ms() < 60_000, "it does not recover");
+        story.wait_ms(1);
+    }
+    kill(&mut story, &[ARCHIVES]);
+    story.wait_ms(3000);
+    let signed = story.sign_payment(&Story::user(1), 600, &[FEES]);
+    assert!(story.send(&signed).is_err());
+    assert!(matches!(story.recovery(survivor), Some(RecoveryStatus::Working(_))));
+    boot(&mut story, &[ARCHIVES]);
+    story.finish_recovery(survivor);
+    story.wait_ms(2000);
+    pay_a_fee(&mut story);
 }
