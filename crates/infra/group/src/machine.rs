@@ -454,13 +454,7 @@ impl<C: RoleState> GroupMachine<C> {
             }
             Command::Cancel(id) => core.withdraw(&id, Reason::Cancelled, &mut change),
             Command::Lost { singles, is_complete, has_forked } => {
-                for id in singles {
-                    if core.pending(&id).is_some() {
-                        core.withdraw(&id, Reason::Lost, &mut change);
-                    } else {
-                        change.finish(id, Status::Failed(Failure::whole(Reason::Lost)));
-                    }
-                }
+                singles.into_iter().for_each(|id| fail_as_lost(core, &mut change, id));
                 if !is_complete {
                     let last_ms = self.time_ms.saturating_sub(change.running.doubted_ms);
                     self.given_up.begin(if has_forked { 0 } else { last_ms });
@@ -511,6 +505,14 @@ impl<C: RoleState> GroupMachine<C> {
             }
         }
         Applied { outcomes: change.outcomes, told: change.told, event, tidied, pace }
+    }
+}
+
+fn fail_as_lost(core: &mut impl RoleState, change: &mut Change, id: BundleId) {
+    if core.pending(&id).is_some() {
+        core.withdraw(&id, Reason::Lost, change);
+    } else {
+        change.finish(id, Status::Failed(Failure::whole(Reason::Lost)));
     }
 }
 
