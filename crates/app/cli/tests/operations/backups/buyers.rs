@@ -95,7 +95,8 @@ impl Buyers {
         }
         assert!(tickets > 0, "the cut is before all traffic");
         let purchase = transaction(fleet.file().network.name, PAYMENTS, true);
-        assert!(matches!(client.send_and_wait(purchase).await.unwrap().status, Status::Applied { .. }));
+        let status = client.send_and_wait(purchase).await.unwrap().status;
+        assert!(matches!(status, Status::Applied { .. }), "{status:?}");
         let (event, account) = merchant(PAYMENTS);
         let takings = client.call(api::GetBalance { ledger: PAYMENTS, account }).await.unwrap().value;
         let event = client.call(api::GetEvent { ledger: TICKETING, event }).await.unwrap().value.unwrap();
