@@ -4,7 +4,7 @@
 
 **Cause.** `replace_postponed` insisted on the recorded host, and its error came before all other steps.
 
-**Fix.** If that host has no place, the archive goes wherever there is most room. If there is none, the other steps go on, and `finish` names the command that gives it a host.
+**Fix.** If that host has no place, the archive goes to the roomiest host that answers. A first fix took any host, and so chose the very one that had never come up. If there is none, the other steps go on, and `finish` names the command that gives it a host.
 
 **Cost.** The archive may end on another host than `replace-host` named.
 

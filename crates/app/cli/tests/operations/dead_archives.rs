@@ -145,4 +145,5 @@ async fn a_postponed_archive_is_replaced_though_another_has_moved_to_its_host() 
 
     fleet.finish().await.unwrap();
     assert!(!fleet.file().nodes.contains_key(&second));
+    assert_eq!(fleet.nodes_on(3), [], "that host has never run");
 }

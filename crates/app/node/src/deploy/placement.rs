@@ -77,7 +77,7 @@ impl Deployment {
         for place in 0..count {
             let host = match hosts.get(place) {
                 Some(&name) => self.host(name)?,
-                None => self.roomiest(group, role)?,
+                None => self.roomiest(group, role, |_| true)?,
             };
             ensure!(
                 self.has_place(host, group),
@@ -103,17 +103,19 @@ impl Deployment {
         self.estate.postponed.remove(&id);
     }
 
-    /// The `preferred` host, unless another archive of `set` has come to it.
+    /// The `preferred` host, unless another archive of `set` has come to it. Nobody has chosen the next, so that
+    /// must be one that is known to run.
     pub(super) fn host_for_archive(&self, set: Name, preferred: Name) -> Result<Name> {
         if self.has_place(self.host(preferred)?, set) {
             return Ok(preferred);
         }
-        Ok(self.roomiest(set, Role::Archive)?.name)
+        let answers = |host: &Host| self.nodes_on(host).iter().any(|id| !self.silent.contains(id));
+        Ok(self.roomiest(set, Role::Archive, answers)?.name)
     }
 
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
     /// replica 0, so those are spread too.
-    fn roomiest(&self, group: Name, role: Role) -> Result<&Host> {
+    fn roomiest(&self, group: Name, role: Role, will_do: impl Fn(&Host) -> bool) -> Result<&Host> {
         let is_first = !self.estate.numbers.contains_key(&group) && role.is_replica();
         let colleagues: Vec<&Host> = self
             .file
@@ -137,7 +139,7 @@ impl Deployment {
             Role::Archive => archive_hosts(self.hosts()),
             _ => self.hosts().iter().filter(|host| host.runs.contains(&role)).collect(),
         };
-        let eligible = willing.into_iter().filter(|host| self.has_place(host, group));
+        let eligible = willing.into_iter().filter(|host| self.has_place(host, group) && will_do(host));
         let (down, up): (Vec<&Host>, _) = eligible.partition(|host| self.may_be_down(host));
         up.into_iter().min_by_key(crowding).with_context(|| {
             let hint =
