@@ -246,7 +246,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
         for creator in deployment.file().authorities.get(&name).iter().flat_map(|it| &it.revoked) {
             note!(
-                "The creator {creator} gets no grant there: it is retired, or a ledger that is down may have revoked it."
+                "The creator {creator} gets no grant there: it is retired, it has none on another ledger, or a ledger is down. The issuer can give it one."
             );
         }
     }
@@ -333,7 +333,7 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
                 let there = Deployment::nodes_on_hosts(operator.clone(), &on)?;
                 nodes.retain(|id| there.contains(id));
             }
-            return restart(&admin, &file, &nodes, patience).await;
+            return restart(operator, &admin, &file, &nodes, patience).await;
         }
         Upkeep::Reload { groups } => return reload(&admin, &file, &groups).await,
         Upkeep::SpreadLeaders => {
@@ -383,8 +383,14 @@ async fn check_is_newest(admin: &Admin, file: &NetworkFile) -> Result<()> {
     Ok(())
 }
 
-async fn restart(admin: &Admin, file: &NetworkFile, nodes: &[NodeId], patience: Duration) -> Result<bool> {
-    let held_up = deploy::restart_in_turn(admin, file, nodes, patience).await?;
+async fn restart(
+    operator: &OperatorFolder,
+    admin: &Admin,
+    file: &NetworkFile,
+    nodes: &[NodeId],
+    patience: Duration,
+) -> Result<bool> {
+    let held_up = deploy::restart_in_turn(operator, admin, file, nodes, patience).await?;
     let is_closed = |status: &Result<_, AdminError>| status.as_ref().is_err_and(AdminError::is_closed);
     let mut is_done = true;
     for (group, unready) in held_up {

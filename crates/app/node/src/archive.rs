@@ -25,8 +25,7 @@ impl Node {
 impl Hosted for Archive {
     fn status(&self, _: &dyn Host) -> RoleStatus {
         let status = self.status();
-        // A set has three archives at most, so this one is part of no majority. It may have been revoked.
-        let is_cut_off = status.silent_peers.len() > 1;
+        let is_cut_off = status.is_cut_off();
         let health = match (status.is_serving, status.troubles.join("; ")) {
             (false, troubles) => Health::Down(troubles),
             _ if is_cut_off => Health::Down("it hears no other archive of its set".into()),

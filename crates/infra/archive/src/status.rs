@@ -28,6 +28,13 @@ pub struct ArchiveStatus {
     pub troubles: Vec<String>,
 }
 
+impl ArchiveStatus {
+    /// Whether it is part of no majority, since a set has three archives at most. It may have been revoked.
+    pub fn is_cut_off(&self) -> bool {
+        self.silent_peers.len() > 1
+    }
+}
+
 /// What an archive has of one group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {

@@ -2,13 +2,15 @@
 
 use std::fs;
 
+use sb_node::admin::NodeStatus;
+use sb_node::{OperatorFolder, deploy};
 use sb_protocol::Name;
 
 use crate::archives::lose_and_recover;
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::Load;
-use crate::operators::{edit, found_with_archives_apart, open, ready};
-use crate::{ARCHIVES, eventually};
+use crate::operators::{cut_off, edit, found_with_archives_apart, open, ready};
+use crate::{ARCHIVES, GIVE_UP, PAYMENTS, eventually};
 
 const NEW: Name = Name::new("payments-1");
 
@@ -146,4 +148,54 @@ async fn a_postponed_archive_is_replaced_though_another_has_moved_to_its_host() 
     fleet.finish().await.unwrap();
     assert!(!fleet.file().nodes.contains_key(&second));
     assert_eq!(fleet.nodes_on(3), [], "that host has never run");
+}
+
+#[tokio::test]
+async fn an_archive_is_not_replaced_while_another_answers_only_the_operator() {
+    let fleet = found_with_archives_apart(3, "hosts.lab = true").await;
+    let [alone, old] = [0, 1].map(|place| fleet.node_on(ARCHIVE_HOSTS[place], ARCHIVES));
+    cut_off(&fleet, alone).await;
+
+    let refusal = open(&fleet).await.replace_replica(old, &[Name::new("h0")]).unwrap_err();
+
+    assert!(refusal.to_string().contains("bundles would stop"), "{refusal}");
+    fleet.pay(true).await;
+}
+
+#[tokio::test]
+async fn a_restart_that_began_before_an_archive_was_replaced_stops_no_other() {
+    let fleet = found_with_archives_apart(3, "").await;
+    let (admin, file) = (fleet.admin(), fleet.file());
+    let [old, needed] = [0, 1].map(|place| fleet.node_on(ARCHIVE_HOSTS[place], ARCHIVES));
+    let run = admin.status(needed).await.unwrap().run;
+    open(&fleet).await.replace_replica(old, &[Name::new("h0")]).unwrap();
+
+    let operator = OperatorFolder::open(&fleet.path("operator")).unwrap();
+    let refusal = deploy::restart_in_turn(&operator, &admin, &file, &[needed], GIVE_UP).await.unwrap_err();
+
+    assert!(refusal.to_string().contains("another command has changed archive-0"), "{refusal}");
+    assert_eq!(admin.status(needed).await.unwrap().run, run);
+}
+
+#[tokio::test]
+async fn a_gateway_that_has_the_last_copy_of_a_single_is_not_revoked() {
+    let fleet = found_with_archives_apart(4, "hosts.lab = true").await;
+    fleet.pay(false).await;
+    for id in fleet.file().group(ARCHIVES) {
+        cut_off(&fleet, id).await;
+    }
+    fleet.pay(false).await;
+    for id in fleet.file().group(PAYMENTS) {
+        cut_off(&fleet, id).await;
+    }
+    let has_notes = |it: &&NodeStatus| it.role.gauges.get("notes_bytes").is_some_and(|&bytes| bytes > 0.0);
+    let gateway = fleet.statuses().await.iter().find(has_notes).unwrap().id;
+    let (host, before) = (fleet.host_of(gateway), fleet.file());
+
+    let command =
+        format!("admin replace-host h{host} --address {} --patience-s 1", fleet.address(100 + host));
+    let refusal = fleet.run(&command).await.unwrap_err();
+
+    assert!(refusal.contains(&format!("{gateway} may have the last copy")), "{refusal}");
+    assert_eq!(fleet.file(), before);
 }

@@ -60,6 +60,18 @@ pub(crate) async fn ready(fleet: &Fleet, group: Name) -> usize {
     fleet.statuses().await.iter().filter(|it| it.id.group == group && it.role.ready).count()
 }
 
+/// Cuts a node of a lab off from all others, and waits until it has noticed. It still answers the operator.
+pub(crate) async fn cut_off(fleet: &Fleet, id: NodeId) {
+    let switches = sb_node::Switches {
+        cut_to: sb_node::Peers::Everybody,
+        cut_from: sb_node::Peers::Everybody,
+        ..Default::default()
+    };
+    fleet.admin().switch(id, switches).await.unwrap();
+    let is_unready = async || fleet.admin().status(id).await.is_ok_and(|it| !it.role.ready).then_some(());
+    eventually("it is not ready", is_unready).await;
+}
+
 /// Whether `holds` comes true within `seconds`.
 pub(crate) async fn within(seconds: u64, mut holds: impl AsyncFnMut() -> bool) -> bool {
     let deadline = Instant::now() + Duration::from_secs(seconds);

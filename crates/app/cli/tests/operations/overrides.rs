@@ -1,12 +1,14 @@
 //! `superbuilder admin override`, also when it is cut short or its chosen replica fails.
 
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use sb_client::api;
 use sb_node::admin::{Operation, RecoveryStatus};
-use sb_node::{NetworkFile, OperatorFolder, Switches};
+use sb_node::{NetworkFile, NodeConfig, OperatorFolder, Peers, Switches};
 use sb_protocol::{BundleId, Failure, NodeId, Reason, Status};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::leaving::stop_payments;
@@ -60,6 +62,29 @@ async fn one_command_brings_back_a_group_that_has_lost_every_disk_under_load() {
     }
     load.check().await;
     fleet.all_is_well().await;
+}
+
+/// It would ask only the gateways and archives that it knows, and lose what the others have.
+#[tokio::test]
+async fn a_replica_that_returns_while_its_override_waits_begins_only_on_the_newest_file() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    fleet.stop(0).await;
+    fleet.change("grow gateway --replicas 3 --on h1").await;
+    fleet.stop_all([1, 3]).await;
+    // So that only the command can bring it the file.
+    let alone = Switches { cut_to: Peers::Everybody, cut_from: Peers::Everybody, ..Switches::default() };
+    for id in fleet.nodes_on(0) {
+        NodeConfig::edit(&config_of(&fleet, id), |config| config.lab = Some(alone.clone())).unwrap();
+    }
+    let mut command = fleet.command(&format!("admin override {BEHIND}"));
+    let mut command = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut said = BufReader::new(command.stderr.take().unwrap()).lines();
+    while !said.next_line().await.unwrap().unwrap().contains(&format!("{BEHIND} to start")) {}
+
+    fleet.boot(0, "");
+
+    let begun = async || fleet.admin().status(BEHIND).await.ok().filter(|it| it.role.recovery.is_some());
+    assert_eq!(eventually("it begins to recover", begun).await.file, fleet.file().revision());
 }
 
 #[tokio::test]

@@ -3,7 +3,9 @@
 use sb_client::api::MayCreate;
 use sb_protocol::{Address, Genesis, Name, Wallet};
 
-use crate::{TICKETING, eventually, fleet::Fleet, load::LIFETIME_S};
+use crate::backups::{boot_restored, lose_everything};
+use crate::operators::{cut_off, open};
+use crate::{PAYMENTS, TICKETING, eventually, fleet::Fleet, load::LIFETIME_S};
 
 /// Sends a bundle from the command line, and returns what that printed.
 async fn send(fleet: &Fleet, wallet: &Wallet, steps: &[&str]) -> String {
@@ -140,27 +142,96 @@ async fn a_creator_whom_a_down_ledger_has_revoked_gets_no_grant_on_an_added_one(
     says(send(&fleet, &issuer, &[event]).await, "applied");
 }
 
-#[tokio::test]
-async fn a_ledger_that_was_being_added_during_a_handover_never_serves() {
+const PENDING: Name = Name::new("payments-1");
+
+/// A payments and a ticketing ledger of the first wallet, and a third whose replicas are not yet on their hosts.
+async fn with_a_pending_ledger() -> (Fleet, [Wallet; 2]) {
     let [old, new] = [0, 1].map(|number| Wallet::derive(0, "retired", number));
-    let settings =
-        format!("issuer = '{}'\nnetwork.slot_ms = 250\nnetwork.ledgers = {{ payments = 1 }}", old.address());
+    let settings = format!(
+        "issuer = '{}'\nnetwork.slot_ms = 250\nnetwork.ledgers = {{ payments = 1, ticketing = 1 }}\nhosts.lab = true",
+        old.address()
+    );
     let mut fleet = Fleet::describe(3, &settings);
     fleet.run("init hosts.toml --out .").await.unwrap();
     (0..3).for_each(|host| fleet.start(host, "--found"));
     fleet.all_is_well().await;
-    let (name, mut deployment) = (Name::new("payments-1"), crate::operators::open(&fleet).await);
-    deployment.inherit_authority(name, None).await.unwrap();
-    deployment.add_ledger(name, Name::new("payments"), 3, &[]).unwrap();
-    drop(deployment);
+    let mut deployment = open(&fleet).await;
+    deployment.inherit_authority(PENDING, None).await.unwrap();
+    deployment.add_ledger(PENDING, Name::new("payments"), 3, &[]).unwrap();
+    (fleet, [old, new])
+}
 
-    says(send(&fleet, &old, &[&format!("payments-0 name-issuer to={}", new.address())]).await, "applied");
-    says(send(&fleet, &new, &["payments-0 become-issuer"]).await, "applied");
-    let (finishing, added) = (tokio::spawn(fleet.run_admin("finish")), fleet.file().group(name));
-    eventually("they are written", async || added.iter().all(|&id| fleet.is_written(id)).then_some(())).await;
+async fn hand_over(fleet: &Fleet, [old, new]: &[Wallet; 2], ledger: Name) {
+    says(send(fleet, old, &[&format!("{ledger} name-issuer to={}", new.address())]).await, "applied");
+    says(send(fleet, new, &[&format!("{ledger} become-issuer")]).await, "applied");
+}
+
+/// Runs `admin finish` until the pending ledger's files are written, and starts its replicas.
+async fn start_pending(fleet: &Fleet) {
+    let added = fleet.file().group(PENDING);
+    fleet.run_until("finish", async || added.iter().all(|&id| fleet.is_written(id))).await;
     (0..3).for_each(|host| fleet.ship(host));
-    says(finishing.await.unwrap().unwrap_err(), "the issuer has handed over");
+}
+
+#[tokio::test]
+async fn a_ledger_that_was_being_added_during_a_handover_never_serves() {
+    let (mut fleet, wallets) = with_a_pending_ledger().await;
+    start_pending(&fleet).await;
+    for ledger in [PAYMENTS, TICKETING] {
+        hand_over(&fleet, &wallets, ledger).await;
+        says(fleet.run_admin("finish").await.unwrap_err(), "the issuer has handed over");
+    }
     fleet.change("withdraw-ledger payments-1").await;
     fleet.change("add-ledger payments-1 --kind payments").await;
-    says(send(&fleet, &new, &[&format!("payments-1 issue to={} amount=5", new.address())]).await, "applied");
+    let [_, new] = &wallets;
+    says(send(&fleet, new, &[&format!("payments-1 issue to={} amount=5", new.address())]).await, "applied");
+}
+
+#[tokio::test]
+async fn a_ledger_that_must_not_serve_holds_up_no_change_of_another() {
+    let (mut fleet, wallets) = with_a_pending_ledger().await;
+    start_pending(&fleet).await;
+    for ledger in [PAYMENTS, TICKETING] {
+        hand_over(&fleet, &wallets, ledger).await;
+    }
+    says(fleet.run_admin("finish").await.unwrap_err(), "the issuer has handed over");
+
+    fleet.try_change(&format!("replace-replica {}", fleet.node_on(2, PAYMENTS))).await.unwrap();
+
+    assert_eq!(fleet.voters(PAYMENTS).await, fleet.file().network.members(PAYMENTS).unwrap());
+    assert_eq!(fleet.file().new_ledger(), Some(PENDING));
+}
+
+#[tokio::test]
+async fn a_new_ledger_waits_while_no_other_can_say_who_the_issuer_is() {
+    let (fleet, _) = with_a_pending_ledger().await;
+    start_pending(&fleet).await;
+    for id in [PAYMENTS, TICKETING].into_iter().flat_map(|ledger| fleet.file().group(ledger)) {
+        cut_off(&fleet, id).await;
+    }
+
+    eventually("it waits for that alone", async || {
+        let (added, patience) = (fleet.file().group(PENDING), std::time::Duration::from_secs(3));
+        let said = format!("{:#}", open(&fleet).await.finish(Some(&added), patience).await.unwrap_err());
+        assert_eq!(fleet.file().new_ledger(), Some(PENDING));
+        said.contains("to say who the issuer is").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_does_not_give_a_pending_ledger_to_a_retired_issuer() {
+    let (mut fleet, wallets) = with_a_pending_ledger().await;
+    start_pending(&fleet).await;
+    for ledger in [PAYMENTS, TICKETING] {
+        hand_over(&fleet, &wallets, ledger).await;
+    }
+    says(fleet.run_admin("finish").await.unwrap_err(), "the issuer has handed over");
+    fleet.run("backup safe").await.unwrap();
+    lose_everything(&mut fleet, 0..3).await;
+
+    fleet.run("restore safe --out restored --accept-data-loss").await.unwrap();
+    boot_restored(&mut fleet);
+
+    says(fleet.run_admin("finish").await.unwrap_err(), "the issuer has handed over");
 }

@@ -13,7 +13,7 @@ use sb_execution::{Key, kinds::Money};
 use sb_protocol::{Hash, LedgerInfo, Name, action::kind};
 use serde::{Deserialize, Serialize};
 
-use self::rows::Row;
+use self::rows::{Age, Row};
 use crate::files::{InFile, SetupError};
 use crate::opening_file::{Hashing, OpeningFile, has_hash};
 
@@ -39,7 +39,7 @@ impl Balances {
             return Err(SetupError::new(source, problem));
         }
         let mut reader = Hashing::open(source, None)?;
-        let rows = read(&mut reader, source)?;
+        let rows = read(&mut reader, source, Age::New)?;
         let total = rows.iter().map(|row| row.balance).sum();
         let imported = Self { hash: reader.hash(), accounts: rows.len() as u64, total };
         imported.file(name).copy(source, folder).map(|()| imported)
@@ -57,7 +57,7 @@ impl Balances {
     /// The counters that they set, for a founder on the host whose `folder` this is.
     pub fn counters(&self, ledger: Name, folder: &Path) -> Result<BTreeMap<Key, u64>, SetupError> {
         let file = self.file(ledger);
-        let rows = read(&mut file.open(folder)?, &file.path(folder))?;
+        let rows = read(&mut file.open(folder)?, &file.path(folder), Age::Imported)?;
         Ok(rows.into_iter().map(|row| (Money::balance(row.account), row.balance)).collect())
     }
 }
@@ -68,8 +68,8 @@ impl fmt::Display for Balances {
     }
 }
 
-fn read(file: &mut impl Read, path: &Path) -> Result<Vec<Row>, SetupError> {
+fn read(file: &mut impl Read, path: &Path, age: Age) -> Result<Vec<Row>, SetupError> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).in_file(path)?;
-    rows::parse(&bytes).in_file(path)
+    rows::parse(&bytes, age).in_file(path)
 }

@@ -30,8 +30,16 @@ pub(super) enum BadFile {
     Row { line: usize, cause: String },
 }
 
+/// Whether a file can still be refused.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Age {
+    New,
+    /// A ledger has opened with it, perhaps under an earlier release, so it must read as it did then.
+    Imported,
+}
+
 /// The rows of `file`, in the order of their accounts.
-pub(super) fn parse(file: &[u8]) -> Result<Vec<Row>, BadFile> {
+pub(super) fn parse(file: &[u8], age: Age) -> Result<Vec<Row>, BadFile> {
     if WORKBOOKS.iter().any(|start| file.starts_with(start)) {
         return Err(BadFile::Workbook);
     }
@@ -64,7 +72,7 @@ pub(super) fn parse(file: &[u8]) -> Result<Vec<Row>, BadFile> {
         rows.push(row);
     }
     // The reader lets the end of the file close a quote. No field of a good row has a quote inside it.
-    if let Some(offset) = text.rfind('"').filter(|_| text.matches('"').count() % 2 == 1) {
+    if let Some(offset) = text.rfind('"').filter(|_| age == Age::New && text.matches('"').count() % 2 == 1) {
         return Err(refuse(offset, "a quote is never closed: the file has been cut short".into()));
     }
     rows.sort_unstable_by_key(|row| (row.account, row.offset));

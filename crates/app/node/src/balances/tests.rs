@@ -1,6 +1,6 @@
 use sb_protocol::{Address, MAX_AMOUNT};
 
-use super::rows::parse;
+use super::rows::{Age, parse};
 
 const ALICE: Address = Address([0xaa; 20]);
 const BOB: Address = Address([0xbb; 20]);
@@ -35,7 +35,8 @@ fn how_a_file_is_saved_makes_no_difference() {
         "sep=,\nAddress,Amount,,\n\"ALICE\",\"1000000\",,\n\n,,,\n BOB , 0\u{a0},,\n,,,\n",
     ];
     for bytes in texts.into_iter().flat_map(as_saved) {
-        let rows = Vec::from_iter(parse(&bytes).unwrap().iter().map(|row| (row.account, row.balance)));
+        let rows =
+            Vec::from_iter(parse(&bytes, Age::New).unwrap().iter().map(|row| (row.account, row.balance)));
         assert_eq!(rows, [(ALICE, 1_000_000), (BOB, 0)]);
     }
 }
@@ -66,11 +67,11 @@ fn a_bad_row_is_refused_with_its_line_and_cause() {
     ];
     for (row, cause) in rows {
         for bytes in as_saved(&format!("account,balance\nALICE,1\n\n{row}\n0x{},1\n", "cc".repeat(20))) {
-            let said = parse(&bytes).unwrap_err().to_string();
+            let said = parse(&bytes, Age::New).unwrap_err().to_string();
             assert!(said.starts_with("line 4: ") && said.contains(cause), "{row}: {said}");
         }
     }
-    assert!(parse(file(&format!("ALICE,1\nBOB,{}", MAX_AMOUNT - 1)).as_bytes()).is_ok());
+    assert!(parse(file(&format!("ALICE,1\nBOB,{}", MAX_AMOUNT - 1)).as_bytes(), Age::New).is_ok());
 }
 
 #[test]
@@ -86,7 +87,13 @@ fn a_file_of_another_sort_is_refused_with_its_cause() {
         ([file("ALICE;1\nBOB;1").as_bytes(), b"\xa0000"].concat(), "line 2: the balance"),
     ];
     for (bytes, cause) in files {
-        let said = parse(&bytes).unwrap_err().to_string();
+        let said = parse(&bytes, Age::New).unwrap_err().to_string();
         assert!(said.contains(cause), "{said}");
     }
+}
+
+#[test]
+fn a_file_with_an_open_quote_that_was_imported_already_reads_as_it_did() {
+    let rows = parse(file("ALICE,\"125").as_bytes(), Age::Imported).unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| (row.account, row.balance))), [(ALICE, 125)]);
 }

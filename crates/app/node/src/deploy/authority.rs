@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use sb_ledger::engine::Authority;
 use sb_protocol::{Address, Genesis, Name};
+use serde::{Deserialize, Serialize};
 
 use super::{Deployment, ELECTION_PATIENCE, POLL};
 use crate::admin::Admin;
@@ -25,6 +26,24 @@ struct Rights {
     revoked: BTreeSet<Address>,
     /// Whether some ledger has not answered.
     is_partial: bool,
+}
+
+/// An issuer that the ledger which is being added has taken from a running ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Inheritance {
+    issuer: Address,
+    /// Those of all the running ledgers at that time. Any other shows that a handover has begun since.
+    issuers: BTreeSet<Address>,
+}
+
+impl Inheritance {
+    fn of(issuer: Address, issuers: BTreeSet<Address>) -> Option<Self> {
+        issuers.contains(&issuer).then_some(Self { issuer, issuers })
+    }
+
+    fn is_outdated_by(&self, present: &BTreeSet<Address>) -> bool {
+        !present.is_subset(&self.issuers) || !present.is_empty() && !present.contains(&self.issuer)
+    }
 }
 
 impl Deployment {
@@ -65,7 +84,7 @@ impl Deployment {
                 }
             );
         }
-        self.estate.inherited_issuer = issuers.contains(&issuer).then_some(issuer);
+        self.estate.inheritance = Inheritance::of(issuer, issuers);
         Ok(issuer)
     }
 
@@ -74,7 +93,7 @@ impl Deployment {
     pub async fn check_issuer_in(&mut self, path: &Path, chosen: Option<Address>) -> Result<Option<Address>> {
         let named = issuer_in(path)?;
         ensure!(chosen.is_none() || chosen == named, "{} does not name that issuer", path.display());
-        self.estate.inherited_issuer = None;
+        self.estate.inheritance = None;
         let Some(issuer) = named.filter(|_| chosen.is_none()) else { return Ok(named) };
         let genesis = self.genesis_at_hand()?;
         let Rights { issuers, is_partial, .. } = self.present_rights(&genesis).await?;
@@ -88,28 +107,39 @@ impl Deployment {
              there, or confirm this one with `--issuer`",
             path.display()
         );
-        self.estate.inherited_issuer = issuers.contains(&issuer).then_some(issuer);
+        self.estate.inheritance = Inheritance::of(issuer, issuers);
         Ok(named)
     }
 
     /// Keeps the new ledger `name` out of service if rights that it has inherited have been retired since.
     /// Returns what there is to wait for, if that cannot be told now.
     pub(super) async fn check_inheritance(&self, name: Name) -> Result<Option<String>> {
-        let issuer = self.estate.inherited_issuer;
         let mut genesis = self.file.genesis_of(name, self.genesis_at_hand()?);
         genesis.creators.retain(|_| !self.has_own_genesis(name));
-        if issuer.is_none() && genesis.creators.is_empty() {
+        // Release 0.2.0 gave every ledger the first issuer, and kept no record of that.
+        let has_first_issuer = !(self.has_own_genesis(name)
+            || self.file.authorities.contains_key(&name)
+            || self.is_test_network());
+        let unrecorded =
+            Inheritance::of(genesis.issuer, [genesis.issuer].into()).filter(|_| has_first_issuer);
+        let inheritance = self.estate.inheritance.clone().or(unrecorded);
+        if inheritance.is_none() && genesis.creators.is_empty() {
             return Ok(None);
         }
         let Rights { issuers, revoked, is_partial } = self.present_rights(&genesis).await?;
         ensure!(
-            (issuers.is_empty() || issuer.is_none_or(|it| issuers.contains(&it))) && revoked.is_empty(),
+            !inheritance.is_some_and(|it| it.is_outdated_by(&issuers)) && revoked.is_empty(),
             "the issuer has handed over, or revoked a creator, since {name} was added: run `superbuilder admin \
              withdraw-ledger {name}`, and add it again"
         );
-        Ok((is_partial && !genesis.creators.is_empty()).then(|| {
-            format!("every ledger to say which creators it has revoked, or for {name} to be withdrawn and added again")
-        }))
+        let awaited = if issuers.is_empty() {
+            Some("a ledger to say who the issuer is")
+        } else {
+            (!genesis.creators.is_empty()).then_some("every ledger to say which creators it has revoked")
+        };
+        Ok(awaited
+            .filter(|_| is_partial)
+            .map(|it| format!("{it}, or for {name} to be withdrawn and added again")))
     }
 
     /// Only the hosts of such a network have its genesis, and its keys are no secret.

@@ -111,9 +111,27 @@ impl Deployment {
         if let Some(set) = self.file.archives.named(old.group) {
             return self.check_archive_spared(set, old);
         }
-        let is_spared = old.is_gateway() || self.has_majority(old.group, Some(old));
-        ensure!(is_spared, "{} has no ready majority without {old}", old.group);
+        if old.is_gateway() {
+            return self.check_gateway_spared(old);
+        }
+        ensure!(self.has_majority(old.group, Some(old)), "{} has no ready majority without {old}", old.group);
         Ok(())
+    }
+
+    /// A ledger that has lost its disks gets back from the gateways what the archives lack, and asks none that is revoked.
+    fn check_gateway_spared(&self, old: NodeId) -> Result<()> {
+        let has_notes = |it: &NodeStatus| it.role.gauges.get("notes_bytes").is_some_and(|&bytes| bytes > 0.0);
+        let ledgers = self.file.network.ledgers.iter().map(|ledger| ledger.name);
+        let stopped = ledgers
+            .filter(|it| !self.file.founding.contains(it))
+            .find(|&it| !self.has_majority(it, None) || self.estate.overriding.contains_key(&it));
+        match stopped.filter(|_| self.answers.iter().any(|it| it.id == old && has_notes(it))) {
+            Some(ledger) => bail!(
+                "{old} may have the last copy of singles of {ledger}, which does not serve: first {}",
+                self.way_on(ledger)
+            ),
+            None => Ok(()),
+        }
     }
 
     fn replace(&mut self, old: &[NodeId], hosts: &[Name]) -> Result<Vec<NodeId>> {
@@ -272,7 +290,7 @@ impl Deployment {
         ensure!(is_new, "{name} is in service, and cannot be withdrawn");
         self.remove_group(name);
         self.file.announcement.take_if(|_| role == Role::Builder);
-        self.estate.inherited_issuer.take_if(|_| role == Role::Ledger);
+        self.estate.inheritance.take_if(|_| role == Role::Ledger);
         self.save_revision()
     }
 

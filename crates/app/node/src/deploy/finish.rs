@@ -121,13 +121,13 @@ impl Deployment {
             return Ok(Some(awaited));
         }
         self.note_commits()?;
+        let mut kept_out = None;
         if let Some(new) = self.file.new_ledger().filter(|&new| self.founding_awaits(new).is_none()) {
-            if let Some(awaited) = self.check_inheritance(new).await? {
-                return Ok(Some(awaited));
-            }
-            self.estate.inherited_issuer = None;
+            kept_out = self.check_inheritance(new).await.transpose().map(|why| (new, why));
+            self.estate.inheritance.take_if(|_| kept_out.is_none());
         }
-        if self.put_into_service() {
+        let (kept_out, why) = kept_out.unzip();
+        if self.put_into_service(kept_out) {
             self.save_revision()?;
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
         }
@@ -136,14 +136,15 @@ impl Deployment {
         for set in self.file.archives.0.iter().filter(|set| is_concerned(&set.name)) {
             awaited = awaited.or(self.fill_archives(&admin, set).await);
         }
-        for group in self.file.network.groups().filter(is_concerned) {
+        for group in self.file.network.groups().filter(|&it| is_concerned(&it) && Some(it) != kept_out) {
             awaited = awaited.or(self.change_members(&admin, group).await);
         }
         if let Some(new) = self.file.new_builder().filter(is_concerned) {
             let otherwise = format!("the archives to have the share of {new}");
             awaited = awaited.or(self.announcement_awaits()).or(Some(otherwise));
         }
-        Ok(awaited)
+        // Last, so that a ledger which must be withdrawn holds up no other change.
+        awaited.map(Ok).or(why.filter(|_| kept_out.is_some_and(|it| is_concerned(&it)))).transpose()
     }
 
     /// Has the groups remove the replicas that are leaving, and then revokes those. A group that has stopped
@@ -201,7 +202,7 @@ impl Deployment {
 
     /// Lists the new replicas and archives that have caught up, and ends the founding of groups that lack nothing.
     /// Says whether that changed the file.
-    fn put_into_service(&mut self) -> bool {
+    fn put_into_service(&mut self, kept_out: Option<Name>) -> bool {
         let before = (self.file.starting.len(), self.file.founding.len());
         let has_started =
             |&id: &NodeId| if self.file.is_replica(id) { self.may_vote(id) } else { self.is_ready(id) };
@@ -212,7 +213,7 @@ impl Deployment {
             .founding
             .iter()
             .copied()
-            .filter(|&group| self.founding_awaits(group).is_some())
+            .filter(|&group| Some(group) == kept_out || self.founding_awaits(group).is_some())
             .collect();
         self.estate.is_held_back |= new_ledger != self.file.new_ledger();
         before != (self.file.starting.len(), self.file.founding.len())

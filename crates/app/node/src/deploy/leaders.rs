@@ -8,8 +8,8 @@ use sb_protocol::{Name, NodeId};
 use tokio::time::Instant;
 
 use super::{POLL, UNREADY_PATIENCE, ask, persist};
-use crate::NetworkFile;
 use crate::admin::{Admin, AdminError, NodeStatus, Operation, RESERVED_FOR, ReplicaStatus, Standing};
+use crate::{NetworkFile, OperatorFolder};
 
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
@@ -138,6 +138,7 @@ async fn hand_over(
 ///
 /// A node that does not come back is an error, since the next might not either.
 pub async fn restart_in_turn(
+    operator: &OperatorFolder,
     admin: &Admin,
     file: &NetworkFile,
     chosen: &[NodeId],
@@ -152,7 +153,8 @@ pub async fn restart_in_turn(
                 Some(id) => drop(held_up.insert(group, id)),
                 None => {
                     let command = rand::random();
-                    let restarted = restart_group(admin, file, group, chosen, command, patience).await;
+                    let restarted =
+                        restart_group(operator, admin, file, group, chosen, command, patience).await;
                     for id in file.group(group) {
                         let _lapses_anyway = admin.release(id, command).await;
                     }
@@ -172,6 +174,7 @@ pub async fn restart_in_turn(
 /// One node at a time, each only when the whole group is ready and another replica leads. A node
 /// exits when asked, and whatever supervises it starts it again.
 async fn restart_group(
+    operator: &OperatorFolder,
     admin: &Admin,
     file: &NetworkFile,
     group: Name,
@@ -187,10 +190,17 @@ async fn restart_group(
         reserve(admin, &file.group(group), command, patience).await?;
         relieve(admin, file, id, patience).await?;
         let old_run = admin.status(id).await?.run;
+        // A change that is made before this shows in the file. One that is made after it finds the node down.
+        let turn = super::Deployment::exists(operator).then(|| super::lock(operator)).transpose()?;
+        ensure!(
+            NetworkFile::load(&operator.network_file())?.group(group) == file.group(group),
+            "another command has changed {group}: repeat the restart once that is done"
+        );
         // The hand-over may have outlasted the reservation.
         reserve(admin, &file.group(group), command, patience).await?;
         tracing::info!("restarting {id}");
         admin.exit(id).await?;
+        drop(turn);
         let unready = async || {
             Ok(first_unready(admin, &nodes, Some(old_run)).await.map(|id| format!("{id} to be ready")))
         };

@@ -112,13 +112,23 @@ struct Estate {
     spread: BTreeSet<Name>,
     /// The issuer of the ledger that is being added, if it was a running ledger's issuer then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    inherited_issuer: Option<sb_protocol::Address>,
+    inheritance: Option<authority::Inheritance>,
 }
 
 /// A command does not write over an edit by hand that it has not read.
 #[derive(Debug, thiserror::Error)]
 #[error("the network file was edited while the command ran")]
 struct EditedMeanwhile;
+
+/// Waits until no other command has the folder, and keeps them out until the file is dropped.
+fn lock(operator: &OperatorFolder) -> Result<File> {
+    let lock = File::open(operator.path()).in_file(operator.path())?;
+    if lock.try_lock().is_err() {
+        tracing::info!("waiting for another command to let go of {}", operator.path().display());
+        lock.lock().in_file(operator.path())?;
+    }
+    Ok(lock)
+}
 
 /// The operator's folder, and beside it that of each host.
 pub struct Deployment {
@@ -288,11 +298,7 @@ impl Deployment {
 
     /// Waits until no other command has the folder, and reads it.
     fn take_turn(operator: OperatorFolder) -> Result<Self> {
-        let lock = File::open(operator.path()).in_file(operator.path())?;
-        if lock.try_lock().is_err() {
-            tracing::info!("waiting for another command to let go of {}", operator.path().display());
-            lock.lock().in_file(operator.path())?;
-        }
+        let lock = lock(&operator)?;
         let estate_path = operator.path().join(ESTATE);
         let estate = files::read_toml(&estate_path);
         let estate = estate.context("only a network laid out by `superbuilder init` can be changed")?;

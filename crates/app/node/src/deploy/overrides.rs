@@ -12,7 +12,8 @@ use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::recovery::{LostSingles, is_led};
-use super::{Deployment, persist};
+use super::{Deployment, Revision, persist};
+use crate::NetworkFile;
 
 /// What an operator asks of an override.
 #[derive(Debug, Clone, Copy)]
@@ -77,7 +78,8 @@ impl Deployment {
         is_led(self.answers.iter().filter(|status| status.id.group == group))
     }
 
-    async fn begin_override(&mut self, request: Override<'_>) -> Result<()> {
+    /// Says whether the chosen replica has taken the file.
+    async fn begin_override(&mut self, request: Override<'_>) -> Result<bool> {
         let chosen @ NodeId { group, .. } = request.chosen;
         ensure!(
             self.file.nodes.contains_key(&chosen),
@@ -88,8 +90,18 @@ impl Deployment {
         self.note_intent(request);
         self.save()?;
         // The recovery must know every archive and gateway, and they must let the chosen replica in.
-        self.publish(&self.admin()?, self.file.members()).await;
-        Ok(())
+        Ok(!self.publish(&self.admin()?, self.file.members()).await.contains_key(&chosen))
+    }
+
+    /// Gives the newest file to a chosen replica that `has` another, and says whether it may begin. It may have been
+    /// away when the command began, or another command may have made a change since.
+    pub(super) async fn inform_chosen(&self, request: Override<'_>, has: Revision) -> Result<bool> {
+        if NetworkFile::load(&self.operator.network_file())?.revision() == has {
+            return Ok(true);
+        }
+        let mut turn = Self::take_turn(self.operator.clone())?;
+        turn.survey().await?;
+        turn.begin_override(request).await
     }
 
     /// Returns the replica of `group` on `host`, which is first given a new and empty one if it has none.

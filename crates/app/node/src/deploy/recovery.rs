@@ -36,7 +36,7 @@ impl Deployment {
     /// Returns `false` if the group has got a leader in another way.
     pub(super) async fn recover(
         &self,
-        Override { chosen, forged, patience, .. }: Override<'_>,
+        request @ Override { chosen, forged, patience, .. }: Override<'_>,
         mut consent: impl FnMut(&LostSingles) -> Result<()>,
     ) -> Result<bool> {
         let (admin, group) = (self.admin()?, chosen.group);
@@ -82,6 +82,9 @@ impl Deployment {
                     if is_led(self.peers_of(&admin, chosen).await.iter().chain([&own])) {
                         has_recovered = false;
                         return Ok(None);
+                    }
+                    if !self.inform_chosen(request, own.file).await? {
+                        return Ok(Some(format!("{chosen} to take the newest network file")));
                     }
                     let begin = async {
                         for &lead in forged {

@@ -35,12 +35,16 @@ pub(crate) async fn restore_and_start(fleet: &mut Fleet, source: &str) -> System
 }
 
 async fn start_restored(fleet: &mut Fleet) {
+    boot_restored(fleet);
+    fleet.all_is_well().await;
+}
+
+pub(crate) fn boot_restored(fleet: &mut Fleet) {
     for name in ["operator", "hosts"] {
         fs::rename(fleet.path("restored").join(name), fleet.path(name)).unwrap();
     }
     fs::remove_dir_all(fleet.path("restored")).unwrap();
     (0..3).for_each(|host| fleet.start(host, ""));
-    fleet.all_is_well().await;
 }
 
 fn cut_in(said: &str) -> SystemTime {
