@@ -150,9 +150,12 @@ impl BuilderState {
         Head { kept: BTreeMap::new(), ..self.head.clone() }
     }
 
-    /// How many links are kept for `ledger`, as far as they can be told apart.
+    /// How many links are kept for `ledger`, as far as they can be told apart. One that is set aside counts for as many
+    /// small ones as would take the same room.
     pub(crate) fn kept_for(&self, ledger: Name) -> usize {
-        self.head.kept.get(&ledger).map_or(0, |it| it.0.len())
+        let Some(Kept(runs)) = self.head.kept.get(&ledger) else { return 0 };
+        let aside = runs.keys().map_while(|number| self.head.aside.get(number));
+        runs.len() + aside.map(|link| link.size()).sum::<usize>() / LINK_COST
     }
 
     /// Whether a link up to `number` is kept for `ledger` in one run with later ones, so that only all can be let go.

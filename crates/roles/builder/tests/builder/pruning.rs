@@ -281,10 +281,7 @@ fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
 }
 
 /// It puts the same bundles off in every link, so that the test need not sign a million.
-// Known issue: a ledger that lies can stop the pruning of links.
-#[test]
-#[should_panic(expected = "the others' link is still kept")]
-fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+fn hide_the_blocks_of_links_with(bundles: usize) {
     let ([a, b, c], mut stage) = (LEDGERS, with_short_retention());
     stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
     stage.ledger(c).lie = Box::new(move |request, response| {
@@ -298,7 +295,7 @@ fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_
             );
         }
     });
-    assert!(stage.save_many([c, b], 16_000).iter().all(Result::is_ok));
+    assert!(stage.save_many([c, b], bundles).iter().all(Result::is_ok));
     stage.wait_ms(90_000);
     stage.save([a, b]).unwrap();
     stage.wait_ms(2000);
@@ -308,6 +305,18 @@ fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_
     // Links of that size are set aside two at a time.
     stage.wait_ms(12 * LONG_MS);
     assert!(!is_kept(&mut stage, other), "the others' link is still kept");
+}
+
+#[test]
+fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+    hide_the_blocks_of_links_with(16_000);
+}
+
+// Known issue: a ledger that lies can fill the room for links before it is seen to be late.
+#[test]
+#[should_panic(expected = "the others' link is still kept")]
+fn a_ledger_that_hides_the_blocks_of_the_largest_links_keeps_only_its_own_from_being_pruned() {
+    hide_the_blocks_of_links_with(100_000);
 }
 
 #[derive(Default)]
