@@ -28,6 +28,7 @@ use crate::{
     queries::Query,
     reads::Read,
     sends::{Resends, Save, Sending},
+    stored_marks::StoredMarks,
     wait_counts::WaitCounts,
     watches::Question,
 };
@@ -55,6 +56,7 @@ pub(crate) enum Purpose {
 /// The result of a job.
 pub(crate) enum Finished {
     Written(io::Result<()>),
+    MarksWritten(io::Result<()>),
     PageRead(io::Result<PageRead>),
 }
 
@@ -79,6 +81,7 @@ pub struct Gateway {
     pub(crate) wait_counts: WaitCounts,
     pub(crate) notes: Notes,
     witness: Witness,
+    stored_marks: StoredMarks,
     latest_marks: LatestMarks,
     teller: TimeTeller,
     outputs: Vec<Output>,
@@ -88,13 +91,14 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// A gateway that knows no leader yet. This reads the notes on its `disk`.
+    /// A gateway that knows no leader yet. This reads the notes and the marks on its `disk`.
     pub fn new(config: GatewayConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Self, Fatal> {
         let (network, now_ms) = (config.network.clone(), host.uptime_ms());
         let seed = Seed::with_seed(host.random());
         let mut witness = Witness::default();
         let mut gateway = Self {
-            notes: Notes::open(disk, &config, &mut witness)?,
+            notes: Notes::open(disk.clone(), &config, &mut witness)?,
+            stored_marks: StoredMarks::open(disk, &network, &mut witness)?,
             caller: Caller::new(host, network.clone(), NodeId::gateway(config.number)),
             config,
             measured: MeasuredNetwork::new(network.clone()),
@@ -414,6 +418,7 @@ impl Process for Gateway {
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
         match *done.downcast().expect("a gateway's own job") {
             Finished::Written(result) => result.map(|()| self.notes.written())?,
+            Finished::MarksWritten(result) => self.stored_marks.written(host, result),
             Finished::PageRead(read) => {
                 self.notes.send_page(host, &self.config.network, &self.witness, read?)
             }
@@ -449,6 +454,7 @@ impl Process for Gateway {
             self.notes.pass(host, event).into_iter().for_each(|event| self.hear(host, event));
         }
         let tails_due_ms = self.notes.advance(host, &self.config.network, &self.witness);
+        self.stored_marks.advance(host, &self.config.network, &self.witness);
         self.let_go_of_lost_groups(host);
         self.end_overdue_waits(host);
         self.waste.advance(self.advanced_ms);

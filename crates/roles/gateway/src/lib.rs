@@ -38,6 +38,7 @@ mod reach;
 mod reads;
 mod sends;
 mod status;
+mod stored_marks;
 mod wait_counts;
 mod watches;
 
@@ -47,6 +48,7 @@ pub use gateway::{Gateway, GatewayConfig};
 pub use plans::Work;
 use sb_client::{ApiError, Notice, api::Reply};
 pub use status::{Counts, GatewayStatus};
+pub use stored_marks::MARKS_FILE;
 
 /// Clients choose the keys, so each gateway draws its own seed. The order follows from that seed.
 type Map<K, V> = hashbrown::HashMap<K, V, Seed>;

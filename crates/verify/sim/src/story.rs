@@ -13,7 +13,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, GatewayStatus, Origin, Output};
 use sb_group::{Message, RecoveryStatus};
-use sb_host::{Channel, MemoryDisk, Point};
+use sb_host::{Channel, Disk, MemoryDisk, Point};
 use sb_ledger::StandardPolicy;
 use sb_protocol::{
     Address, ArchiveSets, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Reason,
@@ -298,8 +298,17 @@ impl Story {
         self.world.impose(id, conditions);
     }
 
-    /// Ends a node's process, until [`Story::boot`].
+    /// Ends a node's process, until [`Story::boot`]. A gateway also loses its stored marks, which is the harder case.
     pub fn kill(&mut self, id: NodeId) {
+        self.kill_with_whole_disk(id);
+        if id.is_gateway() {
+            let disk = &self.world.node(id).disk;
+            let _may_be_failing = disk.remove(sb_gateway::MARKS_FILE).and_then(|()| disk.sync_directory());
+        }
+    }
+
+    /// The same, but even a gateway keeps all that is on its disk.
+    pub fn kill_with_whole_disk(&mut self, id: NodeId) {
         self.change_conditions(id, |it| it.is_down = true);
     }
 

@@ -3,6 +3,7 @@
 //! | name | contents |
 //! | --- | --- |
 //! | `gateway` | one [`Summary`], after the format's version. It is replaced whole. |
+//! | `marks` | from format 10, the [marks](crate::stored_marks) of all groups. It is replaced whole. |
 //! | `notes-NUMBER` | a segment: [`Record`]s of all ledgers, in the order in which they came |
 //!
 //! Every function here blocks.
@@ -16,7 +17,6 @@ use sb_replica::{FORMAT_VERSION, Stretch, record};
 use serde::{Deserialize, Serialize};
 
 const SUMMARY_FILE: &str = "gateway";
-const DRAFT_FILE: &str = "gateway.draft";
 const SEGMENT_PREFIX: &str = "notes-";
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,10 +31,7 @@ pub(super) struct Summary {
 impl Summary {
     /// `None` if it is missing or damaged.
     pub(super) fn read(disk: &dyn Disk) -> Result<Option<Self>, Fatal> {
-        let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| file == SUMMARY_FILE) else {
-            return Ok(None);
-        };
-        match record::scan::<(u16, Bytes)>(&read(disk, SUMMARY_FILE, length)?, 0).flatten().next() {
+        match record::scan::<(u16, Bytes)>(&read_file(disk, SUMMARY_FILE)?, 0).flatten().next() {
             Some((FORMAT_VERSION, summary)) => Ok(wire::decode(&summary).ok()),
             Some((version, _)) => Err(Fatal::Mismatch(format!(
                 "the data directory is in format {version}, and this program reads format {FORMAT_VERSION}"
@@ -46,11 +43,7 @@ impl Summary {
     pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let mut bytes = Vec::new();
         record::append(&mut bytes, 0, &(FORMAT_VERSION, Bytes::from(wire::encode(self))));
-        disk.remove(DRAFT_FILE)?;
-        disk.write(DRAFT_FILE, 0, &bytes)?;
-        disk.sync(DRAFT_FILE)?;
-        disk.rename(DRAFT_FILE, SUMMARY_FILE)?;
-        disk.sync_directory()
+        replace_file(disk, SUMMARY_FILE, &bytes)
     }
 }
 
@@ -135,6 +128,22 @@ impl Extent {
     pub(super) fn remove(self, disk: &dyn Disk) -> io::Result<()> {
         disk.remove(&self.file())
     }
+}
+
+/// Durably, and in one step.
+pub(crate) fn replace_file(disk: &dyn Disk, file: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = format!("{file}.draft");
+    disk.remove(&draft)?;
+    disk.write(&draft, 0, bytes)?;
+    disk.sync(&draft)?;
+    disk.rename(&draft, file)?;
+    disk.sync_directory()
+}
+
+/// A file that is missing is empty.
+pub(crate) fn read_file(disk: &dyn Disk, file: &str) -> io::Result<Vec<u8>> {
+    let listed = disk.list()?.into_iter().find(|it| it.0 == file);
+    listed.map_or(Ok(Vec::new()), |(_, length)| read(disk, file, length))
 }
 
 fn read(disk: &dyn Disk, file: &str, length: u64) -> io::Result<Vec<u8>> {

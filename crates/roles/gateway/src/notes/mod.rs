@@ -22,6 +22,7 @@ use std::{
 pub(crate) use collection::PageRead;
 use collection::Question;
 use format::Record;
+pub(crate) use format::{read_file, replace_file};
 use journal::{Journal, WriteNumber};
 use sb_group::{CallEvent, Message, Note, Route, SignedMark, TailAnswer, Witness, WitnessMessage};
 use sb_host::{Disk, Fatal, Host};

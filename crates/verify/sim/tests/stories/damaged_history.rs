@@ -13,10 +13,10 @@ use crate::{
     sale::{Sale, fall_behind, is_sold, landed},
 };
 
-fn boot_damaged(story: &mut Story, survivor: NodeId, streams: &[u8]) {
+pub(crate) fn boot_damaged(story: &mut Story, survivor: NodeId, streams: &[u8]) {
     let disk = story.back_up(survivor);
     for (file, length) in disk.list().unwrap() {
-        if streams.iter().any(|stream| file.starts_with(&format!("store-{stream:03}"))) {
+        if streams.iter().any(|stream| file.contains(&format!("store-{stream:03}"))) {
             (0..length).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
         }
     }
@@ -40,6 +40,8 @@ fn override_on_damaged_history(streams: &[u8]) {
 const STATUSES: u8 = 1;
 
 const LINKED_SECTIONS: u8 = 20;
+
+pub(crate) const FINGERPRINTS: u8 = 39;
 
 #[test]
 fn a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back() {

@@ -15,6 +15,7 @@ use sb_sim::{Auditor, ResumedClocks, Story};
 use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
+    damaged_history::{FINGERPRINTS, boot_damaged},
     genesis, is_certificate, is_offer,
     machines::{
         back_up, boot, has_stopped, kill, kill_all_but, nodes, put_back, recover_in_doubt_within,
@@ -330,10 +331,20 @@ fn an_override_is_refused_if_only_gateways_show_that_the_archives_have_lost_a_pa
     });
 }
 
-// Known issue: a single is lost unnoticed if its ledger and all archives are put back, and every node that had heard of it restarts.
+/// Only the marks on the gateways' disks show that the ledger had come further.
+#[test]
+fn a_payment_is_not_called_unknown_though_every_copy_of_it_is_gone() {
+    let (mut scene, id) = pay_unknown_to(&[BUILDER]);
+    scene.go_back(&[CASH], Setback::OldDisks, Strike::PutBack(3));
+    scene.story.members(GATEWAYS).into_iter().for_each(|id| scene.story.kill_with_whole_disk(id));
+    boot(&mut scene.story, &[GATEWAYS]);
+    scene.assert_no_status(&[id]);
+}
+
+// Known issue: a single is lost unnoticed if every disk that had a trace of it is put back.
 #[test]
 #[should_panic(expected = "status: Unknown")]
-fn a_payment_is_not_called_unknown_though_every_copy_of_it_is_gone() {
+fn a_payment_is_not_called_unknown_though_every_trace_of_it_is_gone() {
     let (mut scene, id) = pay_unknown_to(&[BUILDER]);
     scene.go_back(&[CASH], Setback::OldDisks, Strike::PutBack(3));
     scene.restart_the_gateways();
@@ -553,6 +564,23 @@ fn a_second_decision_is_noticed_after_checkpoints_have_replaced_it() {
 #[test]
 fn a_second_decision_in_the_middle_of_a_lead_is_noticed_after_checkpoints_have_replaced_it() {
     stop_long_after_a_second_decision(Strike::Resumed(3));
+}
+
+#[test]
+fn a_second_decision_is_noticed_though_the_last_copy_of_its_fingerprint_is_out_of_reach_at_first() {
+    let mut scene = decide_again(Setback::Snapshots(ResumedClocks::Stale), Strike::Resumed(3), 0);
+    let story = &mut scene.story;
+    story.wait_ms(600_000);
+    switch_off(story, &[BUILDER, ARCHIVES]);
+    let [first, second, sound] = story.members(BUILDER).try_into().unwrap();
+    [first, second].into_iter().for_each(|id| boot_damaged(story, id, &[FINGERPRINTS]));
+    story.archives().into_iter().for_each(|id| boot_damaged(story, id, &[FINGERPRINTS]));
+    story.wait_ms(5000);
+    boot(story, &[CASH]);
+    story.wait_ms(10_000);
+    story.boot(sound);
+    story.wait_ms(20_000);
+    assert!(has_stopped(story, BUILDER), "it goes on");
 }
 
 #[test]
