@@ -431,3 +431,17 @@ fn a_gateway_that_loses_its_own_calls_moves_the_lead_seldom_and_never_while_anot
         assert!(troubles(&story, leader).contains("the calls of gateway/0 keep getting lost"));
     }
 }
+
+/// Which messages get through depends on the phase. At some, only heartbeats and their answers do.
+#[test]
+fn a_leader_whose_machine_is_heard_for_25_ms_in_every_50_holds_singles_up_for_long_at_no_phase() {
+    let is_late = |&phase_ms: &u64| {
+        let mut story = start(0, 3);
+        story.lose(move |now_ms, from, to, _| {
+            (from.number == 0) != (to.number == 0) && (now_ms + phase_ms) % 50 >= 25
+        });
+        story.wait_ms(3000);
+        send_singles(&mut story) > SINGLE_WITHIN_MS
+    };
+    assert_eq!(Vec::from_iter((0..50).filter(is_late)), [0; 0]);
+}

@@ -20,6 +20,8 @@ const HEARTBEAT_MS: u64 = 50;
 const HURRIED_HEARTBEAT_MS: u64 = 15;
 /// A leader steps down when it has heard no majority for this much longer than voters would wait for it.
 const QUORUM_SLACK_MS: u64 = 80;
+/// It also does when it has committed nothing, and heard only answers to heartbeats, for this long and two round trips.
+const HEARTBEATS_ALONE_MS: u64 = 400;
 /// A hand-over that has not succeeded after this long is called off.
 const HAND_OVER_TIMEOUT_MS: u64 = 400;
 /// The most rounds of barriers under way. Later barriers gather for the next.
@@ -310,6 +312,21 @@ impl Consensus {
         self.quorum_silence_ms(self.turn_at_ms).is_some_and(|silence_ms| silence_ms <= 2 * HEARTBEAT_MS)
     }
 
+    /// A link that comes and goes can let heartbeats and their answers through, and nothing else. The leader then commits
+    /// nothing, and has no reports by which to choose a successor.
+    fn hears_only_heartbeats(&self, now_ms: u64) -> bool {
+        let Some(lead) = &self.lead else { return false };
+        let patience_ms = HEARTBEATS_ALONE_MS + 2 * self.round_trip_ms();
+        let only_answers = |voter| {
+            let answered_ms = lead.followers.get(&voter)?.heard_at_ms?;
+            (answered_ms >= self.peers.get(&voter)?.heard_at_ms + patience_ms).then_some(0)
+        };
+        self.commit() < self.log().last().index
+            && now_ms >= lead.progress.1 + patience_ms
+            && self.members.majority() > 1
+            && self.for_quorum(only_answers).is_some()
+    }
+
     fn check_quorum(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
         if self.lead.as_ref().is_none_or(|lead| now_ms < lead.check_quorum_at_ms) {
@@ -318,7 +335,7 @@ impl Consensus {
         let silence_ms = self.quorum_silence_ms(now_ms);
         let left_ms =
             silence_ms.map_or(0, |silence_ms| self.quorum_timeout_ms(now_ms).saturating_sub(silence_ms));
-        if left_ms > 0 {
+        if left_ms > 0 && !self.hears_only_heartbeats(now_ms) {
             self.lead.as_mut().expect("it leads").check_quorum_at_ms = now_ms + left_ms;
             return;
         }
