@@ -25,7 +25,7 @@ Two stories showed that once the new entries had redrawn them. It now ends 10 ms
 | An archive says whether it has heard a leader since it started. | A leader on old disks, or on a snapshot, ships to it at once. After that the archive would vouch. |
 | A builder group takes no floor until it has heard every ledger. | A snapshot of memory restarts nothing, and so already has its floor. |
 | Restarted archives never vouch for a ledger. | After a power cut, one dead host with a replica of the builder group would stop every ledger's singles. |
-| Gateways keep their newest marks on disk. | Not built. Their disks are put back with the same machines, and would lack the last moments. |
+| Only have gateways keep their newest marks on disk. | Their disks are put back with the same machines, and would lack the last moments. |
 
 **Tried, and changed.** A builder group's override at first waited for every ledger too, so it hung if a ledger also needed one. It now ends, and the group then waits as any other does.
 The last report of a dead archive at first kept a trusted majority alive for ever, so that a second archive's restart was never accepted.
@@ -37,6 +37,14 @@ Known issue 10 is wider: a ledger that restarts with the gateways and the archiv
 **Tests.** The stories in `restarted_archives.rs`, and in `struck_archives.rs` `nor_is_it_decided_again_on_snapshots_or_by_later_leaders`.
 Both expected failures pass unchanged: `a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision` and `a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_back_too`.
 The stories of what follows a second decision now bring it about by an operator's false `vouch`, or they would no longer have one.
+
+## Marks on the gateways' disks
+
+A ledger was put back with all archives, and only the gateways had heard of its last single. Restarting those was enough to lose it unnoticed, although their disks were intact.
+From format 10 a gateway writes its marks to the file `marks` once a second, and shows them after a restart. It does not vouch by them. That costs two fsyncs a second, for which no answer waits.
+`a_payment_is_not_called_unknown_though_every_copy_of_it_is_gone` now passes.
+
+Many stories restart the gateways so that they forget. So `Story::kill` takes that file away, and each keeps its scene. The seeds leave the file.
 
 ## The seeds that failed
 
@@ -51,10 +59,12 @@ The new entries redrew every seed. These failed in one draw or another, and kept
 
 ## What is left
 
+- **Every trace is gone.** In one run a single was told, and then each disk that knew of it was put back. In the other it was never sent, and the power was cut when those copies were made. Every node has the same bytes in both, and `unknown` is right only in the second.
+  Expected failure: `a_payment_is_not_called_unknown_though_every_trace_of_it_is_gone`. The same happens to what a gateway told in the last second before it died. That is not impossible to mend, but each answer would have to wait for the gateway's disk.
 - **Every group is put back.** Nothing that runs knows better. A replica that is down might, but waiting for it would stop all ledgers for one dead host.
 - **A ledger is put back with the builder groups and the archives, while each ledger that knows better is down or slow to start.** It sees just what it would after a power cut with those ledgers down, and promise 5 then demands its singles.
   So it goes on without its part, and balances read as they were. It calls nothing unknown or absent, no bundle is decided, and the builder group stops when that ledger returns. The ledger's singles go on even then, until the restore.
   A forgotten single that is sent again after its expiry is refused as expired. Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
 - **The archives go on from snapshots of their memory, with clocks that are not set.** They keep their incarnations, and no process can tell that anything has happened.
-- **A ledger on such a snapshot hears no archive, no builder group and no gateway that remembers.** It has seen no restart, so it still says `unknown`. Marks on the gateways' disks would narrow this.
+- **A ledger on such a snapshot hears no archive, no builder group and no gateway that remembers.** It has seen no restart, so it still says `unknown`.
 - A network that is still in format 9 behaves as before.
