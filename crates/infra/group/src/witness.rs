@@ -540,7 +540,11 @@ impl Marking {
         // The witness keeps the mark, and shows it again, until a leader has answered it.
         if replica.is_leading() && shown.is_unjudged_by(replica) {
             replica.look_up(host, &shown.mark);
-            return Some(true);
+            // A gateway waits for that answer, and singles must not wait for a node that is down.
+            let holds_up_singles = witness.is_gateway() && network.ledger(group).is_some();
+            if !holds_up_singles || !replica.cannot_look_up(&shown.mark) {
+                return Some(true);
+            }
         }
         if shown.is_in_the_past_of(replica) {
             let renewal = self

@@ -206,7 +206,13 @@ impl Survey {
         let doubted =
             marks.into_iter().filter(|it| !it.is_in_the_past_of(replica) || it.is_unjudged_by(replica));
         for mark in doubted.take(2 * MAX_UNCHECKED_LEADS).filter(|it| it.is_signed_by(network, group)) {
-            if mark.is_unjudged_by(replica) {
+            if mark.is_unjudged_by(replica) && replica.cannot_look_up(&mark.mark()) {
+                return Err(format!(
+                    "{witness} has heard of entry {} of {group}, and every copy within reach of what would bear that out is \
+                     damaged. Start the archives that are down, and repeat this. If none is, only `superbuilder restore` is safe",
+                    mark.position().index
+                ));
+            } else if mark.is_unjudged_by(replica) {
                 let unjudged = self.unjudged.entry(witness).or_default();
                 unjudged.extend((unjudged.len() < MAX_UNCHECKED_LEADS).then_some(mark));
             } else if mark.unprotected_in().is_some_and(|it| it < self.fence.generation) {

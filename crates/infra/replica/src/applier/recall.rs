@@ -1,6 +1,6 @@
 //! Reading the log's old fingerprints back from the store, to judge the marks that memory no longer can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::{Host, Lane};
 use sb_store::{FrameRange, StoreError};
@@ -18,6 +18,8 @@ pub(super) struct Recalled {
     /// By index. It is the default if the store has none.
     fingerprints: BTreeMap<u64, Fingerprint>,
     reading: Vec<u64>,
+    /// Those whose last read met damage that no node within reach could mend.
+    out_of_reach: BTreeSet<u64>,
 }
 
 impl<M: Machine> Applier<M> {
@@ -25,6 +27,11 @@ impl<M: Machine> Applier<M> {
     pub(crate) fn recalled(&self, index: u64) -> Option<Fingerprint> {
         let State::Running(running) = &self.state else { return None };
         running.recalled.fingerprints.get(&index).copied()
+    }
+
+    /// Whether looking it up has failed, and will until some other node is back.
+    pub(crate) fn cannot_recall(&self, index: u64) -> bool {
+        matches!(&self.state, State::Running(running) if running.recalled.out_of_reach.contains(&index))
     }
 
     /// Begins to look it up. The store's lane gives the answer before any other machine can be loaded.
@@ -51,18 +58,24 @@ impl<M: Machine> Applier<M> {
         result: Result<Fingerprint, FrameRange>,
     ) {
         let State::Running(running) = &mut self.state else { return };
-        let Recalled { fingerprints, reading } = &mut running.recalled;
+        let Recalled { fingerprints, reading, out_of_reach } = &mut running.recalled;
         reading.retain(|&it| it != index);
-        if let Err(range) = result {
-            // A witness waits for the answer, so it does not wait for copies that are out of reach.
-            if !self.download.is_lacked_by(range, consensus.sources(host.uptime_ms()).into_iter()) {
-                return self.repair(host, range);
-            }
-            tracing::error!(node = %self.config.id, index, "a witness's mark cannot be judged, since history is lost");
-        }
-        if fingerprints.len() == MAX_RECALLED {
+        if fingerprints.len() + out_of_reach.len() >= MAX_RECALLED {
             fingerprints.clear();
+            out_of_reach.clear();
         }
-        fingerprints.insert(index, result.unwrap_or_default());
+        match result {
+            Ok(fingerprint) => {
+                out_of_reach.remove(&index);
+                fingerprints.insert(index, fingerprint);
+            }
+            Err(range) => {
+                let sources = consensus.sources(host.uptime_ms());
+                if self.download.is_lacked_by(range, sources.into_iter()) && out_of_reach.insert(index) {
+                    tracing::error!(node = %self.config.id, index, "a witness's mark cannot be judged, since history is lost");
+                }
+                self.repair(host, range);
+            }
+        }
     }
 }

@@ -39,6 +39,11 @@ impl<M: Machine> Replica<M> {
             && !self.consensus.disowns(mark)
     }
 
+    /// Whether what it must look up of `mark` is damaged on every node within reach.
+    pub fn cannot_look_up(&self, mark: &Mark) -> bool {
+        self.applier.cannot_recall(mark.progress.position.index)
+    }
+
     /// Begins to read what it [must](Self::must_look_up) of `mark`. Repeat it until that is over.
     pub fn look_up(&mut self, host: &mut dyn Host, mark: &Mark) {
         self.applier.recall(host, mark.progress.position.index);

@@ -13,14 +13,18 @@ use crate::{
     sale::{Sale, fall_behind, is_sold, landed},
 };
 
-pub(crate) fn boot_damaged(story: &mut Story, survivor: NodeId, streams: &[u8]) {
-    let disk = story.back_up(survivor);
+pub(crate) fn damage(story: &mut Story, id: NodeId, streams: &[u8]) {
+    let disk = story.back_up(id);
     for (file, length) in disk.list().unwrap() {
-        if streams.iter().any(|stream| file.contains(&format!("store-{stream:03}"))) {
+        if streams.iter().any(|stream| file.starts_with(&format!("store-{stream:03}"))) {
             (0..length).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
         }
     }
-    story.swap_disk(survivor, &disk);
+    story.swap_disk(id, &disk);
+}
+
+fn boot_damaged(story: &mut Story, survivor: NodeId, streams: &[u8]) {
+    damage(story, survivor, streams);
     story.boot(survivor);
 }
 

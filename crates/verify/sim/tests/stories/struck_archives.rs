@@ -15,7 +15,7 @@ use sb_sim::{Auditor, ResumedClocks, Story};
 use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
-    damaged_history::{FINGERPRINTS, boot_damaged},
+    damaged_history::{FINGERPRINTS, damage},
     genesis, is_certificate, is_offer,
     machines::{
         back_up, boot, has_stopped, kill, kill_all_but, nodes, put_back, recover_in_doubt_within,
@@ -567,18 +567,24 @@ fn a_second_decision_in_the_middle_of_a_lead_is_noticed_after_checkpoints_have_r
 }
 
 #[test]
-fn a_second_decision_is_noticed_though_the_last_copy_of_its_fingerprint_is_out_of_reach_at_first() {
+fn a_second_decision_is_noticed_though_the_sound_copies_of_its_fingerprint_are_out_of_reach_at_first() {
     let mut scene = decide_again(Setback::Snapshots(ResumedClocks::Stale), Strike::Resumed(3), 0);
     let story = &mut scene.story;
     story.wait_ms(600_000);
-    switch_off(story, &[BUILDER, ARCHIVES]);
     let [first, second, sound] = story.members(BUILDER).try_into().unwrap();
-    [first, second].into_iter().for_each(|id| boot_damaged(story, id, &[FINGERPRINTS]));
-    story.archives().into_iter().for_each(|id| boot_damaged(story, id, &[FINGERPRINTS]));
+    // After a restart they read it from their disks.
+    switch_off(story, &[BUILDER]);
+    boot(story, &[BUILDER]);
+    story.wait_ms(5000);
+    story.kill(sound);
+    kill(story, &[ARCHIVES]);
+    [first, second].into_iter().for_each(|id| damage(story, id, &[FINGERPRINTS]));
     story.wait_ms(5000);
     boot(story, &[CASH]);
     story.wait_ms(10_000);
+    assert_eq!(story.replica(first).unwrap().stoppage, None, "the story needs a mark that cannot be judged");
     story.boot(sound);
+    boot(story, &[ARCHIVES]);
     story.wait_ms(20_000);
     assert!(has_stopped(story, BUILDER), "it goes on");
 }
