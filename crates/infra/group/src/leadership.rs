@@ -293,9 +293,10 @@ impl<L: Leader> Leadership<L> {
         let (latest_expiry_s, next_cut_ms) = (cx.latest_expiry_s(), next_cut_ms(cx));
         let overtaken_ms = cx.overtaken_ms(next_cut_ms);
         let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
-        let mut checked = verdicts.into_iter();
+        let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut judge = |terms: Result<Terms, Refusal>| {
-            let Terms { last_cut_ms, sender } = terms?;
+            let terms @ Terms { sender, .. } = terms?;
+            let last_cut_ms = terms.last_cut_after_check_ms(arrived_ms..checked_ms, cx.network.slot_ms);
             let bundle = checked.next().expect("a verdict for each taken")?;
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.

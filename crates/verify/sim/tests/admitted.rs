@@ -2,7 +2,7 @@
 
 use sb_client::{
     ApiError,
-    api::{GetHead, GetHeader, GetStatus, SendBundle, WaitForOutcome},
+    api::{GetHead, GetHeader, GetStatus, SendAndWait, SendBundle, WaitForOutcome},
 };
 use sb_protocol::{Address, Name, NodeId, Reason, SignedBundle, Status, Step, action::kind::PAYMENTS};
 use sb_replica::{Operation, Standing};
@@ -216,6 +216,49 @@ fn a_single_that_is_sent_to_a_second_gateway_is_refused_or_final_within_2_s() {
     story.wait_ms(500);
     let waited_ms = outcome(&mut story, &single).map_or(0, |_| story.now_ms() - sent_ms);
     assert!(waited_ms <= 2000, "it was final {waited_ms} ms after its first attempt");
+}
+
+/// The copy is sent before the first attempt is refused, and reaches the leader just after that.
+#[test]
+fn a_copy_that_waits_in_a_second_gateway_is_refused_or_final_within_2_s() {
+    let mut story = two_currencies(100);
+    let starve =
+        |story: &mut Story, ms| story.members(CASH).into_iter().for_each(|id| story.starve_checks(id, ms));
+    starve(&mut story, 1200);
+    story.wait_until_slot_age(850);
+    let (single, sent_ms) = (pay(&mut story, 60), story.now_ms());
+    story.begin(1, SendBundle { bundle: single.clone().into() });
+    story.wait_ms(1150);
+    starve(&mut story, 0);
+    story.delay(NodeId::gateway(0), 120);
+    let waited_ms = outcome(&mut story, &single).map_or(0, |_| story.now_ms() - sent_ms);
+    assert!(waited_ms <= 2000, "it was final {waited_ms} ms after its first attempt");
+}
+
+/// An overload begins: the check is slow, and so is the gateway when the cut comes.
+#[test]
+fn a_single_of_an_overloads_first_second_is_refused_or_final_within_2_s() {
+    assert_in_time_with_busy_gateway(650, 450);
+}
+
+// Known issue: a machine can be shorter of processors after the acknowledgement than it was before.
+#[test]
+#[should_panic(expected = "it was acknowledged, and final only after")]
+fn a_single_is_refused_or_final_within_2_s_however_busy_its_gateway_becomes() {
+    assert_in_time_with_busy_gateway(300, 800);
+}
+
+/// Sends a single whose check just misses a cut. Its gateway then gets no processor from just before the next cut.
+fn assert_in_time_with_busy_gateway(check_ms: u64, pause_ms: u64) {
+    let mut story = two_currencies(100);
+    story.members(CASH).into_iter().for_each(|id| story.starve_checks(id, check_ms));
+    story.wait_until_slot_age(1010 - check_ms);
+    let (single, sent_ms) = (pay(&mut story, 60), story.now_ms());
+    let call = story.begin(0, SendAndWait { bundle: single.into(), timeout_ms: None });
+    story.wait_ms(950 + check_ms);
+    story.pause(NodeId::gateway(0), pause_ms);
+    let waited_ms = story.answer::<SendAndWait>(call).map_or(0, |_| story.now_ms() - sent_ms);
+    assert!(waited_ms <= 2000, "it was acknowledged, and final only after {waited_ms} ms");
 }
 
 /// Promise 5: "whatever happens to other ledgers or to the whole builder".

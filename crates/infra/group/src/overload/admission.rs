@@ -1,11 +1,11 @@
 //! What a leader knows of a bundle when it decides whether to take it, and when it writes those to the log.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Network, Refusal};
 
-use crate::{Call, Holding};
+use crate::{Call, Holding, overload::rule::QUEUE_RETRY_AFTER_MS};
 
 /// An entry is written once its bundles weigh this much.
 pub const FULL_ENTRY_WEIGHT: usize = 8192;
@@ -37,10 +37,19 @@ pub(crate) struct Terms {
     pub(crate) sender: Option<Holding>,
 }
 
+impl Terms {
+    /// When a single's cut must come, once it is checked. A machine that was slow over the check will be slow over the cut and the
+    /// way back, so half of the check's time is kept for those. That takes at most half of its time beyond a slot.
+    pub(crate) fn last_cut_after_check_ms(self, check_ms: Range<u64>, slot_ms: u64) -> u64 {
+        let spare_ms = self.last_cut_ms.saturating_sub(check_ms.start + slot_ms);
+        self.last_cut_ms - spare_ms.min(check_ms.end - check_ms.start) / 2
+    }
+}
+
 /// The singles that were refused because their check ended too late.
 ///
 /// A client that hears nothing asks another gateway, which cannot know how long it has waited already. So
-/// a copy that came before the refusal is late too. One that came after it is a new attempt.
+/// a copy is late too, unless it came after the time that the refusal names for a new attempt.
 #[derive(Default)]
 pub(crate) struct Latecomers {
     /// When each was refused.
@@ -53,7 +62,7 @@ impl Latecomers {
     }
 
     pub(crate) fn includes(&self, id: &BundleId, arrived_ms: u64) -> bool {
-        self.refused_ms.get(id).is_some_and(|&refused_ms| arrived_ms < refused_ms)
+        self.refused_ms.get(id).is_some_and(|&refused_ms| arrived_ms < refused_ms + QUEUE_RETRY_AFTER_MS)
     }
 
     /// A copy that came before `time_ms` has missed its own deadline by now.

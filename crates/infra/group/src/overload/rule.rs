@@ -3,6 +3,8 @@
 use sb_protocol::Refusal;
 use serde::{Deserialize, Serialize};
 
+pub(crate) const QUEUE_RETRY_AFTER_MS: u64 = 250;
+
 /// Why something was refused as overloaded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Rule {
@@ -19,7 +21,8 @@ pub enum Rule {
 impl Rule {
     /// What the sender hears. A queue soon moves, but room that is held comes free only with a slot.
     pub fn refusal(self) -> Refusal {
-        let retry_after_ms = if matches!(self, Self::Delay | Self::FairQueue) { 250 } else { 1000 };
+        let retry_after_ms =
+            if matches!(self, Self::Delay | Self::FairQueue) { QUEUE_RETRY_AFTER_MS } else { 1000 };
         Refusal::Overloaded { retry_after_ms }
     }
 }

@@ -409,8 +409,12 @@ impl<T> Caller<T> {
                     let mut has_lost = is_same_way && stamp.notices > seen && is_settled(pinged_ms);
                     // No ping has asked after an attempt that is not yet overdue.
                     let forgotten = forgotten.iter().filter_map(|serial| group.attempts.get(serial));
+                    let mut lost_calls = 0;
                     for &(number, sent_ms) in forgotten.filter(|it| now_ms >= it.1 + overdue_ms) {
                         again.extend((is_same_way || sent_ms < leader.routed_ms).then_some(number));
+                        // One that has just gone by another way may still be queued there, as happens in an overload.
+                        let is_long_gone = sent_ms < leader.routed_ms && now_ms >= sent_ms + LOSING_MS;
+                        lost_calls += usize::from(is_same_way && sent_ms >= leader.routed_ms || is_long_gone);
                         has_lost |= is_same_way && is_settled(sent_ms);
                     }
                     // A near builder has time to send a call again.
@@ -421,19 +425,15 @@ impl<T> Caller<T> {
                     // It goes ahead of the calls, which may be what stalls the connection.
                     let is_last_way = !seeks_ways || leader.route.relays() > 0;
                     if can_serve
-                        && !again.is_empty()
-                        && leader.losses.lost(again.len(), is_last_way, now_ms, self.network.delay_ms)
+                        && lost_calls > 0
+                        && leader.losses.lost(lost_calls, is_last_way, now_ms, self.network.delay_ms)
                     {
                         leader.complain(host, Complaint::Failing);
                     } else if is_same_way && is_too_long(&self.network, &route, self.id) {
                         leader.complain(host, Complaint::Detour);
                     }
-                    if can_serve && !again.is_empty() {
-                        let since_ms = *group.losing_since_ms.get_or_insert(now_ms);
-                        if now_ms >= since_ms + LOSING_MS + 4 * self.network.delay_ms {
-                            group.losing_since_ms = None;
-                            self.events.push_back(CallEvent::CallsLost(from.group));
-                        }
+                    if can_serve && lost_calls > 0 && group.keeps_losing(now_ms, self.network.delay_ms) {
+                        self.events.push_back(CallEvent::CallsLost(from.group));
                     }
                 } else if was_missing || group.leader.as_ref().is_some_and(|old| term > old.term) {
                     // A leader that has gone for lost calls has not shown that the fault was its own.
@@ -627,6 +627,12 @@ impl<T> Group<T> {
         }
         self.may_resend_all_ms = now_ms + URGENT_PING_MS / 2;
         self.attempts.values().map(|&(number, _)| number).collect()
+    }
+
+    /// Notes that calls are lost, and says whether that has gone on for long enough to be told again.
+    fn keeps_losing(&mut self, now_ms: u64, delay_ms: u64) -> bool {
+        self.losing_since_ms.get_or_insert(now_ms);
+        self.losing_since_ms.take_if(|since_ms| now_ms >= *since_ms + LOSING_MS + 4 * delay_ms).is_some()
     }
 
     /// A pause of the gateway's own, in which it asked nobody, ends a search.

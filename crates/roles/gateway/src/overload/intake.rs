@@ -14,6 +14,10 @@ use crate::sends::SendTag;
 const WINDOW_MS: u64 = 300;
 /// It may have this much before its rate is known: about 100 ms of one core's signature checks.
 const LEAST_WINDOW: usize = 2_048;
+/// So many singles make no queue, even at a leader that is short of processors. In an overload the window may shrink to
+/// this, and only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue
+/// would pass for distance, and widen the window that has caused it.
+const QUEUELESS_SINGLES: usize = 256;
 /// What an ordinary bundle weighs for its one signature.
 const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
@@ -48,6 +52,8 @@ pub(crate) struct Intake {
     delay: Delay,
     patience_ms: u64,
     least_window: usize,
+    /// The weight that makes no queue at the leader.
+    queueless: usize,
     /// The weight that light senders have sent past a full window, and its bound.
     bypassing: usize,
     most_bypassing: usize,
@@ -68,6 +74,7 @@ impl Intake {
             delay: Delay::default(),
             patience_ms: if takes_singles { SINGLE_PATIENCE_MS } else { BUNDLE_PATIENCE_MS },
             least_window: if takes_singles { LEAST_WINDOW } else { LEAST_WINDOW * BUNDLE_WEIGHT },
+            queueless: if takes_singles { QUEUELESS_SINGLES } else { LEAST_WINDOW * BUNDLE_WEIGHT / 2 },
             // A builder group holds back the calls of busy senders, so its window can stay full for a second.
             most_bypassing: if takes_singles { 0 } else { LEAST_WINDOW * BUNDLE_WEIGHT },
             bypassing: 0,
@@ -117,6 +124,7 @@ impl Intake {
 
     fn window_size(&self) -> WindowSize {
         let least = self.delay.allowed(self.least_window as u64) as usize;
+        let least = if self.delay.is_overloaded() { least.min(self.queueless) } else { least };
         WindowSize { queue_ms: self.delay.allowed(WINDOW_MS), least }
     }
 
@@ -156,7 +164,7 @@ impl Intake {
     pub(crate) fn depart(&self, send_tags: &[SendTag]) -> Departure {
         let weight = send_tags.iter().map(|it| it.weight).sum();
         let bypassing = send_tags.iter().map(SendTag::bypassing_weight).sum();
-        let had_no_queue = self.window.unanswered() <= self.least_window / 2;
+        let had_no_queue = self.window.unanswered() <= self.queueless;
         Departure { led_ms: self.led_ms, weight, bypassing, had_no_queue }
     }
 

@@ -2,6 +2,7 @@
 
 mod bursts;
 mod crowds;
+mod detours;
 mod eth;
 mod faulty_groups;
 mod floods;

@@ -108,6 +108,25 @@ fn at_twice_its_capacity_a_leader_is_kept_busy_and_every_answer_comes_in_time() 
     assert!(seconds.iter().map(|second| second.saved).sum::<u64>() >= 95_000, "{seconds:?}");
 }
 
+/// A client that has no answer after 500 ms asks another gateway, which cannot know how long it has waited.
+#[test]
+fn a_leader_that_is_short_of_processors_is_left_no_queue() {
+    let leader = Leader { capacity_per_s: 1_400, latency_ms: 20, pause_ms: 0 };
+    let [flood, wallet] = &play(&leader, &[10_000, 100])[..] else { unreachable!() };
+    assert!(flood[3..].iter().all(|it| it.saved >= 1_200), "{flood:?}");
+    assert!(wallet[3..].iter().all(|it| it.refused == 0 && it.longest_wait_ms < 500), "{wallet:?}");
+}
+
+// Known issue: nothing tells a stranger's good singles from a shop's, so whoever sends most is refused first.
+#[test]
+#[should_panic(expected = "the shop was refused")]
+fn strangers_who_fill_a_ledger_get_no_single_of_a_busy_shop_refused() {
+    let leader = Leader { capacity_per_s: 5_000, latency_ms: 20, pause_ms: 0 };
+    let refused = |rates: &[u64]| play(&leader, rates)[0].iter().map(|it| it.refused).sum::<u64>();
+    assert_eq!(refused(&[2_000]), 0);
+    assert!(refused(&[&[2_000][..], &[1_000; 8]].concat()) == 0, "the shop was refused");
+}
+
 #[test]
 fn a_light_sender_keeps_its_place_beside_a_heavy_one() {
     let leader = Leader { capacity_per_s: 20_000, latency_ms: 20, pause_ms: 0 };

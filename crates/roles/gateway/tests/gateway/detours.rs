@@ -1,0 +1,57 @@
+//! A busy leader, whose pongs come now by one way and now by another.
+
+use std::sync::Arc;
+
+use sb_group::{CallEvent, Caller, Message, Pulse, Request, Route, Stamp};
+use sb_host::MemoryHost;
+use sb_protocol::{NodeId, wire};
+
+use crate::stage::{MONEY, network};
+
+const LEADER: NodeId = NodeId { group: MONEY, number: 0 };
+
+/// Each pong comes through the next of `relays`, and says that the leader lacks the call's last attempt.
+/// Returns whether the gateway complains of the leader, and whether it gives its calls up.
+fn reaction(relays: [u16; 6]) -> (bool, bool) {
+    let (network, mut host) = (Arc::new(network(1)), MemoryHost::new(0));
+    let mut caller = Caller::new(&mut host, network.clone(), NodeId::gateway(0));
+    caller.call(&mut host, MONEY, Request::Header(None), ());
+    let (mut forgotten, mut has_complained) = (Vec::new(), false);
+    for number in relays {
+        host.now_ms += 250;
+        let stamp = Stamp { generation: 0, session: 1, notices: 0, mark: None };
+        let pong = Message::Pong {
+            term: 1,
+            stamp,
+            forgotten: forgotten.clone(),
+            can_serve: true,
+            pulse: Pulse::default(),
+            span_ms: 0,
+        };
+        let relayed =
+            Message::Relayed { behind: vec![LEADER], ahead: Vec::new(), message: wire::encode(&pong).into() };
+        let (route, pong) =
+            Route::receive(&mut host, &network, NodeId::GATEWAYS, NodeId { number, ..LEADER }, relayed)
+                .unwrap();
+        caller.receive(&mut host, route, pong);
+        for sent in host.sent.drain(..) {
+            let Ok(Message::Relayed { message, .. }) = wire::decode(&sent.bytes) else {
+                panic!("it went direct")
+            };
+            match wire::decode(&message).unwrap() {
+                Message::Call { serial, .. } => forgotten = vec![serial],
+                message => has_complained |= matches!(message, Message::Complaint { .. }),
+            }
+        }
+    }
+    (
+        has_complained,
+        std::iter::from_fn(|| caller.next_event()).any(|it| matches!(it, CallEvent::CallsLost(_))),
+    )
+}
+
+#[test]
+fn a_call_that_a_ping_has_overtaken_by_another_way_is_not_held_against_the_leader() {
+    assert_eq!(reaction([1, 2, 1, 2, 1, 2]), (false, false));
+    assert_eq!(reaction([1; 6]), (true, true));
+}
