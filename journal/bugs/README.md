@@ -186,3 +186,29 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The switch to format 10 stopped a rightful minter](the-switch-stopped-a-minter.md)
 - [A raw send's answer waited behind others' reads](a-send-waited-behind-others-reads.md)
 - [A gateway that cannot keep a tail fails singles](gateways-that-cannot-keep-a-tail.md)
+- [With several builder groups, losers of the last seats heard a slot late](405-losers-heard-a-slot-late.md)
+- [In an overload, singles were late and leaders were deposed (partly open)](409-late-singles-and-elections-in-an-overload.md)
+- [Strangers got honest singles refused (open)](410-strangers-got-singles-refused.md)
+- [A gateway that had let its clients go still answered pings](a-cut-off-gateway-answered-pings.md)
+- [A history folder that hung stopped the moves with no alarm](a-hung-history-folder.md)
+- [A leader that heard only heartbeats kept the lead, and committed nothing](a-leader-that-heard-only-heartbeats.md)
+- [A mark that could not be judged was presumed good](a-mark-that-could-not-be-judged.md)
+- [A retired issuer got a ledger that was being added](a-pending-ledger-and-a-handover.md)
+- [A relative store passed an edit by hand](a-relative-store-by-hand.md)
+- [A retention never pruned a backup's old history](a-retention-left-history-in-backups.md)
+- [Balances that 0.2.0 had imported were refused](an-imported-file-was-refused.md)
+- [An override on an old network file lost singles in silence](an-override-on-an-old-file.md)
+- [An upgraded folder of `up` had no history store](an-upgraded-up-folder-had-no-store.md)
+- [After `--accept-lost-history`, every backup failed](backups-after-lost-history.md)
+- [Fourteen places where the documents disagreed](documents-that-disagreed.md)
+- [In format 9, a builder group's links stopped moving](format-9-links-stopped-moving.md)
+- [A lying ledger with large links stopped the pruning of all links](issue-31-large-links-filled-the-room.md)
+- [Backups built on objects that had rotted](issue-83-backups-built-on-rot.md)
+- [An archive that had missed a new ledger restored nothing](issue-86-survivor-missed-a-ledger.md)
+- [An S3 prefix was escaped](issue-88-escaped-prefix.md)
+- [A lifted retention made removed objects needed again](issue-90-pruned-objects-needed-again.md)
+- [A postponed archive blocked `finish`](issue-91-postponed-archive.md)
+- [A slow store hid its mirror](issue-92-slow-store-hid-its-mirror.md)
+- [Three more changes that left a set of archives without a majority](more-changes-that-stopped-bundles.md)
+- [Statuses and blocks waited behind other clients' logs](reads-waited-behind-logs.md)
+- [`replace-host` revoked the last copy of applied singles](the-last-tail-was-revoked.md)
