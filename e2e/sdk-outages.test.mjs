@@ -1,10 +1,11 @@
-// The SDK against gateways that follow a script: outages, restores and new ledgers.
+// The SDK against gateways that follow a script: outages, restores, new ledgers and slow lines.
 
 import assert from 'node:assert/strict'
 import { once } from 'node:events'
 import { createServer } from 'node:http'
 import { json } from 'node:stream/consumers'
 import { test } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import { Code, Status, connect } from '@superbuilder/sdk'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 
@@ -26,7 +27,7 @@ function infoWith(...names) {
 async function gateway(t, script, info = () => infoWith('money')) {
   const server = createServer(async (request, response) => {
     const { method, params } = await json(request)
-    const answer = method === 'sb_getNetwork' ? { result: info() } : script(method, params)
+    const answer = method === 'sb_getNetwork' ? { result: info() } : script(method, params, response)
     if (answer) response.end(JSON.stringify(answer))
   })
   await once(server.listen(0, '127.0.0.1'), 'listening')
@@ -105,4 +106,110 @@ test('a client learns of a new ledger when it signs or sends a bundle for it', a
   await sender.send(signed)
   const id = (await connect(url)).id(signed.bundle)
   assert.deepEqual([signer.id(signed.bundle), sender.id(signed.bundle)], [id, id])
+})
+
+const NO_LEDGER = { error: { code: Code.invalidRequest, message: 'invalid request: this gateway knows no ledger "added"' } }
+const single = (client, ledger) => client.build([{ ledger, action: 'transfer', from: alice.address }])
+
+/** A client from before a restore, after which `us` has moved from place 2 to 1. All other ledgers say `never`. */
+async function outdatedClient(t, atHome) {
+  let info = infoWith('money', 'eu', 'us', 'lost')
+  const item = (id) => (id.slice(10, 14) === '0001' ? atHome(id) : { result: { id, status: Status.unknown, never: true } })
+  const script = (_, { id, ids, bundle, cancellation }) => (bundle ? { result: landed } : ids ? { result: ids.map(item) } : item(id ?? cancellation.id))
+  const url = await gateway(t, script, () => info)
+  const client = await connect(url)
+  info = infoWith('money', 'us', 'eu')
+  const [bundle, fresh] = [single(client, 'us'), await connect(url)]
+  const landed = fresh.id(bundle)
+  return { client, fresh, bundle, landed }
+}
+
+for (const [name, ask] of Object.entries({
+  status: (client, id) => client.status(id),
+  wait: (client, id) => client.wait(id),
+  cancel: (client, id) => client.cancel(id, alice),
+  outcomes: async (client, id) => (await client.outcomes([id]).next()).value,
+})) {
+  test(`\`${name}\` finds a single whose ledger has changed its place since its id was computed`, async (t) => {
+    const { client, fresh, bundle, landed } = await outdatedClient(t, (id) => ({ result: { id, status: Status.applied } }))
+    const outdated = client.id(bundle)
+    for (const asker of [client, fresh]) assert.deepEqual(await ask(asker, outdated), { id: landed, status: Status.applied })
+    assert.equal(client.id(bundle), landed)
+  })
+
+  if (name === 'status') continue
+  test(`\`${name}\` outlasts a limit`, async (t) => {
+    const answers = [{ error: { code: Code.overLimit, message: '' } }, { result: name === 'outcomes' ? [{ result: APPLIED }] : APPLIED }]
+    assert.deepEqual(await ask(await connect(await gateway(t, () => answers.shift())), ID), APPLIED)
+  })
+}
+
+test('`never` waits for a ledger that has left that place, and for no other', async (t) => {
+  const { client, fresh, bundle } = await outdatedClient(t, () => CUT_OFF)
+  assert.equal((await client.status(client.id(bundle))).never, undefined)
+  assert.equal((await fresh.status(fresh.id(single(fresh, 'eu')))).never, true)
+})
+
+test('a client learns from a send that a ledger has changed its place', async (t) => {
+  const { client, bundle, landed } = await outdatedClient(t)
+  await client.send({ bundle, signatures: [] })
+  assert.equal(client.id(bundle), landed)
+})
+
+test('an idle client learns of a new builder group', { timeout: 30_000 }, async (t) => {
+  t.mock.timers.enable({ apis: ['setInterval'] })
+  const info = infoWith('money')
+  const client = await connect(await gateway(t, () => {}, () => info))
+  info.network.builders = [{ name: 'builder-1', fromExpiryS: 0 }]
+  let nowMs = performance.now()
+  t.mock.method(performance, 'now', () => nowMs)
+  for (; !client.info.network.builders && !t.signal.aborted; await sleep(50)) {
+    nowMs += 60_000
+    t.mock.timers.tick(60_000)
+  }
+  assert.deepEqual(client.info, info)
+})
+
+test('a proxy is asked again if one of its gateways has missed a ledger', async (t) => {
+  const refusal = { error: { code: Code.unknownLedger, message: '' } }
+  const answers = [refusal, refusal, { result: ID }, NO_LEDGER, { result: { value: 5 } }]
+  const client = await connect(await gateway(t, () => answers.shift() ?? refusal))
+  const signed = { bundle: { steps: [] }, signatures: [] }
+  assert.deepEqual([await client.send(signed), await client.balance('added', alice.address)], [ID, 5])
+  await assert.rejects(client.send(signed), { code: Code.unknownLedger })
+})
+
+test('`blocks` is forked if no gateway has its ledger any more, and goes on if one does', async (t) => {
+  let [info, refusals] = [infoWith('money', 'added'), 0]
+  const script = (method, { height }) => (refusals-- > 0 ? NO_LEDGER : { result: method === 'sb_getBlock' ? block(height) : (height ?? { height: 0 }) })
+  const blocks = (await connect(await gateway(t, script, () => info))).blocks('added')
+  await blocks.next()
+  refusals = 20
+  assert.deepEqual((await blocks.next()).value, block(2))
+  ;[info, refusals] = [infoWith('money'), Infinity]
+  await assert.rejects(blocks.next(), { code: Code.forked })
+})
+
+test('a block that is arriving is not asked for again, and may take longer than the patience', async (t) => {
+  let asked = 0
+  const trickle = async (response) => {
+    asked += 1
+    for (let piece = 0; piece < 80; piece++, await sleep(50)) response.write(' ')
+    response.end(JSON.stringify({ result: block(1) }))
+  }
+  const client = await connect(await gateway(t, (_method, _params, response) => void trickle(response)), { patienceMs: 3000 })
+  assert.deepEqual([await client.call('sb_getBlock'), asked], [block(1), 1])
+})
+
+test('an answer that stalls is asked for again', async (t) => {
+  let asked = 0
+  const url = await gateway(t, (_method, _params, response) => (asked++ ? { result: block(1) } : void response.write('{')))
+  assert.deepEqual(await (await connect(url)).call('sb_getBlock'), block(1))
+})
+
+test('a long request is given time to arrive', async (t) => {
+  let asked = 0
+  const url = await gateway(t, (_method, _params, response) => void (asked++, setTimeout(() => response.end('{"result":[]}'), 2500)))
+  await (await connect(url)).call('sb_sendBundles', { bundles: ['0'.repeat(1_000_000)] })
+  assert.equal(asked, 1)
 })

@@ -21,7 +21,7 @@ export type BuildOptions = {
 
 const DEFAULT_LIFETIME_S = 60
 /** The home in the id of a bundle that touches several ledgers. */
-const LINKED = 0xffff
+export const LINKED = 0xffff
 /** The first ledger of these kinds keeps the references that name none. */
 const BUILT_IN_KINDS = ['payments', 'loyalty', 'ticketing', 'marketplace']
 

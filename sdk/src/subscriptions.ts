@@ -4,9 +4,12 @@ import type { Block, SignedHeader } from './api.js'
 import type { Client } from './client.js'
 import { ApiError, Code } from './errors.js'
 import { sleep } from './gateways.js'
+import type { KnownNetwork } from './network.js'
 
 /** The pause after a round that brought no block. */
 const EMPTY_ROUND_PAUSE_MS = 100
+/** The pause while only gateways that have missed the ledger answer. */
+const MISSED_LEDGER_PAUSE_MS = 1000
 
 export type FollowOptions = {
   /** The first height. The default is that of the next block. */
@@ -43,7 +46,13 @@ export const HEADERS: Reader<SignedHeader> = {
 }
 
 /** One item for each height, in order. It reads the next only when asked, so a slow reader builds up no queue. */
-export async function* follow<Item>(client: Client, ledger: string, reader: Reader<Item>, { fromHeight, signal }: FollowOptions) {
+export async function* follow<Item>(
+  client: Client,
+  known: KnownNetwork,
+  ledger: string,
+  reader: Reader<Item>,
+  { fromHeight, signal }: FollowOptions,
+) {
   const head = async () => (await client.request('sb_getHead', { ledger }, signal)).height
   const forked = (what: string) => new ApiError(Code.forked, `${what}: read the chain of ${ledger} again`, 'forked')
   let sealed = await head()
@@ -57,7 +66,10 @@ export async function* follow<Item>(client: Client, ledger: string, reader: Read
         // A gateway may be behind, so only the leader's word shows that the chain has become shorter.
         if (sealed < passed && (await head()) < passed) throw forked(`block ${passed} is gone`)
       } catch (error) {
-        if (!willPass(error)) throw error
+        if (error instanceof ApiError && error.lacksLedger) {
+          if (await known.hasLost(ledger)) throw forked('the ledger is gone')
+          await sleep(MISSED_LEDGER_PAUSE_MS)
+        } else if (!willPass(error)) throw error
         sealed = 0
       }
     }
