@@ -150,24 +150,27 @@ async fn print_outcome(
 }
 
 /// A single's id has its ledger's place in the network, and a gateway may have missed a new ledger.
-async fn find_id(bundle: &Bundle, mut network: Network, gateways: &Gateways) -> Result<BundleId> {
-    let (mut clients, mut silent) = (gateways.each(), 0);
-    loop {
-        if let Some(id) = bundle.id(&network) {
-            return Ok(id);
-        }
-        let ledger = bundle.steps[0].ledger;
-        match clients.next() {
-            Some(client) => match client.call(api::GetNetwork {}).await {
-                Ok(info) => network = info.network,
+async fn find_id(bundle: &Bundle, network: Network, gateways: &Gateways) -> Result<BundleId> {
+    if let Some(id) = bundle.id(&network) {
+        return Ok(id);
+    }
+    let ledger = bundle.steps[0].ledger;
+    for _ in 0..sb_client::PROXY_TURNS {
+        let mut silent = 0;
+        for client in gateways.each() {
+            match client.call(api::GetNetwork {}).await.map(|info| bundle.id(&info.network)) {
+                Ok(Some(id)) => return Ok(id),
+                Ok(None) => {}
                 Err(_) => silent += 1,
-            },
-            None if silent == 0 => bail!("unknown ledger {ledger}"),
-            None => bail!(
+            }
+        }
+        if silent > 0 {
+            bail!(
                 "nothing was sent: no gateway that answered knows the ledger {ledger}, but {silent} did not answer"
-            ),
+            );
         }
     }
+    bail!("unknown ledger {ledger}")
 }
 
 /// The API's own advice, to call again, is for those who still have the signed bundle.

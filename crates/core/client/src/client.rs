@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{
     CallError, TlsConfig,
     api::{
-        ApiError, Cancel, GetReference, Item, Method, Report, SendAndWait, SendBundle, SendBundles,
-        WaitForOutcome,
+        ApiError, Cancel, GetNetwork, GetReference, GetStatuses, Item, Method, Report, SendAndWait,
+        SendBundle, SendBundles, WaitForOutcome,
     },
     backoff::Backoff,
-    gateway::Gateway,
+    gateway::{Gateway, Renewal},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
@@ -28,6 +28,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 const DEFAULT_ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// One round of waiting for an outcome. It ends before [`DEFAULT_ASK_ANOTHER_AFTER`] unless the gateway froze.
 const WAIT_ROUND_MS: u64 = 400;
+/// So many new connections all but surely reach another gateway behind a proxy.
+pub const PROXY_TURNS: usize = 12;
 /// For how long after its expiry a bundle that is not saved is asked about.
 const RULED_OUT_WITHIN: Duration = Duration::from_secs(30);
 
@@ -80,6 +82,7 @@ impl Client {
 
     /// Makes a call, and again while it gets no answer or a [transient](ApiError::is_transient) error.
     /// An error that [may be stale](ApiError::may_be_stale) is passed on once every gateway has had a turn.
+    /// After one that may be the gateway's own fault a new connection is opened, in case the URL is a proxy's.
     /// The items of an array are not tried again, but if the gateway could not serve one, the next call begins with another.
     /// A send or a cancellation that some attempt may have
     /// carried out unseen is [`ApiError::OutcomeUnknown`].
@@ -111,20 +114,41 @@ impl Client {
     /// Waits until a bundle's status can no longer change, which its expiry bounds while its group is up.
     /// One that is not saved ends as [`Status::Never`], or as [`ApiError::OutcomeUnknown`] if its home has not
     /// said so 30 s after its expiry. An outage is waited out for as long. No error means that it has failed.
-    pub async fn wait(&self, id: BundleId) -> Result<Report, ApiError> {
+    /// The report has another id if this one was computed before a restore gave its ledger another place.
+    pub async fn wait(&self, mut id: BundleId) -> Result<Report, ApiError> {
         let give_up_at = Instant::now() + life_left(&id) + RULED_OUT_WITHIN;
         loop {
             let report = match self.call(WaitForOutcome { id, timeout_ms: Some(WAIT_ROUND_MS) }).await {
-                Err(error) if error.is_transient() => Report { id, status: Status::Unknown },
+                Err(error) if error.is_transient() || matches!(error, ApiError::OverLimit(_)) => {
+                    Report { id, status: Status::Unknown }
+                }
+                Ok(Report { status: Status::Never, .. }) => self.look_elsewhere(id).await,
                 answer => answer?,
             };
             match report.status {
-                Status::Pending(_) => {}
+                Status::Pending(_) => id = report.id,
                 Status::Unknown if Instant::now() >= give_up_at => return Err(ApiError::OutcomeUnknown),
                 Status::Unknown => sleep(Duration::from_millis(WAIT_ROUND_MS)).await,
                 _ => return Ok(report),
             }
         }
+    }
+
+    /// An id that was computed from an outdated network may name the wrong ledger, which says *never* of a single that
+    /// has landed on the right one. So the other ledgers are asked too. No restore moves the first.
+    async fn look_elsewhere(&self, id: BundleId) -> Report {
+        let (never, unknown) = (Report { id, status: Status::Never }, Report { id, status: Status::Unknown });
+        let Some(named @ 1..) = id.single_on() else { return never };
+        let Ok(info) = self.call(GetNetwork {}).await else { return unknown };
+        let others = (1..info.network.ledgers.len()).filter(|&place| place != named);
+        let Ok(items) = self.call(GetStatuses { ids: others.map(|place| alias(id, place)).collect() }).await
+        else {
+            return unknown;
+        };
+        let is_saved = |it: &Report| {
+            matches!(it.status, Status::Pending(_) | Status::Applied { .. } | Status::Failed(_))
+        };
+        items.into_iter().filter_map(|item| item.0.ok()).find(is_saved).unwrap_or(never)
     }
 
     /// Saves a bundle and waits for its outcome. A bundle that fails is an outcome, not an error.
@@ -160,19 +184,29 @@ impl Client {
         let (unanswered, mut attempts) = (&AtomicUsize::new(0), FuturesUnordered::new());
         let mut ending = Ending { result: Err(ApiError::Unavailable), unsure: false };
         let (mut backoff, mut was_turned_down) = (Backoff::among(count), false);
+        let (mut spare_turns, mut renewals) = (PROXY_TURNS, vec![Renewal::Paced; count]);
         loop {
             tokio::select! {
                 biased;
                 Some((place, answer)) = attempts.next() => {
+                    let (place, answer): (usize, Option<_>) = (place, answer);
                     let is_silent = matches!(answer, None | Some(Err(CallError::NoAnswer(_))));
                     let turns_down = matches!(&answer, Some(Err(CallError::Api(it))) if it.may_be_stale());
-                    let Some(pause) = ending.take_in(answer, &mut backoff) else {
-                        self.preferred.store((place + usize::from(ending.has_unserved())) % count, Relaxed);
+                    let lacks_ledger = matches!(&answer, Some(Err(CallError::Api(it))) if it.lacks_ledger());
+                    let is_unserved = answer.as_ref().is_some_and(is_unserved);
+                    if lacks_ledger || is_unserved {
+                        self.gateways[place].doubt();
+                    }
+                    let Some(mut pause) = ending.take_in(answer, &mut backoff) else {
+                        self.preferred.store((place + usize::from(is_unserved)) % count, Relaxed);
                         break;
                     };
                     // Once one has turned the call down, only those that answer otherwise get more turns.
                     was_turned_down |= turns_down;
-                    if !(turns_down || is_silent && was_turned_down) {
+                    if lacks_ledger && spare_turns > 0 {
+                        (spare_turns, renewals[place], pause) = (spare_turns - 1, Renewal::AtOnce, Duration::ZERO);
+                        idle.push(place);
+                    } else if !(turns_down || is_silent && was_turned_down) {
                         idle.push(place);
                     } else if idle.is_empty() && attempts.is_empty() {
                         break;
@@ -185,7 +219,12 @@ impl Client {
                     if !idle.is_empty() =>
                 {
                     let place = idle.remove(0);
-                    attempts.push(async move { (place, self.gateways[place].call(call, self.tls.as_deref(), unanswered).await) });
+                    let (gateway, tls) = (&self.gateways[place], self.tls.as_deref());
+                    let renewal = std::mem::replace(&mut renewals[place], Renewal::Paced);
+                    attempts.push(async move {
+                        gateway.renew(renewal, tls).await;
+                        (place, gateway.call(call, tls, unanswered).await)
+                    });
                     next_attempt_at = Instant::now() + self.ask_another_after;
                 }
             }
@@ -195,12 +234,23 @@ impl Client {
     }
 }
 
-/// Whether `output` is an array with an item that another gateway may be able to serve.
+/// Whether another gateway may be able to serve the call, or an item of it.
+fn is_unserved<T: 'static>(answer: &Result<T, CallError>) -> bool {
+    match answer {
+        Ok(output) => has_unserved::<Report>(output) || has_unserved::<BundleId>(output),
+        Err(error) => matches!(error, CallError::Api(it) if it.is_unserved()),
+    }
+}
+
 fn has_unserved<T: 'static>(output: &dyn Any) -> bool {
     let mut items = output.downcast_ref::<Vec<Item<T>>>().into_iter().flatten();
-    items.any(|item| {
-        matches!(item.0, Err(ApiError::Unavailable | ApiError::UnknownHome | ApiError::OutcomeUnknown))
-    })
+    items.any(|item| item.0.as_ref().is_err_and(ApiError::is_unserved))
+}
+
+/// The id of the same single if its ledger has that `place`.
+fn alias(mut id: BundleId, place: usize) -> BundleId {
+    id.0[4..6].copy_from_slice(&(place as u16).to_be_bytes());
+    id
 }
 
 /// By this machine's clock, which decides only for how long to ask.
@@ -218,10 +268,6 @@ fn doubt(error: &mut ApiError) {
 }
 
 impl<T: 'static> Ending<T> {
-    fn has_unserved(&self) -> bool {
-        self.result.as_ref().is_ok_and(|it| has_unserved::<Report>(it) || has_unserved::<BundleId>(it))
-    }
-
     /// Takes in what came of one attempt. Returns the pause before the next, unless this is the end.
     fn take_in(&mut self, answer: Option<Result<T, CallError>>, backoff: &mut Backoff) -> Option<Duration> {
         match answer {

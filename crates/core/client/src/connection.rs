@@ -15,10 +15,17 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 use serde_json::value::{RawValue, to_raw_value};
-use tokio::net::TcpStream;
+use tokio::{
+    net::TcpStream,
+    sync::Mutex,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::api::{self, ApiError, Method, Notice, SubscribeOutcomes, Subscription};
+use crate::transport::{self, Traffic};
 
+/// A call that is silent for so long leads to a ping, and a ping or a handshake to another connection.
+pub(crate) const SILENCE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gateway that runs answers every call well before this.
 const CALL_TIMEOUT: Duration = Duration::from_millis(api::MAX_WAIT_MS + 10_000);
@@ -56,7 +63,15 @@ fn is_a_gateways(code: i32) -> bool {
 
 /// One WebSocket to one gateway. Clones share it, and any number of calls may be under way.
 #[derive(Debug, Clone)]
-pub struct Connection(Arc<WsClient>);
+pub struct Connection(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    client: WsClient,
+    traffic: Traffic,
+    /// When the last ping that got nothing back was sent. It is locked during one, so that many silent calls share it.
+    unanswered_ping: Mutex<Option<Instant>>,
+}
 
 impl Connection {
     /// Connects to `url`: `ws://HOST:PORT`, `wss://…`, the same with `http`, or a bare `HOST:PORT`.
@@ -66,37 +81,74 @@ impl Connection {
 
     /// The same, checking the gateway's certificate with `tls` if that is given.
     pub async fn open_with(url: &str, tls: Option<&TlsConfig>) -> Result<Self, CallError> {
-        let builder = tls.map_or_else(builder, |tls| builder().with_custom_cert_store(tls.clone()));
-        Ok(Self(Arc::new(builder.build(websocket_url(url)).await?)))
+        let (url, traffic) = (websocket_url(url), Traffic::default());
+        let stream = timeout(CONNECT_TIMEOUT, transport::connect(&url, tls, &traffic)).await;
+        let stream = stream.unwrap_or_else(|late| Err(late.into()));
+        let stream = stream.map_err(|error| CallError::NoAnswer(format!("cannot connect: {error}")))?;
+        let client = match builder().build_with_stream(&url, stream).await {
+            // Only a connection that the library opens itself follows a redirection. Its error's type is not exported.
+            Err(error) if error.to_string().contains("redirected") => {
+                tls.map_or_else(builder, |tls| builder().with_custom_cert_store(tls.clone())).build(url).await
+            }
+            opened => opened,
+        };
+        Ok(Self::new(client?, traffic))
     }
 
     /// The same over a `stream` to the gateway that is open already, such as one from a chosen address.
     pub async fn over(url: &str, stream: TcpStream) -> Result<Self, CallError> {
-        Ok(Self(Arc::new(builder().build_with_stream(websocket_url(url), stream).await?)))
+        Ok(Self::new(builder().build_with_stream(websocket_url(url), stream).await?, Traffic::default()))
+    }
+
+    fn new(client: WsClient, traffic: Traffic) -> Self {
+        Self(Arc::new(Shared { client, traffic, unanswered_ping: Mutex::default() }))
     }
 
     /// Whether it has not yet been seen to close. A frozen gateway's stays open.
     pub fn is_open(&self) -> bool {
-        self.0.is_connected()
+        self.0.client.is_connected()
     }
 
     pub(crate) fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
+    /// Returns once not a byte has come after a ping. On a slow line the ping's own answer waits behind a long one.
+    pub(crate) async fn falls_silent(&self) {
+        let traffic = &self.0.traffic;
+        loop {
+            let began = Instant::now();
+            sleep(SILENCE).await;
+            let mut unanswered_ping = self.0.unanswered_ping.lock().await;
+            if unanswered_ping.is_some_and(|sent_at| !traffic.has_heard_since(sent_at)) {
+                return;
+            }
+            if traffic.has_heard_since(began) {
+                continue;
+            }
+            let sent_at = Instant::now();
+            if timeout(SILENCE + traffic.upload_time(), self.call(&api::Ping {})).await.is_ok() {
+                traffic.hear();
+            } else if !traffic.has_heard_since(sent_at) {
+                *unanswered_ping = Some(sent_at);
+                return;
+            }
+        }
+    }
+
     /// Makes one call.
     pub async fn call<M: Method>(&self, call: &M) -> Result<M::Output, CallError> {
-        Ok(self.0.request(M::NAME, ByName(call)).await?)
+        Ok(self.0.client.request(M::NAME, ByName(call)).await?)
     }
 
     /// Makes one call and skips over its result, which costs far less than parsing it.
     pub async fn call_unparsed<M: Method>(&self, call: &M) -> Result<(), CallError> {
-        Ok(self.0.request(M::NAME, ByName(call)).await.map(|IgnoredAny| ())?)
+        Ok(self.0.client.request(M::NAME, ByName(call)).await.map(|IgnoredAny| ())?)
     }
 
     /// Opens a subscription.
     pub async fn subscribe<S: Subscription>(&self, call: &S) -> Result<Stream<S::Item>, CallError> {
-        let inner = self.0.subscribe(S::NAME, ByName(call), S::UNSUBSCRIBE).await?;
+        let inner = self.0.client.subscribe(S::NAME, ByName(call), S::UNSUBSCRIBE).await?;
         let &SubscriptionKind::Subscription(SubscriptionId::Num(id)) = inner.kind() else {
             return Err(CallError::NoAnswer("the subscription's id is not a number".into()));
         };

@@ -1,42 +1,51 @@
 //! Keeps a working connection to one URL.
 //!
-//! The URL may be a proxy's, with a frozen gateway and a sound one behind it. Only a new connection can reach the other.
+//! The URL may be a proxy's, with a sound gateway behind it and one that is frozen, is cut off or has missed a ledger.
+//! Only a new connection can reach the other.
 
-use std::{
-    sync::{
-        Mutex as SyncMutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Mutex as SyncMutex,
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
-use crate::{
-    CallError, Connection, TlsConfig,
-    api::{Method, Ping},
-};
+use crate::{CallError, Connection, TlsConfig, api::Method, connection::SILENCE};
 
-/// A call that is silent for so long leads to a ping, and a ping or a handshake to another connection.
-const SILENCE: Duration = Duration::from_secs(1);
+/// What an attempt does first about a connection whose gateway could not serve a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Renewal {
+    /// It opens another, unless one was opened in the last second or is being opened.
+    Paced,
+    /// It waits for another, since it has only a few turns.
+    AtOnce,
+}
 
 #[derive(Debug)]
 pub(crate) struct Gateway {
     url: String,
     connection: Mutex<Option<Connection>>,
-    /// When the last probe ended. It is locked during one, so that many silent calls share it.
-    probed_at: Mutex<Option<Instant>>,
+    /// Whether a call could not be served since the last renewal.
+    is_doubted: AtomicBool,
+    /// When the last renewal ended. It is locked during one, while other calls go on over the old connection.
+    renewed_at: Mutex<Option<Instant>>,
     /// Why its last call got no answer, if it got none.
     trouble: SyncMutex<Option<String>>,
 }
 
 impl Gateway {
     pub(crate) fn new(url: String) -> Self {
-        Self { url, connection: Mutex::default(), probed_at: Mutex::default(), trouble: None.into() }
+        Self {
+            url,
+            connection: Mutex::default(),
+            is_doubted: false.into(),
+            renewed_at: Mutex::default(),
+            trouble: None.into(),
+        }
     }
 
     /// Where it is, and why its last call got no answer.
@@ -44,6 +53,30 @@ impl Gateway {
         // What comes before an `@` is a password.
         let place = self.url.rsplit('@').next().unwrap_or_default();
         Some(format!("{place}: {}", self.trouble.lock().expect("nothing panics while it is held").as_ref()?))
+    }
+
+    /// Notes that it could not serve a call which another gateway might.
+    pub(crate) fn doubt(&self) {
+        self.is_doubted.store(true, Relaxed);
+    }
+
+    /// Replaces a connection that is doubted. The old one's calls go on, and it stays if no other can be opened.
+    pub(crate) async fn renew(&self, renewal: Renewal, tls: Option<&TlsConfig>) {
+        if !self.is_doubted.load(Relaxed) {
+            return;
+        }
+        let turn = match renewal {
+            Renewal::Paced => {
+                self.renewed_at.try_lock().ok().filter(|at| at.is_none_or(|it| it.elapsed() >= SILENCE))
+            }
+            Renewal::AtOnce => Some(self.renewed_at.lock().await),
+        };
+        let Some(mut renewed_at) = turn.filter(|_| self.is_doubted.load(Relaxed)) else { return };
+        if let Some(newer) = self.open(tls).await {
+            *self.connection.lock().await = Some(newer);
+        }
+        self.is_doubted.store(false, Relaxed);
+        *renewed_at = Some(Instant::now());
     }
 
     /// `None` if there is no connection, so that nothing was sent. Each time it is sent it counts as `unanswered`.
@@ -95,23 +128,18 @@ impl Gateway {
         }
     }
 
-    /// Returns once another connection has taken the place of `old`, which happens if that answers no ping.
+    /// Returns once `old` has fallen silent, and another connection has taken its place.
     async fn successor(&self, old: &Connection, tls: Option<&TlsConfig>) -> Connection {
         loop {
-            sleep(SILENCE).await;
-            if let Some(newer) = self.connection.lock().await.clone().filter(|it| !it.is_same(old)) {
+            old.falls_silent().await;
+            let newer = async || self.connection.lock().await.clone().filter(|it| !it.is_same(old));
+            if newer().await.is_none() {
+                self.doubt();
+                self.renew(Renewal::AtOnce, tls).await;
+            }
+            if let Some(newer) = newer().await {
                 return newer;
             }
-            let Ok(mut probed_at) = self.probed_at.try_lock() else { continue };
-            if probed_at.is_some_and(|it| it.elapsed() < SILENCE) {
-                continue;
-            }
-            if timeout(SILENCE, old.call(&Ping {})).await.is_err()
-                && let Some(newer) = self.open(tls).await
-            {
-                return self.connection.lock().await.insert(newer).clone();
-            }
-            *probed_at = Some(Instant::now());
         }
     }
 

@@ -22,7 +22,8 @@ mod client;
 mod connection;
 pub mod eth;
 mod gateway;
+mod transport;
 
 pub use api::{ApiError, Item, Method, Notice, Report, Submission};
-pub use client::Client;
+pub use client::{Client, PROXY_TURNS};
 pub use connection::{CallError, Connection, Stream, TlsConfig, websocket_url};

@@ -1,16 +1,16 @@
-//! The client gets an outcome past gateways that are frozen or cut off.
+//! The client gets an outcome past gateways that are frozen or cut off, and over a slow line.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
 use jsonrpsee::{RpcModule, server::Server, types::ErrorObjectOwned};
 use sb_client::{
     ApiError, Client, Item, Method, Report,
-    api::{GetStatuses, WaitForOutcome},
+    api::{GetNetwork, GetStatuses, NetworkInfo, WaitForOutcome},
 };
-use sb_protocol::{BundleId, Status};
+use sb_protocol::{BundleId, GroupKey, LedgerInfo, Name, Network, Status};
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::oneshot,
     time::sleep,
@@ -29,6 +29,10 @@ async fn gateway(is_cut_off: Arc<AtomicBool>) -> String {
         .register_method(WaitForOutcome::NAME, move |_, it, _| report(it).map_err(ErrorObjectOwned::from))
         .unwrap();
     module.register_method(GetStatuses::NAME, move |_, it, _| vec![Item(report(it))]).unwrap();
+    serve(module).await
+}
+
+async fn serve<T: Send + Sync + 'static>(module: RpcModule<T>) -> String {
     let server = Server::builder().build("127.0.0.1:0").await.unwrap();
     let address = server.local_addr().unwrap().to_string();
     tokio::spawn(server.start(module).stopped());
@@ -76,4 +80,99 @@ async fn a_call_gets_past_a_gateway_that_freezes_behind_a_proxy() {
     assert_eq!(status(&client).await, Ok(APPLIED));
     freeze.send(()).unwrap();
     assert_eq!(status(&client).await, Ok(APPLIED));
+}
+
+#[tokio::test]
+async fn a_call_gets_past_a_gateway_behind_a_proxy_that_is_cut_off_or_has_missed_a_ledger() {
+    for error in
+        [ApiError::Unavailable, ApiError::InvalidRequest("this gateway knows no ledger \"new\"".into())]
+    {
+        let mut module = RpcModule::new(error);
+        module
+            .register_method(GetStatuses::NAME, |_, it, _| Err::<(), _>(ErrorObjectOwned::from(it.clone())))
+            .unwrap();
+        let (bad, good) = (serve(module).await, gateway(Arc::default()).await);
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new([proxy.local_addr().unwrap().to_string()]);
+        tokio::spawn(async move {
+            for far in [&bad, &bad].into_iter().chain(std::iter::repeat(&good)) {
+                let (mut near, mut far) =
+                    (proxy.accept().await.unwrap().0, TcpStream::connect(far).await.unwrap());
+                tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+            }
+        });
+        assert_eq!(status(&client).await, Ok(APPLIED));
+    }
+}
+
+#[tokio::test]
+async fn an_answer_that_is_arriving_is_not_asked_for_again() {
+    let asked = Arc::new(AtomicUsize::new(0));
+    let mut module = RpcModule::from_arc(asked.clone());
+    let long_answer = |asked: &AtomicUsize| {
+        asked.fetch_add(1, Relaxed);
+        vec![Item(Ok(APPLIED)); 1000]
+    };
+    module.register_method(GetStatuses::NAME, move |_, asked, _| long_answer(asked)).unwrap();
+    let (far, line) = (serve(module).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let client = Client::new([line.local_addr().unwrap().to_string()]);
+    tokio::spawn(async move {
+        while let Ok((near, _)) = line.accept().await {
+            let (mut from_client, mut to_client) = near.into_split();
+            let (mut from_gateway, mut to_gateway) = TcpStream::connect(&far).await.unwrap().into_split();
+            tokio::spawn(async move { copy(&mut from_client, &mut to_gateway).await });
+            tokio::spawn(async move {
+                let mut piece = [0; 1000];
+                while let Ok(length @ 1..) = from_gateway.read(&mut piece).await
+                    && to_client.write_all(&piece[..length]).await.is_ok()
+                {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            });
+        }
+    });
+    assert_eq!((status(&client).await, asked.load(Relaxed)), (Ok(APPLIED), 1));
+}
+
+#[tokio::test]
+async fn a_wait_outlasts_a_limit_and_finds_a_single_whose_ledger_has_changed_its_place() {
+    let [outdated, landed] = [2, 1].map(|place| {
+        let mut id = ID;
+        id.0[4..6].copy_from_slice(&[0, place]);
+        id
+    });
+    let ledger = |name| LedgerInfo {
+        name: Name::new(name),
+        kind: Name::new("payments"),
+        key: GroupKey::from_secret([1; 32]).public(),
+        members: vec![0],
+    };
+    let network = Network {
+        name: Name::new("test"),
+        revision: 1,
+        slot_ms: 1000,
+        delay_ms: 0,
+        max_lifetime_s: 600,
+        retention_s: None,
+        ledgers: ["first", "us", "eu"].map(ledger).into(),
+        builders: Vec::new(),
+        gateways: vec![0],
+    };
+    let report = move |id| Report { id, status: if id == landed { APPLIED.status } else { Status::Never } };
+    for is_over_limit in [false, true] {
+        let mut module = RpcModule::new(AtomicBool::new(is_over_limit));
+        let info = NetworkInfo { network: network.clone(), typed_data: ().into() };
+        let wait = move |is_over_limit: &AtomicBool| match is_over_limit.swap(false, Relaxed) {
+            true => Err(ErrorObjectOwned::from(ApiError::OverLimit("too many calls".into()))),
+            false => Ok(report(outdated)),
+        };
+        let statuses =
+            move |GetStatuses { ids }| Vec::from_iter(ids.into_iter().map(|id| Item(Ok(report(id)))));
+        module
+            .register_method(GetNetwork::NAME, move |_, _, _| Ok::<_, ErrorObjectOwned>(info.clone()))
+            .unwrap();
+        module.register_method(WaitForOutcome::NAME, move |_, it, _| wait(it)).unwrap();
+        module.register_method(GetStatuses::NAME, move |call, _, _| statuses(call.parse().unwrap())).unwrap();
+        assert_eq!(Client::new([serve(module).await]).wait(outdated).await, Ok(report(landed)));
+    }
 }

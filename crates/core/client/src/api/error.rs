@@ -96,6 +96,17 @@ impl ApiError {
         matches!(self, Self::Refused(Refusal::UnknownLedger { .. }) | Self::InvalidRequest(_))
     }
 
+    /// Whether it says in so many words that the gateway does not know a ledger.
+    pub(crate) fn lacks_ledger(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::UnknownLedger { .. }))
+            || matches!(self, Self::InvalidRequest(detail) if detail.contains("knows no ledger"))
+    }
+
+    /// Whether it is what a gateway says that is cut off, or has missed a group.
+    pub(crate) fn is_unserved(&self) -> bool {
+        matches!(self, Self::Unavailable | Self::UnknownHome | Self::OutcomeUnknown)
+    }
+
     /// Whether the same call may well succeed a moment later, or through another gateway.
     pub fn is_transient(&self) -> bool {
         matches!(
