@@ -30,6 +30,8 @@ pub(crate) struct Cut {
     pub(crate) blocks: Vec<Block>,
     /// For each ledger that others wait for, what the oldest of their blocks lacks.
     pub(crate) missing: BTreeMap<Name, Missing>,
+    /// How many blocks of each ledger wait for parts that have not been read.
+    pub(crate) stuck: BTreeMap<Name, u64>,
 }
 
 /// A ledger's waiting block at `index` can be stored only with the first `count` of those of `other`.
@@ -40,30 +42,26 @@ struct Need {
     count: usize,
 }
 
+impl Need {
+    fn is_unmet(&self, taken: &BTreeMap<Name, usize>) -> bool {
+        self.index < taken[&self.ledger] && taken.get(&self.other) < Some(&self.count)
+    }
+}
+
 impl Waiting {
     pub(crate) fn push(&mut self, block: Block) {
         self.chains.entry(block.seal.header.ledger).or_default().push_back(block);
     }
 
-    pub(crate) fn count(&self, ledger: Name) -> u64 {
-        self.chains.get(&ledger).map_or(0, |chain| chain.len() as u64)
-    }
-
-    /// Takes out the greatest cut.
-    pub(crate) fn cut(&mut self) -> Cut {
+    /// Takes out the blocks up to a `last_slot` that can be stored, and those that they need. That slot is chosen given
+    /// how many blocks of each ledger could be.
+    pub(crate) fn cut(&mut self, last_slot: impl FnOnce(&BTreeMap<Name, usize>) -> u64) -> Cut {
         let mut missing = BTreeMap::new();
         let needs = self.needs(&mut missing);
-        let mut taken: BTreeMap<_, _> =
-            self.chains.iter().map(|(&name, chain)| (name, chain.len())).collect();
-        let mut has_shrunk = true;
-        while std::mem::take(&mut has_shrunk) {
-            for need in &needs {
-                if need.index < taken[&need.ledger] && taken.get(&need.other) < Some(&need.count) {
-                    taken.insert(need.ledger, need.index);
-                    has_shrunk = true;
-                }
-            }
-        }
+        let ready = self.greatest_cut(&needs);
+        let taken = self.least_cut(&needs, &ready, last_slot(&ready));
+        let stuck =
+            ready.iter().map(|(&name, count)| (name, (self.chains[&name].len() - count) as u64)).collect();
 
         let mut blocks = Vec::new();
         for (ledger, chain) in &mut self.chains {
@@ -75,7 +73,40 @@ impl Waiting {
             }
         }
         blocks.sort_by_key(|&(slot, _)| slot);
-        Cut { blocks: blocks.into_iter().map(|(_, block)| block).collect(), missing }
+        Cut { blocks: blocks.into_iter().map(|(_, block)| block).collect(), missing, stuck }
+    }
+
+    fn greatest_cut(&self, needs: &[Need]) -> BTreeMap<Name, usize> {
+        let mut taken: BTreeMap<_, _> =
+            self.chains.iter().map(|(&name, chain)| (name, chain.len())).collect();
+        let mut has_shrunk = true;
+        while std::mem::take(&mut has_shrunk) {
+            for need in needs {
+                if need.is_unmet(&taken) {
+                    taken.insert(need.ledger, need.index);
+                    has_shrunk = true;
+                }
+            }
+        }
+        taken
+    }
+
+    /// It lies within `ready`, since that has all that its blocks need.
+    fn least_cut(
+        &self,
+        needs: &[Need],
+        ready: &BTreeMap<Name, usize>,
+        last_slot: u64,
+    ) -> BTreeMap<Name, usize> {
+        let mut taken = ready.clone();
+        for (ledger, count) in &mut taken {
+            let last = self.chains[ledger].range(..*count).rposition(|it| it.seal.header.slot <= last_slot);
+            *count = last.map_or(0, |index| index + 1);
+        }
+        while let Some(need) = needs.iter().find(|need| need.is_unmet(&taken)) {
+            taken.insert(need.other, need.count);
+        }
+        taken
     }
 
     fn needs(&self, missing: &mut BTreeMap<Name, Missing>) -> Vec<Need> {

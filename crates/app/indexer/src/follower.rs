@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc::Sender};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sb_client::{ApiError, api};
+use sb_client::{ApiError, Client, api};
 use sb_protocol::{Block, Name, Network, SignedHeader, action::kind, root};
 use tokio::{sync::watch, time::sleep};
 
@@ -20,7 +20,14 @@ const NETWORK_POLL: Duration = Duration::from_secs(2);
 
 /// What the writer is told.
 pub(crate) enum Event {
-    Block(Box<Block>, Vec<Transfer>),
+    /// With `has_more`, its ledger has sealed a later one.
+    Block {
+        block: Box<Block>,
+        transfers: Vec<Transfer>,
+        has_more: bool,
+    },
+    /// A block that has been read, and is not stored so far, is no longer as it was.
+    Outdated,
     Network(Network),
     Alarm(Alarm),
 }
@@ -39,16 +46,19 @@ impl Follower {
     pub(crate) async fn run(mut self) {
         let ledger = self.tip.ledger;
         let mut logs = TransferReader::new(self.shared.clone(), ledger);
+        let mut failures = 0;
         while self.limit.wait_for(|&limit| limit > self.tip.height).await.is_ok() {
-            match self.next_event(&mut logs).await {
-                Ok(Event::Block(block, transfers)) => {
+            match self.next_event(&mut logs, crate::patience_after(failures)).await {
+                Ok(Event::Block { block, transfers, has_more }) => {
+                    failures = 0;
                     self.shared.troubles().remove(&ledger);
                     self.tip = Tip { ledger, height: block.seal.header.height, hash: block.seal.hash };
                     unpinned::advance(&mut self.unpinned, &block);
-                    let _ = self.events.send(Event::Block(block, transfers));
+                    let _ = self.events.send(Event::Block { block, transfers, has_more });
                 }
                 Ok(alarm) => return drop(self.events.send(alarm)),
                 Err(error) => {
+                    failures += 1;
                     self.shared.complain(ledger, &error.context(format!("block {}", self.tip.height + 1)));
                     sleep(RETRY_AFTER).await;
                 }
@@ -57,23 +67,29 @@ impl Follower {
     }
 
     /// The next block with its transfers, or the alarm that one before it has been replaced.
-    async fn next_event(&self, logs: &mut TransferReader) -> Result<Event> {
-        let Some(block) = self.next().await? else { return Ok(Event::Alarm(Alarm::Replaced(self.tip))) };
-        if let Some(changed) = self.find_changed().await? {
+    async fn next_event(&self, logs: &mut TransferReader, patience: Duration) -> Result<Event> {
+        let reader = &self.shared.client.clone().with_patience(patience);
+        let Some((block, has_more)) = self.next(reader).await? else {
+            return Ok(Event::Alarm(Alarm::Replaced(self.tip)));
+        };
+        if let Some(changed) = self.find_changed(reader).await? {
             return Ok(Event::Alarm(Alarm::Replaced(changed)));
         }
         let ledger = self.tip.ledger;
         let is_evm = self.network.ledger(ledger).is_some_and(|it| it.kind == kind::EVM);
-        let transfers =
-            if is_evm && self.shared.files.has_shop(ledger)? { logs.read(&block).await? } else { Vec::new() };
-        Ok(Event::Block(block.into(), transfers))
+        let transfers = if is_evm && self.shared.files.has_shop(ledger)? {
+            logs.read(&block, patience).await?
+        } else {
+            Vec::new()
+        };
+        Ok(Event::Block { block: block.into(), transfers, has_more })
     }
 
     /// Reads the unpinned blocks again, and returns the first that is no longer as it was.
-    async fn find_changed(&self) -> Result<Option<Tip>> {
+    async fn find_changed(&self, reader: &Client) -> Result<Option<Tip>> {
         let ledger = self.tip.ledger;
         for known @ &Unpinned { height, hash, .. } in &self.unpinned {
-            let block = match self.shared.client.call(api::GetEncodedBlock { ledger, height }).await {
+            let block = match reader.call(api::GetEncodedBlock { ledger, height }).await {
                 Err(ApiError::Pruned) => continue,
                 encoded => encoded?.decode()?,
             };
@@ -85,12 +101,12 @@ impl Follower {
         Ok(None)
     }
 
-    /// The block after the tip, or `None` if the tip is no longer in the chain.
-    async fn next(&self) -> Result<Option<Block>> {
+    /// The block after the tip and whether a later one is sealed, or `None` if the tip is no longer in the chain.
+    async fn next(&self, reader: &Client) -> Result<Option<(Block, bool)>> {
         let (client, ledger, height) = (&self.shared.client, self.tip.ledger, self.tip.height + 1);
         loop {
-            client.call(api::WaitForHeight { ledger, height }).await?;
-            match client.call(api::GetEncodedBlock { ledger, height }).await {
+            let sealed = client.call(api::WaitForHeight { ledger, height }).await?;
+            match reader.call(api::GetEncodedBlock { ledger, height }).await {
                 Err(ApiError::NotFound) => {
                     // A gateway may be behind, so only the leader's word shows that the chain has become shorter.
                     if client.call(api::GetHead { ledger }).await?.height < self.tip.height {
@@ -101,7 +117,9 @@ impl Follower {
                 encoded => {
                     let block = encoded?.decode()?;
                     self.check(&block, height)?;
-                    return Ok((block.seal.header.parent == self.tip.hash).then_some(block));
+                    return Ok(
+                        (block.seal.header.parent == self.tip.hash).then_some((block, sealed > height))
+                    );
                 }
             }
         }

@@ -3,19 +3,21 @@
 //! A ledger never calls an open part absent (rule 6). So a part that is absent, after another part of its bundle was
 //! seen in a settled block, is split. No timeout decides that.
 
+use hashbrown::HashSet;
 use sb_client::{ApiError, Client, api};
-use sb_protocol::{Certificate, LinkAt, Name, Network, PartStatus};
+use sb_protocol::{BundleId, Certificate, LinkAt, Name, Network, PartStatus, SignedHeader};
 
-use crate::api::Split;
-use crate::cut::Missing;
+use crate::api::{Alarm, Split};
+use crate::cut::{Missing, parts};
+use crate::follower::Event;
 
-/// The split that keeps `missing` from `ledger`, if there is one.
+/// Why `missing` will never come from `ledger`, unless it is only late.
 pub(crate) async fn inquire(
     client: &Client,
     network: &Network,
     ledger: Name,
     missing: Missing,
-) -> Result<Option<Split>, ApiError> {
+) -> anyhow::Result<Option<Event>> {
     let Missing { block, ids: suspects } = missing;
     let (header, home) = (&block.header, suspects.first().and_then(|id| network.home(id)));
     let mut ids = Vec::new();
@@ -25,10 +27,12 @@ pub(crate) async fn inquire(
             _ => break,
         }
     }
-    // A restore takes whole bundles away, and then the block that was read before it is gone too.
-    let again = api::GetHeader { ledger: header.ledger, height: header.height };
-    if ids.is_empty() || client.call(again).await?.hash != block.hash {
+    if ids.is_empty() {
         return Ok(None);
+    }
+    // A restore takes whole bundles away, and then the parts that were read before it are gone too.
+    if !still_holds(client, &block, &ids.iter().copied().collect()).await? {
+        return Ok(Some(Event::Outdated));
     }
 
     let mut certificates = Vec::new();
@@ -41,7 +45,19 @@ pub(crate) async fn inquire(
     let is_contradicted =
         |one: &&Certificate| certificates.iter().any(|other| one.contradiction(other, network).is_some());
     let liar = certificates.iter().find(is_contradicted).map(|certificate| certificate.link.group);
-    Ok(Some(Split { ids, block, missing_from: ledger, certificates, liar }))
+    let split = Split { ids, block, missing_from: ledger, certificates, liar };
+    Ok(Some(Event::Alarm(Alarm::Split(split.into()))))
+}
+
+/// Whether the block of `seal` is still in its chain with these parts. Its header alone stays the same if they are voided.
+pub(crate) async fn still_holds(
+    client: &Client,
+    seal: &SignedHeader,
+    ids: &HashSet<BundleId>,
+) -> anyhow::Result<bool> {
+    let (ledger, height) = (seal.header.ledger, seal.header.height);
+    let block = client.call(api::GetEncodedBlock { ledger, height }).await?.decode()?;
+    Ok(block.seal.hash == seal.hash && ids.is_subset(&parts(&block).map(|part| part.id).collect()))
 }
 
 /// Where `ledger` has sealed the same link. This searches by slot, so it can miss one near a step back of its time.

@@ -8,6 +8,7 @@
 //!
 //! The writer stores only *cuts*: a height for each ledger, such that every bundle is wholly in or wholly out. A cut is
 //! one SQLite transaction, and so is each answer. So no reader sees half a bundle, and a crash loses only time.
+//! Bundles are listed in the order in which they are stored, so a cut keeps `pace` with the ledger that is furthest behind.
 //! A part that stays missing starts an inquiry, which may end in an [`api::Alarm`].
 //!
 //! It persists one file, whose tables are in `schema.sql`.
@@ -23,6 +24,7 @@ mod holdings;
 mod inquiry;
 mod opening;
 mod order;
+mod pace;
 mod replay;
 mod server;
 mod tokens;
@@ -49,6 +51,11 @@ use crate::opening::Opening;
 
 /// For how long a call is tried before it counts as a trouble.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A busy block on a slow line needs longer, so the patience doubles with each failure in a row, twice at most.
+fn patience_after(failures: u32) -> Duration {
+    PATIENCE * (1 << failures.min(2))
+}
 
 /// What an indexer needs.
 pub struct Config {

@@ -20,6 +20,7 @@ use serde_json::json;
 
 use crate::Shared;
 use crate::cut::parts;
+use crate::inquiry::still_holds;
 
 /// The topic of `Transfer(address,address,uint256)`, in ERC-20 and ERC-721 alike.
 const TRANSFER: B256 = b256!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
@@ -44,6 +45,8 @@ pub(crate) struct TransferReader {
     shared: Arc<Shared>,
     ledger: Name,
     connection: Option<WsClient>,
+    /// For how long a call on that connection may take.
+    patience: Duration,
     /// Each new connection goes to the next gateway.
     connections_made: usize,
     /// What is left of the last `eth_` block that was read, which has this number.
@@ -80,11 +83,15 @@ struct Log {
 
 impl TransferReader {
     pub(crate) fn new(shared: Arc<Shared>, ledger: Name) -> Self {
-        Self { shared, ledger, connection: None, connections_made: 0, rest: None }
+        Self { shared, ledger, connection: None, patience: crate::PATIENCE, connections_made: 0, rest: None }
     }
 
     /// The transfers that the singles and parts of `block` have made.
-    pub(crate) async fn read(&mut self, block: &Block) -> Result<Vec<Transfer>> {
+    pub(crate) async fn read(&mut self, block: &Block, patience: Duration) -> Result<Vec<Transfer>> {
+        if std::mem::replace(&mut self.patience, patience) != patience {
+            self.connection = None;
+        }
+        let reader = &self.shared.client.clone().with_patience(patience);
         let (ledger, height) = (self.ledger, block.seal.header.height);
         let mut wanted: HashSet<_> = parts(block).map(|part| part.id).collect();
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
@@ -108,6 +115,13 @@ impl TransferReader {
             };
             transfers.extend(found.extract_if(|id, _| wanted.remove(id)).flat_map(|(_, made)| made));
             self.rest = Some((number, found));
+            // Nor would a part that a restore has voided under the same header.
+            if number > height && !wanted.is_empty() {
+                ensure!(
+                    still_holds(reader, &block.seal, &wanted).await?,
+                    "its parts have other outcomes now"
+                );
+            }
             number += 1;
         }
         Ok(transfers)
@@ -129,7 +143,7 @@ impl TransferReader {
         self.connections_made += 1;
         let url = sb_client::websocket_url(&format!("{}/eth/{}", gateway.trim_end_matches('/'), self.ledger));
         let builder = WsClientBuilder::new().max_response_size(api::MAX_ANSWER_BYTES);
-        Ok(builder.request_timeout(crate::PATIENCE).build(url).await?)
+        Ok(builder.request_timeout(self.patience).build(url).await?)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use rusqlite::{Connection, Row};
 use sb_protocol::{Block, Name, Network};
 use tokio::sync::watch;
@@ -15,6 +15,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::api::Alarm;
 use crate::cut::{Cut, Missing, Waiting};
 use crate::follower::{Event, Follower, NETWORK_FILE, follow_network};
+use crate::pace::Pace;
 use crate::transfers::Transfer;
 use crate::{Shared, database, history, inquiry, replay, tokens};
 
@@ -39,6 +40,7 @@ pub(crate) fn run(mut connection: Connection, shared: &Arc<Shared>) {
             shared,
             network: Arc::new(network),
             waiting: Waiting::default(),
+            pace: Pace::default(),
             chains: BTreeMap::new(),
             window: WINDOW,
             sender,
@@ -58,6 +60,7 @@ struct Writer<'a> {
     shared: &'a Arc<Shared>,
     network: Arc<Network>,
     waiting: Waiting,
+    pace: Pace,
     chains: BTreeMap<Name, Chain>,
     window: u64,
     /// The window bounds what is in this channel.
@@ -84,11 +87,13 @@ impl Writer<'_> {
         while !self.shared.is_stopping.load(Relaxed) {
             for event in gather(events) {
                 match event {
-                    Event::Block(block, transfers) => {
+                    Event::Block { block, transfers, has_more } => {
                         let header = &block.seal.header;
+                        self.pace.note(header.ledger, header.slot, has_more);
                         self.chain(header.ledger).transfers.insert(header.height, transfers);
                         self.waiting.push(*block);
                     }
+                    Event::Outdated => bail!("a block has changed since it was read, so it is read again"),
                     Event::Network(network) if !self.is_kept_in(&network) => return Ok(()),
                     Event::Network(network) => {
                         self.network = Arc::new(network);
@@ -104,7 +109,7 @@ impl Writer<'_> {
                     }
                 }
             }
-            let cut = self.waiting.cut();
+            let cut = self.waiting.cut(|ready| self.pace.last_slot(ready, self.window, Instant::now()));
             self.read_ahead(&cut);
             cut.missing.into_iter().for_each(|(ledger, missing)| self.inquire(ledger, missing));
             if !cut.blocks.is_empty() {
@@ -163,6 +168,7 @@ impl Writer<'_> {
                 continue;
             }
             let tip = database::tip(self.connection, ledger)?;
+            self.pace.note(ledger.name, 0, false);
             let (sender, limit) = watch::channel(tip.height + self.window);
             self.chains.insert(
                 ledger.name,
@@ -177,11 +183,10 @@ impl Writer<'_> {
 
     /// Lets the followers read on while `blocks` are stored. The parts of a bundle are nearly always of one slot. If
     /// they are so far apart that each ledger which is waited for has a full window, the windows grow.
-    fn read_ahead(&mut self, Cut { blocks, missing }: &Cut) {
-        if self.chains.keys().all(|&ledger| self.waiting.count(ledger) < WINDOW) {
+    fn read_ahead(&mut self, Cut { blocks, missing, stuck }: &Cut) {
+        if stuck.values().all(|&count| count < WINDOW) {
             self.window = WINDOW;
-        } else if !missing.is_empty()
-            && missing.keys().all(|&ledger| self.waiting.count(ledger) >= self.window)
+        } else if !missing.is_empty() && missing.keys().all(|ledger| stuck.get(ledger) >= Some(&self.window))
         {
             self.window = MAX_WINDOW.min(2 * self.window);
         }
@@ -199,10 +204,11 @@ impl Writer<'_> {
         let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
         chain.inquiry = Some(self.tasks.spawn(async move {
             // After an error the parts are still missing, and so are asked about again.
-            let Ok(Some(split)) = inquiry::inquire(&shared.client, &network, ledger, missing).await else {
+            let client = shared.client.clone().with_patience(crate::patience_after(u32::MAX));
+            let Ok(Some(finding)) = inquiry::inquire(&client, &network, ledger, missing).await else {
                 return tokio::time::sleep(INQUIRY_GAP).await;
             };
-            let _ = events.send(Event::Alarm(Alarm::Split(split.into())));
+            let _ = events.send(finding);
             // The writer ends this once it has the alarm, so that none is raised twice.
             std::future::pending().await
         }));

@@ -28,6 +28,10 @@ pub(crate) struct Chains {
     pub(crate) blocks: BTreeMap<Name, Vec<Block>>,
     /// The bundles whose parts were asked about, and said to be in doubt.
     pub(crate) doubted: Vec<BundleId>,
+    /// How many slots had passed when a ledger was added.
+    pub(crate) added_after: BTreeMap<Name, u64>,
+    /// For how long the answer with a block that has singles is on its way.
+    pub(crate) busy_block_takes: Duration,
     pub(crate) eth: crate::tokens::Eth,
     /// The method of [`NetworkFiles`] that panics when it is next called.
     pub(crate) panics_in: Option<&'static str>,
@@ -73,6 +77,8 @@ impl Gateway {
             network,
             blocks: BTreeMap::new(),
             doubted: Vec::new(),
+            added_after: BTreeMap::new(),
+            busy_block_takes: Duration::ZERO,
             eth: Default::default(),
             panics_in: None,
         };
@@ -106,9 +112,15 @@ fn methods(chains: Arc<Mutex<Chains>>) -> RpcModule<Mutex<Chains>> {
     serve(&mut module, |chains, api::GetHeader { ledger, height }| {
         Ok(chains.block(ledger, height)?.seal.clone())
     });
-    serve(&mut module, |chains, api::GetEncodedBlock { ledger, height }| {
-        Ok(api::EncodedBlock(wire::encode(chains.block(ledger, height)?)))
-    });
+    let registered =
+        module.register_async_method(api::GetEncodedBlock::NAME, |parameters, chains, _| async move {
+            let api::GetEncodedBlock { ledger, height } = parameters.parse()?;
+            let block = chains.lock().unwrap().block(ledger, height)?.clone();
+            let delay = chains.lock().unwrap().busy_block_takes * u32::from(!block.own.is_empty());
+            tokio::time::sleep(delay + Duration::from_millis(1)).await;
+            Ok::<_, ErrorObjectOwned>(api::EncodedBlock(wire::encode(&block)))
+        });
+    registered.unwrap();
     serve(&mut module, |chains, api::GetPart { ledger, id }| chains.part(ledger, id));
     serve(&mut module, |chains, api::GetSettledCertificate { ledger, height, disowned, .. }| {
         if disowned { Err(ApiError::NotFound) } else { Ok(certificate(chains.block(ledger, height)?)) }
@@ -157,7 +169,7 @@ impl Chains {
         }
     }
 
-    /// Adds a block to one chain. Its slot and its link have the number of its height.
+    /// Adds a block to one chain. Its link, and as a rule its slot, have the number of its height.
     pub(crate) fn seal(&mut self, ledger: Name, landed: &[&Bundle], void: &[&Bundle]) {
         let id = |bundle: &Bundle| bundle.id(&self.network).unwrap();
         let parts = landed.iter().filter(|bundle| bundle.ledgers().contains(&ledger));
@@ -171,7 +183,7 @@ impl Chains {
             network: NETWORK,
             ledger,
             height,
-            slot: height,
+            slot: height + self.added_after.get(&ledger).unwrap_or(&0),
             sealed_at_ms: height * 1000,
             parent: self.blocks[&ledger].last().map(|block| block.seal.hash).unwrap_or_default(),
             own: root(own.iter().map(|single| single.id)),

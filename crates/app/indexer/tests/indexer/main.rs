@@ -325,3 +325,48 @@ async fn a_ledger_that_a_restore_has_lost_leaves_the_index_and_another_kind_can_
     let points = &stage.ask(GetHoldings { account: BOB }).await.value.holdings[0];
     assert_eq!((points.ledger, points.kind.as_str()), (extra, "points"));
 }
+
+#[tokio::test]
+async fn an_index_that_is_built_later_lists_an_added_ledgers_bundles_in_order() {
+    let (mut stage, added) = (Stage::new().await, Name::new("payments-1"));
+    stage.indexer = None;
+    let later = Bundle { steps: vec![Step::transfer(added, ALICE, SELLER, 2)], ..payment(ALICE, 0) };
+    {
+        let mut chains = stage.gateway.chains();
+        (0..60).for_each(|_| chains.land(&[]));
+        chains.land(&[&payment(ALICE, 1)]);
+        chains.add_ledger(added, kind::PAYMENTS);
+        chains.added_after.insert(added, 61);
+        chains.land(&[&later]);
+        chains.land(&[&payment(ALICE, 3)]);
+    }
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+    stage.caught_up(0).await;
+    assert_eq!(
+        stage.history(ALICE).await,
+        [payment(ALICE, 3), later, payment(ALICE, 1)].map(|it| stage.id(&it))
+    );
+}
+
+#[tokio::test]
+async fn a_link_that_a_restore_voids_after_one_part_was_read_is_not_split() {
+    let (stage, bought) = (Stage::new().await, purchase(ALICE));
+    stage.gateway.chains().seal(MONEY, &[&bought], &[]);
+    until("it asks for the other part", async || !stage.gateway.chains().doubted.is_empty()).await;
+    for ledger in [MONEY, TICKETS] {
+        let mut chains = stage.gateway.chains();
+        chains.blocks.insert(ledger, Vec::new());
+        chains.seal(ledger, &[], &[&bought]);
+    }
+    until("it goes on", async || stage.ask(GetAlarms::default()).await.as_of.heights[&MONEY] == 1).await;
+    assert_eq!((stage.ask(GetAlarms::default()).await.alarms, stage.owns(ALICE).await), (0, [100, 0]));
+}
+
+#[tokio::test]
+async fn a_block_that_takes_longer_than_the_first_patience_is_indexed() {
+    let stage = Stage::new().await;
+    stage.gateway.chains().busy_block_takes = Duration::from_secs(11);
+    stage.gateway.chains().land(&[&payment(ALICE, 1)]);
+    stage.caught_up(0).await;
+    assert_eq!(stage.owns(ALICE).await, [99, 0]);
+}

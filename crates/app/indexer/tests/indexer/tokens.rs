@@ -8,7 +8,7 @@ use sb_indexer::api::GetHoldings;
 use sb_protocol::{Bundle, BundleId, Name, Step, action::kind};
 use serde_json::{Value, json};
 
-use crate::{ALICE, SELLER, Stage, gateway::Chains, payment};
+use crate::{ALICE, SELLER, Stage, gateway::Chains, payment, until};
 
 /// What the gateway's `eth_` methods say.
 #[derive(Default)]
@@ -39,7 +39,7 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
     for method in ["eth_getBlockByNumber", "eth_getLogs", "eth_getTransactionReceipt"] {
         let registered = module.register_method(method, move |_, chains, extensions| {
             let (eth, connection) = (&mut chains.lock().unwrap().eth, *extensions.get().unwrap());
-            let is_behind = eth.lags && *eth.first_connection.get_or_insert(connection) == connection;
+            let is_behind = *eth.first_connection.get_or_insert(connection) == connection && eth.lags;
             let transaction = json!({ "hash": B256::ZERO, "bundleId": eth.bundle });
             match method {
                 "eth_getBlockByNumber" if is_behind => Ok(Value::Null),
@@ -81,4 +81,22 @@ async fn a_block_with_more_logs_than_fit_in_an_answer_is_indexed() {
 #[tokio::test]
 async fn a_gateway_that_lacks_a_block_is_left() {
     mint_is_listed(Eth { minted: U256::ONE, lags: true, ..Eth::default() }).await;
+}
+
+#[tokio::test]
+async fn a_part_that_a_restore_has_voided_is_not_searched_for_without_end() {
+    let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
+    let mut bought = payment(ALICE, 1);
+    bought.steps.push(Step::call(ledger, ALICE, SELLER, &[1][..]));
+    stage.gateway.chains().add_ledger(ledger, kind::EVM);
+    stage.gateway.chains().eth.bundle = Some(BundleId([7; 32]));
+    stage.gateway.chains().seal(ledger, &[&bought], &[]);
+    until("it searches", async || stage.gateway.chains().eth.first_connection.is_some()).await;
+    {
+        let mut chains = stage.gateway.chains();
+        chains.blocks.insert(ledger, Vec::new());
+        chains.seal(ledger, &[], &[&bought]);
+    }
+    stage.caught_up(0).await;
+    assert_eq!(stage.history(ALICE).await, []);
 }
