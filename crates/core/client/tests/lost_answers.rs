@@ -68,7 +68,8 @@ async fn an_error_that_no_gateway_gives_does_not_show_that_nothing_was_saved() {
 
 #[tokio::test]
 async fn a_wait_goes_on_while_the_bundle_is_only_not_saved_so_far() {
-    let id = BundleId([7; 32]);
+    // Of the first ledger, whose *never* needs no other to confirm it.
+    let id = BundleId([0; 32]);
     for last in [Status::Applied { at: 7 }, Status::Never] {
         let mut module = RpcModule::new(Mutex::new(vec![last, Status::Unknown]));
         let wait = module.register_method(WaitForOutcome::NAME, move |_, statuses, _| {
