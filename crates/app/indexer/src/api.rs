@@ -264,7 +264,7 @@ impl Question for GetAlarms {
 pub enum Alarm {
     /// Bundles are in one ledger's chain, and not in another's.
     Split(Box<Split>),
-    /// A block that the indexer had read is no longer in its chain, so the index was begun again.
+    /// A block that the indexer had read is no longer in its chain, so the chains are read again.
     Replaced(Tip),
 }
 

@@ -8,19 +8,21 @@ use rusqlite::{Connection, OptionalExtension, Params, Row, params, types::FromSq
 use sb_protocol::{Block, BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, SignedHeader, wire};
 
 use crate::api::{Alarm, Tip};
+use crate::rewind::{self, Mark};
 use crate::unpinned::{self, Unpinned};
 
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 2;
-/// The tables that are made from the chains.
-const DERIVED: [&str; 11] = [
-    "ledgers", "unpinned", "holdings", "seats", "tokens", "state", "bundles", "history", "orders", "sales",
-    "takings",
-];
+/// The tables that are made from the chains: those whose rows change, and those that only grow by `position`.
+pub(crate) const STATE: [&str; 7] =
+    ["ledgers", "unpinned", "holdings", "seats", "tokens", "state", "takings"];
+pub(crate) const LISTS: [&str; 4] = ["bundles", "history", "orders", "sales"];
 
 /// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
 /// the log is folded into the file at about that size, so that a page which changes often is copied once.
-const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+/// Without recursive triggers, a row that `REPLACE` removes could not be put back.
+const SETTINGS: &str =
+    "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA recursive_triggers = ON;
     PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 65536;";
 
 /// Opens or makes the database, for its one writer.
@@ -111,21 +113,34 @@ pub(crate) fn advance(database: &Connection, block: &Block) -> Result<()> {
 
 /// The position that the next bundle gets. No position is used twice, so a client's place in a list stays good.
 pub(crate) fn next_position(database: &Connection) -> Result<u64> {
-    let sql = "SELECT coalesce((SELECT max(position) FROM bundles) + 1, first_position) FROM about";
+    let sql = "SELECT max(coalesce((SELECT max(position) FROM bundles) + 1, first_position),
+        coalesce((SELECT max(next_position) FROM rewinds), 0)) FROM about";
     Ok(database.query_row(sql, [], |row| row.get(0))?)
 }
 
-/// Stores and logs `alarm`. If a chain was replaced, the tables are set aside and begun again. They are not dropped,
-/// since they may be the only record of what was lost.
-pub(crate) fn raise(connection: &mut Connection, network: &Network, alarm: &Alarm) -> Result<()> {
+/// Stores and logs `alarm`. If a chain was replaced, the index goes back to `mark`, or else begins again. What it had is
+/// set aside, since it may be the only record of what was lost.
+pub(crate) fn raise(
+    connection: &mut Connection,
+    network: &Network,
+    alarm: &Alarm,
+    mark: Option<Mark>,
+) -> Result<()> {
     tracing::error!("ALARM: {alarm}");
     let database = connection.transaction()?;
     execute(&database, "INSERT INTO alarms (json) VALUES (?)", [serde_json::to_string(alarm)?])?;
     if let Alarm::Replaced(_) = alarm {
-        let number = database.last_insert_rowid();
-        execute(&database, "UPDATE about SET first_position = ?", [next_position(&database)?])?;
-        for table in DERIVED {
-            database.execute_batch(&format!("ALTER TABLE {table} RENAME TO replaced_{number}_{table}"))?;
+        let (prefix, position) =
+            (format!("replaced_{}", database.last_insert_rowid()), next_position(&database)?);
+        if let Some(mark) = mark {
+            execute(&database, "REPLACE INTO rewinds VALUES (?)", [position])?;
+            rewind::go_back(&database, &mark, &prefix)?;
+        } else {
+            execute(&database, "UPDATE about SET first_position = ?", [position])?;
+            for table in STATE.iter().chain(&LISTS) {
+                database.execute_batch(&format!("ALTER TABLE {table} RENAME TO {prefix}_{table}"))?;
+            }
+            rewind::forget(&database)?;
         }
         make_tables(&database, network)?;
     }

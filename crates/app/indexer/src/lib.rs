@@ -26,6 +26,7 @@ mod opening;
 mod order;
 mod pace;
 mod replay;
+mod rewind;
 mod server;
 mod tokens;
 mod transfers;

@@ -59,3 +59,13 @@ CREATE TABLE IF NOT EXISTS takings (
     ledger TEXT, event TEXT, money TEXT, sold INTEGER, paid INTEGER, refunded INTEGER, paid_back INTEGER,
     PRIMARY KEY (ledger, event, money)
 ) STRICT, WITHOUT ROWID;
+
+-- With a retention: the statements that undo the recent cuts, and where each of those cuts ends. See rewind.rs.
+CREATE TABLE IF NOT EXISTS undo (number INTEGER PRIMARY KEY, sql TEXT) STRICT;
+
+CREATE TABLE IF NOT EXISTS marks (
+    number INTEGER PRIMARY KEY, time_ms INTEGER, last_undo INTEGER, next_position INTEGER, tips BLOB
+) STRICT;
+
+-- Positions below these have been used, though their bundles may have been taken out.
+CREATE TABLE IF NOT EXISTS rewinds (next_position INTEGER PRIMARY KEY) STRICT;

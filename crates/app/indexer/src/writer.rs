@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use rusqlite::{Connection, Row};
 use sb_protocol::{Block, Name, Network};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -17,7 +18,7 @@ use crate::cut::{Cut, Missing, Waiting};
 use crate::follower::{Event, Follower, NETWORK_FILE, follow_network};
 use crate::pace::Pace;
 use crate::transfers::Transfer;
-use crate::{Shared, database, history, inquiry, replay, tokens};
+use crate::{Shared, database, history, inquiry, replay, rewind, tokens};
 
 /// The subject of the troubles that are no ledger's.
 const ITSELF: Name = Name::new("indexer");
@@ -100,7 +101,7 @@ impl Writer<'_> {
                         self.follow_new_ledgers()?;
                     }
                     Event::Alarm(alarm) => {
-                        database::raise(self.connection, &self.shared.files.network()?, &alarm)?;
+                        self.raise(&self.shared.files.network()?, &alarm)?;
                         let Alarm::Split(split) = alarm else {
                             return Ok(());
                         };
@@ -122,6 +123,19 @@ impl Writer<'_> {
         Ok(())
     }
 
+    fn raise(&mut self, network: &Network, alarm: &Alarm) -> Result<()> {
+        let mark = match *alarm {
+            Alarm::Replaced(tip) => Handle::current().block_on(rewind::find(
+                self.connection,
+                &self.shared.client,
+                network,
+                tip,
+            ))?,
+            Alarm::Split(_) => None,
+        };
+        database::raise(self.connection, network, alarm, mark)
+    }
+
     fn chain(&mut self, ledger: Name) -> &mut Chain {
         self.chains.get_mut(&ledger).expect("only followed ledgers are read")
     }
@@ -135,7 +149,7 @@ impl Writer<'_> {
 
     /// Drops what was taken from an earlier description: a restore can lose a ledger, and another can get its name.
     fn adopt_network(&mut self) -> Result<()> {
-        let network = &*self.network;
+        let network = &*self.network.clone();
         self.shared.opening.forget();
         self.shared
             .troubles()
@@ -150,7 +164,7 @@ impl Writer<'_> {
                 Some(ledger) if ledger.kind == kind => {}
                 Some(ledger) => {
                     let alarm = Alarm::Replaced(database::tip(self.connection, ledger)?);
-                    database::raise(self.connection, network, &alarm)?;
+                    self.raise(network, &alarm)?;
                     return self.adopt_network();
                 }
                 // The file may only be old. After a restore, the other chains raise the alarm.
@@ -220,10 +234,12 @@ impl Writer<'_> {
             transfers.extend(self.chain(header.ledger).transfers.remove(&header.height).unwrap_or_default());
         }
         let database = self.connection.transaction()?;
-        tokens::store(&database, &transfers)?;
-        replay::store(&database, &self.shared.opening, &self.network, blocks)?;
-        history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
-        blocks.iter().try_for_each(|block| database::advance(&database, block))?;
+        rewind::record(&database, &self.network, || {
+            tokens::store(&database, &transfers)?;
+            replay::store(&database, &self.shared.opening, &self.network, blocks)?;
+            history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
+            blocks.iter().try_for_each(|block| database::advance(&database, block))
+        })?;
         database.commit()?;
         self.shared.troubles().remove(&ITSELF);
         Ok(())

@@ -32,6 +32,7 @@ pub(crate) struct Chains {
     pub(crate) added_after: BTreeMap<Name, u64>,
     /// For how long the answer with a block that has singles is on its way.
     pub(crate) busy_block_takes: Duration,
+    pub(crate) pruned_below: BTreeMap<Name, u64>,
     pub(crate) eth: crate::tokens::Eth,
     /// The method of [`NetworkFiles`] that panics when it is next called.
     pub(crate) panics_in: Option<&'static str>,
@@ -79,6 +80,7 @@ impl Gateway {
             doubted: Vec::new(),
             added_after: BTreeMap::new(),
             busy_block_takes: Duration::ZERO,
+            pruned_below: BTreeMap::new(),
             eth: Default::default(),
             panics_in: None,
         };
@@ -196,6 +198,9 @@ impl Chains {
     }
 
     fn block(&self, ledger: Name, height: u64) -> Result<&Block, ApiError> {
+        if Some(&height) < self.pruned_below.get(&ledger) {
+            return Err(ApiError::Pruned);
+        }
         self.blocks[&ledger].get(height as usize - 1).ok_or(ApiError::NotFound)
     }
 

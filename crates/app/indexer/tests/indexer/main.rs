@@ -370,3 +370,51 @@ async fn a_block_that_takes_longer_than_the_first_patience_is_indexed() {
     stage.caught_up(0).await;
     assert_eq!(stage.owns(ALICE).await, [99, 0]);
 }
+
+#[tokio::test]
+async fn with_a_retention_the_index_goes_back_only_as_far_as_its_chains_were_replaced() {
+    let (mut stage, kept) = (Stage::new().await, [payment(ALICE, 1), purchase(ALICE)]);
+    stage.indexer = None;
+    stage.gateway.chains().network.retention_s = Some(600);
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+    kept.iter().for_each(|bundle| stage.gateway.chains().land(&[bundle]));
+    stage.caught_up(0).await;
+    stage.gateway.chains().pruned_below = [(MONEY, 2), (TICKETS, 2)].into();
+
+    for alarms in [1, 2] {
+        let (again, later) = (Bundle { expires_at: 599, ..purchase(ALICE) }, payment(ALICE, 1 + alarms));
+        for lost in [again, purchase(BOB)] {
+            stage.gateway.chains().land(&[&lost]);
+            stage.caught_up(alarms - 1).await;
+        }
+        stage.indexer = None;
+        stage.gateway.chains().blocks.values_mut().for_each(|chain| chain.truncate(2));
+        stage.gateway.chains().land(&[&later]);
+        stage.indexer = Some(stage.start(genesis()).unwrap());
+
+        stage.caught_up(alarms).await;
+        assert_eq!([stage.owns(ALICE).await, stage.owns(BOB).await], [[88 - alarms, 1], [100, 0]]);
+        assert_eq!(stage.history(SELLER).await, [&later, &kept[1], &kept[0]].map(|it| stage.id(it)));
+        let sales =
+            stage.ask(GetSales { ledger: TICKETS, event: EVENT, before: None, limit: None }).await.value;
+        assert_eq!((sales.seats_left, sales.takings[0].paid, sales.bundles.entries.len()), (8, 10, 1));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the blocks that it waited with are pruned")]
+async fn the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention() {
+    let (stage, bought) = (Stage::new().await, purchase(ALICE));
+    stage.gateway.chains().seal(MONEY, &[&bought], &[]);
+    (0..30).for_each(|_| stage.gateway.chains().seal(MONEY, &[], &[]));
+    until("it has waited for the other part", async || stage.gateway.chains().doubted.len() > 2).await;
+    stage.gateway.chains().pruned_below.insert(MONEY, 20);
+    stage.gateway.chains().seal(TICKETS, &[&bought], &[]);
+    until("it goes on", async || {
+        let answer = stage.ask(GetAlarms::default()).await;
+        let is_stranded = answer.troubles.get(&MONEY).is_some_and(|it| it.contains("older than the history"));
+        assert!(!is_stranded, "the blocks that it waited with are pruned");
+        answer.as_of.heights[&MONEY] == 31
+    })
+    .await;
+}

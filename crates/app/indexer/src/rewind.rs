@@ -1,0 +1,166 @@
+//! Takes the index back to an earlier cut. With a retention it cannot begin again, since the first blocks are gone.
+//!
+//! While a cut is stored, triggers write the statements that undo it, as in <https://sqlite.org/undoredo.html>.
+//! A *mark* then notes where the chains, those statements and the bundles end.
+
+use anyhow::Result;
+use rusqlite::{Connection, Row, params};
+use sb_client::{ApiError, Client, api};
+use sb_protocol::{Hash, Name, Network, wire};
+
+use crate::api::Tip;
+use crate::database::{self, LISTS, STATE, execute};
+
+/// A restore is mostly from a recent backup. A longer retention keeps the marks for longer too.
+const LEAST_KEPT_S: u64 = 86_400;
+
+/// A cut that the index can be taken back to.
+pub(crate) struct Mark {
+    number: u64,
+    last_undo: u64,
+    next_position: u64,
+    /// With each ledger's kind. One without a block is left out.
+    tips: Vec<(Tip, Name)>,
+}
+
+/// Runs `store`, so that it can be undone if the network has a retention.
+pub(crate) fn record(
+    database: &Connection,
+    network: &Network,
+    store: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let Some(retention_s) = network.retention_s else { return store() };
+    if marks(database)?.is_empty() {
+        forget(database)?;
+        add_mark(database)?;
+    }
+    STATE.iter().try_for_each(|table| watch(database, table))?;
+    store()?;
+    for table in STATE {
+        database.execute_batch(
+            &["INSERT", "UPDATE", "DELETE"].map(|it| format!("DROP TRIGGER {table}_{it};")).concat(),
+        )?;
+    }
+    let oldest_ms = add_mark(database)?.saturating_sub(LEAST_KEPT_S.max(retention_s.into()) * 1000);
+    let first_kept = "SELECT number FROM marks WHERE time_ms >= ? ORDER BY number LIMIT 1";
+    execute(database, &format!("DELETE FROM marks WHERE number < ({first_kept}) - 1"), [oldest_ms])?;
+    execute(
+        database,
+        "DELETE FROM undo WHERE number < (SELECT last_undo FROM marks ORDER BY number LIMIT 1)",
+        [],
+    )
+}
+
+/// The triggers are temporary, so that a release that does not know them never runs them.
+fn watch(database: &Connection, table: &str) -> Result<()> {
+    let read = |row: &Row| Ok((row.get::<_, String>(0)?, row.get::<_, bool>(1)?));
+    let columns = database::rows(database, "SELECT name, pk > 0 FROM pragma_table_info(?)", [table], read)?;
+    let values = Vec::from_iter(columns.iter().map(|(name, _)| format!("' || quote(old.{name}) || '")));
+    let keys = columns.iter().filter(|(_, is_key)| *is_key);
+    let keys = Vec::from_iter(keys.map(|(name, _)| format!("{name} = ' || quote(new.{name}) || '")));
+    let put_back = format!("'REPLACE INTO {table} VALUES ({})'", values.join(","));
+    let take_out = format!("'DELETE FROM {table} WHERE {}'", keys.join(" AND "));
+    for (change, undo) in [("INSERT", &take_out), ("UPDATE", &put_back), ("DELETE", &put_back)] {
+        database.execute_batch(&format!(
+            "CREATE TEMP TRIGGER {table}_{change} AFTER {change} ON {table} BEGIN INSERT INTO undo (sql) VALUES ({undo}); END"
+        ))?;
+    }
+    Ok(())
+}
+
+/// Returns its time.
+fn add_mark(database: &Connection) -> Result<u64> {
+    let time_ms = database::value(database, "SELECT max(sealed_at_ms) FROM ledgers", [])?.unwrap_or_default();
+    let sql = "INSERT INTO marks SELECT NULL, ?, coalesce(max(number), 0), ?, ? FROM undo";
+    execute(
+        database,
+        sql,
+        params![time_ms, database::next_position(database)?, wire::encode(&tips(database)?)],
+    )?;
+    Ok(time_ms)
+}
+
+fn tips(database: &Connection) -> Result<Vec<(Tip, Name)>> {
+    database::rows(database, "SELECT * FROM ledgers WHERE height > 0 ORDER BY ledger", [], |row| {
+        let tip = Tip {
+            ledger: database::name(row, "ledger")?,
+            height: row.get("height")?,
+            hash: Hash(row.get("hash")?),
+        };
+        Ok((tip, database::name(row, "kind")?))
+    })
+}
+
+/// The numbers of the marks. None is of use if a cut has been stored without one.
+fn marks(database: &Connection) -> Result<std::ops::Range<u64>> {
+    let end = |order| {
+        database::value::<u64>(
+            database,
+            &format!("SELECT number FROM marks ORDER BY number {order} LIMIT 1"),
+            [],
+        )
+    };
+    Ok(match (end("ASC")?, end("DESC")?) {
+        (Some(first), Some(last)) if mark(database, last)?.tips == tips(database)? => first..last + 1,
+        _ => 0..0,
+    })
+}
+
+fn mark(database: &Connection, number: u64) -> Result<Mark> {
+    let sql = "SELECT last_undo, next_position, tips FROM marks WHERE number = ?";
+    let (last_undo, next_position, tips): (_, _, Vec<u8>) =
+        database.query_row(sql, [number], |row| row.try_into())?;
+    Ok(Mark { number, last_undo, next_position, tips: wire::decode(&tips)? })
+}
+
+pub(crate) fn forget(database: &Connection) -> Result<()> {
+    Ok(database.execute_batch("DELETE FROM marks; DELETE FROM undo")?)
+}
+
+/// The last mark from before the `replaced` block, whose other blocks are still in their chains too.
+pub(crate) async fn find(
+    database: &Connection,
+    client: &Client,
+    network: &Network,
+    replaced: Tip,
+) -> Result<Option<Mark>> {
+    let is_gone = async |&(Tip { ledger, height, hash }, kind): &(Tip, Name)| {
+        network.ledger(ledger).is_none_or(|it| it.kind != kind)
+            || ledger == replaced.ledger && height >= replaced.height
+            // If a ledger cannot tell now, its follower raises another alarm once it can.
+            || match client.call(api::GetHeader { ledger, height }).await {
+                Ok(header) => header.hash != hash,
+                Err(ApiError::NotFound) => client.call(api::GetHead { ledger }).await.is_ok_and(|it| it.height < height),
+                Err(error) => error.may_be_stale(),
+            }
+    };
+    let (mut numbers, mut found) = (marks(database)?, None);
+    while !numbers.is_empty() {
+        let mark = mark(database, numbers.start.midpoint(numbers.end))?;
+        if futures_util::future::join_all(mark.tips.iter().map(&is_gone)).await.contains(&true) {
+            numbers.end = mark.number;
+        } else {
+            numbers.start = mark.number + 1;
+            found = Some(mark);
+        }
+    }
+    Ok(found)
+}
+
+/// Goes back to `mark`. The state as it was, and the entries that are taken out, are kept in tables with that `prefix`.
+pub(crate) fn go_back(database: &Connection, mark: &Mark, prefix: &str) -> Result<()> {
+    for table in STATE {
+        database.execute_batch(&format!("CREATE TABLE {prefix}_{table} AS SELECT * FROM {table}"))?;
+    }
+    for table in LISTS {
+        let later = format!("FROM {table} WHERE position >= {}", mark.next_position);
+        database
+            .execute_batch(&format!("CREATE TABLE {prefix}_{table} AS SELECT * {later}; DELETE {later}"))?;
+    }
+    let mut undo = database.prepare("SELECT sql FROM undo WHERE number > ? ORDER BY number DESC")?;
+    for sql in undo.query_map([mark.last_undo], |row| row.get::<_, String>(0))? {
+        database.execute_batch(&sql?)?;
+    }
+    execute(database, "DELETE FROM undo WHERE number > ?", [mark.last_undo])?;
+    execute(database, "DELETE FROM marks WHERE number > ?", [mark.number])
+}
