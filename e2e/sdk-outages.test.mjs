@@ -8,6 +8,7 @@ import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { Code, Status, connect } from '@superbuilder/sdk'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { knownIssue } from './known-issue.mjs'
 
 const ID = `0x${'07'.repeat(32)}`
 const APPLIED = { id: ID, status: Status.applied, link: 7 }
@@ -148,6 +149,11 @@ test('`never` waits for a ledger that has left that place, and for no other', as
   const { client, fresh, bundle } = await outdatedClient(t, () => CUT_OFF)
   assert.equal((await client.status(client.id(bundle))).never, undefined)
   assert.equal((await fresh.status(fresh.id(single(fresh, 'eu')))).never, true)
+})
+
+knownIssue("a client that never saw the old network does not say `never` while the single's ledger is down", /^it says never/, async (t) => {
+  const { client, fresh, bundle } = await outdatedClient(t, () => CUT_OFF)
+  assert.ok(!(await fresh.status(client.id(bundle))).never, 'it says never')
 })
 
 test('a client learns from a send that a ledger has changed its place', async (t) => {
