@@ -22,6 +22,8 @@ const HEIGHT_WAIT_MS: u64 = 5_000;
 /// Only the home can say that a bundle is still pending, so a wait asks it this long before its time is up, plus two
 /// round trips. That outlasts an election. A shorter wait asks at once, and gives its home as long to answer.
 const LAST_READ_MS: u64 = 800;
+/// However far the home is, the status with which a wait ends is no older. A read also takes memory while it is open.
+const OLDEST_READ_MS: u64 = 5_000;
 
 /// The calls that wait for an outcome.
 #[derive(Default)]
@@ -140,7 +142,7 @@ impl Gateway {
         let home = self.config.network.home(&wait.id).expect("a watched id has a home");
         let watcher = Watcher::Call { call, connection: wait.origin.connection };
         self.group(home).watches.add(wait.id, wait.origin, watcher, time_ms);
-        let read_at_ms = wait.deadline_ms.saturating_sub(self.last_read_ms());
+        let read_at_ms = wait.deadline_ms.saturating_sub(self.last_read_ms().min(OLDEST_READ_MS));
         // An acknowledgement that has just come is as good as a read.
         wait.has_asked = wait.saved_as.is_some() && read_at_ms <= self.advanced_ms;
         if !wait.has_asked {
