@@ -67,6 +67,7 @@ mod machine;
 mod membership;
 mod message;
 mod migrate;
+mod pace;
 mod peer;
 pub mod probe;
 mod replica;
@@ -86,6 +87,7 @@ pub use log::{Entry, Payload, Position};
 pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
 pub use membership::{Membership, Operation, OperationError};
 pub use migrate::unfinished_work;
+pub use pace::{Pace, Tries};
 pub use replica::{MAX_COMMAND_BYTES, Replica};
 pub use status::{
     HUNG_DISK_MS, MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage,

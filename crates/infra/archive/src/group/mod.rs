@@ -150,7 +150,7 @@ impl Group {
     pub(crate) fn receive(&mut self, context: &mut Context, from: NodeId, exchange: Exchange) {
         match exchange {
             Exchange::WantEntries(wanted) => self.serve_entries(context, from, wanted),
-            Exchange::Entries(wanted, run) => self.queries.hear(&self.key, from.number, wanted, run),
+            Exchange::Entries(wanted, run) => self.queries.hear(&self.key, from, wanted, run, context.now_ms),
             Exchange::Transfer(Transfer::WantManifest) => self.offer(context, from),
             Exchange::Transfer(Transfer::WantHead { index, offset }) => {
                 self.serve_head(context, from, index, offset)
@@ -161,7 +161,7 @@ impl Group {
                     && self.repair.frames.ranges_left() > 0
                     && self.sources_of_frames(context).contains(&from)
                 {
-                    self.repair.frames.hear(from, *range, frames.clone());
+                    self.repair.frames.hear(from, *range, frames.clone(), context.now_ms);
                 }
                 self.hear_fetched(context, from, answer);
             }

@@ -3,8 +3,11 @@
 use std::{collections::BTreeMap, task::Poll};
 
 use sb_host::Lane;
-use sb_protocol::PublicKey;
-use sb_replica::archive::{End, Run, Wanted};
+use sb_protocol::{NodeId, PublicKey};
+use sb_replica::{
+    Entry, Pace, Tries,
+    archive::{End, Run, Wanted},
+};
 
 use crate::{
     context::Context,
@@ -13,9 +16,7 @@ use crate::{
     message::Exchange,
 };
 
-/// A question is repeated after this long, doubled for each earlier try.
-const TIMEOUT_MS: u64 = 200;
-const MAX_TRIES: u32 = 4;
+const MAX_TRIES: usize = 4;
 
 /// A question is forgotten once its time is up, so whoever has asked it may simply drop its ticket.
 #[derive(Default)]
@@ -24,12 +25,13 @@ pub(super) struct Queries {
     last: Ticket,
     /// The jobs that read this archive's own log.
     reads: usize,
+    pace: Pace,
 }
 
 struct Query {
     source: u16,
     wanted: Wanted,
-    tries: u32,
+    tries: Tries,
     ask_at_ms: u64,
     answer: Option<Box<Run>>,
 }
@@ -41,7 +43,8 @@ impl Queries {
     /// Asks the archive `source` at the next [`Self::advance`].
     pub(super) fn ask(&mut self, source: u16, wanted: Wanted) -> Ticket {
         self.last.0 += 1;
-        self.open.insert(self.last, Query { source, wanted, tries: 0, ask_at_ms: 0, answer: None });
+        self.open
+            .insert(self.last, Query { source, wanted, tries: Tries::default(), ask_at_ms: 0, answer: None });
         self.last
     }
 
@@ -65,10 +68,19 @@ impl Queries {
     }
 
     /// Takes another archive's answer.
-    pub(super) fn hear(&mut self, key: &PublicKey, from: u16, wanted: Wanted, run: Option<Box<Run>>) {
+    pub(super) fn hear(
+        &mut self,
+        key: &PublicKey,
+        from: NodeId,
+        wanted: Wanted,
+        run: Option<Box<Run>>,
+        now_ms: u64,
+    ) {
         let is_open =
-            |query: &Query| (query.source, query.wanted) == (from, wanted) && query.answer.is_none();
-        if let Some((&ticket, _)) = self.open.iter().rfind(|(_, query)| is_open(query)) {
+            |query: &Query| (query.source, query.wanted) == (from.number, wanted) && query.answer.is_none();
+        if let Some((&ticket, query)) = self.open.iter().rfind(|(_, query)| is_open(query)) {
+            let bytes = run.iter().flat_map(|run| &run.entries).map(Entry::bytes).sum();
+            self.pace.learn(&query.tries, from, bytes, now_ms);
             self.answer(ticket, run.filter(|run| run.after.index() == wanted.after && run.is_signed(key)));
         }
     }
@@ -88,13 +100,14 @@ impl Queries {
     pub(super) fn advance(&mut self, context: &mut Context, kept: &Kept) {
         let (now_ms, own) = (context.now_ms, context.shared.id.number);
         self.open.retain(|&ticket, query| {
-            let Query { source, wanted, tries, .. } = *query;
+            let (source, wanted, tries) = (query.source, query.wanted, query.tries.count());
             if now_ms < query.ask_at_ms {
                 return true;
             } else if tries == MAX_TRIES || source != own && !context.shared.peers.is_heard(now_ms, source) {
                 return false;
             }
-            (query.tries, query.ask_at_ms) = (tries + 1, now_ms + context.patience_ms(TIMEOUT_MS << tries));
+            query.tries.add(context.peer(source), now_ms);
+            query.ask_at_ms = now_ms + context.patience_ms(self.pace.timeout_ms(&query.tries));
             if source != own && query.answer.is_none() {
                 context.send(context.peer(source), Exchange::WantEntries(wanted));
             } else if source == own && tries == 0 && self.reads < MAX_READS {

@@ -3,6 +3,7 @@
 pub(crate) mod given_up;
 pub(crate) mod losses;
 pub(crate) mod message;
+pub(crate) mod pager;
 mod patience;
 pub(crate) mod status;
 pub(crate) mod survey;

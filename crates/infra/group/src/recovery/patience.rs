@@ -2,16 +2,10 @@
 
 use sb_protocol::Network;
 
-use crate::NotesPage;
-
 /// Between repeats of a question, besides the round trip.
 const ASK_EVERY_MS: u64 = 200;
-/// A witness that has not answered after this long, and two round trips, counts as down.
+/// A witness that has said nothing at all after this long, and two round trips, counts as down.
 const PATIENCE_MS: u64 = 2000;
-/// A gateway that has more pages than this is making them up.
-pub(super) const MAX_PAGES: usize = 2 * NotesPage::ROOM;
-/// The most [pieces](sb_protocol::wire::decode_within) in one page.
-pub(super) const MAX_PAGE_PIECES: usize = 64 << 20;
 
 pub(super) struct Patience {
     ask_at_ms: u64,
@@ -28,8 +22,8 @@ impl Patience {
         self.progressed_ms = now_ms;
     }
 
-    /// If so, the caller must ask now.
-    pub(super) fn is_time_to_ask(&mut self, network: &Network, now_ms: u64) -> bool {
+    /// Must be called at each turn. Says whether it is time to repeat the short questions.
+    pub(super) fn tick(&mut self, network: &Network, now_ms: u64) -> bool {
         let Some(late_ms) = now_ms.checked_sub(self.ask_at_ms) else { return false };
         // The time for which this process stood still is not the witnesses' silence.
         if late_ms > ASK_EVERY_MS {

@@ -16,7 +16,8 @@ use sb_store::StoreError;
 use super::{
     given_up::{forked_command, unfenced_command},
     losses::{Losses, StatusesRead},
-    patience::{MAX_PAGE_PIECES, MAX_PAGES, Patience},
+    pager::{MAX_PAGE_PIECES, Pager},
+    patience::Patience,
     tails::Tails,
 };
 use crate::{
@@ -27,8 +28,7 @@ use crate::{
 /// How far a gateway's notes have been read.
 #[derive(Default)]
 struct Reading {
-    next_page: u64,
-    pages: usize,
+    pager: Pager,
     has_gap: bool,
     /// Whether it has started since the log's end, and so may be on an old disk.
     has_restarted: bool,
@@ -78,19 +78,26 @@ impl Survey {
         network: &Network,
         replica: &mut Replica<GroupMachine<C>>,
         pending: u64,
+        tails: Option<&Tails>,
     ) -> Result<(), String> {
         for (witness, marks) in mem::take(&mut self.unjudged) {
             self.judge(network, replica, witness, marks)?;
         }
         let (group, now_ms) = (replica.id().group, host.uptime_ms());
         let silent = Vec::from_iter(witnesses(network, group).filter(|it| !self.heard.contains(it)));
-        if self.patience.is_time_to_ask(network, now_ms) {
-            silent.iter().for_each(|&witness| self.ask(host, witness));
+        let mut awaits_pages = tails.is_some_and(Tails::awaits_more);
+        for &gateway in silent.iter().filter(|it| it.is_gateway()) {
+            awaits_pages |= self.ask_for_notes(host, network, gateway, tails);
+        }
+        if self.patience.tick(network, now_ms) {
+            for &witness in silent.iter().filter(|it| !it.is_gateway()) {
+                RecoveryMessage::AskMarks { nonce: self.nonce }.send(host, witness);
+            }
             self.unjudged.values().flatten().for_each(|it| replica.look_up(host, &it.mark()));
             self.losses.read(host, replica, self.nonce);
         }
         let is_out_of_patience = self.patience.is_spent(network, now_ms);
-        let is_reading = self.losses.is_reading || !self.unjudged.is_empty();
+        let is_reading = awaits_pages || self.losses.is_reading || !self.unjudged.is_empty();
         self.is_over = !is_reading && (silent.is_empty() && self.losses.unread == 0 || is_out_of_patience);
         // A gateway that has been removed since the log's end has taken its notes with it.
         let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
@@ -144,14 +151,24 @@ impl Survey {
         self.forked_leads.iter().map(of).min()?
     }
 
-    fn ask(&self, host: &mut dyn Host, witness: NodeId) {
-        let Self { nonce, fence, .. } = *self;
-        if witness.is_gateway() {
-            let page = self.readings.get(&witness).map_or(0, |it| it.next_page);
-            RecoveryMessage::AskNotes { nonce, fence, page }.send(host, witness);
-        } else {
-            RecoveryMessage::AskMarks { nonce }.send(host, witness);
+    /// Asks `gateway` if that is due, which it is only after its tail. Says whether a page of its notes is awaited.
+    fn ask_for_notes(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        gateway: NodeId,
+        tails: Option<&Tails>,
+    ) -> bool {
+        if tails.is_some_and(|it| !it.has_read(gateway)) {
+            return false;
         }
+        let pager = if tails.is_some() { Pager::of_running() } else { Pager::default() };
+        let Reading { pager, .. } =
+            self.readings.entry(gateway).or_insert(Reading { pager, ..Reading::default() });
+        if let Some(page) = pager.due(network, gateway, host.uptime_ms()) {
+            RecoveryMessage::AskNotes { nonce: self.nonce, fence: self.fence, page }.send(host, gateway);
+        }
+        pager.is_awaited()
     }
 
     /// Takes an answer. The error is the reason to refuse the recovery.
@@ -183,10 +200,7 @@ impl Survey {
                         page.fence.generation
                     ));
                 }
-                if self.read_page(network, replica, from, &page) {
-                    self.patience.renew(host.uptime_ms());
-                    self.ask(host, from);
-                }
+                self.read_page(network, replica, from, &page, host.uptime_ms());
                 page.marks
             }
             _ => return Ok(()),
@@ -236,35 +250,33 @@ impl Survey {
         Ok(())
     }
 
-    /// Takes a `page`, if it is the next one of `gateway`. Says whether there is now another to ask for.
+    /// Takes a `page`, if it is the next one of `gateway`.
     fn read_page<C: RoleState>(
         &mut self,
         network: &Network,
         replica: &Replica<GroupMachine<C>>,
         gateway: NodeId,
         page: &NotesPage,
-    ) -> bool {
-        let reading = self.readings.entry(gateway).or_default();
-        if page.number != reading.next_page || self.heard.contains(&gateway) {
-            return false;
+        now_ms: u64,
+    ) {
+        let Some(reading) = self.readings.get_mut(&gateway) else { return };
+        if !reading.pager.hear(gateway, (page.number, page.next), page.notes.len(), now_ms) {
+            return;
         }
         let notes = wire::decode_within::<Vec<Note>>(&page.notes, MAX_PAGE_PIECES);
         let is_listed = notes.is_ok_and(|notes| self.losses.add(network, replica, notes));
         let knows_others =
             page.revision > network.revision && page.gateways.iter().any(|it| !network.gateways.contains(it));
-        reading.pages += 1;
-        let next = page.next.filter(|_| reading.pages < MAX_PAGES);
         reading.has_gap |= !is_listed
             || knows_others
-            || next != page.next
+            || reading.pager.is_over() && page.next.is_some()
             || !page.complete_after.is_some_and(|it| it.is_in_the_past_of(replica));
         reading.has_restarted |= !page.running_since.is_some_and(|it| it.is_in_the_past_of(replica));
         let has_heard_more = page.marks.iter().any(|it| !it.is_in_the_past_of(replica));
         reading.witness_since = page.running_since.filter(|_| has_heard_more).map(|it| it.position());
-        match next {
-            Some(next) => reading.next_page = next,
-            None => _ = self.heard.insert(gateway),
+        if reading.pager.is_over() {
+            self.heard.insert(gateway);
         }
-        next.is_some()
+        self.patience.renew(now_ms);
     }
 }

@@ -9,15 +9,16 @@ use sb_host::Host;
 use sb_protocol::{Network, NodeId, wire};
 use sb_replica::{Machine, RecoveryStep, Replica, Stretch};
 
-use super::patience::{MAX_PAGE_PIECES, MAX_PAGES, Patience};
+use super::{
+    pager::{MAX_PAGE_PIECES, Pager},
+    patience::Patience,
+};
 use crate::{Fence, RecoveryMessage, Signer, TailPage, machine::time_of, witness::MAX_UNCHECKED_LEADS};
 
 /// How far a gateway's tail has been read.
 #[derive(Default)]
 struct Reading {
-    next_page: u64,
-    pages: usize,
-    is_over: bool,
+    pager: Pager,
     /// The entries that no signed end has borne out yet.
     unproven: Stretch,
     /// Where the log ended when it first could not take a stretch. Another gateway may fill that gap.
@@ -53,12 +54,17 @@ impl Tails {
 
     /// Whether `gateway` has given all that it has.
     pub(crate) fn has_read(&self, gateway: NodeId) -> bool {
-        self.readings.get(&gateway).is_some_and(|it| it.is_over)
+        self.readings.get(&gateway).is_some_and(|it| it.pager.is_over())
+    }
+
+    /// Whether a gateway that is running has more to give.
+    pub(crate) fn awaits_more(&self) -> bool {
+        self.readings.values().any(|it| it.pager.is_awaited())
     }
 
     /// A time before which all that `lead` has written was archived, if the tail of `gateway` shows one.
     pub(crate) fn archived_before_ms(&self, gateway: NodeId, lead: u64) -> Option<u64> {
-        self.readings.get(&gateway).filter(|it| it.is_over && it.leads.contains(&lead))?.since_ms
+        self.readings.get(&gateway).filter(|it| it.pager.is_over() && it.leads.contains(&lead))?.since_ms
     }
 
     /// Asks those that have more to give, and lets the replica go on once all have given it or are down.
@@ -70,22 +76,22 @@ impl Tails {
     ) {
         let now_ms = host.uptime_ms();
         let Some(after) = replica.wanted_tail() else { return self.patience.renew(now_ms) };
-        self.readings.retain(|_, it| !it.is_over || it.stuck_at.is_none_or(|index| index == after));
-        let gateways = network.gateways.iter().copied().map(NodeId::gateway);
-        let unread = Vec::from_iter(gateways.filter(|&it| !self.has_read(it)));
-        if self.patience.is_time_to_ask(network, now_ms) {
-            unread.iter().for_each(|&gateway| self.ask(host, gateway));
+        self.readings.retain(|gateway, _| network.gateways.contains(&gateway.number));
+        for gateway in network.gateways.iter().copied().map(NodeId::gateway) {
+            let reading = self.readings.entry(gateway).or_default();
+            if reading.pager.is_over() && reading.stuck_at.is_some_and(|index| index != after) {
+                *reading = Reading { pager: Pager::of_running(), ..Reading::default() };
+            }
+            if let Some(page) = reading.pager.due(network, gateway, now_ms) {
+                RecoveryMessage::AskTail { nonce: self.nonce, fence: self.fence, page }.send(host, gateway);
+            }
         }
+        self.patience.tick(network, now_ms);
+        let has_all = self.readings.values().all(|it| it.pager.is_over());
         let is_collecting = replica.recovery().is_some_and(|it| it.step == RecoveryStep::Collecting);
-        if is_collecting && (unread.is_empty() || self.patience.is_spent(network, now_ms)) {
+        if is_collecting && (has_all || !self.awaits_more() && self.patience.is_spent(network, now_ms)) {
             replica.end_collecting();
         }
-    }
-
-    fn ask(&self, host: &mut dyn Host, gateway: NodeId) {
-        let (Self { nonce, fence, .. }, reading) = (self, self.readings.get(&gateway));
-        let page = reading.map_or(0, |it| it.next_page);
-        RecoveryMessage::AskTail { nonce: *nonce, fence: *fence, page }.send(host, gateway);
     }
 
     /// Takes a `page`, if it is the next one of `gateway`.
@@ -97,8 +103,8 @@ impl Tails {
         (nonce, page): (u64, &TailPage),
     ) {
         let Some(before) = replica.wanted_tail().filter(|_| nonce == self.nonce) else { return };
-        let reading = self.readings.entry(gateway).or_default();
-        if reading.is_over || page.number != reading.next_page {
+        let Some(reading) = self.readings.get_mut(&gateway) else { return };
+        if !reading.pager.hear(gateway, (page.number, page.next), page.stretches.len(), host.uptime_ms()) {
             return;
         }
         for stretch in
@@ -110,12 +116,6 @@ impl Tails {
                 reading.stuck_at.get_or_insert(replica.wanted_tail().unwrap_or(before));
             }
         }
-        reading.pages += 1;
-        let next = page.next.filter(|_| reading.pages < MAX_PAGES);
-        (reading.next_page, reading.is_over) = (next.unwrap_or(0), next.is_none());
         self.patience.renew(host.uptime_ms());
-        if next.is_some() && replica.wanted_tail().is_some() {
-            self.ask(host, gateway);
-        }
     }
 }

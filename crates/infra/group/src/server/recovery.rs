@@ -7,7 +7,9 @@ use sb_replica::{Recovery, RecoveryStep, are_tails_kept};
 use super::Server;
 use crate::{
     Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
-    recovery::{given_up::unfenced_command, losses::StatusesRead, survey::Survey, tails::Tails},
+    recovery::{
+        given_up::unfenced_command, losses::StatusesRead, pager::EMPTY_PAGE, survey::Survey, tails::Tails,
+    },
 };
 
 /// Between a leader's attempts to fence the gateways that a recovery did not reach.
@@ -63,7 +65,7 @@ impl<L: Leader> Server<L> {
         let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
         let fence = Fence::new(signer, self.replica.generation());
         for &gateway in self.unfenced() {
-            RecoveryMessage::AskNotes { nonce: 0, fence, page: u64::MAX }
+            RecoveryMessage::AskNotes { nonce: 0, fence, page: EMPTY_PAGE }
                 .send(host, NodeId::gateway(gateway));
         }
     }
@@ -96,7 +98,9 @@ impl<L: Leader> Server<L> {
         let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
         self.survey.take_if(|it| it.fence.generation != generation);
         let survey = self.survey.get_or_insert_with(|| Survey::begin(host, signer, generation));
-        if let Err(reason) = survey.advance(host, signer.network, &mut self.replica, pending) {
+        if let Err(reason) =
+            survey.advance(host, signer.network, &mut self.replica, pending, self.tails.as_ref())
+        {
             self.replica.refuse_recovery(reason);
         } else if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
             self.replica.finish_recovery(survey.commands(signer.network, self.tails.as_ref()));

@@ -17,20 +17,13 @@ use super::{
     arrived::{Accepted, Answer, Arrived},
     request::Request,
 };
+use crate::Pace;
 
 /// The most that is asked for or being written at once, so that a peer's link stays responsive.
 const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_RANGES: usize = 64;
-/// A request is repeated after this long, doubled for each earlier try up to `MAX_DOUBLINGS` times.
-const TIMEOUT_MS: u64 = 200;
-const MAX_DOUBLINGS: usize = 3;
 /// Ranges that no source has are asked for again after this long.
 const REST_MS: u64 = 400;
-
-/// How long to wait for the answer to a request that has been sent so many times before.
-pub(super) fn timeout_ms(tries: usize) -> u64 {
-    TIMEOUT_MS << tries.min(MAX_DOUBLINGS)
-}
 
 /// Ranges pass through the first four collections in order.
 #[derive(Debug, Default)]
@@ -44,6 +37,9 @@ pub struct Download {
     rest_until_ms: u64,
     /// For each range that rests or is being tried again, the peers that lacked it.
     refusals: BTreeMap<FrameRange, BTreeSet<NodeId>>,
+    pace: Pace,
+    /// While there is no source, when to look for one again.
+    idle_until_ms: u64,
 }
 
 impl Download {
@@ -154,28 +150,33 @@ impl Download {
         {
             self.asked.entry(range).or_default();
         }
-        for (range, request) in self.asked.iter_mut().filter(|(_, request)| now_ms >= request.ask_at_ms) {
-            request.ask_at_ms = now_ms + timeout_ms(request.tries);
-            if let Some(&source) = request.tries.checked_rem(sources.len()).map(|turn| &sources[turn]) {
-                request.tries += 1;
-                send(source, Transfer::WantRange(*range));
+        for (range, Request { tries, .. }) in &mut self.asked {
+            if now_ms >= self.pace.due_ms(tries, 0)
+                && let Some(turn) = tries.count().checked_rem(sources.len())
+            {
+                tries.add(sources[turn], now_ms);
+                send(sources[turn], Transfer::WantRange(*range));
             }
         }
+        self.idle_until_ms = if sources.is_empty() { now_ms + REST_MS } else { 0 };
     }
 
     /// When to [`ask`](Self::ask) again.
     pub fn wake_at_ms(&self) -> u64 {
         let rested_at_ms =
             (self.waiting.is_empty() && !self.resting.is_empty()).then_some(self.rest_until_ms);
-        self.asked.values().map(|request| request.ask_at_ms).chain(rested_at_ms).min().unwrap_or(u64::MAX)
+        let due_ms = |request: &Request| self.pace.due_ms(&request.tries, 0).max(self.idle_until_ms);
+        self.asked.values().map(due_ms).chain(rested_at_ms).min().unwrap_or(u64::MAX)
     }
 
     /// Takes a peer's answer. If it lacks the range, the next is asked unless all have been.
-    pub fn hear(&mut self, from: NodeId, range: FrameRange, frames: Bytes) {
+    pub fn hear(&mut self, from: NodeId, range: FrameRange, frames: Bytes, now_ms: u64) {
+        let window_bytes = self.window().map(|range| range.bytes() as u64).sum();
         let Some(request) = self.asked.get_mut(&range) else { return };
         if frames.is_empty() {
             return request.pass_over(from);
         }
+        self.pace.learn(&request.tries, from, window_bytes, now_ms);
         let others = request.claims.iter().filter(|&(&source, _)| source != from);
         let alike_bytes =
             others.map(|(_, claim)| range.common_bytes(claim, &frames)).max().filter(|&it| it > 0);
@@ -227,5 +228,24 @@ mod tests {
         download.ask(0, &[source], |_, request| asked.push(request));
         assert!(matches!(asked[..], [_, Transfer::WantRange(range)] if range == from(2)));
         assert_eq!(download.ranges_left(), 1);
+    }
+
+    #[test]
+    fn a_slow_link_carries_few_ranges_twice() {
+        let range = |at: u64| FrameRange::try_from((Layout::TINY, StreamId(0), 8 * at, 8 * at + 8)).unwrap();
+        let source = NodeId { group: Name::new("cash"), number: 0 };
+        let (mut download, mut link, mut sent) = (Download::default(), VecDeque::new(), 0);
+        download.extend((0..3000).map(range).collect());
+        // One range in each step, so that a window takes longer than the first timeout.
+        for now_ms in (0..1_000_000).step_by(8) {
+            if let Some(Transfer::WantRange(range)) = link.pop_front() {
+                download.hear(source, range, Bytes::from_static(b"frames"), now_ms);
+                download.arrived.clear();
+                sent += 1;
+            }
+            download.ask(now_ms, &[source], |_, request| link.push_back(request));
+        }
+        assert_eq!(download.ranges_left(), 0);
+        assert!(sent < 3300, "{sent} were sent");
     }
 }

@@ -63,9 +63,9 @@ impl Fetch {
         self.target().map_or(0, |target| target.head.bytes_left())
     }
 
-    pub(super) fn hear_head(&mut self, from: NodeId, index: u64, offset: u64, piece: Bytes) {
+    pub(super) fn hear_head(&mut self, from: NodeId, index: u64, offset: u64, piece: Bytes, now_ms: u64) {
         if let Step::Downloading(target) = &mut self.step {
-            target.head.hear(from, index, offset, piece);
+            target.head.hear(from, index, offset, piece, now_ms);
         }
     }
 

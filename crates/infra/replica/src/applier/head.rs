@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use sb_protocol::NodeId;
 
-use super::{Transfer, download::timeout_ms};
+use super::Transfer;
+use crate::{Pace, Tries};
 
 /// The most pieces that are asked for at once.
 const WINDOW_PIECES: usize = 4;
@@ -21,8 +22,9 @@ pub struct HeadDownload {
     piece_bytes: u64,
     /// By offset.
     pieces: BTreeMap<u64, Bytes>,
-    /// By offset, how often each has been asked for, and when to ask again.
-    asked: BTreeMap<u64, (usize, u64)>,
+    /// By offset.
+    asked: BTreeMap<u64, Tries>,
+    pace: Pace,
     next_offset: u64,
     is_refused: bool,
 }
@@ -56,27 +58,27 @@ impl HeadDownload {
     pub fn ask(&mut self, now_ms: u64, mut send: impl FnMut(NodeId, Transfer)) {
         let Some(source) = self.source else { return };
         while self.asked.len() < WINDOW_PIECES && self.length_at(self.next_offset) > 0 {
-            self.asked.insert(self.next_offset, (0, 0));
+            self.asked.insert(self.next_offset, Tries::default());
             self.next_offset += self.length_at(self.next_offset);
         }
-        for (&offset, (tries, ask_at_ms)) in self.asked.iter_mut().filter(|(_, (_, at_ms))| now_ms >= *at_ms)
-        {
-            (*tries, *ask_at_ms) = (*tries + 1, now_ms + timeout_ms(*tries));
+        for (&offset, tries) in self.asked.iter_mut().filter(|(_, it)| now_ms >= self.pace.due_ms(it, 0)) {
+            tries.add(source, now_ms);
             send(source, Transfer::WantHead { index: self.index, offset });
         }
     }
 
     /// When to [`ask`](Self::ask) again.
     pub fn wake_at_ms(&self) -> u64 {
-        self.asked.values().map(|&(_, ask_at_ms)| ask_at_ms).min().unwrap_or(u64::MAX)
+        self.asked.values().map(|tries| self.pace.due_ms(tries, 0)).min().unwrap_or(u64::MAX)
     }
 
     /// Takes a [`Transfer::Head`].
-    pub fn hear(&mut self, from: NodeId, index: u64, offset: u64, piece: Bytes) {
+    pub fn hear(&mut self, from: NodeId, index: u64, offset: u64, piece: Bytes, now_ms: u64) {
         if (Some(from), index) != (self.source, self.index) || !self.asked.contains_key(&offset) {
             return;
         }
         if piece.len() as u64 == self.length_at(offset) {
+            self.pace.learn(&self.asked[&offset], from, self.asked.len() as u64 * self.piece_bytes, now_ms);
             self.asked.remove(&offset);
             self.pieces.insert(offset, piece);
         } else {

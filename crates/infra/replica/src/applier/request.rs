@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use sb_protocol::NodeId;
 
+use crate::Tries;
+
 #[derive(Debug, Default)]
 pub(super) struct Request {
-    pub(super) tries: usize,
-    pub(super) ask_at_ms: u64,
+    pub(super) tries: Tries,
     /// The sources that have answered, and not settled it.
     pub(super) passed_over: BTreeSet<NodeId>,
     /// What some of those have given, which no hash can judge.
@@ -18,7 +19,7 @@ pub(super) struct Request {
 impl Request {
     pub(super) fn pass_over(&mut self, source: NodeId) {
         if self.passed_over.insert(source) {
-            self.ask_at_ms = 0;
+            self.tries.hurry();
         }
     }
 }

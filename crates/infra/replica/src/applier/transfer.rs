@@ -115,11 +115,11 @@ impl<M: Machine> Applier<M> {
             Transfer::WantHead { index, offset } => self.serve_head(host, from, index, offset),
             Transfer::Head { index, offset, piece } => {
                 if let State::Fetching(fetch) = &mut self.state {
-                    fetch.hear_head(from, index, offset, piece);
+                    fetch.hear_head(from, index, offset, piece, host.uptime_ms());
                 }
             }
             Transfer::WantRange(range) => self.serve(host, from, range),
-            Transfer::Range(range, frames) => self.download.hear(from, range, frames),
+            Transfer::Range(range, frames) => self.download.hear(from, range, frames, host.uptime_ms()),
         }
     }
 

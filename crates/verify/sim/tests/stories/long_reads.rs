@@ -1,13 +1,11 @@
 //! Reads whose answers fill the link to their gateway.
 
-use std::{cell::Cell, rc::Rc};
-
 use sb_client::api::{GetBlock, SendAndWait};
 use sb_group::Message;
-use sb_protocol::{NodeId, Status, wire};
+use sb_protocol::{NodeId, Status};
 use sb_sim::Story;
 
-use crate::{CASH, CASH_AND_TICKETS, genesis};
+use crate::{CASH, CASH_AND_TICKETS, genesis, narrow_links::narrow_link};
 
 const GATEWAY: NodeId = NodeId::gateway(0);
 
@@ -27,25 +25,11 @@ fn with_long_blocks(count: usize) -> (Story, Vec<GetBlock>) {
     (story, calls)
 }
 
-/// From now on, all that goes to the gateway queues for a link that carries so much.
-fn narrow_link(story: &mut Story, bytes_per_ms: u64) {
-    let (queued_bytes, mut drained_ms) = (Rc::new(Cell::new(0_u64)), 0);
-    let queue = queued_bytes.clone();
-    story.lose(move |now_ms, _, to, message| {
-        let carried = now_ms.saturating_sub(drained_ms) * bytes_per_ms;
-        let added = message.filter(|_| to == GATEWAY).map_or(0, |it| wire::encode(it).len() as u64);
-        queue.update(|bytes| bytes.saturating_sub(carried) + added);
-        drained_ms = drained_ms.max(now_ms);
-        false
-    });
-    story.delay_by(move |_, to| if to == GATEWAY { 1 + queued_bytes.get() / bytes_per_ms } else { 1 });
-}
-
 #[test]
 fn long_answers_on_a_narrow_link_all_come_and_neither_delay_a_single_nor_depose_the_leader() {
     let (mut story, calls) = with_long_blocks(16);
     let leader = story.leader(CASH);
-    narrow_link(&mut story, 1_250);
+    narrow_link(&mut story, GATEWAY, 1_250);
     let reads = Vec::from_iter(calls.iter().map(|call| story.begin(0, call.clone())));
     story.wait_ms(100);
 

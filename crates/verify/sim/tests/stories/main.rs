@@ -30,6 +30,7 @@ mod lost_parts;
 mod lying_ledgers;
 mod machines;
 mod messages;
+mod narrow_links;
 mod old_disks;
 mod old_history;
 mod other_rules;

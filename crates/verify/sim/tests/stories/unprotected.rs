@@ -32,7 +32,7 @@ pub(crate) fn start(seed: u64) -> Story {
 }
 
 /// Its gateways keep only notes.
-fn start_unswitched(seed: u64) -> Story {
+pub(crate) fn start_unswitched(seed: u64) -> Story {
     Story::start_unswitched(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
 }
 

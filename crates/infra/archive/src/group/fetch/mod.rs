@@ -198,11 +198,11 @@ impl Group {
             }
             (Transfer::Head { index, offset, piece }, Step::Downloading { head, .. }, _) => {
                 is_progress = !piece.is_empty();
-                head.hear(from, index, offset, piece);
+                head.hear(from, index, offset, piece, context.now_ms);
             }
             (Transfer::Range(range, frames), Step::Downloading { .. }, Some(target)) => {
                 is_progress = false;
-                target.download.hear(from, range, frames);
+                target.download.hear(from, range, frames, context.now_ms);
             }
             _ => is_progress = false,
         }

@@ -12,7 +12,8 @@ use sb_protocol::{NodeId, sabotage::Bug, wire};
 
 use super::{seats::count_together, stream::Relation};
 use crate::{
-    Entry, Generation, Mark, Membership, OperationError, Position, Recovery, RecoveryStep, Standing,
+    Entry, Generation, Mark, Membership, OperationError, Pace, Position, Recovery, RecoveryStep, Standing,
+    Tries,
     archival::MAX_FORGED,
     archive::{self, Choice, End, Holding, Report, Request, Run, SignedFence, ToArchive, Wanted},
     consensus::{Consensus, Local, MAX_BACKLOG_BYTES},
@@ -20,9 +21,9 @@ use crate::{
     wal::BatchNumber,
 };
 
-/// A request for entries is repeated after this long, and two round trips.
+/// A fence that is denied is raised after this long, and two round trips.
 const REPEAT_AFTER_MS: u64 = 200;
-/// An archive from which nothing useful has come for this long is passed over, if the others are a majority.
+/// An archive from which nothing useful has come for this long, and what the link needs, is passed over, if the others are a majority.
 const STALLED_AFTER_MS: u64 = 3_000;
 /// Once a majority have answered the first question, the others get this long. They may know of a later fence.
 const STRAGGLERS_MS: u64 = 200;
@@ -56,7 +57,9 @@ pub(super) struct Attempt {
     /// The batch that records that it has given up its state, if it has.
     started_over_in: Option<BatchNumber>,
     fetched_bytes: u64,
-    ask_at_ms: u64,
+    /// Of the request for entries that is open.
+    tries: Tries,
+    pace: Pace,
     /// How far the fetch had come when it last moved, and when that was.
     moved: ([u64; 2], u64),
 }
@@ -327,7 +330,8 @@ impl Consensus {
         let attempt = self.attempt();
         if attempt.moved.0 != progress {
             attempt.moved = (progress, now_ms);
-        } else if now_ms >= attempt.moved.1 + STALLED_AFTER_MS {
+        } else if now_ms >= attempt.moved.1 + STALLED_AFTER_MS + attempt.pace.allowance_ms() {
+            attempt.tries.hurry();
             attempt.moved.1 = now_ms;
             if attempt.base.take().is_some() {
                 return;
@@ -344,6 +348,10 @@ impl Consensus {
     /// longest log saves most of what was told unprotected.
     fn choose_source(&mut self, host: &mut dyn Host) {
         let (now_ms, attempt) = (host.uptime_ms(), self.archiving.attempt.as_ref().expect("it is under way"));
+        // The source's reports wait behind its answer, so their absence is no reason to ask another.
+        if attempt.source.is_some() && attempt.tries.count() > 0 {
+            return;
+        }
         let mut fenced = self.answers(now_ms);
         fenced.retain(|(_, it)| {
             Some(it.holding.fence.generation) == attempt.fence.map(|fence| fence.generation)
@@ -379,9 +387,11 @@ impl Consensus {
     }
 
     fn want_entries(&mut self, host: &mut dyn Host, requests: impl IntoIterator<Item = (NodeId, Wanted)>) {
-        if host.uptime_ms() >= self.attempt().ask_at_ms {
-            self.attempt().ask_at_ms = host.uptime_ms() + self.repeat_after_ms();
+        let (now_ms, round_trip_ms) = (host.uptime_ms(), self.archives().map_or(0, |it| it.round_trip_ms()));
+        let Attempt { tries, pace, .. } = self.attempt();
+        if now_ms >= pace.due_ms(tries, 2 * round_trip_ms) {
             for (id, wanted) in requests {
+                tries.add(id, now_ms);
                 host.send(id, Channel::Replication, wire::encode(&ToArchive::WantEntries(wanted)).into());
             }
         }
@@ -450,9 +460,11 @@ impl Consensus {
             let (batch, attempt) = (self.writer.latest(), self.attempt());
             (attempt.started_over_in, attempt.has_parted, attempt.is_state_doubted) =
                 (Some(batch), false, false);
+            attempt.tries = Tries::default();
             attempt.base = older.map(|(id, _)| id).filter(|_| started_over_in.is_none());
             return true;
         } else if relation != Relation::Ahead {
+            self.attempt().tries = Tries::default();
             self.set_step(RecoveryStep::Collecting);
             if !self.has_tail(host) {
                 self.end_collecting();
@@ -474,11 +486,15 @@ impl Consensus {
         let end_at =
             |index: u64| ends.get(usize::try_from(index.checked_sub(run.after.index())?).ok()?).copied();
         let (commit, own_end, attempt) = (self.commit(), self.archival.end, self.attempt());
+        let bytes = run.entries.iter().map(Entry::bytes).sum();
+        if wanted.after == commit {
+            attempt.pace.learn(&attempt.tries, from, bytes, host.uptime_ms());
+        }
         if attempt.source.is_none() {
             // One for each archive that may have been asked, at each other's end.
             if let Some(end) = end_at(wanted.after).filter(|_| attempt.ends.len() < 64) {
                 attempt.ends.insert((from, wanted.after), end);
-                attempt.ask_at_ms = host.uptime_ms();
+                attempt.tries = Tries::default();
             }
         } else if let Some((source, holding)) = attempt.source
             && attempt.base.unwrap_or(source) == from
@@ -487,8 +503,8 @@ impl Consensus {
             // Only the source's log was chosen, and its entries after its checkpoint bear these out.
             let taken = commit + 1..=if from == source { u64::MAX } else { holding.checkpoint };
             let Some(theirs) = end_at(commit).filter(|_| run.end.end.index() > commit) else { return };
-            (attempt.has_parted, attempt.ask_at_ms) = (theirs != own_end, host.uptime_ms());
-            attempt.fetched_bytes += run.entries.iter().map(Entry::bytes).sum::<u64>();
+            (attempt.has_parted, attempt.tries) = (theirs != own_end, Tries::default());
+            attempt.fetched_bytes += bytes;
             if theirs == own_end {
                 self.take_as_committed(
                     run.entries.iter().filter(|entry| taken.contains(&entry.position.index)),
