@@ -14,6 +14,7 @@ use crate::{
     Admitted, Applicant, BUNDLE_LOG, Call, CancelOutcome, Command, Context, Holding, LatestMarks, Leader,
     NoStatus, Pulse, Request, Response, RoleState, Route, Rule, RuleCounts, Space, Tidy, Trouble, Verdicts,
     Witness,
+    history::room::Lack,
     machine::Applied,
     overload::{
         admission::{Gathered, Latecomers, Saving, Terms, gather_ms},
@@ -104,7 +105,7 @@ pub(crate) struct Leadership<L> {
     pub(crate) silences: Silences,
     pub(crate) overloaded_by: RuleCounts,
     /// Whether too many of the group's disks are nearly full.
-    pub(crate) lacks_room: bool,
+    pub(crate) lack_of_room: Option<Lack>,
     latecomers: Latecomers,
     /// Busy senders' calls that the role is not ready for, each with its weight, and that by gateway.
     held: VecDeque<(Save, usize)>,
@@ -143,7 +144,7 @@ impl<L: Leader> Leadership<L> {
             latest_marks: LatestMarks::default(),
             silences: Silences::default(),
             overloaded_by: RuleCounts::default(),
-            lacks_room: false,
+            lack_of_room: None,
             latecomers: Latecomers::default(),
             held: VecDeque::new(),
             held_space: Space::new(MAX_SAVING_WEIGHT, 0),
@@ -174,7 +175,7 @@ impl<L: Leader> Leadership<L> {
             Request::Save { bundles, watch, within_ms, senders } => self
                 .save(cx, Save { call, arrived_ms: cx.host.uptime_ms(), bundles, watch, within_ms, senders }),
             // A builder group may have room where this ledger has none.
-            Request::Stage { .. } if self.lacks_room => {
+            Request::Stage { .. } if self.lack_of_room.is_some() => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable))
             }
             request if !request.reads() => self.role.request(cx, call, request),
@@ -247,8 +248,9 @@ impl<L: Leader> Leadership<L> {
             cx.host.reach(Point::Overloaded);
             return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
         }
+        let lacks_room = self.lack_of_room.is_some_and(|it| it == Lack::OfReplicas || !cx.saves_singles());
         let is_full =
-            self.lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
+            lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
         let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
         bundles.retain(|SignedBundle { bundle, .. }| {
             let within_ms = within_ms.get(terms.len());

@@ -350,7 +350,7 @@ impl<L: Leader> Server<L> {
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
         troubles.extend(self.continuity_trouble());
         troubles.extend(self.mover.health(&self.replica, &mut gauges));
-        if self.room.is_lacking {
+        if self.room.lack.is_some() {
             troubles
                 .push("its group refuses new bundles, since too many of its disks are nearly full".into());
         }
@@ -864,7 +864,7 @@ impl<L: Leader> Process for Server<L> {
         self.ask_for_newer(host);
         let mover_ms = self.mover.advance(host, &mut self.replica);
         self.room.advance(host, &self.replica);
-        self.lead.iter_mut().for_each(|(lead, _)| lead.lacks_room = self.room.is_lacking);
+        self.lead.iter_mut().for_each(|(lead, _)| lead.lack_of_room = self.room.lack);
         loop {
             let wake_ms = self.as_leader(host, |lead, cx| {
                 cx.keep_time();

@@ -1,6 +1,7 @@
 //! A group that is about to lose most of its replicas, or of its archives, to full disks refuses new bundles instead.
 //!
 //! A node stops at its first failed write, and a group that has stopped cannot commit the change that would make room.
+//! A ledger needs no archives for its singles, so it refuses those only for its own disks.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +19,15 @@ const BELIEVED_MS: u64 = 2_000;
 pub(crate) struct Room {
     /// The nodes that are short of room, each with the uptime at which it last said so.
     short: BTreeMap<NodeId, u64>,
-    /// Whether this replica leads, and too few have room.
-    pub(crate) is_lacking: bool,
+    /// `None` unless this replica leads, and too few have room.
+    pub(crate) lack: Option<Lack>,
+}
+
+/// Whose disks are nearly full.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lack {
+    OfReplicas,
+    OnlyOfArchives,
 }
 
 impl Room {
@@ -30,7 +38,7 @@ impl Room {
     pub(crate) fn advance(&mut self, host: &mut dyn Host, replica: &Replica<GroupMachine<impl RoleState>>) {
         let (me, is_short) = (replica.id(), host.is_short_of_room());
         if !is_short && self.short.is_empty() {
-            return self.is_lacking = false;
+            return self.lack = None;
         }
         let now_ms = host.uptime_ms();
         if is_short
@@ -53,7 +61,11 @@ impl Room {
         };
         let (short, others): (Vec<_>, Vec<_>) =
             replica.archive_nodes().partition(|it| self.short.contains_key(it));
-        self.is_lacking = replica.is_leading()
-            && (2 * members.iter().filter(has_room).count() <= members.len() || short.len() > others.len());
+        let lack = if 2 * members.iter().filter(has_room).count() <= members.len() {
+            Some(Lack::OfReplicas)
+        } else {
+            (short.len() > others.len()).then_some(Lack::OnlyOfArchives)
+        };
+        self.lack = lack.filter(|_| replica.is_leading());
     }
 }

@@ -365,15 +365,16 @@ async fn old_history_is_served_from_s3_whose_outage_raises_an_alarm_and_stops_no
 
 #[tokio::test]
 async fn a_group_whose_disks_are_nearly_full_refuses_bundles_and_can_still_be_given_a_store() {
-    refuses_and_takes_a_store(|_, _| true).await;
+    refuses_and_takes_a_store(false).await;
 }
 
 #[tokio::test]
-async fn a_group_whose_archives_are_nearly_full_does_the_same() {
-    refuses_and_takes_a_store(|file, id| file.archives.has_node(id)).await;
+async fn a_group_whose_archives_are_nearly_full_does_the_same_but_takes_singles() {
+    refuses_and_takes_a_store(true).await;
 }
 
-async fn refuses_and_takes_a_store(is_short: impl Fn(&NetworkFile, NodeId) -> bool) {
+async fn refuses_and_takes_a_store(is_of_archives: bool) {
+    let is_short = |file: &NetworkFile, id: NodeId| !is_of_archives || file.archives.has_node(id);
     let mut fleet = Fleet::found(3).await;
     let past = Past::make(&fleet).await;
     for host in 0..2 {
@@ -394,7 +395,7 @@ async fn refuses_and_takes_a_store(is_short: impl Fn(&NetworkFile, NodeId) -> bo
         async || format!("{:?}", fleet.leader(PAYMENTS).await.role.health).contains("nearly full");
     eventually("the ledger says why it refuses", async || is_refusing().await.then_some(())).await;
     eventually("a payment is refused", async || {
-        let bundle = transaction(fleet.file().network.name, PAYMENTS, false).into();
+        let bundle = transaction(fleet.file().network.name, PAYMENTS, is_of_archives).into();
         let sent = impatient(&fleet)
             .await
             .call(&api::SendBundles { bundles: vec![bundle], notify: Default::default() })
@@ -403,6 +404,9 @@ async fn refuses_and_takes_a_store(is_short: impl Fn(&NetworkFile, NodeId) -> bo
         matches!(sent[0].0, Err(ApiError::Refused(Refusal::Overloaded { .. }))).then_some(())
     })
     .await;
+    if is_of_archives {
+        fleet.pay(false).await;
+    }
     name_store(&fleet, fleet.path("store").to_str().unwrap()).await;
     until_status_says(&fleet, "mount it, or make it once").await;
     fs::create_dir_all(fleet.path("store/history")).unwrap();
