@@ -22,6 +22,7 @@ use crate::{
     },
     rpc::early_calls::callers,
     silences::Silences,
+    time::unheard::UnheardTime,
 };
 
 /// The gateways share this much weight that has been taken in and is not yet acknowledged.
@@ -103,6 +104,7 @@ pub(crate) struct Leadership<L> {
     pub(crate) witness: Witness,
     pub(crate) latest_marks: LatestMarks,
     pub(crate) silences: Silences,
+    pub(crate) unheard: UnheardTime,
     pub(crate) overloaded_by: RuleCounts,
     /// Whether too many of the group's disks are nearly full.
     pub(crate) lack_of_room: Option<Lack>,
@@ -143,6 +145,7 @@ impl<L: Leader> Leadership<L> {
             witness: Witness::logged(cx.network, cx.replica, cx.network.groups()),
             latest_marks: LatestMarks::default(),
             silences: Silences::default(),
+            unheard: UnheardTime::new(cx.host.uptime_ms()),
             overloaded_by: RuleCounts::default(),
             lack_of_room: None,
             latecomers: Latecomers::default(),
@@ -171,6 +174,9 @@ impl<L: Leader> Leadership<L> {
             return cx.answer(call, Response::Trouble(Trouble::Rejected));
         }
         self.role.heard(cx, call.from);
+        if call.from.is_gateway() {
+            self.unheard.hear_gateway(cx.host.uptime_ms());
+        }
         match request {
             Request::Save { bundles, watch, within_ms, senders } => self
                 .save(cx, Save { call, arrived_ms: cx.host.uptime_ms(), bundles, watch, within_ms, senders }),
@@ -605,7 +611,8 @@ impl<L: Leader> Leadership<L> {
             let unlogged_ms = mem::take(&mut self.unlogged_ms);
             let ran_ms = unlogged_ms + now_ms - mem::replace(&mut self.tidied_ms, now_ms);
             let was_silent = cx.confirmed_index() < mem::replace(&mut self.tidied_index, cx.applied_index());
-            let untold_ms = if was_silent { ran_ms } else { unlogged_ms };
+            let unheard_ms = self.unheard.take_ms(now_ms);
+            let untold_ms = if was_silent { ran_ms } else { unlogged_ms + unheard_ms };
             if untold_ms > 0 && cx.network.retention_s.is_some() && cx.machine().0.format.number >= HAS_UNTOLD
             {
                 cx.propose_any(&Command::Untold(untold_ms));

@@ -783,7 +783,10 @@ impl<L: Leader> Server<L> {
             Message::Received { piece, is_wanted } => {
                 cx.resources.responder.received(cx.host, &route, (piece, is_wanted), cx.network.delay_ms)
             }
-            Message::Ping { awaited, .. } => {
+            Message::Ping { awaited, is_served, .. } => {
+                if is_served && from.is_gateway() {
+                    lead.unheard.hear_gateway(cx.host.uptime_ms());
+                }
                 lead.role.heard(cx, from);
                 cx.resources.responder.tend_deliveries(cx.host, &route, cx.network.delay_ms);
                 lead.pong(

@@ -3,4 +3,5 @@
 pub(crate) mod leader;
 pub(crate) mod outside;
 pub(crate) mod running;
+pub(crate) mod unheard;
 pub(crate) mod unlogged;

@@ -334,24 +334,51 @@ fn a_ledger_settles_without_a_store_that_was_named_while_it_was_down() {
     assert_eq!(receipt.verify(&Story::network(&CASH_AND_TICKETS)), Ok(id));
 }
 
-#[test]
-fn an_outcome_is_kept_for_the_retention_from_when_the_archives_let_it_be_told() {
+fn assert_the_retention_begins_after(outage: impl Fn(&mut Story)) {
     let mut story = start();
     story.revise(|network| network.retention_s = Some(5));
     story.wait_ms(2000);
     story.wait_until_slot_age(500);
     let bought = purchase(&mut story, 1);
     let id = story.send(&bought).unwrap();
-    for (is_frozen, for_ms) in [(true, 70_000), (false, 2000)] {
-        story.archives()[..2].iter().for_each(|&archive| story.freeze(archive, is_frozen));
-        story.wait_ms(for_ms);
-    }
+    outage(&mut story);
+    story.wait_ms(2000);
 
     let status = story.status(id);
     assert!(matches!(status, Status::Applied { .. } | Status::Failed(_)), "{status:?}");
     story.wait_ms(30_000);
     story.forget_outcomes();
     assert_eq!(story.status(id), Status::Pruned);
+}
+
+#[test]
+fn an_outcome_is_kept_for_the_retention_from_when_the_archives_let_it_be_told() {
+    assert_the_retention_begins_after(|story| {
+        story.archives()[..2].iter().for_each(|&archive| story.freeze(archive, true));
+        story.wait_ms(70_000);
+        story.archives()[..2].iter().for_each(|&archive| story.freeze(archive, false));
+    });
+}
+
+#[test]
+fn an_outcome_is_kept_for_the_retention_from_when_a_gateway_can_hear_it() {
+    for is_both_ways in [true, false] {
+        assert_the_retention_begins_after(|story| {
+            story.lose(move |_, from, to, _| to.is_gateway() || is_both_ways && from.is_gateway());
+            story.wait_ms(70_000);
+            story.heal();
+        });
+    }
+}
+
+#[test]
+fn an_outcome_is_kept_for_the_retention_after_a_pause_of_its_whole_group() {
+    assert_the_retention_begins_after(|story| {
+        story.wait_ms(2000);
+        story.members(crate::BUILDER).into_iter().for_each(|id| story.freeze(id, true));
+        story.wait_ms(70_000);
+        story.members(crate::BUILDER).into_iter().for_each(|id| story.freeze(id, false));
+    });
 }
 
 #[test]
