@@ -2,7 +2,7 @@
 //!
 //! | name | contents |
 //! | --- | --- |
-//! | `gateway` | one [`Summary`], after the format's version. It is replaced whole. |
+//! | `gateway` | one [`Summary`], and from format 10 an [`Inventory`], each after the format's version. It is replaced whole. |
 //! | `marks` | from format 10, the [marks](crate::stored_marks) of all groups. It is replaced whole. |
 //! | `notes-NUMBER` | a segment: [`Record`]s of all ledgers, in the order in which they came |
 //!
@@ -26,13 +26,39 @@ pub(super) struct Summary {
     pub(super) fences: BTreeMap<Name, Fence>,
     /// For each ledger, a mark beyond which no note is missing.
     pub(super) complete_after: BTreeMap<Name, SignedMark>,
+    /// A record of its own, which a program of format 9 does not read.
+    #[serde(skip)]
+    pub(super) inventory: Option<Inventory>,
+}
+
+/// Which segments there must be. Only by this can one that is lost be told from one that was archived and dropped.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Inventory {
+    pub(super) numbers: Vec<u64>,
+    /// Those that have been begun since then have consecutive numbers from this one on.
+    pub(super) next: u64,
+}
+
+impl Inventory {
+    /// The numbers that are not `present`. One stands for each gap among the later ones.
+    fn missing(&self, present: &BTreeMap<u64, u64>) -> Vec<u64> {
+        let later = present.keys().filter(|&&number| number > self.next).map(|number| number - 1);
+        self.numbers.iter().copied().chain(later).filter(|it| !present.contains_key(it)).collect()
+    }
 }
 
 impl Summary {
     /// `None` if it is missing or damaged.
     pub(super) fn read(disk: &dyn Disk) -> Result<Option<Self>, Fatal> {
-        match record::scan::<(u16, Bytes)>(&read_file(disk, SUMMARY_FILE)?, 0).flatten().next() {
-            Some((FORMAT_VERSION, summary)) => Ok(wire::decode(&summary).ok()),
+        let bytes = read_file(disk, SUMMARY_FILE)?;
+        let mut records = record::scan::<(u16, Bytes)>(&bytes, 0);
+        match records.next().flatten() {
+            Some((FORMAT_VERSION, summary)) => {
+                let inventory = records
+                    .next()
+                    .map(|it| it.and_then(|(_, it)| wire::decode(&it).ok()).unwrap_or_default());
+                Ok(wire::decode(&summary).ok().map(|summary| Self { inventory, ..summary }))
+            }
             Some((version, _)) => Err(Fatal::Mismatch(format!(
                 "the data directory is in format {version}, and this program reads format {FORMAT_VERSION}"
             ))),
@@ -43,6 +69,9 @@ impl Summary {
     pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let mut bytes = Vec::new();
         record::append(&mut bytes, 0, &(FORMAT_VERSION, Bytes::from(wire::encode(self))));
+        if let Some(inventory) = &self.inventory {
+            record::append(&mut bytes, 0, &(FORMAT_VERSION, Bytes::from(wire::encode(inventory))));
+        }
         replace_file(disk, SUMMARY_FILE, &bytes)
     }
 }
@@ -89,12 +118,14 @@ pub(super) struct Extent {
 }
 
 impl Extent {
-    /// All segments, oldest first.
-    pub(super) fn list(disk: &dyn Disk) -> io::Result<Vec<Self>> {
-        let parse = |(file, bytes): (String, u64)| {
-            Some(Self { number: file.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?, bytes })
-        };
-        Ok(disk.list()?.into_iter().filter_map(parse).collect())
+    /// All segments, oldest first. One that is empty, or is missing by the `inventory`, [reads](Self::read) as damaged.
+    pub(super) fn list(disk: &dyn Disk, inventory: Option<&Inventory>) -> io::Result<Vec<Self>> {
+        let parse =
+            |(file, bytes): (String, u64)| Some((file.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?, bytes));
+        let mut sizes = BTreeMap::from_iter(disk.list()?.into_iter().filter_map(parse));
+        let missing = inventory.map(|it| it.missing(&sizes)).unwrap_or_default();
+        sizes.extend(missing.into_iter().map(|number| (number, 0)));
+        Ok(sizes.into_iter().map(|(number, bytes)| Self { number, bytes: bytes.max(1) }).collect())
     }
 
     fn file(self) -> String {

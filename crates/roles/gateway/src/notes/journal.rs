@@ -11,7 +11,7 @@ use sb_host::{Disk, Fatal, Host, Lane};
 use sb_protocol::{Name, NodeId};
 use sb_replica::are_tails_kept;
 
-use super::format::{Extent, Record, Summary};
+use super::format::{Extent, Inventory, Record, Summary};
 use crate::{GatewayConfig, gateway::Finished};
 
 /// A segment is closed at this size. It is dropped whole, and is one page for a recovery.
@@ -32,11 +32,13 @@ struct Segment {
     durable_bytes: u64,
     /// The latest of each ledger's each lead.
     marks: BTreeMap<(Name, u64), SignedMark>,
+    /// Whether it was found so at the start.
+    is_damaged: bool,
 }
 
 impl Segment {
     fn new(extent: Extent) -> Self {
-        Self { extent, durable_bytes: extent.bytes, marks: BTreeMap::new() }
+        Self { extent, durable_bytes: extent.bytes, marks: BTreeMap::new(), is_damaged: false }
     }
 
     fn add(&mut self, &Record { ledger, mark, .. }: &Record) {
@@ -51,6 +53,8 @@ pub(super) struct Journal {
     segments: VecDeque<Segment>,
     /// The number of the segment to write to. Those of earlier runs may have torn ends, and are left as they are.
     open_number: u64,
+    /// What that was at the start.
+    first_own_number: u64,
     gathered: Vec<Record>,
     dropped: Vec<Extent>,
     begun: WriteNumber,
@@ -64,7 +68,13 @@ impl Journal {
         config: &GatewayConfig,
     ) -> Result<(Self, BTreeMap<Name, KeptTail>), Fatal> {
         let (network, gateway) = (config.network.name, config.number);
-        let blank = || Summary { network, gateway, fences: BTreeMap::new(), complete_after: BTreeMap::new() };
+        let blank = || Summary {
+            network,
+            gateway,
+            fences: BTreeMap::new(),
+            complete_after: BTreeMap::new(),
+            inventory: Some(Inventory::default()),
+        };
         let mut summary = Summary::read(&*disk)?.unwrap_or_else(blank);
         if (summary.network, summary.gateway) != (network, gateway) {
             let (owner, me) = (NodeId::gateway(summary.gateway), NodeId::gateway(gateway));
@@ -78,10 +88,13 @@ impl Journal {
         summary.fences.retain(|&group, it| is_unknown(group) || it.is_signed_by(&config.network, group));
         summary.complete_after.retain(|&ledger, it| it.is_signed_by(&config.network, ledger));
         let (mut segments, mut last_stretches, mut is_damaged) = (VecDeque::new(), BTreeMap::new(), false);
-        for extent in Extent::list(&*disk)? {
+        for extent in Extent::list(&*disk, summary.inventory.as_ref())? {
             let mut segment = Segment::new(extent);
             for record in extent.read(&*disk)? {
-                record.as_ref().map_or_else(|| is_damaged = true, |it| segment.add(it));
+                match &record {
+                    Some(record) => segment.add(record),
+                    None => (is_damaged, segment.is_damaged) = (true, true),
+                }
                 last_stretches.extend(record.filter(Record::is_stretch).map(|it| (it.ledger, it)));
             }
             segments.push_back(segment);
@@ -92,12 +105,14 @@ impl Journal {
         }
         let kept = |it: &Record| Some((it.ledger, KeptTail::after(it.mark, &it.stretch()?)));
         let is_own = |it: &&Record| it.mark.is_signed_by(&config.network, it.ledger);
+        let open_number = segments.back().map_or(0, |it| it.extent.number + 1);
         let journal = Self {
             disk,
             summary,
             // The last run may have died before it had made the summary durable.
             has_new_summary: true,
-            open_number: segments.back().map_or(0, |it| it.extent.number + 1),
+            open_number,
+            first_own_number: open_number,
             segments,
             gathered: Vec::new(),
             dropped: Vec::new(),
@@ -148,23 +163,31 @@ impl Journal {
         self.segments.iter().flat_map(|it| &it.marks).map(|(&(ledger, _), &mark)| (ledger, mark))
     }
 
-    /// What is durable of the segments that have records of `ledger`, from the number `from` on.
+    /// What is durable of the segments that may have records of `ledger`, from the number `from` on.
     pub(super) fn extents_of(&self, ledger: Name, from: u64) -> impl Iterator<Item = Extent> {
-        let has_notes =
-            move |it: &&Segment| it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some();
+        let has_notes = move |it: &&Segment| {
+            it.is_damaged || it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some()
+        };
         let segments = self.segments.iter().filter(move |it| it.extent.number >= from).filter(has_notes);
         segments.map(|it| Extent { bytes: it.durable_bytes, ..it.extent })
     }
 
     /// Forgets the marks that are archived, and drops each segment that has no other.
     pub(super) fn drop_archived(&mut self, is_archived: impl Fn(Name, &SignedMark) -> bool) {
-        self.segments.retain_mut(|segment| {
+        for segment in &mut self.segments {
             segment.marks.retain(|&(ledger, _), mark| !is_archived(ledger, mark));
-            if segment.marks.is_empty() {
+        }
+        // Damage stays as long as any later segment that was found with it, which would otherwise seem to follow no gap.
+        let found = self.segments.iter().filter(|it| it.extent.number < self.first_own_number);
+        let last_found = found.rev().find(|it| !it.marks.is_empty()).map(|it| it.extent.number);
+        self.segments.retain(|segment| {
+            let is_needed =
+                !segment.marks.is_empty() || segment.is_damaged && Some(segment.extent.number) < last_found;
+            if !is_needed {
                 self.dropped.push(segment.extent);
                 self.open_number = self.open_number.max(segment.extent.number + 1);
             }
-            !segment.marks.is_empty()
+            is_needed
         });
     }
 
@@ -182,6 +205,13 @@ impl Journal {
             return;
         }
         self.begun += 1;
+        self.has_new_summary |=
+            are_tails_kept(host) && (self.summary.inventory.is_none() || !self.dropped.is_empty());
+        if self.has_new_summary {
+            let numbers = self.segments.iter().map(|it| it.extent.number);
+            self.summary.inventory = are_tails_kept(host)
+                .then(|| Inventory { numbers: numbers.collect(), next: self.open_number });
+        }
         let appended = (!self.gathered.is_empty()).then(|| self.take_gathered());
         if self.segments.len() > MAX_SEGMENTS_OF_NOTES && !are_tails_kept(host) {
             self.drop_oldest();

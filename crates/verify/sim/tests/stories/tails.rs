@@ -5,6 +5,7 @@ use sb_client::{
     api::{GetBlock, GetHead, GetStatus},
 };
 use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus};
+use sb_host::Disk;
 use sb_protocol::{Network, NodeId, Status, wire};
 use sb_replica::{Payload, Stretch};
 use sb_sim::Story;
@@ -207,6 +208,48 @@ fn a_leader_that_began_at_a_peers_checkpoint_leaves_no_gap_in_a_tail() {
         recover_in_doubt(&mut story, CASH_0);
 
         assert_kept(&mut story, &told, 11);
+    });
+}
+
+#[test]
+fn a_gateway_fetches_its_tail_again_if_a_file_of_it_is_missing_or_empty() {
+    tell_each([(0, false), (0, true), (1, false)], |(place, is_emptied)| {
+        let mut story = start(10);
+        destroy(&mut story, SECOND);
+        switch_off(&mut story, &[ARCHIVES]);
+        // Each start begins a new file.
+        let mut told = Vec::from([1, 10, 100].map(|amount| {
+            restart(&mut story, &[GATEWAYS]);
+            destroy(&mut story, SECOND);
+            pay(&mut story, 0, amount)
+        }));
+        story.kill(FIRST);
+        story.wait_ms(100);
+        let disk = story.back_up(FIRST);
+        let (file, _) =
+            disk.list().unwrap().into_iter().filter(|it| it.0.starts_with("notes-")).nth(place).unwrap();
+        disk.remove(&file).unwrap();
+        if is_emptied {
+            disk.write(&file, 0, &[]).unwrap();
+        }
+        disk.sync_directory().unwrap();
+        story.swap_disk(FIRST, &disk);
+        // It must remember the gap through a run in which it can fetch nothing.
+        story.lose(|_, _, to, _| to == FIRST);
+        story.boot(FIRST);
+        story.wait_ms(2000);
+        story.kill(FIRST);
+        story.wait_ms(100);
+        story.heal();
+        story.boot(FIRST);
+        story.wait_ms(3000);
+        told.push(pay_within_2_s(&mut story, 0, 1000));
+        lose_every_disk(&mut story, CASH);
+        restart(&mut story, &[ARCHIVES]);
+
+        recover_in_doubt(&mut story, CASH_0);
+
+        assert_kept(&mut story, &told, 1111);
     });
 }
 
