@@ -20,6 +20,8 @@ def saved(history):
             pass  # Rule 8 lets it wait. The clocks' trial judges that wait.
         elif history.last.get(id, {}).get("in_doubt") and not history.may_be_given_up(id):
             yield f"{id} ends in doubt, and was not alive in any time that was given up"
+        elif history.last.get(id, {}).get("in_doubt") and (acknowledged < math.inf or history.finals(id)):
+            yield f"{id} ends in doubt, though it was told at a time that was not given up"
         elif last in (100, None) or acknowledged < math.inf and last not in (200, 400):
             yield f"{id} ends with status {last}"
         if any(seen.value["status"] < 100 and seen.start > acknowledged for seen in history.statuses[id]):

@@ -54,7 +54,7 @@ async def back_up(scene: Scene, *more: str, name: str = "backup", is_fresh: bool
     return folder(scene, name)
 
 
-async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None, serves_on_s: float = 0) -> Faults:
+async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None, serves_on_s: float = 0, copy: Path | None = None) -> Faults:
     """The old nodes die, but for the `spared`, which call the restored ones for some seconds. The command is killed, and repeated."""
     network, spared = scene.network, spared or []
     await bad_moment(scene.dice)
@@ -65,6 +65,8 @@ async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None
     status, said = await network.run(*words)
     if status:
         raise SystemExit(f"safety FAILED: {sources} cannot be restored: {said}")
+    if copy:
+        shutil.copytree(out / "hosts", copy)
     await asyncio.sleep(serves_on_s)
     await kill(without(running(network.nodes + network.revoked), spared))
     gone = time.time()
@@ -132,13 +134,16 @@ async def the_old_network_is_stopped_last(scene: Scene) -> Faults:
 
 
 async def the_restored_folders_are_copied_again(scene: Scene) -> Faults:
-    """Every later change says to copy them. Nothing more may be lost by that, or by the next restart."""
-    faults = await restore(scene, await back_up(scene))
+    """The operator has kept them as `restore` wrote them. Nothing more may be lost by that, or by the next restart."""
+    faults = await restore(scene, await back_up(scene), copy=(kept := folder(scene, "as-restored")))
     await asyncio.sleep(60)  # So that the logs of the restore are pruned.
     await wipeouts.a_ledger_is_emptied(scene)
-    for node in scene.network.nodes:
-        for data in scene.network.operator.parent.glob(f"hosts/*/nodes/{node.config.parent.name}/*/"):
-            await (await asyncio.create_subprocess_exec("cp", "-a", "--remove-destination", data, node.config.parent)).wait()
+    copies = [(data, node) for node in scene.network.nodes for data in kept.glob(f"*/nodes/{node.config.parent.name}/*/")]
+    if not copies:
+        scene.network.troubles.append("the restore laid out no data to copy")
+    for data, node in copies:
+        await (await asyncio.create_subprocess_exec("cp", "-a", "--remove-destination", data, node.config.parent)).wait()
+    shutil.rmtree(kept)
     await asyncio.sleep(3)
     await disks.restart(scene.network.nodes)
     await scene.follow_advice()

@@ -1,4 +1,4 @@
-"""The trial of singles that are told while their ledger cannot reach the archives, and that are then lost with its disks."""
+"""The trial of singles that are told while their ledger cannot reach the archives, which then loses its disks. The gateways bring them back."""
 
 import asyncio
 import json
@@ -18,12 +18,13 @@ from cables import both_ways
 from clients import Clients
 from crashes import bad_moment
 from nemesis import Nemesis
-from network import ARCHIVES
+from network import ARCHIVES, Node
 from operating import Fault, Faults, History, Scene, start
 from overrides import kill, leader_first
 from splits import ids, without
 
 UNPROTECTED_S, ON_ITS_WAY_S = 4, 1
+FOLLOWED_S = 1  # By then every gateway has what another has told.
 
 
 async def go_unprotected_and_die(scene: Scene, ledger: str, is_copied: bool = False, reached: int = 0) -> Fault:
@@ -38,7 +39,12 @@ async def go_unprotected_and_die(scene: Scene, ledger: str, is_copied: bool = Fa
     await kill(scene.nodes(ledger))
     gone = time.time()
     await scene.network.cables.mend(ways, reset=True)
-    return {"given_up": [began, gone + ON_ITS_WAY_S], "down": [began + UNPROTECTED_S - 1, gone]}
+    return {"began": began, "given_up": [began, gone + ON_ITS_WAY_S], "through": [], "down": [began + UNPROTECTED_S - 1, gone]}
+
+
+def but_for(fault: Fault, gateways: list[Node]) -> Fault:
+    """Only what these told at the very end may have no other copy."""
+    return fault | {"through": ids(gateways), "given_up": [fault["down"][1] - FOLLOWED_S, fault["given_up"][1]], "may_ask": True}
 
 
 async def empty(scene: Scene, ledger: str) -> None:
@@ -55,7 +61,7 @@ async def consent(scene: Scene, chosen: str, fault: Fault, *more: str) -> Faults
         scene.network.troubles.append(f"the override of {chosen} ends with {said}")
     files = [path for path in scene.network.operator.glob("lost/*") if path.name in said]
     listed = [json.loads(line)["id"] for path in files for line in path.read_text().splitlines()]
-    doubted = {"doubted": [fault["given_up"][0], time.time()]} if "INCOMPLETE" in said else {}
+    doubted = {"doubted": [fault["began"], time.time()]} if "INCOMPLETE" in said else {}
     return {chosen.split("/")[0]: fault | {"asked": asked, "listed": listed} | doubted}
 
 
@@ -83,13 +89,13 @@ async def the_gateways_lose_their_power(scene: Scene) -> Faults:
     fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
     await scene.cut_the_power(gateways)
     start(gateways)
-    return await recover(scene, ledger, fault) | {"gateway": {}}
+    return await recover(scene, ledger, fault | {"may_ask": True}) | {"gateway": {}}
 
 
 async def a_gateway_is_down(scene: Scene) -> Faults:
     fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
     await kill(down := scene.nodes("gateway")[:1])
-    faults = await recover(scene, ledger, fault)
+    faults = await recover(scene, ledger, but_for(fault, down))
     start(down)
     await scene.follow_advice()
     return faults | {"gateway": {"nodes": ids(down)}}
@@ -100,7 +106,7 @@ async def a_gateway_is_emptied(scene: Scene) -> Faults:
     await scene.lose_disks(emptied := scene.nodes("gateway")[:1])
     await asyncio.sleep(2)
     await disks.restart(emptied)
-    return await recover(scene, ledger, fault) | {"gateway": {"nodes": ids(emptied)}}
+    return await recover(scene, ledger, but_for(fault, emptied)) | {"gateway": {"nodes": ids(emptied)}}
 
 
 async def a_gateway_is_put_back(scene: Scene) -> Faults:
@@ -108,7 +114,7 @@ async def a_gateway_is_put_back(scene: Scene) -> Faults:
     await asyncio.sleep(disks.LOST_S)
     fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
     await scene.lose_disks(old)
-    return await recover(scene, ledger, fault) | {"gateway": {"nodes": ids(old)}}
+    return await recover(scene, ledger, but_for(fault, old)) | {"gateway": {"nodes": ids(old)}}
 
 
 async def a_gateways_notes_are_damaged(scene: Scene) -> Faults:
@@ -116,17 +122,18 @@ async def a_gateways_notes_are_damaged(scene: Scene) -> Faults:
     await kill(damaged := scene.nodes("gateway")[:1])
     scene.damage(max(damaged[0].data.iterdir(), key=lambda path: len(path.read_bytes().rstrip(b"\0"))))
     start(damaged)
-    return await recover(scene, ledger, fault) | {"gateway": {"nodes": ids(damaged)}}
+    return await recover(scene, ledger, but_for(fault, damaged) | {"may_list": True}) | {"gateway": {"nodes": ids(damaged)}}
 
 
 async def consent_is_given_on_another_replica(scene: Scene) -> Faults:
     """The first has fenced the gateways and collected their notes, and then loses its disk again."""
     fault = await go_unprotected_and_die(scene, ledger := scene.ledger())
+    await disks.restart(scene.nodes("gateway"))
     await empty(scene, ledger)
     if not (await scene.admin("override", scene.nodes(ledger)[0].id, "--grow"))[0]:
-        return {ledger: {}}
+        scene.network.troubles.append("an override asked for no consent, though the gateways had restarted")
     await disks.restart(scene.nodes("gateway"))
-    return await recover(scene, ledger, fault) | {"gateway": {}}
+    return await recover(scene, ledger, fault | {"may_ask": True}) | {"gateway": {}}
 
 
 async def the_ledger_is_put_back_and_the_gateways_restart(scene: Scene) -> Faults:
@@ -136,7 +143,7 @@ async def the_ledger_is_put_back_and_the_gateways_restart(scene: Scene) -> Fault
     await asyncio.sleep(ON_ITS_WAY_S)
     await empty(scene, ledger)
     await asyncio.sleep(UNPROTECTED_S)
-    return await consent(scene, await advised(scene, ledger), fault, "--grow") | {"gateway": {}}
+    return await consent(scene, await advised(scene, ledger), fault | {"may_ask": True}, "--grow") | {"gateway": {}}
 
 
 async def the_ledger_is_put_back_and_starts_before_the_gateways(scene: Scene) -> Faults:
@@ -147,6 +154,7 @@ async def the_ledger_is_put_back_and_starts_before_the_gateways(scene: Scene) ->
     await asyncio.sleep(2 * UNPROTECTED_S)
     start(scene.nodes("gateway"))
     await asyncio.sleep(UNPROTECTED_S)
+    fault |= {"through": ids(scene.nodes("gateway")), "may_ask": True, "may_list": True}
     return await consent(scene, await advised(scene, ledger), fault, "--grow") | {"gateway": {}}
 
 
@@ -183,7 +191,7 @@ async def the_old_majority_serves_on_with_a_gateway(scene: Scene) -> Faults:
     await asyncio.sleep(UNPROTECTED_S)
     for node in side:
         node.pause()
-    faults = await consent(scene, chosen.id, {"given_up": [began], "through": ids(side[:1])})
+    faults = await consent(scene, chosen.id, {"began": began, "given_up": [began], "through": ids(side[:1]), "may_ask": True})
     for node in side:
         node.resume()
     await asyncio.sleep(UNPROTECTED_S)
@@ -235,38 +243,51 @@ def each_loss_is_listed(history: History) -> Iterator[str]:
             yield f"{fault['what']}: singles were given up with no consent"
 
 
+def nothing_is_given_up_needlessly(history: History) -> Iterator[str]:
+    """Consent is asked for only if a gateway was harmed. A single is listed only after a fork, or if a gateway's disk is damaged."""
+    for fault in given_up.losses(history):
+        if fault["asked"] and not fault.get("may_ask") or fault["listed"] and not fault.get("may_list"):
+            yield f"{fault['what']}: the override asked for consent, and listed {len(fault['listed'])} singles"
+
+
 def notes(history: History) -> list[str]:
     return [
-        f"{fault['what']}: {len({report['id'] for report in given_up.saved_in(fault)})} singles were told unprotected, "
+        f"{fault['what']}: {len({report['id'] for report in given_up.saved_in(fault)})} singles may have had no other copy, "
         f"{len(fault['listed'])} listed{', incomplete' * ('doubted' in fault)}"
         for fault in given_up.losses(history)
     ]
 
 
-def a_complete_list(history: History) -> Fault:
-    return next(fault for fault in given_up.losses(history) if fault["listed"] and "doubted" not in fault)
+def the_longest_list(history: History) -> Fault:
+    return max(given_up.losses(history), key=lambda fault: len(fault["listed"]))
 
 
 def a_loss_is_not_listed(history: History) -> None:
-    fault = a_complete_list(history)
+    fault = the_longest_list(history)
+    fault.pop("doubted", None)
     fault["listed"].remove(next(report["id"] for report in given_up.saved_in(fault) if report["id"] in fault["listed"]))
 
 
 def a_listed_single_lands(history: History) -> None:
-    history.last[a_complete_list(history)["listed"][0]].update(status=200, reason=None)
+    history.last[the_longest_list(history)["listed"][0]].update(status=200, reason=None)
 
 
 def nobody_was_asked(history: History) -> None:
-    a_complete_list(history)["asked"] = False
+    the_longest_list(history)["asked"] = False
+
+
+def singles_are_listed_for_no_reason(history: History) -> None:
+    del the_longest_list(history)["may_list"]
 
 
 SHARE_OF_RATE, LAYOUT = 0.25, given_up.LAYOUT
 extra_traffic, forget_what_has_no_copy = operating.extra_traffic, given_up.forget_what_has_no_copy
-SAFETY, TIMING = [each_loss_is_listed, operating.status_is_honest, *given_up.SAFETY], list[object]()
+SAFETY, TIMING = [each_loss_is_listed, nothing_is_given_up_needlessly, operating.status_is_honest, *given_up.SAFETY], list[object]()
 LIES = [
     *operating.LIES,
     *given_up.LIES,
     (promises.never_half, mutations.never_half),
     (promises.forward_only, mutations.forward_only),
+    (nothing_is_given_up_needlessly, singles_are_listed_for_no_reason),
     *((each_loss_is_listed, lie) for lie in (a_loss_is_not_listed, a_listed_single_lands, nobody_was_asked)),
 ]

@@ -44,11 +44,17 @@ async def two_groups_are_put_back(scene: Scene) -> Faults:
 
 
 async def every_group_is_put_back_and_the_gateways_restart(scene: Scene) -> Faults:
+    """So the ledgers ask for consent, and may doubt unknown ids. Nothing that was told is excused."""
     await disks.copy_disks(nodes := scene.nodes(*scene.network.replicated()))
     await asyncio.sleep(disks.LOST_S)
     await kill(nodes)
+    gone = time.time()
     await disks.restart(scene.nodes("gateway", ARCHIVES))
-    return await lose_and_recover(scene, *scene.network.replicated()) | {"gateway": {}, ARCHIVES: {}}
+    faults = await lose(scene, *scene.network.replicated())
+    await scene.follow_advice(may_lose=True)
+    for ledger in scene.clients.ledgers:
+        faults[ledger]["doubted"] = [gone, time.time()]
+    return faults | {"gateway": {}, ARCHIVES: {}}
 
 
 async def every_group_is_emptied(scene: Scene) -> Faults:
