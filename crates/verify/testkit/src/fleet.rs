@@ -272,16 +272,20 @@ impl Fleet {
         report.id
     }
 
-    /// Overrides a ledger whose gateways may have restarted. That takes consent, but no single may be listed.
-    /// A peer that the command names for its longer log is stopped.
+    /// Overrides a ledger whose gateways have restarted. The command must ask for consent for that alone, and then succeed.
     pub async fn override_in_doubt(&self, chosen: NodeId) {
+        let refusal = self.run_admin(&format!("override {chosen}")).await.unwrap_err();
+        assert!(refusal.contains("INCOMPLETE") && refusal.contains("--accept-data-loss"), "{refusal}");
+        let said = self.run_admin(&format!("override {chosen} --accept-data-loss")).await.unwrap();
+        assert!(![&refusal, &said].iter().any(|it| it.contains("was told as")), "{refusal}{said}");
+    }
+
+    /// Stops each peer that an override of `chosen` names for entries which were never archived, as the command advises.
+    pub async fn stop_longer_logs(&self, chosen: NodeId) {
         loop {
-            let refusal = match self.run_admin(&format!("override {chosen} --accept-data-loss")).await {
-                Ok(said) => return assert!(!said.contains("was told as"), "{said}"),
-                Err(refusal) => refusal,
-            };
+            let refusal = self.run_admin(&format!("override {chosen}")).await.unwrap_err();
             let is_named = |peer: &NodeId| refusal.contains(&format!("{peer} holds more of the log"));
-            let peer = self.file().group(chosen.group).into_iter().find(is_named).expect(&refusal);
+            let Some(peer) = self.file().group(chosen.group).into_iter().find(is_named) else { return };
             fs::remove_file(self.path_of(peer, "node.toml")).unwrap();
             eventually("it has stopped", async || self.admin().status(peer).await.err()).await;
         }

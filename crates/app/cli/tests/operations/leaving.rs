@@ -252,7 +252,9 @@ async fn an_override_loses_nothing_that_only_a_replica_which_is_being_replaced_h
 }
 
 async fn override_during_a_replacement(chosen_host: u8) {
-    let mut fleet = found_with_archives_apart(4, PLACEMENT).await;
+    // The gateways run on, so no consent may be asked for.
+    let placement = PLACEMENT.replace("gateway = ['h3', 'h0']", "gateway = ['h1', 'h2']");
+    let mut fleet = found_with_archives_apart(4, &placement).await;
     let [behind, lost, old] = [0, 1, 3].map(|host| fleet.node_on(host, PAYMENTS));
     record_replacement(&fleet, old, "h2").await;
     fleet.stop(0).await;
@@ -266,7 +268,7 @@ async fn override_during_a_replacement(chosen_host: u8) {
     fleet.until_loaded(old).await;
     let chosen = fleet.node_on(chosen_host, PAYMENTS);
 
-    fleet.override_in_doubt(chosen).await;
+    fleet.run_admin(&format!("override {chosen}")).await.unwrap();
 
     assert_eq!(fleet.voters(PAYMENTS).await, [chosen.number]);
     fleet.assert_applied(single).await;

@@ -297,7 +297,10 @@ async fn with_a_host_down_nothing_is_placed_on_it_and_no_lead_is_handed_to_it() 
 
 #[tokio::test]
 async fn an_override_loses_nothing_though_a_replica_with_a_longer_log_answers() {
-    let mut fleet = found_with_archives_apart(3, "").await;
+    // The gateways run on, so no consent may be asked for.
+    let placement = "placement = { payments-0 = ['h0', 'h1', 'h2'], ticketing-0 = ['h0', 'h1', 'h2'], \
+        builder-0 = ['h0', 'h1', 'h2'], gateway = ['h3', 'h4'] }";
+    let mut fleet = found_with_archives_apart(5, placement).await;
     let [behind, ahead, last] = fleet.file().group(PAYMENTS)[..] else { unreachable!() };
     let [behind_on, ahead_on, last_on] = [behind, ahead, last].map(|id| fleet.host_of(id));
     fleet.stop(behind_on).await;
@@ -313,9 +316,9 @@ async fn an_override_loses_nothing_though_a_replica_with_a_longer_log_answers() 
     };
     eventually("both have read their disks", async || has_loaded(behind).await.and(has_loaded(ahead).await))
         .await;
-    fleet.override_in_doubt(behind).await;
+    fleet.run_admin(&format!("override {behind}")).await.unwrap();
     for group in [TICKETING, BUILDER] {
-        fleet.run_admin(&format!("override {group} --on h{ahead_on} --accept-data-loss")).await.unwrap();
+        fleet.run_admin(&format!("override {group} --on h{ahead_on}")).await.unwrap();
     }
     Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
 }

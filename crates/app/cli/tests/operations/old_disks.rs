@@ -134,6 +134,7 @@ async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_repl
     })
     .await;
 
+    fleet.stop_longer_logs(fleet.file().group(PAYMENTS)[0]).await;
     fleet.override_in_doubt(fleet.file().group(PAYMENTS)[0]).await;
 
     fleet.assert_applied(last.unwrap()).await;
@@ -298,7 +299,7 @@ async fn a_later_network_file_that_is_copied_to_restored_hosts_loses_no_payment(
         (fleet.admin().status(behind).await.ok()?.role.replica?.standing != Standing::Loading).then_some(())
     };
     eventually("it has read its disk", has_loaded).await;
-    fleet.override_in_doubt(behind).await;
+    fleet.run_admin(&format!("override {behind} --accept-data-loss")).await.unwrap();
 
     let status = fleet.client().call(api::GetStatus { id: report.id }).await.unwrap().status;
     assert_eq!(status, report.status, "the payment is lost");

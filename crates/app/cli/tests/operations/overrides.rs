@@ -209,6 +209,41 @@ async fn the_list_of_lost_singles_is_not_called_complete_while_a_gateway_is_down
 }
 
 #[tokio::test]
+async fn no_single_is_put_in_doubt_while_a_replica_that_has_it_answers() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    fleet.stop_all(ARCHIVE_HOSTS.into_iter().chain([0])).await;
+    let single = fleet.pay(false).await;
+    fleet.stop_all(1..5).await;
+    for gateway in fleet.file().group(NodeId::GATEWAYS) {
+        fs::remove_dir_all(fleet.path_of(gateway, "data")).unwrap();
+    }
+    boot(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0, 1, 2, 4]));
+    fleet.until_loaded(AHEAD).await;
+
+    let refusal = fleet.run_admin(&format!("override {BEHIND} --accept-data-loss")).await.unwrap_err();
+
+    assert!(refusal.contains(&format!("{AHEAD} holds more of the log")), "{refusal}");
+    fleet.override_in_doubt(AHEAD).await;
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn the_override_that_status_names_needs_no_consent_if_the_gateways_have_run_on() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let single = fleet.pay(false).await;
+    wipe_payments(&mut fleet).await;
+    let advised = async || {
+        let said = fleet.run("status").await.err()?;
+        Some(said.split_once("`superbuilder admin override payments-0/")?.1.split_once('`')?.0.to_owned())
+    };
+
+    let words = eventually("status advises an override", advised).await;
+    fleet.change(&format!("override payments-0/{words}")).await;
+
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
 async fn no_single_is_given_up_while_a_replica_that_has_it_answers() {
     let mut fleet = found_unswitched().await;
     fleet.stop_all(ARCHIVE_HOSTS.into_iter().chain([0])).await;

@@ -114,9 +114,10 @@ async fn opens_whole_and_gets_archives(specimen: &str) {
     }
     let all_answer = async || (fleet.statuses().await.len() == fleet.file().nodes.len()).then_some(());
     eventually("every node answers", all_answer).await;
-    for group in [PAYMENTS, TICKETING, BUILDER] {
-        fleet.override_in_doubt(fleet.file().group(group)[0]).await;
+    for ledger in [PAYMENTS, TICKETING] {
+        fleet.override_in_doubt(fleet.file().group(ledger)[0]).await;
     }
+    fleet.run_admin(&format!("override {}", fleet.file().group(BUILDER)[0])).await.unwrap();
     told.sell_one_more(&fleet).await;
     told.still_stands(&fleet).await;
 }

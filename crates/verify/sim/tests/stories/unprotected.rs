@@ -244,8 +244,13 @@ fn a_single_that_old_disks_have_landed_in_another_block_is_listed_with_that_and_
 
 #[test]
 fn nothing_is_listed_if_the_archives_have_caught_up_or_the_survivor_has_the_log() {
+    recover_with_nothing_listed(start);
+    recover_with_nothing_listed(start_unswitched);
+}
+
+fn recover_with_nothing_listed(start: fn(u64) -> Story) {
     for (has_survivor, do_gateways_restart) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut story = start_unswitched(2);
+        let mut story = start(2);
         cut_off_from_archives(&mut story, CASH);
         let paid = pay(&mut story, 0, 1);
         let survivor = follower(&mut story, CASH);
@@ -272,12 +277,25 @@ fn nothing_is_listed_if_the_archives_have_caught_up_or_the_survivor_has_the_log(
 
 #[test]
 fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_doubt() {
+    recover_without_a_gateways_notes(start);
+    recover_without_a_gateways_notes(start_unswitched);
+}
+
+fn recover_without_a_gateways_notes(start: fn(u64) -> Story) {
+    // Only the disk that is about to be lost gets the tail.
+    let cut_off = |story: &mut Story, keeper: Option<NodeId>| {
+        story.lose(move |_, from, to, message| {
+            (from.group, to.group) == (CASH, ARCHIVES)
+                || Some(to) != keeper && matches!(message, Some(sb_group::Message::Tail(_)))
+        })
+    };
     for (is_back, is_emptied) in [(false, false), (true, true), (true, false)] {
-        let mut story = start_unswitched(3);
+        let mut story = start(3);
         let old_disk = if is_emptied { MemoryDisk::new() } else { story.back_up(NodeId::gateway(1)) };
-        cut_off_from_archives(&mut story, CASH);
+        cut_off(&mut story, Some(NodeId::gateway(1)));
         let [resent, left] = [1, 10].map(|amount| pay(&mut story, 1, amount));
         story.kill(NodeId::gateway(1));
+        cut_off(&mut story, None);
         if is_back {
             story.swap_disk(NodeId::gateway(1), &old_disk);
             story.wait_ms(1);
@@ -439,9 +457,8 @@ fn replicas_that_run_on_after_a_recovery_can_tell_no_client_anything() {
     assert_eq!(story.send(&signed), Err(ApiError::Unavailable));
 }
 
-#[test]
-fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gateways_restart() {
-    let mut story = start_unswitched(5);
+/// Returns the single that the ledger has forgotten.
+fn put_back_while_the_archives_are_down(mut story: Story) -> (Story, NotedSingle) {
     switch_off(&mut story, &[ARCHIVES]);
     story.wait_ms(1000);
     let backups = back_up(&story, &[CASH]);
@@ -453,6 +470,16 @@ fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gatewa
     assert!(has_stopped(&story, CASH));
 
     boot(&mut story, &[ARCHIVES]);
+    (story, lost)
+}
+
+#[test]
+fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gateways_restart() {
+    let (mut story, told) = put_back_while_the_archives_are_down(start(5));
+    recover_in_doubt(&mut story, CASH_0);
+    assert_eq!(story.status(told.id), told.status);
+
+    let (mut story, lost) = put_back_while_the_archives_are_down(start_unswitched(5));
     assert_eq!(
         try_recovery(&mut story, CASH_0),
         RecoveryStatus::NeedsConsent { lost: 1, is_complete: false }
