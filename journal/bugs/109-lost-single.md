@@ -35,6 +35,8 @@ In every format, a recovery no longer calls its list complete if a gateway has r
 - A recovered ledger tells nothing until its new generation is archived.
 - An override after a restart of any gateway needs `--accept-data-loss`, and leaves the unknown ids of that time in doubt. It waits 2 s longer for a gateway that is down.
 
+[A later fix](gateways-that-cannot-keep-a-tail.md) lifted the limits of 16 GiB and 1 GiB.
+
 **What is left.** A single is gone if its ledger's disks and those of all gateways that had the tail are destroyed together. It then reads as in doubt.
 It is still listed as `lost` if its ledger goes on from old disks while no gateway that has it can be heard, or if the only tail is damaged.
 

@@ -92,7 +92,7 @@ pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig};
 pub use signed_mark::{SignedMark, Signer};
 pub use statuses::{StatusReader, Statuses};
 pub use sweeps::{Recount, Sweeps};
-pub use tail::{KeptTail, TailAnswer, TailQuestion};
+pub use tail::{CopyMessage, CopyPlace, CopyQuestion, KeptTail, TailAnswer, TailQuestion};
 pub use time::{
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},

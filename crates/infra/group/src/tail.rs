@@ -2,7 +2,8 @@
 //!
 //! The gateway asks, and says how far it has come. So any replica can answer, and none remembers anything.
 
-use sb_host::Host;
+use sb_host::{Bytes, Host};
+use sb_protocol::Name;
 use sb_replica::{Machine, Replica, Standing, Stretch};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,12 @@ pub struct KeptTail {
 }
 
 impl KeptTail {
+    /// Whether a `stretch` on the way to `mark` makes it longer and leaves no gap, whatever came between them.
+    pub fn is_joined_by(&self, mark: &SignedMark, stretch: &Stretch) -> bool {
+        mark.unprotected_in() == self.mark.unprotected_in()
+            && stretch.entries.iter().any(|it| it.position.index == self.index + 1)
+    }
+
     /// With one more `stretch` on the way to `mark`.
     pub fn after(mark: SignedMark, stretch: &Stretch) -> Self {
         Self { mark, index: stretch.entries.last().map_or(mark.position(), |it| it.position).index }
@@ -42,6 +49,36 @@ pub struct TailAnswer {
     pub mark: SignedMark,
     /// It follows what is kept or archived, and stops short of `mark` only if it would be too long.
     pub stretch: Stretch,
+}
+
+/// How one gateway copies a tail from another.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum CopyMessage {
+    /// Asks for one page.
+    Ask(CopyQuestion),
+    /// The answer to `question`: an encoded list of `stretches`, each after its mark or `None` if damaged, and the `next` page if there is one.
+    Page { question: CopyQuestion, stretches: Bytes, next: Option<CopyPlace> },
+}
+
+/// A gateway's request for a page of another's tail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyQuestion {
+    /// Whose tail.
+    pub ledger: Name,
+    /// What it was asking the replicas when it began to copy.
+    pub unanswered: TailQuestion,
+    /// `None` for the first page that it needs.
+    pub place: Option<CopyPlace>,
+}
+
+/// A page of a gateway's tail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyPlace {
+    /// New at each start of that gateway, since another disk uses the same numbers for other pages.
+    pub run: u64,
+    /// The page's number.
+    pub page: u64,
 }
 
 impl TailQuestion {

@@ -109,6 +109,11 @@ pub trait Host {
         false
     }
 
+    /// The room on its disk. This asks the file system each time.
+    fn room(&self) -> Room {
+        Room::ENDLESS
+    }
+
     /// The code with which this node checks users' signatures.
     fn signature_code(&self) -> SignatureCode {
         SignatureCode::default()
@@ -147,4 +152,18 @@ pub trait Process {
 
     /// Does all that is due. Returns the uptime at which to be called again if nothing arrives.
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal>;
+}
+
+/// The room on a node's disk.
+#[derive(Debug, Clone, Copy)]
+pub struct Room {
+    /// What is free, with the reserve.
+    pub free_bytes: u64,
+    /// With less than this, the disk is nearly full.
+    pub reserve_bytes: u64,
+}
+
+impl Room {
+    /// That of a disk whose size is not known.
+    pub const ENDLESS: Self = Self { free_bytes: u64::MAX, reserve_bytes: 0 };
 }

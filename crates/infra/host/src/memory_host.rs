@@ -29,6 +29,8 @@ pub struct MemoryHost<R = u64> {
     pub format: u16,
     /// Whether its disk is nearly full.
     pub is_short_of_room: bool,
+    /// What it says of the room on its disk.
+    pub room: crate::Room,
     /// What it gives as the history store.
     pub history: Option<Arc<dyn HistoryStore>>,
     epoch_ms: u64,
@@ -72,6 +74,7 @@ impl<R> MemoryHost<R> {
             signature_code,
             format,
             is_short_of_room,
+            room: crate::Room::ENDLESS,
             history: None,
             epoch_ms,
             draw,
@@ -112,6 +115,10 @@ impl<R> Host for MemoryHost<R> {
 
     fn history_store(&mut self, _: &HistorySettings, _: HistoryUse) -> Option<Arc<dyn HistoryStore>> {
         self.history.clone()
+    }
+
+    fn room(&self) -> crate::Room {
+        self.room
     }
 
     fn is_short_of_room(&mut self) -> bool {

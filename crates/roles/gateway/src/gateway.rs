@@ -21,7 +21,7 @@ use crate::{
     group::Group,
     groups::Groups,
     merged_reads::Merged,
-    notes::{Notes, PageRead, Released},
+    notes::{CopyRead, Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
     overload::{intake::Intake, waste::Waste},
     plans,
@@ -58,6 +58,7 @@ pub(crate) enum Finished {
     Written(io::Result<()>),
     MarksWritten(io::Result<()>),
     PageRead(io::Result<PageRead>),
+    CopyRead(io::Result<Box<CopyRead>>),
 }
 
 /// A gateway.
@@ -227,7 +228,7 @@ impl Gateway {
             Request::Eth(it) => self.start_eth(host, call, queued_ms, origin, it)?,
             Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
             Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
-            Request::Ping(_) if !self.hears_a_leader(host) => return Err(ApiError::Unavailable),
+            Request::Ping(_) if !self.is_ready(host) => return Err(ApiError::Unavailable),
             Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
             Request::GetNetwork(_) => {
                 let network = Network::clone(self.measured.stated());
@@ -327,9 +328,10 @@ impl Gateway {
         let (network, now_ms) = (&self.config.network, host.uptime_ms());
         let lost = self.groups.stirred().filter_map(|(name, group)| {
             let searching_since_ms = self.caller.searching_since_ms(name, now_ms);
+            let cannot_follow = self.notes.cannot_follow(name, now_ms);
             group
                 .reach
-                .review(network, name, (group.silent_from_ms(), searching_since_ms), now_ms)
+                .review(network, name, (group.silent_from_ms(), searching_since_ms), cannot_follow, now_ms)
                 .then_some(name)
         });
         let lost: Vec<Name> = lost.collect();
@@ -393,6 +395,9 @@ impl Process for Gateway {
                 (Message::Recovery(message), _) => {
                     self.notes.hear_recovery(&self.config.network, route.peer, &message)
                 }
+                (Message::Copy(message), _) if route.peer.is_gateway() => {
+                    self.notes.hear_copy(host, &self.config.network, &mut self.witness, route.peer, &message)
+                }
                 (Message::Tail(answer), _) => {
                     self.witness.note(&self.config.network, group, Some(answer.mark), false);
                     self.notes.hear_tail(&self.config.network, &route, &answer)
@@ -419,6 +424,7 @@ impl Process for Gateway {
         match *done.downcast().expect("a gateway's own job") {
             Finished::Written(result) => result.map(|()| self.notes.written())?,
             Finished::MarksWritten(result) => self.stored_marks.written(host, result),
+            Finished::CopyRead(read) => self.notes.send_copy(host, *read?),
             Finished::PageRead(read) => {
                 self.notes.send_page(host, &self.config.network, &self.witness, read?)
             }

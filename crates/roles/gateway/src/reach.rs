@@ -2,7 +2,7 @@
 //!
 //! While a majority of the replicas answer, they can elect a leader, and clients' calls wait for it.
 //! Otherwise the group is down or the gateway is cut off from it. Then another gateway may do better
-//! and this one cannot, so calls fail at once.
+//! and this one cannot, so calls fail at once. So they do while it cannot keep up with a ledger's [tail](crate::notes).
 //!
 //! A leader counts only while it answers pings and hears its majority. One that is cut off together with
 //! this gateway leads on for up to half a second, and a waiting single has no time to spare for that.
@@ -26,7 +26,7 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    /// Whether it hears neither a leader nor a majority.
+    /// Whether it hears neither a leader nor a majority, or cannot pass on what it hears.
     pub(crate) fn is_lost(&self) -> bool {
         self.is_lost
     }
@@ -41,6 +41,7 @@ impl Reach {
         network: &Network,
         group: Name,
         (leader_heard_ms, searching_since_ms): (u64, Option<u64>),
+        cannot_follow: bool,
         now_ms: u64,
     ) -> bool {
         let (was_lost, round_trip_ms) = (self.is_lost, 2 * network.delay_ms);
@@ -50,7 +51,8 @@ impl Reach {
         self.is_lost = searching_since_ms
             .is_some_and(|since_ms| now_ms >= since_ms + SEARCH_FOR_MS + round_trip_ms)
             && !is_recent(&leader_heard_ms)
-            && 2 * answering.count() <= members.len();
+            && 2 * answering.count() <= members.len()
+            || cannot_follow;
         self.is_lost && !was_lost
     }
 }

@@ -186,15 +186,13 @@ impl Gateway {
         let home = network.home(&send_tag.id);
         let home = home.ok_or_else(|| Refusal::Malformed { detail: "no builder group takes it".into() })?;
         let group = self.groups.get_mut(&home).expect("a group of the network");
-        if group.reach.is_lost() {
+        if group.reach.is_lost() || self.notes.lacks_room_for(home, host.uptime_ms()) {
             return Err(ApiError::Unavailable);
         }
         (send_tag.weight, send_tag.led_ms) = (signed.bundle.weight(), group.intake.led_ms());
         send_tag.purchase = self.waste.purchase_in(&signed.bundle);
         let SendTag { origin, weight, .. } = send_tag;
-        if !group.watches.pending.has_room(origin.address, origin.connection, weight)
-            || self.notes.lacks_room_for(home, host.uptime_ms())
-        {
+        if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
             return Err(self.overloaded(host, Rule::Space).into());
         }
         let is_light = || group.watches.pending.holding(origin.address, origin.connection).is_light();

@@ -67,6 +67,8 @@ pub struct GatewayStatus {
     pub notes_bytes: u64,
     /// Whether it has given up such an answer, because a write to its disk has still not ended.
     pub is_disk_stuck: bool,
+    /// The ledgers whose singles it turns away, because it cannot keep the log that their archives lack.
+    pub unserved: Vec<Name>,
     /// The one-way delay for which its timeouts leave room.
     pub delay_ms: u64,
 }
@@ -82,6 +84,7 @@ impl Gateway {
             .iter()
             .filter_map(|it| Some((it.name, self.caller.pulse(it.name)?.revision)));
         GatewayStatus {
+            unserved: self.unserved(host).collect(),
             behind: revisions.find(|&(_, revision)| revision > self.config.network.revision),
             groups: self.groups.names().len(),
             leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
@@ -104,9 +107,16 @@ impl Gateway {
         self.caller.leader(host, name).filter(|_| !is_given_up)
     }
 
-    /// Whether it can be of any use to a client.
-    pub(crate) fn hears_a_leader(&self, host: &dyn Host) -> bool {
+    fn unserved(&self, host: &dyn Host) -> impl Iterator<Item = Name> {
+        let (notes, now_ms) = (&self.notes, host.uptime_ms());
+        let groups = self.config.network.groups();
+        groups.filter(move |&it| notes.cannot_follow(it, now_ms) || notes.lacks_room_for(it, now_ms))
+    }
+
+    /// Whether a client has no reason to prefer another gateway.
+    pub(crate) fn is_ready(&self, host: &dyn Host) -> bool {
         self.groups.names().iter().any(|&name| self.serving_leader(host, name).is_some())
+            && self.unserved(host).next().is_none()
     }
 
     pub(crate) fn traffic(&self) -> Traffic {

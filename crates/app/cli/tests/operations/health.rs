@@ -14,8 +14,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls;
 
-use crate::fleet::Fleet;
+use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::transaction;
+use crate::operators::found_with_archives_apart;
 use crate::{BUILDER, PAYMENTS, eventually};
 
 const GATEWAY: NodeId = NodeId::gateway(0);
@@ -53,6 +54,20 @@ async fn get(fleet: &Fleet, id: NodeId, path: &str) -> String {
     let mut answer = String::new();
     socket.read_to_string(&mut answer).await.unwrap();
     answer
+}
+
+#[tokio::test]
+async fn a_gateway_that_cannot_keep_the_unarchived_log_is_not_ready() {
+    let mut fleet = found_with_archives_apart(3, "hosts.lab = true").await;
+    fleet.stop_all(ARCHIVE_HOSTS).await;
+
+    hang_disk(&fleet, GATEWAY).await;
+
+    fleet.pay(false).await;
+    status_says(&fleet, GATEWAY.to_string(), "it takes no singles of").await;
+    let is_unready = async || get(&fleet, GATEWAY, "/readyz").await.starts_with("HTTP/1.1 503").then_some(());
+    eventually("it is not ready", is_unready).await;
+    fleet.pay(false).await;
 }
 
 #[tokio::test]

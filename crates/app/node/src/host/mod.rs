@@ -194,6 +194,10 @@ impl Host for RealHost {
         self.history.as_ref().map(|(.., history)| history.visit(purpose))
     }
 
+    fn room(&self) -> sb_host::Room {
+        self.reserve.room(&self.disk)
+    }
+
     fn is_short_of_room(&mut self) -> bool {
         self.reserve.is_reached(&self.disk, uptime().as_millis() as u64)
     }

@@ -1,5 +1,7 @@
 //! Whether a node's disk is nearly full.
 
+use sb_host::Room;
+
 use super::FileDisk;
 
 /// Enough for the nodes of one host to go on sealing empty blocks for hours...
@@ -19,13 +21,18 @@ impl Reserve {
         Self { configured_bytes, check_at_ms: 0, is_reached: false }
     }
 
+    pub(super) fn room(&self, disk: &FileDisk) -> Room {
+        disk.volume().map_or(Room::ENDLESS, |volume| {
+            let usual = USUAL_RESERVE_BYTES.min(volume.bytes / RESERVED_PART);
+            Room { free_bytes: volume.free_bytes, reserve_bytes: self.configured_bytes.unwrap_or(usual) }
+        })
+    }
+
     pub(super) fn is_reached(&mut self, disk: &FileDisk, now_ms: u64) -> bool {
         if now_ms >= self.check_at_ms {
             self.check_at_ms = now_ms + CHECK_MS;
-            self.is_reached = disk.volume().is_ok_and(|volume| {
-                let usual = USUAL_RESERVE_BYTES.min(volume.bytes / RESERVED_PART);
-                volume.free_bytes < self.configured_bytes.unwrap_or(usual)
-            });
+            let room = self.room(disk);
+            self.is_reached = room.free_bytes < room.reserve_bytes;
         }
         self.is_reached
     }

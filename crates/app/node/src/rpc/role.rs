@@ -29,10 +29,18 @@ const OWN_FILES: u64 = 1_024;
 impl Node {
     /// Runs a gateway on this thread. Its public port also serves the monitor's pages, and `pages`.
     pub fn run_gateway(&self, rulebook: Rulebook, pages: Pages) -> Result<Infallible, Stop> {
-        let port = self.endpoint().rpc_port.expect("the network file gives each gateway a public port");
-        let (listener, cores) = (bind(self.config.listen.rpc, port)?, available_parallelism()?);
+        let rpc_port = self.endpoint().rpc_port.expect("the network file gives each gateway a public port");
+        let cores = available_parallelism()?;
         let tls = self.config.rpc.tls.as_ref().map(CurrentCertificate::load).transpose()?;
         self.run(|host, remote| {
+            let config = GatewayConfig {
+                number: self.config.id.number,
+                network: self.configuration().network,
+                rulebook,
+            };
+            let gateway = Gateway::new(config, self.disk(), host)?;
+            // A long tail takes seconds to read. A closed port sends clients to another gateway meanwhile.
+            let listener = bind(self.config.listen.rpc, rpc_port)?;
             let rpc =
                 RpcConfig { limits: within_open_files(self.config.rpc.limits), ..self.config.rpc.clone() };
             let port = Port::new(&rpc, cores, host.signature_code(), BridgeHandle(remote.clone()), pages);
@@ -40,12 +48,7 @@ impl Node {
             let server = Server { port: port.into(), places: Places::new(&rpc.limits), tls, workers };
             // No busy connection is to hold up a new one.
             start_thread()?.spawn(server.clone().serve(listener));
-            let config = GatewayConfig {
-                number: self.config.id.number,
-                network: self.configuration().network,
-                rulebook,
-            };
-            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?, server))
+            Ok(Bridge::new(gateway, server))
         })
     }
 }
@@ -75,13 +78,19 @@ impl Hosted for Bridge {
         let stuck = status
             .is_disk_stuck
             .then(|| "its disk hangs, so it passes on nothing that is not archived".into());
-        let troubles: Vec<_> = leaderless.into_iter().chain(behind).chain(stuck).collect();
+        let unserved = (!status.unserved.is_empty()).then(|| {
+            format!(
+                "it takes no singles of {}: it lacks the room for the log that the archives lack, or has not caught up with it",
+                Vec::from_iter(status.unserved.iter().map(Name::as_str)).join(", ")
+            )
+        });
+        let troubles: Vec<_> = leaderless.into_iter().chain(behind).chain(stuck).chain(unserved).collect();
         let health = match names.len() {
             count if count == status.groups => Health::Down("it hears no leader at all".into()),
             _ if troubles.is_empty() => Health::Good,
             _ => Health::Degraded(troubles.join("; ")),
         };
-        let ready = !matches!(health, Health::Down(_));
+        let ready = !matches!(health, Health::Down(_)) && status.unserved.is_empty();
         let mut role = RoleStatus {
             health,
             ready,

@@ -89,11 +89,6 @@ pub struct NotesPage {
     pub gateways: Vec<u16>,
 }
 
-impl NotesPage {
-    /// A gateway is full when it has so many pages, of about 1 MiB each.
-    pub const ROOM: usize = 1 << 14;
-}
-
 /// Some of the entries that a gateway keeps of one ledger.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct TailPage {

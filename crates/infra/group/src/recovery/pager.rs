@@ -6,14 +6,12 @@
 use sb_protocol::{Network, NodeId};
 use sb_replica::{Pace, Tries};
 
-use crate::NotesPage;
-
 /// A page that no gateway has anything on.
 pub(crate) const EMPTY_PAGE: u64 = u64::MAX;
 /// The most [pieces](sb_protocol::wire::decode_within) in one page.
 pub(super) const MAX_PAGE_PIECES: usize = 64 << 20;
 /// A gateway that has more pages than this is making them up.
-const MAX_PAGES: usize = 2 * NotesPage::ROOM;
+const MAX_PAGES: usize = 1 << 24;
 /// A gateway that has answered counts as down once it has been asked in vain for this long.
 const MAX_SILENCE_MS: u64 = 20_000;
 

@@ -71,6 +71,8 @@ pub enum Message {
     WantTail(Box<crate::TailQuestion>),
     /// Some of those.
     Tail(Box<crate::TailAnswer>),
+    /// Between two gateways, if no replica gives one of them a tail.
+    Copy(Box<crate::CopyMessage>),
 }
 
 impl Message {

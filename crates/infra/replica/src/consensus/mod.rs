@@ -283,7 +283,10 @@ impl Consensus {
                 }
             }
             Message::WantEntries(wanted) => self.serve_entries(host, from, wanted),
-            Message::Entries { wanted, entries } => self.hear_entries(host, from, wanted, entries),
+            Message::Entries { wanted, entries } => {
+                self.hear_start_of_tail(host, from, wanted, &entries);
+                self.hear_entries(host, from, wanted, entries);
+            }
             Message::Transfer(_) => unreachable!("the applier takes these"),
         }
     }
@@ -402,6 +405,7 @@ impl Consensus {
             self.adjust_clock(host, now_ms);
             self.ping_all(host);
             self.compact(host);
+            self.fetch_start_of_tail(host);
             self.follow_stateless_peer(host);
             self.repair_log(host);
             self.watch_for_loss(host);

@@ -21,7 +21,7 @@ pub(crate) struct Log {
 #[derive(Debug)]
 struct Slot {
     entry: Entry,
-    /// A running total of the entries before this one, so that measuring a range walks nothing.
+    /// A running total of the entries before this one, so that measuring a range walks nothing. It wraps.
     bytes_before: u64,
 }
 
@@ -57,7 +57,9 @@ impl Log {
     }
 
     pub(crate) fn bytes_after(&self, index: u64) -> u64 {
-        self.slots.get(self.count_up_to(index)).map_or(0, |slot| self.end_bytes() - slot.bytes_before)
+        self.slots
+            .get(self.count_up_to(index))
+            .map_or(0, |slot| self.end_bytes().wrapping_sub(slot.bytes_before))
     }
 
     /// Appends `entry`, in place of any entries at or after its index.
@@ -65,6 +67,14 @@ impl Log {
         assert!(self.passes_through(entry.previous()), "an entry follows the one that it names");
         self.slots.truncate(self.count_up_to(entry.previous().index));
         self.slots.push_back(Slot { bytes_before: self.end_bytes(), entry });
+    }
+
+    /// Adds the `entry` at the base.
+    pub(crate) fn put_first(&mut self, entry: Entry) {
+        assert_eq!(entry.position, self.base, "the log has no gaps");
+        let bytes_before = self.slots.front().map_or(0, |slot| slot.bytes_before).wrapping_sub(entry.bytes());
+        self.base = entry.previous();
+        self.slots.push_front(Slot { bytes_before, entry });
     }
 
     /// Forgets the entries up to `needed`, and as many more, up to `limit`, as leave at most
@@ -84,7 +94,7 @@ impl Log {
     }
 
     fn end_bytes(&self) -> u64 {
-        self.slots.back().map_or(0, |slot| slot.bytes_before + slot.entry.bytes())
+        self.slots.back().map_or(0, |slot| slot.bytes_before.wrapping_add(slot.entry.bytes()))
     }
 }
 

@@ -445,7 +445,7 @@ impl<M: Machine> Replica<M> {
             checkpoint_index: local.checkpoint.index(),
             log_bytes: consensus.log().bytes_after(0),
             bytes_to_fetch: self.applier.bytes_to_fetch(),
-            lacks_history: self.applier.lacks_history(),
+            lacks_history: self.applier.lacks_history() || self.consensus.fetches_start_of_tail(),
             lag_ms: consensus.lag_ms(now_ms),
             clock_ahead_of_group_ms,
             group_ahead_of_wall_ms,

@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use sb_group::{Fence, Note, SignedMark};
+use sb_group::{Fence, KeptTail, Note, SignedMark};
 use sb_host::{Bytes, Disk, Fatal};
 use sb_protocol::{Name, wire};
 use sb_replica::{FORMAT_VERSION, Stretch, record};
@@ -103,6 +103,15 @@ impl Record {
 
     pub(super) fn note(&self) -> Option<Note> {
         Some(Note { mark: self.mark, singles: wire::decode(&self.body).ok()? })
+    }
+
+    /// How far the tail goes with this stretch.
+    pub(super) fn kept(&self) -> Option<KeptTail> {
+        Some(KeptTail::after(self.mark, &self.stretch()?))
+    }
+
+    pub(super) fn is_joined_by(&self, next: &Self) -> bool {
+        self.kept().zip(next.stretch()).is_some_and(|(kept, stretch)| kept.is_joined_by(&next.mark, &stretch))
     }
 
     pub(super) fn stretch(&self) -> Option<Stretch> {

@@ -1,12 +1,12 @@
 //! Keeps the tails, the notes and the fences on disk. One write is under way at a time, and takes all that has gathered.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io, mem,
     sync::Arc,
 };
 
-use sb_group::{KeptTail, NotesPage, SignedMark};
+use sb_group::{KeptTail, SignedMark};
 use sb_host::{Disk, Fatal, Host, Lane};
 use sb_protocol::{Name, NodeId};
 use sb_replica::are_tails_kept;
@@ -21,7 +21,9 @@ const SEGMENT_LEADS: usize = 1024;
 /// In format 9, the oldest is dropped beyond so many, and a recovery that lacks what it covers calls its list incomplete.
 const MAX_SEGMENTS_OF_NOTES: usize = 1024;
 /// See [`Journal::is_behind`].
-const MAX_GATHERED_BYTES: usize = 8 << 20;
+const MAX_GATHERED_BYTES: u64 = 8 << 20;
+/// So many are looked at, and perhaps removed, at a time. A long tail must hold up neither the thread nor the next write.
+const SWEPT_SEGMENTS: usize = 1024;
 
 /// Counts the writes since the start.
 pub(super) type WriteNumber = u64;
@@ -41,6 +43,10 @@ impl Segment {
         Self { extent, durable_bytes: extent.bytes, marks: BTreeMap::new(), is_damaged: false }
     }
 
+    fn marks_of(&self, ledger: Name) -> impl Iterator<Item = &SignedMark> {
+        self.marks.range((ledger, 0)..=(ledger, u64::MAX)).map(|(_, mark)| mark)
+    }
+
     fn add(&mut self, &Record { ledger, mark, .. }: &Record) {
         self.marks.entry((ledger, mark.lead())).and_modify(|it| *it = it.later(mark)).or_insert(mark);
     }
@@ -55,6 +61,10 @@ pub(super) struct Journal {
     open_number: u64,
     /// What that was at the start.
     first_own_number: u64,
+    /// The next sweep begins at the segment of this number.
+    sweep_from: u64,
+    /// The size of all segments, with what is still being written.
+    bytes: u64,
     gathered: Vec<Record>,
     dropped: Vec<Extent>,
     begun: WriteNumber,
@@ -88,22 +98,31 @@ impl Journal {
         summary.fences.retain(|&group, it| is_unknown(group) || it.is_signed_by(&config.network, group));
         summary.complete_after.retain(|&ledger, it| it.is_signed_by(&config.network, ledger));
         let (mut segments, mut last_stretches, mut is_damaged) = (VecDeque::new(), BTreeMap::new(), false);
+        // The ledgers whose last stretch has damage after it.
+        let mut broken = BTreeSet::new();
         for extent in Extent::list(&*disk, summary.inventory.as_ref())? {
             let mut segment = Segment::new(extent);
             for record in extent.read(&*disk)? {
-                match &record {
-                    Some(record) => segment.add(record),
-                    None => (is_damaged, segment.is_damaged) = (true, true),
+                let Some(record) = record else {
+                    (is_damaged, segment.is_damaged) = (true, true);
+                    broken.extend(last_stretches.keys().copied());
+                    continue;
+                };
+                segment.add(&record);
+                let is_followed =
+                    |last: &Record| !broken.contains(&last.ledger) || last.is_joined_by(&record);
+                if record.is_stretch() && last_stretches.get(&record.ledger).map_or(!is_damaged, is_followed)
+                {
+                    broken.remove(&record.ledger);
+                    last_stretches.insert(record.ledger, record);
                 }
-                last_stretches.extend(record.filter(Record::is_stretch).map(|it| (it.ledger, it)));
             }
             segments.push_back(segment);
         }
         if is_damaged {
             summary.complete_after.clear();
-            last_stretches.clear();
         }
-        let kept = |it: &Record| Some((it.ledger, KeptTail::after(it.mark, &it.stretch()?)));
+        let kept = |it: &Record| Some((it.ledger, it.kept()?));
         let is_own = |it: &&Record| it.mark.is_signed_by(&config.network, it.ledger);
         let open_number = segments.back().map_or(0, |it| it.extent.number + 1);
         let journal = Self {
@@ -113,6 +132,8 @@ impl Journal {
             has_new_summary: true,
             open_number,
             first_own_number: open_number,
+            sweep_from: 0,
+            bytes: segments.iter().map(|it| it.extent.bytes).sum(),
             segments,
             gathered: Vec::new(),
             dropped: Vec::new(),
@@ -135,14 +156,13 @@ impl Journal {
         self.gathered.push(record);
     }
 
-    /// Whether it is to be given no more of any tail. Nothing that it has may be dropped to make room.
-    pub(super) fn is_full(&self, host: &mut dyn Host) -> bool {
-        self.segments.len() >= NotesPage::ROOM || self.segments.len() > 1 && host.is_short_of_room()
+    pub(super) fn gathered_bytes(&self) -> u64 {
+        self.gathered.iter().map(|it| it.body.len() as u64).sum()
     }
 
     /// Whether so much waits for the disk that no more is to be fetched.
     pub(super) fn is_behind(&self) -> bool {
-        self.gathered.iter().map(|it| it.body.len()).sum::<usize>() > MAX_GATHERED_BYTES
+        self.gathered_bytes() > MAX_GATHERED_BYTES
     }
 
     /// The write after which all that it has been given so far is durable.
@@ -155,7 +175,15 @@ impl Journal {
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        self.segments.iter().map(|it| it.extent.bytes).sum()
+        self.bytes
+    }
+
+    pub(super) fn durable_bytes(&self) -> u64 {
+        self.bytes - self.segments.back().map_or(0, |it| it.extent.bytes - it.durable_bytes)
+    }
+
+    fn place_of(&self, number: u64) -> usize {
+        self.segments.partition_point(|it| it.extent.number < number)
     }
 
     /// The latest marks in each segment, oldest first.
@@ -165,16 +193,31 @@ impl Journal {
 
     /// What is durable of the segments that may have records of `ledger`, from the number `from` on.
     pub(super) fn extents_of(&self, ledger: Name, from: u64) -> impl Iterator<Item = Extent> {
-        let has_notes = move |it: &&Segment| {
-            it.is_damaged || it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some()
-        };
-        let segments = self.segments.iter().filter(move |it| it.extent.number >= from).filter(has_notes);
+        let has_notes = move |it: &&Segment| it.is_damaged || it.marks_of(ledger).next().is_some();
+        let segments = self.segments.range(self.place_of(from)..).filter(has_notes);
         segments.map(|it| Extent { bytes: it.durable_bytes, ..it.extent })
     }
 
-    /// Forgets the marks that are archived, and drops each segment that has no other.
+    /// The number of the last segment up to which another gateway, which has `kept` so much, lacks nothing of `ledger`.
+    pub(super) fn last_segment_within(&self, ledger: Name, kept: KeptTail) -> Option<u64> {
+        let is_within = |it: &&Segment| {
+            it.marks.get(&(ledger, kept.mark.lead())).is_some_and(|mark| mark.position().index <= kept.index)
+        };
+        // A late answer's note may have an earlier mark than the stretches before it.
+        let is_beyond = |it: &&Segment| it.marks_of(ledger).any(|mark| mark.position().index > kept.index);
+        self.segments
+            .iter()
+            .take_while(|it| !is_beyond(it))
+            .filter(is_within)
+            .last()
+            .map(|it| it.extent.number)
+    }
+
+    /// Forgets the archived marks of the next segments in turn, and drops each that has no other.
     pub(super) fn drop_archived(&mut self, is_archived: impl Fn(Name, &SignedMark) -> bool) {
-        for segment in &mut self.segments {
+        let first = self.place_of(self.sweep_from);
+        self.sweep_from = self.segments.get(first + SWEPT_SEGMENTS).map_or(0, |it| it.extent.number);
+        for segment in self.segments.range_mut(first..).take(SWEPT_SEGMENTS) {
             segment.marks.retain(|&(ledger, _), mark| !is_archived(ledger, mark));
         }
         // Damage stays as long as any later segment that was found with it, which would otherwise seem to follow no gap.
@@ -184,6 +227,7 @@ impl Journal {
             let is_needed =
                 !segment.marks.is_empty() || segment.is_damaged && Some(segment.extent.number) < last_found;
             if !is_needed {
+                self.bytes -= segment.extent.bytes;
                 self.dropped.push(segment.extent);
                 self.open_number = self.open_number.max(segment.extent.number + 1);
             }
@@ -196,6 +240,7 @@ impl Journal {
         for ((ledger, _), mark) in oldest.marks {
             self.change_summary().complete_after.entry(ledger).and_modify(|it| *it = it.later(mark));
         }
+        self.bytes -= oldest.extent.bytes;
         self.dropped.push(oldest.extent);
     }
 
@@ -236,6 +281,7 @@ impl Journal {
         let (after, bytes) = (segment.extent, segment.extent.encode(&self.gathered));
         self.gathered.drain(..).for_each(|it| segment.add(&it));
         segment.extent.bytes += bytes.len() as u64;
+        self.bytes += bytes.len() as u64;
         self.open_number +=
             u64::from(segment.extent.bytes >= SEGMENT_BYTES || segment.marks.len() >= SEGMENT_LEADS);
         (after, bytes)

@@ -9,8 +9,11 @@
 //! Both are dropped once the archives have caught up. While they keep up, nothing is written.
 
 mod collection;
+mod copying;
 mod format;
 mod journal;
+mod lag;
+mod room;
 mod singles;
 mod tail;
 
@@ -21,11 +24,15 @@ use std::{
 
 pub(crate) use collection::PageRead;
 use collection::Question;
+pub(crate) use copying::CopyRead;
+use copying::Copying;
 use format::Record;
 pub(crate) use format::{read_file, replace_file};
 use journal::{Journal, WriteNumber};
+use lag::Lag;
+use room::Limits;
 use sb_group::{CallEvent, Message, Note, Route, SignedMark, TailAnswer, Witness, WitnessMessage};
-use sb_host::{Disk, Fatal, Host};
+use sb_host::{Disk, Fatal, Host, Room};
 use sb_protocol::{Name, Network, sabotage::Bug};
 use sb_replica::are_tails_kept;
 use tail::Tail;
@@ -64,8 +71,8 @@ pub(crate) struct Notes {
     /// Each ledger's, in order, since an outcome must not overtake the acknowledgement of its single.
     held: BTreeMap<Name, VecDeque<Held>>,
     tails: BTreeMap<Name, Tail>,
-    /// Whether the journal takes no more of any tail.
-    is_full: bool,
+    copying: Copying,
+    limits: Limits,
     /// The last note that names no single.
     last_noted: BTreeMap<Name, (SignedMark, WriteNumber)>,
     archived: BTreeMap<Name, Archived>,
@@ -92,7 +99,8 @@ impl Notes {
             journal,
             held,
             tails,
-            is_full: false,
+            copying: Copying::default(),
+            limits: Limits::new(Room::ENDLESS, 0),
             last_noted,
             archived,
             running_since,
@@ -111,9 +119,29 @@ impl Notes {
         !self.journal.is_durable(self.overdue)
     }
 
-    /// Whether it could pass on no answer about a new single of `ledger`, for lack of room for the tail.
+    /// Whether it could pass on no answer of `ledger` in time.
+    pub(crate) fn cannot_follow(&self, ledger: Name, now_ms: u64) -> bool {
+        self.tails.get(&ledger).is_some_and(|it| it.lag.is_too_long())
+            || self.is_disk_stuck() && self.is_unprotected(ledger, now_ms)
+    }
+
+    /// Whether the room for the tail may end before a new single of `ledger` is final.
     pub(crate) fn lacks_room_for(&self, ledger: Name, now_ms: u64) -> bool {
-        self.is_full && self.wanted(ledger, now_ms).is_some()
+        self.journal.bytes() >= self.limits.for_singles_bytes && self.is_unprotected(ledger, now_ms)
+    }
+
+    fn is_unprotected(&self, ledger: Name, now_ms: u64) -> bool {
+        let followed = self.tails.get(&ledger).and_then(|it| it.followed(now_ms));
+        followed.is_some_and(|it| !self.is_archived(ledger, &it))
+    }
+
+    /// Whether more of a tail is to be asked for.
+    fn has_room(&self) -> bool {
+        !self.is_full() && !self.journal.is_behind()
+    }
+
+    fn is_full(&self) -> bool {
+        self.journal.bytes() + self.journal.gathered_bytes() >= self.limits.for_tails_bytes
     }
 
     /// Takes a `message` of a group before anything else does. Says whether it is to be heard, which one from
@@ -137,6 +165,13 @@ impl Notes {
         }
         if let Some(mark) = unprotected.filter(|_| are_tails_kept(host) && network.ledger(group).is_some()) {
             let tail = self.tails.entry(group).or_default();
+            if !self.running_since.contains_key(&group) {
+                tail.lag = Lag::UNKNOWN;
+                tail.follow(route, mark, host.uptime_ms());
+            }
+            if !matches!(message, Message::Tail(_)) {
+                tail.lag.hear(network, &mark, host.uptime_ms());
+            }
             match message {
                 Message::WitnessMessage(_) => tail.follow(route, mark, host.uptime_ms()),
                 // A follower that has helped out may be behind.
@@ -200,8 +235,11 @@ impl Notes {
 
     /// Whether a recovery can rebuild the log of `ledger` up to `mark`, once the journal is durable.
     fn covers(&self, ledger: Name, mark: &SignedMark) -> bool {
-        self.tails.get(&ledger).is_some_and(|it| it.covers(mark))
-            || self.archived.get(&ledger).is_some_and(|it| it.covers(mark, || false))
+        self.tails.get(&ledger).is_some_and(|it| it.covers(mark)) || self.is_archived(ledger, mark)
+    }
+
+    fn is_archived(&self, ledger: Name, mark: &SignedMark) -> bool {
+        self.archived.get(&ledger).is_some_and(|it| it.covers(mark, || false))
     }
 
     /// The mark up to which the tail of `ledger` is needed next.
@@ -216,7 +254,10 @@ impl Notes {
     pub(crate) fn hear_tail(&mut self, network: &Network, route: &Route, answer: &TailAnswer) {
         let ledger = route.peer.group;
         let is_taken =
-            !self.is_full && self.tails.get_mut(&ledger).is_some_and(|it| it.take(network, route, answer));
+            !self.is_full() && self.tails.get_mut(&ledger).is_some_and(|it| it.take(network, route, answer));
+        if is_taken {
+            self.copying.end(ledger);
+        }
         if is_taken && !answer.stretch.entries.is_empty() {
             self.journal.append(Record::of_stretch(ledger, answer.mark, &answer.stretch));
         }
@@ -273,20 +314,26 @@ impl Notes {
                 let is_checked = || witness.all(ledger).all(|it| it.lead() != noted.lead());
                 self.archived.get(&ledger).is_some_and(|it| it.covers(noted, is_checked))
             });
+            self.limits = Limits::new(host.room(), self.journal.durable_bytes());
         }
         self.journal.advance(host);
         self.read_pages(host);
-        self.is_full = self.journal.is_full(host);
+        self.ask_for_copies(host, network);
         self.ask_for_tails(host, network)
     }
 
     fn ask_for_tails(&mut self, host: &mut dyn Host, network: &Network) -> u64 {
-        let has_room = !self.is_full && !self.journal.is_behind();
-        let wanted =
-            self.tails.keys().map(|&ledger| self.wanted(ledger, host.uptime_ms()).filter(|_| has_room));
-        let tails = Vec::from_iter(wanted).into_iter().zip(&mut self.tails);
+        let (has_room, now_ms) = (self.has_room(), host.uptime_ms());
+        let reviews = self.tails.iter().map(|(&ledger, tail)| {
+            let wanted = self.wanted(ledger, now_ms);
+            (wanted, tail.lag.review(network, wanted, |it| self.covers(ledger, it), now_ms))
+        });
+        let tails = Vec::from_iter(reviews).into_iter().zip(&mut self.tails);
         tails
-            .map(|(wanted, (&ledger, tail))| tail.ask(host, network, ledger, wanted))
+            .map(|((wanted, lag), (&ledger, tail))| {
+                tail.lag = lag;
+                tail.ask(host, network, ledger, wanted.filter(|_| has_room))
+            })
             .fold(u64::MAX, u64::min)
     }
 }

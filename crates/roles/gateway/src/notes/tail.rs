@@ -3,6 +3,9 @@
 use sb_group::{KeptTail, Message, Route, SignedMark, TailAnswer, TailQuestion};
 use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
+use sb_replica::Stretch;
+
+use super::lag::Lag;
 
 /// An unanswered question goes to the next replica after this long and a round trip...
 const REPEAT_MS: u64 = 30;
@@ -29,7 +32,9 @@ pub(super) struct Tail {
     /// How often the open question has been put, and when it is due again.
     attempts: u64,
     ask_at_ms: u64,
-    is_far_behind: bool,
+    /// While it is far behind, the way by which the last stretch came. The leader may lack those entries.
+    source: Option<Route>,
+    pub(super) lag: Lag,
 }
 
 impl Tail {
@@ -51,6 +56,7 @@ impl Tail {
     pub(super) fn hear_by(&mut self, route: &Route) {
         if self.route.replace(route.clone()).is_some_and(|last| last != *route) {
             (self.attempts, self.ask_at_ms) = (0, 0);
+            self.source = self.source.take().and(Some(route.clone()));
         }
     }
 
@@ -66,7 +72,7 @@ impl Tail {
         self.announced.filter(|&(_, at_ms)| now_ms < at_ms + FOLLOW_MS).map(|(mark, _)| mark)
     }
 
-    fn question(&self, wanted: SignedMark) -> TailQuestion {
+    pub(super) fn question(&self, wanted: SignedMark) -> TailQuestion {
         TailQuestion {
             wanted,
             kept: self.kept.filter(|it| it.mark.unprotected_in() == wanted.unprotected_in()),
@@ -82,23 +88,58 @@ impl Tail {
         wanted: Option<SignedMark>,
     ) -> u64 {
         let Some(wanted) = wanted else {
-            (self.attempts, self.ask_at_ms, self.is_far_behind) = (0, 0, false);
+            (self.attempts, self.ask_at_ms, self.source) = (0, 0, None);
             return u64::MAX;
         };
         if host.uptime_ms() >= self.ask_at_ms {
             let members = network.members(ledger).unwrap_or_default().iter();
             let others = members.map(|&number| Route::direct(NodeId { group: ledger, number }));
-            let others = others.filter(|it| Some(it) != self.route.as_ref());
-            let routes = Vec::from_iter(self.route.clone().into_iter().chain(others));
+            let first = self.source.as_ref().or(self.route.as_ref());
+            let others = others.filter(|it| Some(it) != first);
+            let routes = Vec::from_iter(first.cloned().into_iter().chain(others));
             let Some(rounds) = self.attempts.checked_div(routes.len() as u64) else { return u64::MAX };
             let question = Message::WantTail(Box::new(self.question(wanted)));
             routes[self.attempts as usize % routes.len()].send(host, &question);
             self.attempts += 1;
             let repeat_ms =
-                if self.is_far_behind { LONG_REPEAT_MS } else { REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds) };
+                if self.source.is_some() { LONG_REPEAT_MS } else { REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds) };
             self.ask_at_ms = host.uptime_ms() + repeat_ms + 2 * network.delay_ms;
         }
         self.ask_at_ms
+    }
+
+    /// Whether it has more of the log that another gateway asks for.
+    pub(super) fn can_add_to(&self, theirs: &TailQuestion) -> bool {
+        let index = theirs.kept.map_or(0, |it| it.index);
+        self.kept.is_some_and(|own| own.mark.lead() == theirs.wanted.lead() && own.index > index)
+    }
+
+    /// Takes the next `page` of another gateway's stretches, with `None` for what is damaged. After that, the copy
+    /// `is_broken` until a stretch joins what is kept. Returns those that must go to the journal.
+    pub(super) fn take_copy(
+        &mut self,
+        page: Vec<Option<(SignedMark, Stretch)>>,
+        is_broken: &mut bool,
+    ) -> Vec<(SignedMark, Stretch)> {
+        let is_kept = |(mark, stretch): &(SignedMark, Stretch)| {
+            self.kept.is_some_and(|it| {
+                it.mark.lead() == mark.lead() && it.index >= KeptTail::after(*mark, stretch).index
+            })
+        };
+        let known = page.iter().rposition(|it| it.as_ref().is_some_and(is_kept)).map_or(0, |place| place + 1);
+        let mut taken = Vec::new();
+        for record in page.into_iter().skip(known) {
+            let follows = |(mark, stretch): &(_, _)| {
+                !*is_broken || self.kept.is_some_and(|it| it.is_joined_by(mark, stretch))
+            };
+            let next = record.filter(follows);
+            *is_broken = next.is_none();
+            if let Some((mark, stretch)) = next {
+                (self.kept, self.confirmed) = (Some(KeptTail::after(mark, &stretch)), None);
+                taken.push((mark, stretch));
+            }
+        }
+        taken
     }
 
     /// Takes an answer that goes on from what it has, and says whether it did. The stretch must then go to the journal.
@@ -110,8 +151,9 @@ impl Tail {
             (self.kept, self.confirmed) = (Some(KeptTail::after(mark, stretch)), Some(question.wanted));
             (self.attempts, self.ask_at_ms) = (0, 0);
             let left = question.wanted.position().index.saturating_sub(self.kept.map_or(0, |it| it.index));
-            self.is_far_behind = left > stretch.entries.len() as u64
+            let is_far_behind = left > stretch.entries.len() as u64
                 && stretch.entries.iter().map(|entry| entry.bytes()).sum::<u64>() >= LONG_STRETCH_BYTES;
+            self.source = is_far_behind.then(|| route.clone());
         }
         is_next
     }

@@ -5,8 +5,8 @@ use sb_group::{
     Acquaintance, Fence, Message, Note, NotedSingle, NotesPage, RecoveryMessage, SignedMark, Signer,
     TailAnswer, TailQuestion, WitnessMessage,
 };
-use sb_host::Disk;
-use sb_protocol::{GroupKey, Refusal, format::Format, wire};
+use sb_host::{Disk, Room};
+use sb_protocol::{GroupKey, format::Format, wire};
 use sb_replica::{
     Entry, Mark, Payload, Stretch,
     probe::{Position, Progress},
@@ -307,19 +307,97 @@ fn a_tail_goes_on_after_a_restart_unless_it_is_damaged() {
 }
 
 #[test]
+fn a_damaged_tail_goes_on_from_before_the_damage_until_that_is_bridged() {
+    let mut stage = with_tails();
+    [11, 12, 13].into_iter().for_each(|index| lengthen_tail(&mut stage, index));
+    stage.disk.flip_byte(&segments(&stage)[1].0, 1000);
+    for kept in [11, 12] {
+        stage.restart();
+        assert_eq!(announce(&mut stage, 20).unwrap().kept.map(|it| it.index), Some(kept));
+        lengthen_tail(&mut stage, kept + 1);
+    }
+}
+
+/// Its disk is nearly full. The stage's free room does not shrink by itself.
+fn leave_free(stage: &mut Stage, free_mib: u64) {
+    stage.host.is_short_of_room = true;
+    stage.host.room = Room { free_bytes: free_mib << 20, reserve_bytes: 512 << 20 };
+    stage.pass(600);
+}
+
+/// It sends a single to another gateway at once, and tells its operator.
+#[track_caller]
+fn assert_turns_away(stage: &mut Stage) {
+    let sending = stage.send([payment(9)], None);
+    assert_eq!(stage.items(&sending), [Err(ApiError::Unavailable)]);
+    assert_eq!(stage.status().unserved, [MONEY]);
+}
+
+#[test]
 fn with_no_room_for_the_tail_singles_are_refused_and_nothing_is_dropped() {
     let mut stage = with_tails();
     [11, 12].into_iter().for_each(|index| lengthen_tail(&mut stage, index));
-    stage.host.is_short_of_room = true;
+    leave_free(&mut stage, 60);
     assert_eq!(announce(&mut stage, 13), None);
-    let sending = stage.send([payment(1)], None);
-    assert!(matches!(stage.items(&sending)[..], [Err(ApiError::Refused(Refusal::Overloaded { .. }))]));
+    assert_turns_away(&mut stage);
     assert_eq!(segments(&stage).len(), 2);
 
     stage.stamp(MONEY).mark = Some(archived(20));
     stage.pass(1000);
-    assert_eq!(segments(&stage), []);
+    assert_eq!((segments(&stage), stage.status().unserved), (vec![], vec![]));
     save(&mut stage, 1);
+}
+
+#[test]
+fn a_tail_uses_the_reserve_of_a_nearly_full_disk_also_after_a_restart() {
+    let mut stage = with_tails();
+    leave_free(&mut stage, 400);
+    lengthen_tail(&mut stage, 11);
+    stage.restart();
+    [12, 20].into_iter().for_each(|index| lengthen_tail(&mut stage, index));
+    save(&mut stage, 1);
+}
+
+#[test]
+fn a_gateway_stops_taking_singles_while_it_has_room_to_finish_those_that_it_has_taken() {
+    let mut stage = with_tails();
+    [11, 20].into_iter().for_each(|index| lengthen_tail(&mut stage, index));
+    leave_free(&mut stage, 100);
+    lengthen_tail(&mut stage, 21);
+    assert_turns_away(&mut stage);
+}
+
+#[test]
+fn a_gateway_that_cannot_keep_up_with_a_tail_turns_singles_away_until_it_can() {
+    let mut stage = with_tails();
+    lengthen_tail(&mut stage, 11);
+    (0..5).for_each(|_| _ = announce(&mut stage, 20));
+    assert_turns_away(&mut stage);
+
+    lengthen_tail(&mut stage, 20);
+    assert_eq!(stage.status().unserved, []);
+    save(&mut stage, 1);
+}
+
+#[test]
+fn a_gateway_that_returns_takes_no_single_before_it_has_caught_up() {
+    let mut stage = with_tails();
+    stage.restart();
+    assert_turns_away(&mut stage);
+    lengthen_tail(&mut stage, 20);
+    save(&mut stage, 1);
+}
+
+#[test]
+fn a_gateway_whose_disk_hangs_turns_unprotected_singles_away() {
+    let mut stage = with_tails();
+    lengthen_tail(&mut stage, 20);
+    stage.is_disk_hung = true;
+    stage.send([payment(1)], None);
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    (0..6).for_each(|_| _ = announce(&mut stage, 20));
+    assert_turns_away(&mut stage);
 }
 
 mod slow {

@@ -4,7 +4,7 @@ use sb_client::{
     ApiError,
     api::{GetBlock, GetHead, GetStatus},
 };
-use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus};
+use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus, TailAnswer};
 use sb_host::Disk;
 use sb_protocol::{Network, NodeId, Status, wire};
 use sb_replica::{Payload, Stretch};
@@ -126,7 +126,12 @@ fn nothing_is_told_until_the_tail_has_come_and_any_replica_can_give_it() {
 
     let leader = story.leader(CASH);
     story.lose(move |_, from, _, message| from == leader && matches!(message, Some(Message::Tail(_))));
-    pay_within_2_s(&mut story, 0, 10);
+    let mended_ms = story.now_ms();
+    while !story.gateway(0).unserved.is_empty() && story.now_ms() < mended_ms + 2000 {
+        story.wait_ms(10);
+    }
+    pay(&mut story, 0, 10);
+    assert!(story.now_ms() < mended_ms + 2000, "it took {} ms", story.now_ms() - mended_ms);
 }
 
 /// The survivor has led, and has entries that nobody else got. The group has since committed others in their place.
@@ -251,6 +256,113 @@ fn a_gateway_fetches_its_tail_again_if_a_file_of_it_is_missing_or_empty() {
 
         assert_kept(&mut story, &told, 1111);
     });
+}
+
+#[test]
+fn a_gateway_gets_the_whole_tail_though_every_replica_was_filled_anew_while_it_was_away() {
+    tell_each([false, true], |do_all_restart| {
+        let mut story = start_with_tiny_files();
+        destroy(&mut story, SECOND);
+        switch_off(&mut story, &[ARCHIVES]);
+        let first = pay(&mut story, 0, 1);
+        story.wait_ms(10_000);
+        for number in 0..3 {
+            destroy(&mut story, NodeId { number, ..CASH_0 });
+            story.boot(NodeId { number, ..CASH_0 });
+            story.wait_ms(5000);
+        }
+        if do_all_restart {
+            restart(&mut story, &[CASH]);
+        }
+        destroy(&mut story, FIRST);
+        story.boot(SECOND);
+        story.wait_ms(1000);
+        let told = [first, pay_within_2_s(&mut story, 1, 10)];
+        lose_every_disk(&mut story, CASH);
+        restart(&mut story, &[ARCHIVES, GATEWAYS]);
+
+        recover_in_doubt(&mut story, CASH_0);
+
+        assert_kept(&mut story, &told, 11);
+    });
+}
+
+/// To the second gateway, the replicas seem to do so. They really do only beyond 1 GiB.
+fn drop_the_log_so_far(story: &mut Story) {
+    let dropped = story.replica(CASH_0).unwrap().commit_index;
+    story.lose(move |_, from, to, message| {
+        let is_old = |it: &TailAnswer| it.question.kept.is_none_or(|kept| kept.index < dropped);
+        (from.group, to) == (CASH, SECOND)
+            && (matches!(message, Some(Message::Tail(it)) if is_old(it))
+                || matches!(message, Some(Message::Relayed { .. })))
+    });
+}
+
+#[test]
+fn a_gateway_copies_from_another_what_no_replica_has_any_more() {
+    tell_each([(false, false), (false, true), (true, false), (true, true)], |(is_emptied, has_new_lead)| {
+        let mut story = start(8);
+        switch_off(&mut story, &[ARCHIVES]);
+        let (first, mut ids) = (pay(&mut story, 1, 1), Vec::new());
+        for round in 0..12 {
+            if round == 4 {
+                if is_emptied { destroy(&mut story, SECOND) } else { story.kill(SECOND) }
+            }
+            let many = Vec::from_iter((0..1000).map(|_| payment(&mut story, 1)));
+            ids.extend(story.send_all(&many));
+            story.wait_ms(1000);
+        }
+        assert!(story.gateway(0).notes_bytes > 3 << 20, "the story needs several pages");
+        if has_new_lead {
+            let next = follower(&mut story, CASH);
+            story.make_leader(next);
+        }
+        drop_the_log_so_far(&mut story);
+        story.boot(SECOND);
+        story.wait_ms(1000);
+        assert_eq!(story.gateway(1).unserved, [CASH]);
+        story.wait_ms(3000);
+        let told = [first, pay_within_2_s(&mut story, 1, 10)];
+        destroy(&mut story, FIRST);
+        lose_every_disk(&mut story, CASH);
+        restart(&mut story, &[ARCHIVES, GATEWAYS]);
+
+        recover_in_doubt(&mut story, CASH_0);
+
+        assert_kept(&mut story, &told, 11 + ids.len() as u64);
+    });
+}
+
+#[test]
+fn a_copy_of_a_tail_that_was_damaged_and_mended_has_no_gap() {
+    let mut story = start(9);
+    destroy(&mut story, SECOND);
+    switch_off(&mut story, &[ARCHIVES]);
+    let first = pay(&mut story, 0, 1);
+    story.wait_ms(3000);
+    story.kill(FIRST);
+    story.wait_ms(100);
+    story.boot(FIRST);
+    story.wait_ms(2000);
+    story.kill(FIRST);
+    story.wait_ms(100);
+    let disk = story.back_up(FIRST);
+    let (file, bytes) = disk.list().unwrap().into_iter().find(|it| it.0.starts_with("notes-")).unwrap();
+    (bytes / 2..bytes).for_each(|offset| disk.flip_byte(&file, offset));
+    story.swap_disk(FIRST, &disk);
+    story.boot(FIRST);
+    story.wait_ms(2000);
+    drop_the_log_so_far(&mut story);
+    story.boot(SECOND);
+    story.wait_ms(4000);
+    let told = [first, pay_within_2_s(&mut story, 1, 10)];
+    destroy(&mut story, FIRST);
+    lose_every_disk(&mut story, CASH);
+    restart(&mut story, &[ARCHIVES, GATEWAYS]);
+
+    recover_in_doubt(&mut story, CASH_0);
+
+    assert_kept(&mut story, &told, 11);
 }
 
 #[test]

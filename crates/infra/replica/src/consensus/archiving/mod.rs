@@ -8,6 +8,7 @@ mod seats;
 mod shipping;
 mod stream;
 mod tail;
+mod tail_start;
 mod trail;
 
 use bytes::Bytes;
@@ -39,6 +40,8 @@ pub(super) struct Archiving {
     /// Whether the operator has asked for a seeding that is not yet done.
     is_seeding_ordered: bool,
     fences: Fences,
+    /// Present while its log lacks the start of the tail.
+    tail_question: Option<tail_start::Question>,
     /// When the archives' word will count for this start.
     vouch_at_ms: Option<u64>,
     /// What the last recovery of this process shows, and its workings while it is under way.
