@@ -54,7 +54,9 @@ async def back_up(scene: Scene, *more: str, name: str = "backup", is_fresh: bool
     return folder(scene, name)
 
 
-async def restore(scene: Scene, *sources: Path, spared: list[Node] | None = None, serves_on_s: float = 0, copy: Path | None = None) -> Faults:
+async def restore(
+    scene: Scene, *sources: Path, spared: list[Node] | None = None, serves_on_s: float = 0, copy: Path | None = None
+) -> Faults:
     """The old nodes die, but for the `spared`, which call the restored ones for some seconds. The command is killed, and repeated."""
     network, spared = scene.network, spared or []
     await bad_moment(scene.dice)

@@ -1,4 +1,4 @@
-"""The trial of singles that are told while their ledger cannot reach the archives, which then loses its disks. The gateways bring them back."""
+"""The trial of singles that are told while their ledger cannot reach the archives, which then loses its disks."""
 
 import asyncio
 import json

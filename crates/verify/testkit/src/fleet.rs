@@ -280,12 +280,15 @@ impl Fleet {
         assert!(![&refusal, &said].iter().any(|it| it.contains("was told as")), "{refusal}{said}");
     }
 
-    /// Stops each peer that an override of `chosen` names for entries which were never archived, as the command advises.
-    pub async fn stop_longer_logs(&self, chosen: NodeId) {
+    /// The same, but a peer may have been killed with entries that were never archived. It is stopped, as the command advises.
+    pub async fn override_past_longer_logs(&self, chosen: NodeId) {
         loop {
-            let refusal = self.run_admin(&format!("override {chosen}")).await.unwrap_err();
+            let refusal = match self.run_admin(&format!("override {chosen} --accept-data-loss")).await {
+                Ok(said) => return assert!(!said.contains("was told as"), "{said}"),
+                Err(refusal) => refusal,
+            };
             let is_named = |peer: &NodeId| refusal.contains(&format!("{peer} holds more of the log"));
-            let Some(peer) = self.file().group(chosen.group).into_iter().find(is_named) else { return };
+            let peer = self.file().group(chosen.group).into_iter().find(is_named).expect(&refusal);
             fs::remove_file(self.path_of(peer, "node.toml")).unwrap();
             eventually("it has stopped", async || self.admin().status(peer).await.err()).await;
         }

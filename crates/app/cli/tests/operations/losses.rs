@@ -115,8 +115,7 @@ async fn a_builder_group_and_a_ledger_are_both_overridden_on_empty_disks() {
     start(&mut fleet, 0..3);
     status_says(&fleet, STOPPED).await;
     fleet.run_admin("override builder-0/0").await.unwrap();
-    fleet.stop_longer_logs(replica(0)).await;
-    fleet.override_in_doubt(replica(0)).await;
+    fleet.override_past_longer_logs(replica(0)).await;
     fleet.all_is_well().await;
     Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;

@@ -134,8 +134,7 @@ async fn an_override_takes_the_archives_history_whichever_of_two_the_chosen_repl
     })
     .await;
 
-    fleet.stop_longer_logs(fleet.file().group(PAYMENTS)[0]).await;
-    fleet.override_in_doubt(fleet.file().group(PAYMENTS)[0]).await;
+    fleet.override_past_longer_logs(fleet.file().group(PAYMENTS)[0]).await;
 
     fleet.assert_applied(last.unwrap()).await;
     // The same disk may have shown the builder group its other history, and so stopped that too.

@@ -285,8 +285,9 @@ fn recover_without_a_gateways_notes(start: fn(u64) -> Story) {
     // Only the disk that is about to be lost gets the tail.
     let cut_off = |story: &mut Story, keeper: Option<NodeId>| {
         story.lose(move |_, from, to, message| {
-            (from.group, to.group) == (CASH, ARCHIVES)
-                || Some(to) != keeper && matches!(message, Some(sb_group::Message::Tail(_)))
+            use sb_group::Message::{Copy, Relayed, Tail};
+            let may_be_tail = to.is_gateway() && matches!(message, Some(Tail(_) | Copy(_) | Relayed { .. }));
+            (from.group, to.group) == (CASH, ARCHIVES) || Some(to) != keeper && may_be_tail
         })
     };
     for (is_back, is_emptied) in [(false, false), (true, true), (true, false)] {
