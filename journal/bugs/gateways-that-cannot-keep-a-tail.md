@@ -17,6 +17,8 @@ The rest was known issue 96. A gateway took singles whether or not it could tell
 | One torn write made it fetch every tail anew, by reading. | A start forgot all that it had kept. | It goes on from before the damage. | `a_damaged_tail_goes_on_…` |
 | Clients hung while it read a long tail, by reading. | Its port opened first. | The port opens last. | none |
 
+In one run, a gateway was ready 3.3 s after its start with 2 GB on its disk, made by repeating a real segment. It reads them all, so that time grows with the tail.
+
 **Cost.** One ledger can make every gateway unready, so `haproxy.cfg` then uses them all. A gateway takes another's copy on trust: a recovery checks its hashes, but only then would a false one show.
 In `nothing_is_told_until_the_tail_has_come_…` the gateway now refuses until it has caught up, so the story sends after that, within the same 2 s.
 
