@@ -15,6 +15,8 @@ const MAX_SLOWDOWN: u64 = 5;
 const LONG_STRETCH_BYTES: u64 = 256 << 10;
 /// ...and has this long to come. Each repeat would put another copy on a link that is full already.
 const LONG_REPEAT_MS: u64 = 1000;
+/// No single waits for a tail that lags, and its next stretch may be long.
+const LAGGING_REPEAT_MS: u64 = 400;
 
 /// A mark that no answer waits for is asked about for this long. The ledger sends a newer one sooner.
 const FOLLOW_MS: u64 = 1000;
@@ -52,11 +54,11 @@ impl Tail {
         })
     }
 
-    /// A replica that speaks in place of another is asked at once, since the other may be dead.
+    /// A replica that speaks in place of another is asked at once, since the other may be dead. But long stretches
+    /// fill the link, and that alone makes routes change.
     pub(super) fn hear_by(&mut self, route: &Route) {
-        if self.route.replace(route.clone()).is_some_and(|last| last != *route) {
+        if self.route.replace(route.clone()).is_some_and(|last| last != *route) && self.source.is_none() {
             (self.attempts, self.ask_at_ms) = (0, 0);
-            self.source = self.source.take().and(Some(route.clone()));
         }
     }
 
@@ -88,7 +90,10 @@ impl Tail {
         wanted: Option<SignedMark>,
     ) -> u64 {
         let Some(wanted) = wanted else {
-            (self.attempts, self.ask_at_ms, self.source) = (0, 0, None);
+            // The ledger's marks may only be queued behind a long stretch.
+            if self.source.is_none() || host.uptime_ms() >= self.ask_at_ms + MAX_SLOWDOWN * LONG_REPEAT_MS {
+                (self.attempts, self.ask_at_ms, self.source) = (0, 0, None);
+            }
             return u64::MAX;
         };
         if host.uptime_ms() >= self.ask_at_ms {
@@ -101,8 +106,13 @@ impl Tail {
             let question = Message::WantTail(Box::new(self.question(wanted)));
             routes[self.attempts as usize % routes.len()].send(host, &question);
             self.attempts += 1;
-            let repeat_ms =
-                if self.source.is_some() { LONG_REPEAT_MS } else { REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds) };
+            let repeat_ms = if self.source.is_some() {
+                LONG_REPEAT_MS * MAX_SLOWDOWN.min(self.attempts)
+            } else if self.lag.is_too_long() {
+                LAGGING_REPEAT_MS
+            } else {
+                REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds)
+            };
             self.ask_at_ms = host.uptime_ms() + repeat_ms + 2 * network.delay_ms;
         }
         self.ask_at_ms

@@ -243,8 +243,11 @@ fn announce(stage: &mut Stage, index: u64) -> Option<TailQuestion> {
         MONEY,
         &Message::WitnessMessage(WitnessMessage::Keep { signed: unprotected(index), replaces: None }),
     );
-    stage.pass(200);
-    stage.testimony.iter().find_map(|it| if let Message::WantTail(it) = it { Some(**it) } else { None })
+    // One that lags asks less often.
+    (0..3).find_map(|_| {
+        stage.pass(200);
+        stage.testimony.iter().find_map(|it| if let Message::WantTail(it) = it { Some(**it) } else { None })
+    })
 }
 
 /// The same, and gives it an entry at `index` that fills a segment.
