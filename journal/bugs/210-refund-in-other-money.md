@@ -8,8 +8,12 @@
 A second test then took seats back for vouchers that the organizer had issued on a ledger of the kind `payments`. So among several monies, only the family `payments` needs no signature.
 Taking only the first entry of `accepts` was rejected, since the organizer chooses that order.
 
-**Cost.** At such an event, a fan who paid in points gets points back only by signing, and money otherwise. `sb_simulate` does not foresee a veto.
+That left a ticket bought in another money to be refunded in `payments` (known issue 77). No order among monies is true for every holder. So now any refund at an event with several families needs the holder's signature.
 
-**Not covered.** A refund may be paid in the family `payments`, though another money was paid. To tell them apart, each ticket would have to carry its money through every gift, in a new format. That was not tried, and `a_refund_is_in_the_very_money_that_was_paid` is expected to fail.
+Counting each holder's tickets by money would keep unsigned refunds there. It was designed and not built: a gift declares its keys without seeing the event, so it would need 16 more, and
+tickets that exist already would still have no record. They need this rule in any case.
 
-**Tests.** `points_take_back_no_ticket_that_money_may_have_bought` and `another_money_takes_back_no_ticket_that_the_family_payments_may_have_bought`.
+**Cost.** The organizer of such an event cannot take a ticket back from a holder who does not agree. `sb_simulate` does not foresee a veto.
+The audit now accepts `vetoed` for just such a refund.
+
+**Tests.** `a_refund_is_in_the_very_money_that_was_paid`, and the two before it.

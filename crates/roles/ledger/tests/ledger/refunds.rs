@@ -30,7 +30,7 @@ fn vetoes(mut net: Net, accepts: &[Name], holder: &Wallet, refunded_on: Name) ->
 #[test]
 fn points_take_back_no_ticket_that_money_may_have_bought() {
     assert_eq!(vetoes(Net::start(), &[CASH, kind::LOYALTY], &ALICE, POINTS), [(0, Veto::Never)]);
-    assert_eq!(vetoes(Net::start(), &[CASH, kind::LOYALTY], &ALICE, CASH), []);
+    assert_eq!(vetoes(Net::start(), &[CASH], &ALICE, CASH), []);
     assert_eq!(vetoes(Net::start(), &[CASH, kind::LOYALTY], &BOB, POINTS), [], "the holder has signed");
     assert_eq!(vetoes(Net::start(), &[POINTS], &ALICE, POINTS), []);
 }
@@ -44,7 +44,7 @@ fn with_points_as_money() -> Net {
 #[test]
 fn another_money_takes_back_no_ticket_that_the_family_payments_may_have_bought() {
     assert_eq!(vetoes(with_points_as_money(), &[CASH, POINTS], &ALICE, POINTS), [(0, Veto::Never)]);
-    assert_eq!(vetoes(with_points_as_money(), &[CASH, POINTS], &ALICE, CASH), []);
+    assert_eq!(vetoes(with_points_as_money(), &[CASH, POINTS], &BOB, CASH), [], "the holder has signed");
     assert_eq!(
         vetoes(with_points_as_money(), &[POINTS, TICKETS], &ALICE, POINTS),
         [],
@@ -53,7 +53,6 @@ fn another_money_takes_back_no_ticket_that_the_family_payments_may_have_bought()
 }
 
 #[test]
-#[should_panic(expected = "refunded in other money than was paid")]
 fn a_refund_is_in_the_very_money_that_was_paid() {
     let vetoes = vetoes(with_points_as_money(), &[POINTS, CASH], &ALICE, CASH);
     assert_ne!(vetoes, [], "refunded in other money than was paid");

@@ -6,13 +6,13 @@
 
 use std::{io, ops::RangeInclusive};
 
-use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason};
+use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason, action::REFUND_TICKET};
 
 use super::{Judge, evm::Blame};
 use crate::{
     Promise,
     findings::Gap,
-    model::{self, Key, Run, Use},
+    model::{self, Key, Run, Use, Value},
     replay::Trace,
     transactions::Transaction,
 };
@@ -36,6 +36,9 @@ impl Judge<'_> {
         let is_true = match (failure.reason, known.body) {
             _ if self.is_liars_word(known, failure)? => return Ok(()),
             (Reason::Expired, _) => Some(self.had_expired(id, known)),
+            (Reason::Vetoed, Some(body)) if !allowances.never_policy => {
+                self.lacked_consent(known, &audit.record.sent.get(body)?.signed.bundle, failure)
+            }
             (Reason::Vetoed, _) => Some(allowances.never_policy),
             (Reason::Overridden, _) => Some(false),
             (Reason::Lost, _) => Some(allowances.lists_as_lost(audit.network, &id)),
@@ -92,6 +95,23 @@ impl Judge<'_> {
                 Reason::TooBusy => bundle.only_ledger().is_some(),
                 _ => true,
             })
+    }
+
+    /// Whether the blamed part refunds a holder who has not signed, at an event that accepts another money too.
+    fn lacked_consent(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
+        let family = |name: &Name| name.as_str().split('-').next().map(str::to_owned);
+        let refunds =
+            bundle.steps.iter().filter(|it| it.action == REFUND_TICKET && Some(it.ledger) == failure.ledger);
+        for refund in refunds.filter(|refund| bundle.steps.iter().all(|it| it.from != refund.to)) {
+            let (window, paid_on) = (self.window(known, refund.ledger)?, bundle.payment_of(refund)?.ledger);
+            if let Value::Terms(event) =
+                self.value(window.place, &Key::Event(refund.asset), *window.positions.end())
+                && event.accepts.iter().any(|it| family(it) != family(&paid_on))
+            {
+                return Some(true);
+            }
+        }
+        Some(false)
     }
 
     /// A builder fails a bundle as `held` only when too many are waiting.

@@ -1,4 +1,4 @@
-//! Keeps an organizer from taking back, for points, tickets that may have been bought with money.
+//! Keeps an organizer from taking tickets back for another money than was paid for them.
 //!
 //! A ledger does not record which money paid for a ticket. The leader decides and logs a veto, as for its policy, so old
 //! blocks replay as they ran.
@@ -15,26 +15,23 @@ use sb_protocol::{
 
 use crate::LedgerState;
 
-/// At an event that accepts several families of ledgers, a refund must be paid in money, unless the holder has signed.
-/// If several of them are money, only the family `payments` will do, since the organizer may issue another itself.
+/// A refund that the holder has not signed must be in the family of ledgers that paid. So it needs an event that accepts
+/// only one.
 pub(super) fn review(network: &Network, chain: &LedgerState, ledger: Name, bundle: &Bundle) -> Option<Veto> {
-    let is_of_kind = |ledger, kind| network.ledger(ledger).is_some_and(|it| it.kind == kind);
-    let is_money = |ledger: Name| is_of_kind(ledger, kind::PAYMENTS) || ledger.is_in_family(kind::PAYMENTS);
-    let has_money =
-        |family| network.ledgers.iter().any(|it| it.name.is_in_family(family) && is_money(it.name));
+    let is_ticketing = || network.ledger(ledger).is_some_and(|it| it.kind == kind::TICKETING);
+    // A ledger that is not in the network may have been, before a restore.
+    let may_have_paid = |family| {
+        let mut members = network.ledgers.iter().filter(|it| it.name.is_in_family(family)).peekable();
+        members.peek().is_none() || members.any(|it| ![kind::TICKETING, kind::MARKETPLACE].contains(&it.kind))
+    };
     let steps = bundle.part(ledger).map(|(_, step)| step);
-    steps.filter(|step| step.action == REFUND_TICKET && is_of_kind(ledger, kind::TICKETING)).find_map(
-        |refund| {
-            let paid_on = bundle.payment_of(refund)?.ledger;
-            if paid_on.is_in_family(kind::PAYMENTS) || bundle.steps.iter().any(|step| step.from == refund.to)
-            {
-                return None;
-            }
-            let Some(event) = event(chain, refund.asset) else { return Some(Veto::NotNow) };
-            let mut others = event.terms.accepts.iter().filter(|it| first_word(it) != first_word(&paid_on));
-            others.any(|&other| !is_money(paid_on) || has_money(other)).then_some(Veto::Never)
-        },
-    )
+    let refunds = steps.filter(|step| step.action == REFUND_TICKET && is_ticketing());
+    refunds.filter(|refund| bundle.steps.iter().all(|step| step.from != refund.to)).find_map(|refund| {
+        let paid_on = bundle.payment_of(refund)?.ledger;
+        let Some(event) = event(chain, refund.asset) else { return Some(Veto::NotNow) };
+        let mut others = event.terms.accepts.iter().filter(|it| first_word(it) != first_word(&paid_on));
+        others.any(|&other| may_have_paid(other)).then_some(Veto::Never)
+    })
 }
 
 /// What an event accepts never changes, so the open parts do not matter once it exists.
