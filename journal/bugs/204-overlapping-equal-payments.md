@@ -11,4 +11,9 @@ Refusing the second copy, as geth does, was rejected: sending the same bytes aga
 
 **What remains.** Payments that read their nonce before either is saved, or that wait at `latest` for the same cut, still get the same one. A gateway cannot tell those from a repeat.
 
+**No fix is possible for that** (known issue 89). Take two runs. In the first, a wallet reads its nonce twice, signs two equal payments, and sends each. In the second, it reads its nonce twice
+because the first answer was lost, signs one payment, and sends it twice for the same reason. If both reads get the same nonce, the gateways see the same bytes at the same times in both runs, since signatures are deterministic.
+The first run needs two payments or a refusal, and the second needs one payment and its hash. If the reads get different nonces, the second run's payment follows a gap and never lands, and any stranger could open such gaps by reading.
+Only the wallet knows which run it is in, so only its nonce manager can help.
+
 **Test.** `payWhilePaying` in `e2e/eth/payments.mjs`.

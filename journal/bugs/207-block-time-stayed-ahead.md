@@ -14,4 +14,9 @@ leaves block time behind for a day after each restart of the whole network, whic
 
 **What remains.** Clocks that are an hour ahead for over a minute, or a year ahead for over a day, are followed. Block time then stands still until the true time arrives.
 
+The leader raises an alarm while block time is 30 s or more ahead of its slot (`block_time_that_stands_still_raises_an_alarm_until_the_clocks_catch_up`).
+
+**The same elsewhere.** A genesis could have a `timestamp` in the future, which stopped block time from the first block. A new ledger now refuses that by name
+(`a_timestamp_in_the_future_is_refused_by_name_but_an_existing_ledger_still_opens`).
+
 **Tests.** `clocks_that_were_a_year_ahead_leave_block_time_right_but_a_log_of_format_9_replays_as_it_was`, and the two after it.

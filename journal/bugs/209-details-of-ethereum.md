@@ -10,4 +10,8 @@
 | A slot without `0x` was read as decimal. | Alloy's parser of numbers. | It is hexadecimal. | "a slot without 0x…" there |
 | go-ethereum refused any block with a step. | A step's `s` was 0. | It is 1 from the second block of format 10, whose number the ledger stores. That changes steps' hashes. Old blocks stay as they are. | `steps_get_an_s_that_go_ethereum_takes_but_a_part_that_is_open_at_the_switch_keeps_its_hashes` |
 
-`prevrandao` is still zero, and the guide now says so. A ledger has no source of randomness, and a hash in its place would only look like one.
+`prevrandao` was zero, so a draw by it always picked the first entry. A ledger has no source of randomness, and a hash in its place would only look like one.
+So on a ledger that is founded in format 10, a call that reads it fails by name. An older ledger still gives zero: a contract there may hold money that it could never pay out otherwise.
+`randomness_is_refused_by_name_unless_the_ledger_has_blocks_of_format_9` shows both.
+
+The script that showed EIP-2935's zero now stops as it sets up its network. That is right: its genesis has the contract, and is refused.

@@ -69,7 +69,8 @@ impl EvmGenesis {
     /// Checks all of the file at `source`, and keeps a copy of it in the operator's `folder`.
     pub(crate) fn import(source: &Path, ledger: Name, folder: &Path) -> Result<Self, SetupError> {
         let mut reader = Hashing::open(source, None)?;
-        let settings = sb_eth::genesis::check(&mut reader).in_file(source)?;
+        let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let settings = sb_eth::genesis::check(&mut reader, now_s).in_file(source)?;
         if settings.issuer.is_none() {
             tracing::warn!(
                 "{ledger} has no `config.superbuilder.issuer`: nobody can ever grant or raise its cap"

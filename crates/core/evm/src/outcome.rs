@@ -50,6 +50,8 @@ pub enum Fault {
     NotInPart { opcode: u8 },
     #[error("the precompile at {0:#x} is not supported")]
     UnsupportedPrecompile(Address),
+    #[error("PREVRANDAO is not supported: a ledger has no source of randomness")]
+    NoRandomness,
     #[error("insufficient funds for gas * price + value")]
     InsufficientFunds,
     #[error("nonce too low: next nonce {next}, tx nonce {found}")]
@@ -79,6 +81,7 @@ impl Fault {
             | Self::TransferNotTrue
             | Self::PaymentNotClaimed
             | Self::OutOfFuel
+            | Self::NoRandomness
             | Self::NotInPart { .. }
             | Self::UnsupportedPrecompile(_) => Reason::Reverted,
             Self::InsufficientFunds => Reason::InsufficientFunds,

@@ -38,7 +38,7 @@ reasons! {
     /// It needed what an undecided bundle held, and could wait no longer: a single for its 2 s, a bundle
     /// because too many were waiting.
     Held = "held",
-    /// A ledger's policy said *never*, or a refund in points needs the holder's signature.
+    /// A ledger's policy said *never*, or a refund needs the holder's signature, since its event accepts several kinds of money.
     Vetoed = "vetoed",
     /// One of its signers cancelled it.
     Cancelled = "cancelled",
@@ -50,7 +50,7 @@ reasons! {
     SeatTaken = "seat_taken",
     /// The event has no such seat, or the step and the event disagree on whether seats are numbered.
     NoSuchSeat = "no_such_seat",
-    /// There is no such event or programme.
+    /// There is no such event or programme, or an earlier nonce of an Ethereum transaction's sender has not landed.
     NotFound = "not_found",
     /// An event or item of that name exists already, or an Ethereum transaction's nonce has been used.
     AlreadyExists = "already_exists",

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_consensus::Transaction;
-use alloy_primitives::B256;
+use alloy_primitives::{B256, KECCAK256_EMPTY};
 use sb_eth::{BlockTime, RawTransaction, chain_id, to_eth};
 use sb_evm::{Config, Decided, Evm, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World};
 use sb_execution::{CellView, Key, Range, View};
@@ -13,8 +13,8 @@ use sb_ledger::engine::{
     Queried, Settling, Single, Turn, Usage,
 };
 use sb_protocol::{
-    Address, CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, action, format::Format,
-    wire,
+    Address, Bundle, CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, action,
+    format::Format, wire,
 };
 use sb_store::{Store, StoreError};
 
@@ -138,8 +138,9 @@ impl Engine for EvmEngine {
         self.blocks.advance_to(start_ms + self.slot_ms);
 
         let mut landings = vec![Landing::Waits; singles.len()];
-        for ((landing, single), verdict) in landings.iter_mut().zip(singles).zip(landed.verdicts) {
-            *landing = self.failure(single, verdict).map_or(Landing::Waits, Landing::Failed);
+        for (given, verdict) in landed.verdicts.into_iter().enumerate() {
+            let failure = self.failure(&singles[given], verdict, landed.early.contains(&given));
+            landings[given] = failure.map_or(Landing::Waits, Landing::Failed);
         }
         for (place, given) in landed.order.into_iter().enumerate() {
             landings[given] = Landing::Landed { place };
@@ -246,6 +247,25 @@ impl Engine for EvmEngine {
         Some(Turn { sender: raw.from, nonce, next_nonce })
     }
 
+    fn would_one_fail(&self, singles: &[&CheckedBundle], max_work_us: u64) -> (bool, u64) {
+        let reading = self.evm.would_one_fail(&self.present(), self.next_block(), singles, max_work_us);
+        (reading.answer == Some(true), reading.work_us)
+    }
+
+    fn may_loop(&self, single: &Bundle) -> bool {
+        let money = self.evm.config().settings.money.map(|money| money.token);
+        let calls = single.steps.iter().filter(|step| matches!(step.action, action::CALL | action::RAW));
+        calls.map(|step| to_eth(step.to)).filter(|&target| Some(target) != money).any(|target| {
+            let is_creation_or_precompile = target[..18] == [0; 18];
+            is_creation_or_precompile
+                || self.present().account(target).is_some_and(|account| account.code_hash != KECCAK256_EMPTY)
+        })
+    }
+
+    fn block_time_s(&self) -> Option<u64> {
+        Some(self.blocks.tip().latest.timestamp)
+    }
+
     fn authority(&self, creators: &[Address]) -> Option<Authority> {
         use sb_eth::authority::{ADDRESS, ISSUER, is_revoked};
         let mut is_certain = true;
@@ -315,12 +335,13 @@ impl EvmEngine {
         self.blocks.add_parts(settled.landed, hashes);
     }
 
-    fn failure(&self, single: &Single, verdict: Verdict) -> Option<Failure> {
+    fn failure(&self, single: &Single, verdict: Verdict, is_early: bool) -> Option<Failure> {
         let failed = |step, reason| Some(Failure::at(step, self.evm.config().ledger, reason));
         match verdict {
             Verdict::Yes => None,
             Verdict::No(rejection) => failed(rejection.step, rejection.fault.reason()),
             _ if single.may_wait => None,
+            Verdict::Depends if is_early => failed(1, Reason::NotFound),
             Verdict::Depends => failed(1, Reason::Held),
             Verdict::Busy => failed(1, Reason::TooBusy),
         }

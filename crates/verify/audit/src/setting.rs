@@ -58,9 +58,10 @@ pub struct Allowances {
     pub never_policy: bool,
     /// Clients that kept no record used the network too.
     pub other_clients: bool,
-    /// Some blocks are of format 9, in which an EVM ledger listed its singles as they arrived, and not as they ran.
+    /// Some blocks are of format 9, in which an EVM ledger listed its singles as they arrived, and gave `held` for a
+    /// gap in nonces.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub singles_by_arrival: bool,
+    pub has_format_9: bool,
 }
 
 /// A period in which one group's time may have been wrong.

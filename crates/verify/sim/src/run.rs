@@ -333,7 +333,7 @@ impl Run {
             ]
             .concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
-            singles_by_arrival: plan.format == sb_protocol::format::Format::FIRST,
+            has_format_9: plan.format == sb_protocol::format::Format::FIRST,
             ..Allowances::default()
         };
         let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };

@@ -52,9 +52,16 @@ pub fn read(source: impl Read, mut take: impl FnMut(Entry)) -> Result<Settings, 
 }
 
 /// Checks the genesis of a new ledger. Unlike [`read`], which must open existing ones, it refuses what would not work
-/// as it does on Ethereum.
-pub fn check(source: impl Read) -> Result<Settings, BadGenesis> {
-    read_from(Box::new(source), &mut drop, true).map_err(BadGenesis)
+/// as it does on Ethereum. `now_s` is the Unix time.
+pub fn check(source: impl Read, now_s: u64) -> Result<Settings, BadGenesis> {
+    let settings = read_from(Box::new(source), &mut drop, true).map_err(BadGenesis)?;
+    if settings.timestamp > now_s {
+        return Err(BadGenesis(serde_json::Error::custom(format!(
+            "`timestamp` is {} s in the future, and block time would stand still until then",
+            settings.timestamp - now_s
+        ))));
+    }
+    Ok(settings)
 }
 
 fn read_from(

@@ -2,6 +2,7 @@
 
 mod parts;
 mod reads;
+mod sharing;
 mod singles;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,9 @@ use crate::{
     },
 };
 
+/// From this format on, a gap in nonces has its own reason, access lists cost fuel, and failures cannot take all shared fuel.
+const SECOND_RULES_FROM_FORMAT: u16 = 10;
+
 /// What a ledger's rules depend on.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Config {
@@ -41,6 +45,17 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether its log is of a format that must replay as the first release with EVM ledgers ran it.
+    pub(crate) fn has_first_rules(&self) -> bool {
+        self.format < SECOND_RULES_FROM_FORMAT
+    }
+
+    /// Whether `PREVRANDAO` gives zero, and does not fail. A ledger with blocks from before format 10 may have contracts
+    /// that could never pay out without it.
+    pub(crate) fn has_zero_as_randomness(&self) -> bool {
+        self.new_signatures_from != Some(1)
+    }
+
     /// That of the steps which see the block with this `number`.
     pub fn step_signature(&self, number: u64) -> StepSignature {
         let is_new = self.new_signatures_from.is_some_and(|first| number >= first);

@@ -1,12 +1,10 @@
 //! A part's life: it is checked for a builder, held, and at last settled.
 
-use std::collections::BTreeMap;
-
-use sb_eth::{BlockTime, Executed};
-use sb_protocol::{Address, Bundle, CheckedBundle, sabotage::Bug};
+use sb_eth::{BlockTime, Executed, to_eth};
+use sb_protocol::{Bundle, CheckedBundle, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
-use super::{Evm, Held, fit, holds_of, verdict_on_stop};
+use super::{Evm, Held, fit, holds_of, sharing::Sharing, verdict_on_stop};
 use crate::{
     Changes, Claims, Key, Rejection, Verdict, World,
     guards::{
@@ -15,7 +13,7 @@ use crate::{
     },
     machine::{
         Machine, Stop,
-        fuel::{Budget, Ration, SHARED_BY_PARTS, Tank},
+        fuel::{Ration, SHARED_BY_PARTS, Tank},
         transaction::Transaction,
     },
 };
@@ -24,38 +22,11 @@ use crate::{
 const FUEL_FOR_ROWS_IN_VAIN: u64 = SHARED_BY_PARTS;
 /// The most words that all open parts may claim between them. It bounds their memory. A box office's mint claims about ten.
 const MAX_CLAIMS: usize = 1 << 20;
-/// Once steps that fail at one contract have burnt this much shared fuel in one call, its callers get only their own.
-/// So an endless loop leaves the rest to the parts that call other contracts.
-const MAX_BURNT_AT_ONE_CONTRACT: u64 = SHARED_BY_PARTS / 4;
 
 /// What is left for more parts.
 struct Room {
-    budget: Budget,
+    fuel: Sharing,
     claims: usize,
-    /// The shared fuel that failed parts have taken, by the target of the step that failed.
-    burnt: BTreeMap<Address, u64>,
-}
-
-impl Room {
-    fn new(shared_fuel: u64, claims: usize) -> Self {
-        Self { budget: Budget::new(shared_fuel), claims, burnt: BTreeMap::new() }
-    }
-
-    /// Runs `part`, which is this ledger's of `bundle`, on the fuel that it may have.
-    fn track(&mut self, machine: &mut Machine, bundle: &Bundle, part: &Transaction) -> Result<Claims, Stop> {
-        if bundle.steps.iter().any(|step| self.burnt.get(&step.to) >= Some(&MAX_BURNT_AT_ONE_CONTRACT)) {
-            return machine.track(part, &mut Budget::new(0));
-        }
-        let before = self.budget.shared;
-        let result = machine.track(part, &mut self.budget);
-        if let Err(Stop::Failed(Rejection { step, .. })) = result
-            && self.budget.shared < before
-        {
-            *self.burnt.entry(bundle.steps[usize::from(step) - 1].to).or_default() +=
-                before - self.budget.shared;
-        }
-        result
-    }
 }
 
 /// A held part that has been decided.
@@ -122,9 +93,9 @@ impl Evm {
         for place in order::of_check(&claims, block.number) {
             let holds = Layers(&[&line, &self.holds]);
             let tried = trials[place].take().expect("each place comes once").into_claims(holds);
-            match tried
-                .and_then(|(claims, ration)| fit(holds, &claims, machine.state(), ration, &mut room.budget))
-            {
+            match tried.and_then(|(claims, ration)| {
+                fit(holds, &claims, machine.state(), ration, &mut room.fuel.budget)
+            }) {
                 Ok(fit) => line.hold(fit),
                 Err(verdict) => verdicts[place] = verdict,
             }
@@ -135,11 +106,11 @@ impl Evm {
     /// Tries each of `parts` alone beside the open ones, and holds nothing.
     pub fn judge(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
         let mut machine = Machine::new(&self.config, world, block);
-        let mut room = Room::new(SHARED_BY_PARTS, usize::MAX);
+        let mut room = self.room(SHARED_BY_PARTS, usize::MAX);
         let holds = Layers(&[&self.holds]);
         let mut try_alone = |part: &CheckedBundle| {
             let (claims, ration) = self.try_part(&mut machine, part, &mut room).into_claims(holds)?;
-            fit(holds, &claims, machine.state(), ration, &mut room.budget)
+            fit(holds, &claims, machine.state(), ration, &mut room.fuel.budget)
         };
         parts.iter().map(|part| try_alone(part).err().unwrap_or(Verdict::Yes)).collect()
     }
@@ -153,14 +124,14 @@ impl Evm {
         let mut fuel_in_vain = 0;
         let mut verdicts = Vec::with_capacity(parts.len());
         for part in parts {
-            let (holds, shared_before) = (Layers(&[&self.holds]), room.budget.shared);
+            let (holds, shared_before) = (Layers(&[&self.holds]), room.fuel.budget.shared);
             let mut tank = Tank::new(if fuel_in_vain < FUEL_FOR_ROWS_IN_VAIN { u64::MAX } else { 0 });
             let tried = self.try_part(&mut machine, part, &mut room).into_claims(holds);
             match tried.and_then(|(claims, _)| Ok((holds.fit(&claims, machine.state(), &mut tank)?, claims)))
             {
                 Ok((fit, claims)) => {
                     self.holds.hold(fit);
-                    let (shared_fuel, loggers) = (shared_before - room.budget.shared, machine.loggers());
+                    let (shared_fuel, loggers) = (shared_before - room.fuel.budget.shared, machine.loggers());
                     self.open.insert(part.id, Held { id: part.id, block, shared_fuel, claims, loggers });
                     verdicts.push(Verdict::Yes);
                 }
@@ -224,7 +195,34 @@ impl Evm {
         let taken =
             self.open().filter(|held| held.block.number == block.number).map(|held| held.shared_fuel).sum();
         let claimed = self.open().map(|held| held.claims.words.len()).sum();
-        Room::new(SHARED_BY_PARTS.saturating_sub(taken), MAX_CLAIMS.saturating_sub(claimed))
+        self.room(SHARED_BY_PARTS.saturating_sub(taken), MAX_CLAIMS.saturating_sub(claimed))
+    }
+
+    fn room(&self, shared_fuel: u64, claims: usize) -> Room {
+        Room { fuel: Sharing::new(&self.config, SHARED_BY_PARTS, shared_fuel), claims }
+    }
+
+    /// Runs `part`, which is this ledger's of `bundle`, on the fuel that it may have.
+    fn track(
+        &self,
+        machine: &mut Machine,
+        bundle: &Bundle,
+        part: &Transaction,
+        fuel: &mut Sharing,
+    ) -> Result<Claims, Stop> {
+        let targets: Vec<_> = match self.config.has_first_rules() {
+            true => bundle.steps.iter().map(|step| to_eth(step.to)).collect(),
+            false => part.targets().collect(),
+        };
+        let (result, taken) = fuel.lend(targets.into_iter(), |budget| machine.track(part, budget));
+        match (&result, self.config.has_first_rules()) {
+            (Err(_), false) => fuel.note_failure(machine, part, taken),
+            (Err(Stop::Failed(Rejection { step, .. })), true) => {
+                fuel.note_burnt(to_eth(bundle.steps[usize::from(*step) - 1].to), taken);
+            }
+            _ => {}
+        }
+        result
     }
 
     fn try_part(&self, machine: &mut Machine, part: &CheckedBundle, room: &mut Room) -> Trial {
@@ -233,7 +231,7 @@ impl Evm {
         }
         match Transaction::of_part(&part.bundle, &self.config) {
             Err(rejection) => Trial::Stopped { stop: Stop::Failed(rejection), reads: Vec::new() },
-            Ok(transaction) => match room.track(machine, &part.bundle, &transaction) {
+            Ok(transaction) => match self.track(machine, &part.bundle, &transaction, &mut room.fuel) {
                 Ok(claims) if claims.words.len() > room.claims => {
                     Trial::Stopped { stop: Stop::OutOfFuel, reads: Vec::new() }
                 }

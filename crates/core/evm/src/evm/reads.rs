@@ -3,7 +3,7 @@
 use alloy_primitives::{Bytes, U256};
 use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 use sb_eth::{BlockTime, Call, Outcome, Simulation};
-use sb_protocol::{Bundle, Failure};
+use sb_protocol::{Bundle, CheckedBundle, Failure};
 
 use super::{Evm, fit, singles::admit, verdict_on_stop};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
         tracker::{LEAST_GAS, NEW_ACCOUNT_SLACK_GAS, STORE_SLACK_GAS},
     },
     machine::{
-        Machine, TRACKED_RATE,
+        Machine, Stop, TRACKED_RATE,
         fuel::{Budget, MAX_SINGLE_FUEL, NS_PER_FUEL, SHARED_BY_SINGLES},
         transaction::{Role, Transaction},
     },
@@ -115,6 +115,27 @@ impl Evm {
                 }),
                 Err(_) => None,
             }
+        })
+    }
+
+    /// Whether one of these saved singles of one sender would fail, if they ran now and in this order.
+    pub fn would_one_fail(
+        &self,
+        world: &dyn World,
+        block: BlockTime,
+        singles: &[&CheckedBundle],
+        max_work_us: u64,
+    ) -> Reading<bool> {
+        self.read(world, block, max_work_us, |machine, budget| {
+            for single in singles {
+                let transaction = Transaction::of_single(&single.bundle, &self.config).ok()?;
+                match machine.run(&transaction, budget) {
+                    Ok(()) => machine.land(single, transaction, &mut Vec::new()),
+                    Err(Stop::Failed(_)) => return Some(true),
+                    Err(Stop::OutOfFuel) => return None,
+                }
+            }
+            Some(false)
         })
     }
 

@@ -1,12 +1,12 @@
 //! A cut: lands each single that succeeds whichever way the open parts go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::Address;
 use sb_eth::{BlockTime, Executed};
 use sb_protocol::{CheckedBundle, sabotage::Bug};
 
-use super::{Evm, fit, holds_of, verdict_on_stop};
+use super::{Evm, fit, holds_of, sharing::Sharing, verdict_on_stop};
 use crate::{
     Changes, Claims, Fault, Rejection, Verdict, World,
     guards::holds::{Fit, Holds, Layers},
@@ -29,6 +29,8 @@ pub struct Landed {
     pub landed: Vec<Executed>,
     /// What they have changed.
     pub changes: Changes,
+    /// The places of the singles that *depend* on an earlier nonce, and not on an open part. Format 9 lists none.
+    pub early: BTreeSet<usize>,
 }
 
 /// A sender and one of its nonces.
@@ -48,7 +50,7 @@ impl Evm {
     /// Runs the singles of a cut in order, except that a raw one waits for its sender's earlier nonces.
     pub fn land(&mut self, world: &dyn World, block: BlockTime, singles: &[&CheckedBundle]) -> Landed {
         let mut machine = Machine::new(&self.config, world, block);
-        let mut budget = Budget::new(SHARED_BY_SINGLES);
+        let mut fuel = Sharing::new(&self.config, SHARED_BY_SINGLES, SHARED_BY_SINGLES);
         let (mut verdicts, mut landed) =
             (vec![Verdict::Depends; singles.len()], Vec::with_capacity(singles.len()));
         let mut order = Vec::with_capacity(singles.len());
@@ -73,8 +75,18 @@ impl Evm {
                 early.entry(turn).or_default().push(place);
                 continue;
             }
-            match admit(&mut machine, &self.holds, &transaction, last_met_holds, &mut budget) {
-                Err(verdict) => verdicts[place] = verdict,
+            let (admitted, taken) = fuel.lend(transaction.targets(), |budget| {
+                admit(&mut machine, &self.holds, &transaction, last_met_holds, budget)
+            });
+            match admitted {
+                Err(verdict) => {
+                    if !self.config.has_first_rules() {
+                        fuel.note_failure(&machine, &transaction, taken);
+                        // Otherwise each endless loop of a flood would get a tracked run before its plain one.
+                        last_met_holds &= verdict == Verdict::Depends;
+                    }
+                    verdicts[place] = verdict;
+                }
                 Ok(beside) => {
                     last_met_holds = beside.is_some();
                     if let Some(Beside { claims, fit }) = beside {
@@ -89,7 +101,8 @@ impl Evm {
             }
         }
         self.holds = holds_of(&self.open, machine.state());
-        Landed { verdicts, order, landed, changes: machine.into_state().into_changes() }
+        let early = early.into_values().flatten().filter(|_| !self.config.has_first_rules()).collect();
+        Landed { verdicts, order, landed, early, changes: machine.into_state().into_changes() }
     }
 }
 

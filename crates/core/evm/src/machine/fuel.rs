@@ -2,7 +2,7 @@
 //! as long in one contract as in another. Fuel is counted, never timed, so all replicas agree on it.
 
 use alloy_primitives::Address;
-use revm::{bytecode::opcode as op, interpreter::Interpreter};
+use revm::{bytecode::opcode as op, context::transaction::AccessList, interpreter::Interpreter};
 
 /// About the most that one fuel takes, in nanoseconds.
 pub const NS_PER_FUEL: u64 = 11;
@@ -44,7 +44,7 @@ pub(super) const FIXED: [u8; 256] = {
             op::SLOAD | op::SSTORE | op::TSTORE | op::EXTCODESIZE => LOOKUP as u8,
             op::EXP | op::KECCAK256 | op::LOG0..=op::LOG4 | op::CREATE..=op::SELFDESTRUCT => 0,
             op::MCOPY | op::CALLDATACOPY | op::CODECOPY | op::RETURNDATACOPY | op::EXTCODECOPY => 0,
-            op::BALANCE | op::SELFBALANCE | op::EXTCODEHASH | op::BLOCKHASH => 0,
+            op::BALANCE | op::SELFBALANCE | op::EXTCODEHASH | op::BLOCKHASH | op::DIFFICULTY => 0,
             _ => 1,
         };
         code += 1;
@@ -68,6 +68,7 @@ pub(super) fn of_opcode(code: u8, interpreter: &Interpreter) -> u64 {
         op::RETURN | op::REVERT => 2 + of_memory(bytes(1) as usize),
         op::CALL | op::CALLCODE | op::DELEGATECALL | op::STATICCALL => frame(),
         op::CREATE | op::CREATE2 => 2 * frame() + bytes(2),
+        op::DIFFICULTY => 1,
         _ => LOOKUP,
     }
 }
@@ -80,6 +81,11 @@ pub(super) fn of_memory(bytes: usize) -> u64 {
 /// The fuel for beginning and ending a transaction with so many bytes of data.
 pub(super) fn of_transaction(data_bytes: usize) -> u64 {
     TRANSACTION + data_bytes as u64 / 8
+}
+
+/// The fuel for warming the accounts and slots that a transaction names beforehand.
+pub(super) fn of_access_list(list: &AccessList) -> u64 {
+    list.iter().map(|account| LOOKUP * (1 + account.storage_keys.len() as u64)).sum()
 }
 
 /// What is at an address that is being called.

@@ -54,6 +54,8 @@ pub(crate) struct Machine<'w> {
     evm: Revm<'w>,
     /// One for each message of the last run that succeeded.
     pub(crate) results: Vec<ExecutionResult>,
+    /// The place of the message that burnt the most fuel in the last run.
+    pub(crate) costliest_message: usize,
     /// A failure keeps so much of its revert data.
     max_revert_bytes: usize,
 }
@@ -63,7 +65,12 @@ impl<'w> Machine<'w> {
         let (beneficiary, basefee) = (config.settings.coinbase, config.settings.base_fee);
         let any_block = BlockEnv { beneficiary, basefee, gas_limit: BLOCK_GAS_LIMIT, ..BlockEnv::default() };
         let evm = new_revm(config, State::new(world), any_block);
-        let mut machine = Self { evm, results: Vec::new(), max_revert_bytes: REVERT_BYTES_IN_VERDICT };
+        let mut machine = Self {
+            evm,
+            results: Vec::new(),
+            costliest_message: 0,
+            max_revert_bytes: REVERT_BYTES_IN_VERDICT,
+        };
         machine.enter(block);
         machine
     }
@@ -186,13 +193,20 @@ impl<'w> Machine<'w> {
     fn run_messages(&mut self, transaction: &Transaction, is_watched: bool) -> Result<(), Rejection> {
         self.evm.ctx.journaled_state.database.begin_run();
         self.results.clear();
-        for message in &transaction.messages {
+        let mut most_fuel = 0;
+        self.costliest_message = 0;
+        for (place, message) in transaction.messages.iter().enumerate() {
             self.prepare(message);
+            let fuel_before = self.evm.inspector.tank.used();
             let result = if is_watched {
                 self.send_watched(message)
             } else {
                 judge(message, self.evm.transact_one(message.env.clone()))
             };
+            let fuel = self.evm.inspector.tank.used() - fuel_before;
+            if fuel > most_fuel {
+                (most_fuel, self.costliest_message) = (fuel, place);
+            }
             let result =
                 self.conclude(message, result).map_err(|fault| Rejection { step: message.step, fault })?;
             self.results.push(result);
@@ -219,6 +233,9 @@ impl<'w> Machine<'w> {
     fn send_watched(&mut self, message: &Message) -> Result<ExecutionResult, Fault> {
         let watch = &mut self.evm.inspector;
         watch.tank.burn(fuel::of_transaction(message.env.data.len()));
+        if !watch.config.has_first_rules() {
+            watch.tank.burn(fuel::of_access_list(&message.env.access_list));
+        }
         if watch.is_tracking {
             watch.tracker.begin_step(&message.env, &self.evm.ctx.journaled_state.database);
         }

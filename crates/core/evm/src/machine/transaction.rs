@@ -124,6 +124,11 @@ impl Transaction {
         Ok(Self { role, messages, dead_end: None, weight })
     }
 
+    /// The account that each message calls, or zero for a creation.
+    pub(crate) fn targets(&self) -> impl Iterator<Item = Address> {
+        self.messages.iter().map(|message| message.env.kind.to().copied().unwrap_or_default())
+    }
+
     /// What one run of it may take, if each unit of fuel counts for `rate`.
     pub(crate) fn ration(&self, rate: u64) -> Ration {
         let most = if self.role == Role::Part { MAX_PART_FUEL } else { MAX_SINGLE_FUEL };

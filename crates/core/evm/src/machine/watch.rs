@@ -83,6 +83,7 @@ impl<'w> Watch<'w> {
             op::CREATE | op::CREATE2 | op::SELFDESTRUCT | op::BLOCKHASH if self.role == Role::Part => {
                 self.refuse(Fault::NotInPart { opcode: code });
             }
+            op::DIFFICULTY if !self.config.has_zero_as_randomness() => self.refuse(Fault::NoRandomness),
             op::BALANCE | op::EXTCODEHASH => state.reads.push(named(0)),
             // Its gas depends on whether the payee is empty, and may run out before the callee's frame starts.
             op::CALL if !operand(2).is_zero() => state.reads.push(named(1)),

@@ -257,3 +257,19 @@ fn the_money_of_format_9_is_minted_only_by_the_present_issuer() {
         assert_eq!(ledger.land_one(step), Yes);
     }
 }
+
+#[test]
+fn randomness_is_refused_by_name_unless_the_ledger_has_blocks_of_format_9() {
+    for (first_format, is_refused) in [(9, false), (10, true)] {
+        let mut ledger = crate::holding::with_contract(&[revm::bytecode::opcode::DIFFICULTY]);
+        for (number, format) in [(1, first_format), (2, 10)] {
+            ledger.evm.set_format(format);
+            ledger.evm.begin_cut(number);
+        }
+        let refusal = sb_evm::Verdict::No(sb_evm::Rejection { step: 1, fault: Fault::NoRandomness });
+        assert_eq!(
+            ledger.land_one(ledger.poke(0, &[])),
+            if is_refused { refusal } else { sb_evm::Verdict::Yes }
+        );
+    }
+}

@@ -4,6 +4,7 @@ mod bounds;
 mod costs;
 mod holding;
 mod ledger;
+mod loops;
 mod raw;
 mod reads;
 mod shop;

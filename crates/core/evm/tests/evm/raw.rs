@@ -55,3 +55,16 @@ fn what_is_not_a_transaction_for_this_ledger_fails() {
         assert!(matches!(fault(verdict), Fault::Invalid(_)));
     }
 }
+
+/// No fix is possible: see journal/bugs/failed-raw-transaction-lands-later.md.
+#[test]
+#[should_panic(expected = "a transaction that had failed has landed")]
+fn a_raw_transaction_that_has_failed_never_lands() {
+    let mut ledger = Ledger::small();
+    ledger.evm.set_format(10);
+    let (single, balance) = ([ledger.raw(1, gift(0))], ledger.account(1).balance);
+    ledger.world.set_balance(ledger.user(1), U256::ONE);
+    assert_eq!(fault(&ledger.land(&single)[0]), Fault::InsufficientFunds);
+    ledger.world.set_balance(ledger.user(1), balance);
+    assert_ne!(ledger.land(&single), [Yes], "a transaction that had failed has landed");
+}

@@ -261,3 +261,17 @@ fn logs_are_not_searched_for_in_blocks_that_do_not_exist_yet() {
         assert_eq!(ledger.ask(search), Err(No::Because(Unanswerable::BadRange)));
     }
 }
+
+/// What becomes of `single` at the next cut, in `format`.
+fn landing_in(ledger: &mut Ledger, format: u16, single: &sb_protocol::CheckedBundle) -> Landing {
+    [&mut ledger.steady, &mut ledger.restarted].into_iter().for_each(|it| it.engine.set_format(format));
+    ledger.try_cut(&[Single { bundle: single, may_wait: false }], 1)[0]
+}
+
+#[test]
+fn a_gap_in_nonces_is_not_told_as_held_but_a_log_of_format_9_replays_as_it_was() {
+    for (format, reason) in [(9, Reason::Held), (10, Reason::NotFound)] {
+        let landing = landing_in(&mut Ledger::found(), format, &raw(0, 1, address(5).into(), &[]));
+        assert_eq!(landing, Landing::Failed(Failure::at(1, LEDGER, reason)));
+    }
+}

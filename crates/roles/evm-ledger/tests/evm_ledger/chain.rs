@@ -156,6 +156,19 @@ fn block_time_is_soon_right_after_clocks_that_were_a_year_behind() {
     assert_eq!(chain.lead_s_after(3), 0);
 }
 
+#[test]
+fn block_time_that_stands_still_raises_an_alarm_until_the_clocks_catch_up() {
+    let mut chain = Chain::found(10);
+    chain.lead_s_after(3);
+    assert_eq!(chain.machine.core.block_time_trouble(), None);
+    chain.time_ms += 120_000;
+    chain.lead_s_after(10);
+    chain.time_ms -= 120_000;
+    chain.lead_s_after(1);
+    assert!(chain.machine.core.block_time_trouble().is_some_and(|it| it.contains("stands still")));
+    assert_eq!((chain.lead_s_after(120), chain.machine.core.block_time_trouble()), (0, None));
+}
+
 /// Known issue 79.
 #[test]
 #[should_panic(expected = "block time stays ahead of the mended clocks")]

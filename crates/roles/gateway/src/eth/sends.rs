@@ -182,7 +182,9 @@ impl RawSend {
     fn inquire(self, reason: Reason) -> Plan {
         let RawTransaction { hash, from, .. } = self.transaction.decoded;
         let details = match reason {
-            Reason::AlreadyExists | Reason::Held => Some(Query::Nonce { account: from, at: At::Latest }),
+            Reason::AlreadyExists | Reason::NotFound | Reason::Held => {
+                Some(Query::Nonce { account: from, at: At::Latest })
+            }
             Reason::Reverted | Reason::RuleBroken => {
                 Some(Query::Call { call: self.as_call(), at: At::Latest })
             }
@@ -233,7 +235,8 @@ impl RawSend {
             (Reason::AlreadyExists, Some(next), _) => {
                 format!("nonce too low: next nonce {next}, tx nonce {nonce}")
             }
-            (Reason::Held, Some(next), _) if next < nonce => {
+            // Before format 10, a ledger gives `held` for a gap too.
+            (Reason::NotFound | Reason::Held, Some(next), _) if next < nonce => {
                 format!("nonce too high: next nonce {next}, tx nonce {nonce}")
             }
             _ => words_for(reason).to_owned(),
@@ -245,6 +248,7 @@ impl RawSend {
 fn words_for(reason: Reason) -> &'static str {
     match reason {
         Reason::AlreadyExists => "nonce too low",
+        Reason::NotFound => "nonce too high: send the same bytes again once the earlier nonces have landed",
         Reason::InsufficientFunds => "insufficient funds for gas * price + value",
         Reason::RuleBroken => "invalid transaction: check its gas limit and its fees",
         Reason::NotAuthorised => "the sender has no grant to deploy contracts",

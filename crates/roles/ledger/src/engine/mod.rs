@@ -20,7 +20,7 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_group::Change;
 pub use sb_group::PartVerdict;
-use sb_protocol::{Address, CheckedBundle, Failure, Genesis, Hash, LinkAt, Name};
+use sb_protocol::{Address, Bundle, CheckedBundle, Failure, Genesis, Hash, LinkAt, Name};
 use sb_store::{Store, StoreError};
 
 pub use self::workers::{Task, Workers};
@@ -109,6 +109,22 @@ pub trait Engine: Send {
 
     /// The place of `single` among its sender's, if those can land only in order. Only the leader asks.
     fn turn_of(&self, _single: &CheckedBundle) -> Option<Turn> {
+        None
+    }
+
+    /// Whether one of a sender's saved `singles` would fail, if they ran now and in this order. It gives up after about
+    /// so much [work](Queried::work_us), and also says how much it took. Only the leader asks.
+    fn would_one_fail(&self, _singles: &[&CheckedBundle], _max_work_us: u64) -> (bool, u64) {
+        (false, 0)
+    }
+
+    /// Whether `single` runs code that may take all the time that its weight allows. Only the leader asks.
+    fn may_loop(&self, _single: &Bundle) -> bool {
+        false
+    }
+
+    /// The time that contracts saw in the last block, if it keeps such a time. That can never fall.
+    fn block_time_s(&self) -> Option<u64> {
         None
     }
 

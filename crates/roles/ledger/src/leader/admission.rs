@@ -12,6 +12,8 @@ use super::{Context, nonces::Nonces};
 const CUT_PERCENT: u64 = 50;
 /// Slow cuts never limit a block to less weight than this. With so little, the cause is not the work.
 const MIN_PACED_WEIGHT: usize = 2000;
+/// An endless loop burns about so many times the fuel of a payment with the same weight.
+const LOOP_FACTOR: usize = 4;
 /// In a crowded block, one single in this many may wait for an earlier nonce.
 const EARLY_ONE_IN: usize = 4;
 
@@ -43,17 +45,29 @@ struct Singles {
     load: Load<1>,
     /// The same, where that step ordinarily has some data.
     load_with_data: Load<2>,
+    /// The sum of [`reserved_for`].
+    reserved: usize,
 }
 
 impl Singles {
     fn waiting(cx: &Context) -> Self {
-        let weights = cx.core().live_single_weights(cx.start_ms(cx.slot()));
+        cx.core().live_singles(cx.start_ms(cx.slot())).fold(Self::default(), |sum, it| sum + Self::of(cx, it))
+    }
+
+    fn of(cx: &Context, single: &CheckedBundle) -> Self {
+        let (weight, reserved) = (single.weight(), reserved_for(cx, &single.bundle));
         Self {
-            count: weights.clone().count(),
-            load: weights.clone().collect(),
-            load_with_data: weights.collect(),
+            count: 1,
+            load: Load::from_iter([weight]),
+            load_with_data: Load::from_iter([weight]),
+            reserved,
         }
     }
+}
+
+/// The time that a cut must keep for `single`, as the weight of payments that take as long.
+fn reserved_for(cx: &Context, single: &Bundle) -> usize {
+    single.weight() * if cx.core().engine().may_loop(single) { LOOP_FACTOR } else { 1 }
 }
 
 impl Add for Singles {
@@ -64,6 +78,7 @@ impl Add for Singles {
             count: self.count + other.count,
             load: self.load + other.load,
             load_with_data: self.load_with_data + other.load_with_data,
+            reserved: self.reserved + other.reserved,
         }
     }
 }
@@ -93,12 +108,12 @@ impl Admission {
     }
 
     pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
-        let Singles { count, load, load_with_data } = self.logged + self.behind_cut + self.gathered;
+        let Singles { count, load, load_with_data, reserved } = self.logged + self.behind_cut + self.gathered;
         let (weight, bound) = (single.weight(), cx.core().max_own_weight());
         count < cx.settings.policy.block_size().singles as usize
             && self.pace.limit.is_none_or(|limit| load.total() + weight <= limit)
             && if self.runs_contracts {
-                load_with_data.has_room(weight, bound)
+                load_with_data.has_room(weight, bound) && reserved + reserved_for(cx, single) <= bound
             } else {
                 load.has_room(weight, bound)
             }
@@ -108,7 +123,8 @@ impl Admission {
     pub(super) fn takes_turn(&mut self, cx: &Context, single: &CheckedBundle) -> bool {
         let turn = self.nonces.as_ref().and_then(|_| cx.core().engine().turn_of(single));
         turn.is_none_or(|turn| {
-            let max_early = self.max_transfers(cx) / EARLY_ONE_IN;
+            let max_early =
+                self.max_transfers(cx) * single.weight() / reserved_for(cx, &single.bundle) / EARLY_ONE_IN;
             self.nonces.get_or_insert_default().take(turn, max_early)
         })
     }
@@ -123,11 +139,9 @@ impl Admission {
         self.ids.contains(id)
     }
 
-    pub(super) fn take(&mut self, single: &CheckedBundle) {
+    pub(super) fn take(&mut self, cx: &Context, single: &CheckedBundle) {
         self.ids.insert(single.id);
-        self.gathered.count += 1;
-        self.gathered.load.insert(single.weight());
-        self.gathered.load_with_data.insert(single.weight());
+        self.gathered = self.gathered + Singles::of(cx, single);
     }
 
     pub(super) fn flush(&mut self, is_cutting: bool) {
@@ -138,6 +152,7 @@ impl Admission {
     pub(super) fn was_cut(&mut self, cx: &Context) {
         if let Some(base) = cx.core().base().filter(|_| self.runs_contracts) {
             let is_crowded = self.logged.load.total() / 2 >= self.max_transfers(cx) * 9 / 10
+                || self.logged.reserved >= cx.core().max_own_weight() * 9 / 10
                 || self.nonces.as_ref().is_some_and(|nonces| nonces.has_refused);
             self.nonces = is_crowded.then(Nonces::default);
             // A short slot's cut takes most of it to reach the followers.

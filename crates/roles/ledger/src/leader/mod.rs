@@ -84,7 +84,7 @@ impl Leader for LedgerLeader {
         if !(self.admission.fits(cx, &single.bundle) && self.admission.takes_turn(cx, single)) {
             return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
         }
-        self.admission.take(single);
+        self.admission.take(cx, single);
         Ok(())
     }
 
@@ -208,6 +208,7 @@ impl Leader for LedgerLeader {
             .chain(near_cap("its references are", reference_bytes))
             .chain(chain.owed_trouble())
             .chain(chain.engine().trouble())
+            .chain(chain.block_time_trouble())
             .reduce(|one, other| format!("{one}; {other}"))
     }
 }

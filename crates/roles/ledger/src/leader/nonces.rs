@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use sb_protocol::{Address, BundleId};
+use sb_protocol::{Address, BundleId, CheckedBundle};
 
 use crate::{LedgerState, engine::Turn};
+
+/// So many of a sender's saved singles are tried before its wallet is told the nonce after them.
+const MAX_FORESEEN: u64 = 4;
 
 /// The nonces that have been taken in since the last cut.
 #[derive(Default)]
@@ -46,6 +49,8 @@ impl Nonces {
 #[derive(Default)]
 pub(super) struct SavedNonces {
     nonces: Nonces,
+    /// For each sender's first few nonces, the place of the first single that has it.
+    places: BTreeMap<(Address, u64), usize>,
     /// The place and the id of the last single that was looked at.
     last: Option<(usize, BundleId)>,
 }
@@ -62,9 +67,23 @@ impl SavedNonces {
         for (place, single) in (first..).zip(chain.singles_from(first)) {
             if let Some(turn) = chain.engine().turn_of(single) {
                 self.nonces.take(turn, usize::MAX);
+                if turn.nonce.checked_sub(turn.next_nonce).is_some_and(|ahead| ahead < MAX_FORESEEN) {
+                    self.places.entry((turn.sender, turn.nonce)).or_insert(place);
+                }
             }
             self.last = Some((place, single.id));
         }
         self.nonces.gaps.get(&sender).copied()
+    }
+
+    /// The first few of the singles that lead up to the `nonce` that [`Self::after`] has just given, in order.
+    pub(super) fn before<'a>(
+        &self,
+        chain: &'a LedgerState,
+        sender: Address,
+        nonce: u64,
+    ) -> Vec<&'a CheckedBundle> {
+        let places = self.places.range((sender, 0)..(sender, nonce));
+        places.filter_map(|(_, &place)| chain.singles_from(place).next()).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::mem;
 use bytes::Bytes;
 use sb_group::{Call, FairQueue, Request, Response, Trouble};
 use sb_host::Point;
-use sb_protocol::NodeId;
+use sb_protocol::{Address, NodeId};
 
 use super::{Context, nonces::SavedNonces, readers::patience_ms};
 use crate::engine::{Queried, Reply};
@@ -23,6 +23,9 @@ const MAX_OVERDRAFT_US: u64 = 150_000;
 const FIRST_TRY_US: u64 = 150;
 /// What one that needs longer counts for in the queue. So a gateway's whole window of others goes before each.
 const SLOW_COST: usize = Request::READ_WINDOW;
+
+/// The time for trying a sender's saved singles.
+const FORESIGHT_US: u64 = 1_000;
 
 /// How often it looks for queries whose patience has ended.
 const SWEEP_MS: u64 = 25;
@@ -126,11 +129,25 @@ impl Queries {
             Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),
             Reply::NeedsLonger => self.start(cx, Query { is_slow: true, ..query }),
             Reply::BySavedNonces(sender, reply) => {
-                let reply = reply(self.saved_nonces.after(cx.core(), sender));
+                let nonce = self.saved_nonces.after(cx.core(), sender);
+                let is_doubtful = nonce.is_some_and(|nonce| self.would_leave_gap(cx, sender, nonce));
+                // A lower nonce would be no safer, since another's single may yet make these succeed.
+                let reply = if is_doubtful { Reply::NotYet } else { reply(nonce) };
                 self.act_on(cx, query, reply);
             }
             Reply::Rejected => cx.answer(query.call, Response::Trouble(Trouble::Rejected)),
         }
+    }
+
+    /// Whether a saved single of `sender` with a lower `nonce` is likely to fail, as far as the budget lets it find out.
+    fn would_leave_gap(&mut self, cx: &Context, sender: Address, nonce: u64) -> bool {
+        if self.owed_us >= BURST_US {
+            return false;
+        }
+        let singles = self.saved_nonces.before(cx.core(), sender, nonce);
+        let (would_fail, work_us) = cx.core().engine().would_one_fail(&singles, FORESIGHT_US);
+        self.owed_us += work_us;
+        would_fail
     }
 
     fn give_up_overdue(&mut self, cx: &mut Context) {

@@ -14,6 +14,9 @@ const SINGLES_AS_THEY_RAN_FROM_FORMAT: u16 = 10;
 /// From this format on, the time that contracts see does not follow a step of the clocks at once.
 const LEAPS_BOUNDED_FROM_FORMAT: u16 = 10;
 
+/// Block time that is this far ahead of its slot asks for the operator's attention.
+const BLOCK_TIME_ALARM_S: u64 = 30;
+
 /// What [`LedgerCommand::Cut`](super::LedgerCommand::Cut) says.
 pub(super) struct CutOrder {
     pub(super) height: u64,
@@ -23,6 +26,18 @@ pub(super) struct CutOrder {
 }
 
 impl LedgerState {
+    /// Says so if the time that contracts see stands still, because it is ahead of the group's clocks.
+    pub fn block_time_trouble(&self) -> Option<String> {
+        let slot = self.base().map(|base| base.slot).or(self.tip().map(|tip| tip.header.slot))?;
+        let ahead_s = self.engine.block_time_s()?.saturating_sub((slot + 1) * self.slot_ms / 1000);
+        (ahead_s >= BLOCK_TIME_ALARM_S).then(|| {
+            format!(
+                "its block time is {ahead_s} s ahead of its clocks, and stands still until they catch up: \
+                 check the clocks, and expect calls with deadlines to revert"
+            )
+        })
+    }
+
     /// Returns how many singles failed as `held`.
     pub(super) fn cut(&mut self, change: &mut Change, order: CutOrder) -> usize {
         let CutOrder { height, slot, max_singles, patient_from_ms } = order;

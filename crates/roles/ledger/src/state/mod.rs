@@ -447,11 +447,11 @@ impl LedgerState {
         self.head.singles.len()
     }
 
-    /// The weight of each of those that a slot which starts at `start_ms` could run. After a step of the
+    /// Those of them that a slot which starts at `start_ms` could run. After a step of the
     /// time, or an outage, expired ones wait too (rule 8).
-    pub(crate) fn live_single_weights(&self, start_ms: u64) -> impl Iterator<Item = usize> + Clone {
+    pub(crate) fn live_singles(&self, start_ms: u64) -> impl Iterator<Item = &CheckedBundle> {
         let live = self.head.singles.iter().filter(move |(id, _)| !id.is_expired_at(start_ms));
-        live.map(|(_, single)| single.bundle.weight())
+        live.map(|(_, single)| &*single.bundle)
     }
 
     pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {

@@ -6,10 +6,14 @@ use alloy_consensus::{Transaction, TxEnvelope, Typed2718};
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, Log, U256};
 use revm::{
     Context, Database, ExecuteEvm, MainBuilder, MainContext, MainnetEvm,
-    bytecode::Bytecode,
+    bytecode::{Bytecode, opcode::DIFFICULTY},
     context::{
         BlockEnv, CfgEnv, TxEnv,
         result::{EVMError, InvalidTransaction},
+    },
+    interpreter::{
+        Instruction, InstructionContext, InstructionResult, instructions::block_info,
+        interpreter::EthInterpreter,
     },
     primitives::hardfork::SpecId,
     state::{AccountInfo, EvmState},
@@ -25,6 +29,9 @@ use crate::Map;
 /// The precompiles that a ledger refuses: all that Ethereum has, but the first four and P-256.
 const PRECOMPILES_LEFT_OUT: std::ops::RangeInclusive<Address> =
     Address::with_last_byte(5)..=Address::with_last_byte(0x11);
+
+/// The gas of `PREVRANDAO`.
+const RANDOMNESS_GAS: u16 = 2;
 
 /// What a ledger's name and genesis fix.
 #[derive(Debug)]
@@ -95,7 +102,7 @@ pub(crate) enum End {
         logs: Vec<Log>,
         output: Bytes,
     },
-    /// A nonce that is too high counts as `held`.
+    /// A nonce that is too high counts as `not_found`.
     Failed(Reason),
 }
 
@@ -103,7 +110,7 @@ pub(crate) enum End {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Liberties {
     pub(crate) deployed: bool,
-    /// It asked for a block's hash, or used a precompile that is left out.
+    /// It asked for a block's hash or for randomness, or used a precompile that is left out.
     pub(crate) used_what_is_left_out: bool,
     /// It named a payment, and never called the predeploy to claim it.
     pub(crate) left_a_payment: bool,
@@ -138,14 +145,20 @@ impl<'a> Machine<'a> {
                 gas_limit,
                 ..BlockEnv::default()
             });
-        Self(context.build_mainnet())
+        let mut machine = Self(context.build_mainnet());
+        machine.0.instruction.insert_instruction(
+            DIFFICULTY,
+            Instruction::new(noted_randomness),
+            RANDOMNESS_GAS,
+        );
+        machine
     }
 
     /// Runs `message`, and keeps its changes if it succeeds.
     pub(crate) fn send(&mut self, Message { env, is_raw, payment }: Message) -> End {
-        // Rules 11 and 6 of docs/internals/evm.md: a gap depends, and what depends fails as `held`.
+        // Rule 11 of docs/internals/evm.md: a transaction after a gap is not run.
         if is_raw && U256::from(env.nonce) > self.overlay_mut().read(Key::Nonce(env.caller)) {
-            return End::Failed(Reason::Held);
+            return End::Failed(Reason::NotFound);
         }
         let (context, sender) = (&mut self.0.ctx, env.caller);
         context.cfg.disable_nonce_check = !is_raw;
@@ -206,6 +219,14 @@ impl<'a> Machine<'a> {
     pub(super) fn overlay_mut(&mut self) -> &mut Overlay<'a> {
         &mut self.0.ctx.journaled_state.database
     }
+}
+
+/// The stock `PREVRANDAO`, which a ledger may refuse.
+fn noted_randomness(
+    context: InstructionContext<'_, Context<BlockEnv, TxEnv, CfgEnv, Overlay<'_>>, EthInterpreter>,
+) -> Result<(), InstructionResult> {
+    context.host.journaled_state.database.liberties.used_what_is_left_out = true;
+    block_info::difficulty(context)
 }
 
 fn reason_for(error: &EVMError<Infallible>) -> Reason {

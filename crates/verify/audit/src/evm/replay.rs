@@ -122,7 +122,7 @@ impl<'a> Replay<'a> {
         let singles = ran.chunk_by(|one, next| one.bundle == next.bundle).map(|steps| steps[0].bundle);
         let mut pairs = singles.filter(|id| id.single_on().is_some()).zip(&sealed.own);
         if let Some((id, _)) = pairs.find(|(id, listed)| *id != listed.id)
-            && !self.audit.setting.allowances.singles_by_arrival
+            && !self.audit.setting.allowances.has_format_9
         {
             self.broken(
                 Promise::NoReverts,

@@ -115,8 +115,12 @@ impl Judge<'_> {
                 self.audit.setting.allowances.other_clients
                     || chain.at_some_point(&window, |machine| {
                         let stop = first_failure(machine, chain, trace.ledger, blame);
-                        stop.is_some_and(|stop| stop.reason == Reason::Held)
-                            || open.iter().any(|it| it.meets(machine) || it.changes_authority())
+                        let is_raw = blame.bundle.steps[0].action == action::RAW;
+                        if is_raw && stop.is_some_and(|stop| stop.reason == Reason::NotFound) {
+                            // Only format 9 gives `held` for a gap in nonces.
+                            return self.audit.setting.allowances.has_format_9;
+                        }
+                        open.iter().any(|it| it.meets(machine) || it.changes_authority())
                     })
             }
             _ => chain.at_some_point(&window, |machine| fails_as_blamed(machine, chain, trace.ledger, blame)),

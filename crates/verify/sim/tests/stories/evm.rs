@@ -433,3 +433,33 @@ fn endless_loops_at_one_contract_leave_fuel_for_a_heavy_checkout_at_another() {
     story.wait_ms(2000);
     assert_eq!(story.tally(&checkouts), [("applied", 30)].into());
 }
+
+#[test]
+fn a_cut_is_given_no_more_endless_loops_than_it_has_time_for() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    let endless = vec![Step::call(CASH, address(1), deploy_nuisance(&mut story, CASH), Vec::new()); 2];
+    // Each may burn 8,000 of its own fuel, so 6,000 may take over half a second.
+    let flood = Vec::from_iter((0..7000).map(|_| story.sign(&Story::user(1), 60, endless.clone())));
+    story.wait_until_slot_age(50);
+    let began_ms = story.now_ms();
+    let saved: usize = flood.chunks(500).map(|batch| story.send_all(batch).len()).sum();
+    assert!(story.now_ms() - began_ms < 900, "the story needs them all in one slot");
+    assert_eq!(saved, 6000);
+}
+
+#[test]
+fn a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    for (amount, next) in [(BALANCE + 1, 0), (1, 1)] {
+        let input = Money::transferCall { to: to_eth(SHOP), value: U256::from(amount) }.abi_encode();
+        story.wait_until_slot_age(100);
+        let send =
+            story.begin_eth(CASH, raw(1, CASH, RawCall { nonce: 0, to: Some(from_eth(MONEY)), input }));
+        story.wait_ms(200);
+        let asked_ms = story.now_ms();
+        let nonce = story.ask_eth(CASH, EthMethod::PendingNonce(to_eth(address(1))));
+        assert_eq!(nonce, Ok(Ok(EthReply::Quantity(U256::from(next)))));
+        assert_eq!(story.now_ms() - asked_ms < 100, next == 1, "only a doubtful nonce waits for the cut");
+        assert_eq!(story.eth_answer(send).unwrap().is_ok(), next == 1);
+    }
+}

@@ -1,0 +1,27 @@
+# A gap in nonces was told as `held`, and a `pending` nonce led into one
+
+**Found by** an independent check that saw `held` with no open part to blame, and by an independent test of overlapping payments (known issue 98).
+
+## The reason
+
+**Cause.** The engine had one verdict for all that must wait, and ended it as `held`. The audit copied that.
+
+**Fix.** From format 10 a gap fails as `not_found`, as a used nonce fails as `already_exists`. A new reason would have stopped clients that know only the old ones.
+The audit takes `held` for a gap only in a record of format 9.
+
+**Cost.** A client that sent a transaction again after `held` now sees another reason for a gap. The words, *nonce too high*, are as before.
+
+**Test.** `a_gap_in_nonces_is_not_told_as_held_but_a_log_of_format_9_replays_as_it_was`.
+
+## The pending nonce
+
+**Cause.** `pending` counted every saved transaction, though one that reverts leaves its nonce unused.
+
+**Fix.** The leader first tries the sender's first four, within the queries' budget. If one fails, the answer waits for the cut.
+Always waiting was rejected: all payments of one slot would then get the same nonce, and equal ones would become one. A lower nonce has that flaw too.
+
+**Cost.** About 1 ms at most of the leader's thread, for a wallet that asks while it has saved transactions.
+
+**What remains.** A transaction can pass that trial and still fail, because another's runs before it in the cut. So can a fifth one, a heavy one, or one whose leader has no time for the trial. Its successor then fails, truly, as *nonce too high*.
+
+**Test.** `a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert`.
