@@ -14,7 +14,7 @@ A new incarnation is logged once a trusted majority has seen it start, so archiv
 - A builder group counts nothing as archived. By rule 13 it then tells no decision, failure, cancellation or status, and does not time out the link that it found.
 - A ledger goes on with its singles, but answers `unavailable` in place of `unknown`, `never` and `absent`. A builder group answers it only once its own doubt is over, so each ledger hears of all the others.
 
-A ledger that restarts goes on by the word of restarted archives only if most replicas of a builder group *second* them for half a second. A replica does not if it has been shown a mark beyond its own log and every archive's.
+A ledger that restarts goes on by the word of restarted archives once most replicas of a builder group have *seconded* them for half a second, or none has objected for 1.5 s. A replica objects if it has been shown a mark beyond its own log and every archive's.
 A witness's oath must likewise be repeated at the end of the hearing.
 
 The hearing of 500 ms ended just as the fifth round of answers came, so chance decided which replicas went on with that round. A first election then failed now and then, which cost 200 ms.
@@ -32,7 +32,7 @@ The last report of a dead archive at first kept a trusted majority alive for eve
 A ledger in doubt at first refused nothing as expired. Four seeds then failed, since an expired single had no final answer within 2 s.
 
 **Cost.** After two archives restart together, or their clocks leap, one absent ledger holds up all bundles and all denials. That lasts until it returns, or the operator runs `admin vouch` for the builder group. `status` says so.
-Known issue 10 is wider: a ledger that restarts with the gateways and the archives also waits while most replicas of each builder group are down. A log gains an entry for each restart of an archive.
+A log gains an entry for each restart of an archive.
 
 **Tests.** The stories in `restarted_archives.rs`, and in `struck_archives.rs` `nor_is_it_decided_again_on_snapshots_or_by_later_leaders`.
 Both expected failures pass unchanged: `a_link_is_not_decided_again_though_nothing_that_can_be_heard_knows_its_decision` and `a_ledger_on_snapshots_calls_no_payment_unknown_though_all_archives_are_put_back_too`.
@@ -57,14 +57,27 @@ The new entries redrew every seed. These failed in one draw or another, and kept
 | 25 of the same | Two archives stopped just as an override had taken their log. Until they have the new generation, the ledger hands out no tail, and so tells no single. That came with [the tails](109-lost-single.md). | The override has not ended then, so the monitor no longer counts that replica as healthy (`is_still_recovering`). The story is `an_override_whose_archives_stop_at_its_last_step_…`. |
 | `failing_leaders_leave_slack_…` | 8 singles took over 1,500 ms, as in known issue 38. | Nothing. It passed in the next draw, which shows no fix. |
 
+## What an independent test of the fix found
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| After a power cut, no single landed while the builder group was down. 0.2.0 served them. | Most of a builder group had to second the archives, and an objection was just silence. | An objection is now a message, which stands until its sender takes it back. With none, the ledger goes on in doubt after 1.5 s. So does one that really was put back, if the builder group is later than that. | `after_a_power_cut_singles_go_on_without_the_builder_group` |
+| `admin restart` of the archives stopped all bundles while a ledger was down. | It took the next archive before the groups had logged the last one's new incarnation, to which both others must attest. | It waits for each leader's gauge `archives_untrusted_ms`. So does the replacement of an archive. | `restart_takes_no_second_archive_until_the_leaders_trust_the_first` |
+| A ledger in doubt gave null for a forgotten reference, and *not found* for a forgotten receipt. | Only statuses and parts were withheld. | They read as in doubt, and as unavailable. | `a_ledger_that_is_put_back_denies_no_reference_and_no_receipt` |
+
 ## What is left
 
 - **Every trace is gone.** In one run a single was told, and then each disk that knew of it was put back. In the other it was never sent, and the power was cut when those copies were made. Every node has the same bytes in both, and `unknown` is right only in the second.
   Expected failure: `a_payment_is_not_called_unknown_though_every_trace_of_it_is_gone`. The same happens to what a gateway told in the last second before it died. That is not impossible to mend, but each answer would have to wait for the gateway's disk.
 - **Every group is put back.** Nothing that runs knows better. A replica that is down might, but waiting for it would stop all ledgers for one dead host.
-- **A ledger is put back with the builder groups and the archives, while each ledger that knows better is down or slow to start.** It sees just what it would after a power cut with those ledgers down, and promise 5 then demands its singles.
+- **A ledger is put back with the builder groups and the archives, while those groups, or all ledgers that know better, are down or slow to start.** It sees just what it would after a power cut with those ledgers down, and promise 5 then demands its singles.
   So it goes on without its part, and balances read as they were. It calls nothing unknown or absent, no bundle is decided, and the builder group stops when that ledger returns. The ledger's singles go on even then, until the restore.
+  A forgotten order that is signed again lands again. The `eth_` reads withhold nothing.
   A forgotten single that is sent again after its expiry is refused as expired. Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
 - **The archives go on from snapshots of their memory, with clocks that are not set.** They keep their incarnations, and no process can tell that anything has happened.
 - **A ledger on such a snapshot hears no archive, no builder group and no gateway that remembers.** It has seen no restart, so it still says `unknown`.
+- **The copies are from before `add-ledger`.** The network file is put back too, so the builder group does not ask the new ledger, and turns its calls away. A bundle reads as `absent` on one ledger and `included` on the other.
+  By reading, `add-builder-group` is the same. Not tried: a caller with a valid certificate of an unknown group could keep the doubt open.
+- **The copies are from before `switch-format`.** A state that names no archives counts as unbroken, and the format comes from the same disks, so a bundle is split as before this fix. No fix was tried.
+- Archives that are restarted by hand, each the moment that the last is ready, can still count as restarted together.
 - A network that is still in format 9 behaves as before.

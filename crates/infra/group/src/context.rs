@@ -251,6 +251,11 @@ impl<L: Leader> Context<'_, L> {
         self.replica.confirmed_index()
     }
 
+    /// Whether the group may have been put back with its archives, and so must deny nothing.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.resources.may_have_gone_back
+    }
+
     /// Answers a call, as soon as the present state may be told.
     pub fn answer(&mut self, call: Call, mut response: Response) {
         if self.resources.may_have_gone_back {

@@ -88,7 +88,7 @@ pub use rpc::{
     shipped::Shipped,
 };
 pub use sb_protocol::Pulse;
-pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig};
+pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig, UNTRUSTED_GAUGE};
 pub use signed_mark::{SignedMark, Signer};
 pub use statuses::{StatusReader, Statuses};
 pub use sweeps::{Recount, Sweeps};

@@ -38,6 +38,8 @@ use crate::{
 
 /// The gauge that a new builder group's share must begin after: the latest expiry of any id that a group has answered for.
 pub const LATEST_EXPIRY_GAUGE: &str = "latest_expiry_s";
+/// A leader's gauge of [`Replica::archives_untrusted_ms`]. It shows whether the group can spare another archive.
+pub const UNTRUSTED_GAUGE: &str = "archives_untrusted_ms";
 
 /// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
 const MAX_UNCONFIRMED_POLLS: usize = 64;
@@ -359,6 +361,9 @@ impl<L: Leader> Server<L> {
         }));
         if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
             gauges.extend(lead.overloaded_by.metrics().map(|(name, count)| Gauge::new(name, count)));
+            gauges.extend(
+                self.replica.archives_untrusted_ms().map(|it| Gauge::new(UNTRUSTED_GAUGE, it.into())),
+            );
             lead.role.gauges(core, &mut gauges);
             troubles.extend(lead.role.trouble(core));
         }
@@ -621,9 +626,9 @@ impl<L: Leader> Server<L> {
             (&WitnessMessage::Swear { nonce, held, .. }, ..) if inquiry == Some(nonce) => {
                 self.hear_inquired(host, route, held)
             }
-            (&WitnessMessage::Second { nonce }, ..) => {
-                let network = self.distances.network.applied_to(&self.newest.network);
-                self.marking.hear_second(host, &network, &mut self.replica, (from, nonce))
+            (&WitnessMessage::Second { nonce } | &WitnessMessage::Object { nonce }, ..) => {
+                let objects = matches!(witness_message, WitnessMessage::Object { .. });
+                self.marking.hear_opinion(host, &self.newest.network, self.group, (from, nonce, objects))
             }
             (&WitnessMessage::Swear { nonce, held, has_been_led }, ..) => {
                 let oath = (from, nonce, held, has_been_led);
@@ -678,9 +683,11 @@ impl<L: Leader> Server<L> {
             && host.format() >= continuity::NAMES_ARCHIVES
             && self.is_builder()
             && self.replica.standing() != Standing::Loading
-            && !self.replica.may_have_gone_back_with_archives()
         {
-            WitnessMessage::Second { nonce }.send(host, asker);
+            match self.replica.may_have_gone_back_with_archives() {
+                true => WitnessMessage::Object { nonce }.send(host, asker),
+                false => WitnessMessage::Second { nonce }.send(host, asker),
+            }
         }
     }
 

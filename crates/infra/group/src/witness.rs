@@ -11,7 +11,8 @@
 //! a replica that is current in its own group. A gateway vouches only by the marks that it has heard since it started: the
 //! backup that takes a group back would take back the disk of a gateway beside it too.
 //!
-//! Its archives vouch too. If they have restarted, most of a builder group must [second](WitnessMessage::Second) them.
+//! Its archives vouch too. If they have restarted, most of a builder group must [second](WitnessMessage::Second) them, or
+//! else no builder's replica may [object](WitnessMessage::Object) for a while: singles do not wait for a silent builder group.
 //!
 //! A group that holds no mark of the asker may be newer than the asker's disk, and have seen nothing. It
 //! vouches only if the asker shows that it is not: see [`Acquaintance`].
@@ -46,6 +47,8 @@ pub(crate) const ASK_EVERY_MS: u64 = 100;
 /// One witness may have missed what another has seen, so the others get this long after it, besides the way.
 /// It ends just after a round of answers, so that all replicas go on with the next round, and elect at the first try.
 const HEARING_MS: u64 = 5 * ASK_EVERY_MS + 10;
+/// A ledger whose archives have restarted gives the builder groups this long to begin to answer, besides the way.
+const BUILDERS_SILENCE_MS: u64 = 1500;
 /// A witness that has shown a forgery gets no signature checked for this long.
 const IGNORE_FORGER_MS: u64 = 1000;
 
@@ -134,6 +137,11 @@ pub enum WitnessMessage {
     /// From format 10, a builder's replica that cannot swear, to a ledger's that asked: it has shown what mark it has, and
     /// has no sign that archives have been put back.
     Second {
+        /// The question's.
+        nonce: u64,
+    },
+    /// From format 10, in place of that: it has such a sign.
+    Object {
         /// The question's.
         nonce: u64,
     },
@@ -338,11 +346,21 @@ struct Hearing {
     vouched_ms: Option<u64>,
     /// When each replica first seconded, and when last.
     seconded_ms: BTreeMap<NodeId, (u64, u64)>,
+    /// The replicas whose last word was an objection.
+    objectors: BTreeSet<NodeId>,
+    opened_ms: u64,
 }
 
 impl Hearing {
     fn open(host: &mut dyn Host) -> Self {
-        Self { nonce: host.random(), sworn: BTreeSet::new(), vouched_ms: None, seconded_ms: BTreeMap::new() }
+        Self {
+            nonce: host.random(),
+            sworn: BTreeSet::new(),
+            vouched_ms: None,
+            seconded_ms: BTreeMap::new(),
+            objectors: BTreeSet::new(),
+            opened_ms: host.uptime_ms(),
+        }
     }
 }
 
@@ -498,18 +516,28 @@ impl Marking {
         }
     }
 
-    /// Takes a [`WitnessMessage::Second`]. It counts once its sender has had the time to hear its own witnesses.
-    pub(crate) fn hear_second<M: Machine>(
+    /// Takes a [`WitnessMessage::Second`] for `group`, or if the witness `objects`, a [`WitnessMessage::Object`].
+    pub(crate) fn hear_opinion(
         &mut self,
         host: &dyn Host,
         network: &Network,
-        replica: &mut Replica<M>,
-        (witness, nonce): (NodeId, u64),
+        group: Name,
+        (witness, nonce, objects): (NodeId, u64, bool),
     ) {
-        let (group, now_ms) = (replica.id().group, host.uptime_ms());
-        let counts = witnesses(network, group).any(|it| it == witness);
+        let (counts, now_ms) = (witnesses(network, group).any(|it| it == witness), host.uptime_ms());
         let Some(hearing) = self.hearing.as_mut().filter(|it| counts && it.nonce == nonce) else { return };
-        hearing.seconded_ms.entry(witness).or_insert((now_ms, now_ms)).1 = now_ms;
+        if objects {
+            hearing.objectors.insert(witness);
+        } else {
+            hearing.objectors.remove(&witness);
+            hearing.seconded_ms.entry(witness).or_insert((now_ms, now_ms)).1 = now_ms;
+        }
+    }
+
+    /// Whether `group` may start on the word of restarted archives. Whoever seconds them first gets the time to hear its
+    /// own witnesses.
+    pub(crate) fn are_archives_seconded(&self, network: &Network, group: Name, now_ms: u64) -> bool {
+        let Some(hearing) = &self.hearing else { return false };
         let has_lasted = |id| {
             let span = hearing.seconded_ms.get(&id);
             span.is_some_and(|(first_ms, last_ms)| last_ms - first_ms >= HEARING_MS + 2 * network.delay_ms)
@@ -517,9 +545,9 @@ impl Marking {
         let have_most = |(group, members): (Name, &[u16])| {
             2 * members.iter().filter(|&&number| has_lasted(NodeId { group, number })).count() > members.len()
         };
-        if witness_groups(network, group).any(have_most) {
-            replica.second_archives();
-        }
+        let heard_ms = hearing.seconded_ms.values().map(|(first_ms, _)| first_ms + HEARING_MS + ASK_EVERY_MS);
+        let end_ms = heard_ms.fold(hearing.opened_ms + BUILDERS_SILENCE_MS, u64::max) + 2 * network.delay_ms;
+        witness_groups(network, group).any(have_most) || hearing.objectors.is_empty() && now_ms >= end_ms
     }
 
     /// Whether some witness group may yet show that its group has been founded before. One that came with an

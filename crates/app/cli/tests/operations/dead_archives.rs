@@ -3,13 +3,13 @@
 use std::fs;
 
 use sb_node::admin::NodeStatus;
-use sb_node::{OperatorFolder, deploy};
+use sb_node::{OperatorFolder, Peers, Switches, deploy};
 use sb_protocol::Name;
 
 use crate::archives::lose_and_recover;
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::Load;
-use crate::operators::{cut_off, edit, found_with_archives_apart, open, ready};
+use crate::operators::{cut_off, edit, found_with_archives_apart, open, ready, within};
 use crate::{ARCHIVES, GIVE_UP, PAYMENTS, eventually};
 
 const NEW: Name = Name::new("payments-1");
@@ -159,6 +159,35 @@ async fn an_archive_is_not_replaced_while_another_answers_only_the_operator() {
     let refusal = open(&fleet).await.replace_replica(old, &[Name::new("h0")]).unwrap_err();
 
     assert!(refusal.to_string().contains("bundles would stop"), "{refusal}");
+    fleet.pay(true).await;
+}
+
+#[tokio::test]
+async fn restart_takes_no_second_archive_until_the_leaders_trust_the_first() {
+    let fleet = found_with_archives_apart(3, "hosts.lab = true").await;
+    fleet.pay(true).await;
+    let (admin, file) = (fleet.admin(), fleet.file());
+    let archives = file.group(ARCHIVES);
+    let deafen = async |peers: Peers| {
+        for id in file.network.groups().flat_map(|group| file.group(group)) {
+            admin.switch(id, Switches { cut_from: peers.clone(), ..Switches::default() }).await.unwrap();
+        }
+    };
+    deafen(Peers::Only([archives[0]].into())).await;
+    let run = async |place: usize| admin.status(archives[place]).await.ok().map(|it| it.run);
+    let before = [run(0).await.unwrap(), run(1).await.unwrap()];
+    let has_restarted = async |place| run(place).await.is_some_and(|it| it != before[place]);
+    let operator = OperatorFolder::open(&fleet.path("operator")).unwrap();
+
+    let watching = async {
+        eventually("the first has restarted", async || has_restarted(0).await.then_some(())).await;
+        assert!(!within(5, async || has_restarted(1).await).await, "the second was restarted too");
+        deafen(Peers::Nobody).await;
+    };
+    let (held_up, ()) =
+        tokio::join!(deploy::restart_in_turn(&operator, &admin, &file, &archives, GIVE_UP), watching);
+
+    assert!(held_up.unwrap().is_empty());
     fleet.pay(true).await;
 }
 

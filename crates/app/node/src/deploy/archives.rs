@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use sb_group::UNTRUSTED_GAUGE;
 use sb_protocol::{ArchiveSet, Name, NodeId};
 
 use super::{Deployment, ROUND_PATIENCE, Shape, ask, persist, placement};
@@ -224,6 +225,10 @@ impl Deployment {
         if self.has_majority(set.name, None) && new.is_empty() {
             for leader in set.groups.iter().filter_map(|&group| self.leader(group)) {
                 awaited = awaited.or(advance_seeding(admin, leader).await);
+                // Or the next command could take away an archive that must attest to the new one.
+                if !lacks_one && leader.role.gauges.get(UNTRUSTED_GAUGE) == Some(&u32::MAX.into()) {
+                    awaited = awaited.or(Some(format!("{} to trust all of {}", leader.id.group, set.name)));
+                }
             }
         }
         awaited

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use sb_group::UNTRUSTED_GAUGE;
 use sb_protocol::{Name, NodeId};
 use tokio::time::Instant;
 
@@ -205,8 +206,27 @@ async fn restart_group(
             Ok(first_unready(admin, &nodes, Some(old_run)).await.map(|id| format!("{id} to be ready")))
         };
         persist(patience, unready).await?;
+        await_trust(admin, file, id, patience).await?;
     }
     Ok(())
+}
+
+/// If `restarted` is an archive, waits until the leaders that it serves have logged its new incarnation. That takes both
+/// other archives, and a group that trusts only one must hear every witness group again (rule 17).
+async fn await_trust(admin: &Admin, file: &NetworkFile, restarted: NodeId, patience: Duration) -> Result<()> {
+    let Some(set) = file.archives.0.iter().find(|set| set.name == restarted.group) else { return Ok(()) };
+    let (replicas, ready_at) =
+        (Vec::from_iter(set.groups.iter().flat_map(|&it| file.group(it))), Instant::now());
+    persist(patience, async || {
+        let ready_ms = ready_at.elapsed().as_millis() as f64;
+        let statuses = admin.statuses(replicas.clone()).await;
+        let lags = |&&group: &&Name| {
+            let leader = NodeStatus::leader(statuses.values().flatten().filter(|it| it.id.group == group));
+            leader.and_then(|it| it.role.gauges.get(UNTRUSTED_GAUGE)).is_some_and(|&it| it >= ready_ms)
+        };
+        Ok(set.groups.iter().find(lags).map(|group| format!("{group} to trust all of {}", set.name)))
+    })
+    .await
 }
 
 /// Waits until all of `group` are reserved for `command`, and ready. Every command asks in the same order, so no two

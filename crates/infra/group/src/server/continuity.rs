@@ -61,6 +61,14 @@ impl<L: Leader> Server<L> {
             named => named.filter(|_| self.lead.is_some() || self.replica.has_applied_its_log()),
         };
         self.replica.trust_archives(named.cloned(), is_strict);
+        if self.replica.awaits_witness() && host.format() >= NAMES_ARCHIVES {
+            let network = self.distances.network.applied_to(&self.newest.network);
+            self.replica.second_archives(self.marking.are_archives_seconded(
+                &network,
+                self.group,
+                host.uptime_ms(),
+            ));
+        }
         let is_unbroken = self.replica.continuity() == Continuity::Unbroken;
         self.doubt.is_vouched &= !is_unbroken;
         if self.lead.is_none() || self.replica.machine().is_none_or(|it| it.0.format.number < NAMES_ARCHIVES)

@@ -25,9 +25,15 @@ impl<M: Machine> Replica<M> {
         self.consensus.rejoined_archives()
     }
 
-    /// Lets it start on the word of archives that have restarted.
-    pub fn second_archives(&mut self) {
-        self.consensus.second_archives();
+    /// How long ago it last knew every archive to be one that its state names, or the maximum if one is not.
+    /// `None` if it trusts no majority, and so has no trust to lose.
+    pub fn archives_untrusted_ms(&self) -> Option<u32> {
+        self.consensus.archives_untrusted_ms()
+    }
+
+    /// Says whether it may start on the word of archives that have restarted.
+    pub fn second_archives(&mut self, is_seconded: bool) {
+        self.consensus.second_archives(is_seconded);
     }
 
     /// Whether it has been shown that its group had come further than its own log, or any archive's.

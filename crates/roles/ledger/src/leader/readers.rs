@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, mem};
 
-use sb_execution::{Reading, View};
+use sb_execution::{Key, Reading, References, View};
 use sb_group::{Call, Request, Response, Trouble};
 use sb_host::Point;
 use sb_protocol::{BundleId, PartStatus, Status, sabotage::Bug};
@@ -82,10 +82,14 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
         cx.host.reach(Point::InDoubtRead);
     }
     let chain = cx.core();
+    let no_proof = if cx.may_have_gone_back() { Trouble::Unavailable } else { Trouble::NotFound };
     match request {
         Request::Look { keys, .. } => {
             let summed = if call.from.is_gateway() { &[] } else { &keys[..] };
-            let Reading { views, checksums } = Reading::new(summed, chain.views(&keys));
+            let Reading { mut views, checksums } = Reading::new(summed, chain.views(&keys));
+            if cx.may_have_gone_back() && call.from.is_gateway() {
+                doubt_unused_references(&keys, &mut views);
+            }
             cx.answer(call, Response::Seen { as_of: chain.as_of(), views, checksums })
         }
         _ if in_doubt => cx.answer(call, Response::Trouble(Trouble::InDoubt)),
@@ -119,6 +123,7 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
         Request::PartProof(id) => with_status(cx, call, id, move |history, status| match status {
             Status::Applied { at } => Ok(Response::PartProof(history.prove(id, at)?.into())),
             Status::Pruned => Err(Miss::Trouble(Trouble::Pruned)),
+            Status::Unknown | Status::Never => Err(Miss::Trouble(no_proof)),
             _ => Err(Miss::Trouble(Trouble::NotFound)),
         }),
         Request::RestoredBy(id) => {
@@ -126,6 +131,18 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
             from_history(cx, call, move |_| Ok(Response::Certificate(read()?.into())))
         }
         _ => cx.answer(call, Response::Trouble(Trouble::Rejected)),
+    }
+}
+
+/// Has each read as if an open part wrote it. One call carries the keys of many clients, so the others keep their answers.
+fn doubt_unused_references(keys: &[Key], views: &mut [View]) {
+    for (key, view) in keys.iter().zip(views) {
+        if let View::Cell(cell) = view
+            && cell.value.is_empty()
+            && References::used_by(key).is_some()
+        {
+            cell.open_write = Some(vec![0].into());
+        }
     }
 }
 

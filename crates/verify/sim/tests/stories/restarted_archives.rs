@@ -2,10 +2,10 @@
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetStatus, WaitForOutcome},
+    api::{Cancel, GetReceipt, GetReference, GetStatus, WaitForOutcome},
 };
 use sb_group::RecoveryStatus;
-use sb_protocol::{BundleId, Name, NodeId, Status, Step};
+use sb_protocol::{BundleId, Name, NodeId, Reference, Status, Step};
 use sb_sim::Story;
 
 use crate::{
@@ -54,7 +54,7 @@ fn forget<T>(story: &mut Story, forgotten: impl FnOnce(&mut Story) -> T) -> T {
 
 #[test]
 fn a_ledger_that_is_put_back_with_the_builder_and_the_archives_waits_if_another_ledger_knows_better() {
-    tell_each([(0, 0), (150, 0), (0, 20_000)], |(delay_ms, builder_late_ms)| {
+    tell_each([(0, 0), (150, 0), (0, 1000)], |(delay_ms, builder_late_ms)| {
         let mut story = start();
         let id = forget(&mut story, |story| buy(story, CASH));
         story.members(CASH).into_iter().for_each(|id| story.delay(id, delay_ms));
@@ -67,6 +67,41 @@ fn a_ledger_that_is_put_back_with_the_builder_and_the_archives_waits_if_another_
         assert!(replicas.all(|it| it.leader.is_none()), "it goes on without her seat");
         assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::Unavailable));
     });
+}
+
+/// To that ledger this is a power cut after which the builder group stays down, so it cannot wait.
+#[test]
+fn a_ledger_that_is_put_back_denies_no_part_though_the_builder_group_comes_late() {
+    let mut story = start();
+    let id = forget(&mut story, |story| buy(story, CASH));
+    for groups in [&[FEES, TICKETS, ARCHIVES, GATEWAYS][..], &[BUILDER]] {
+        boot(&mut story, groups);
+        story.wait_ms(20_000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::Unavailable));
+    }
+    assert!(has_stopped(&story, BUILDER));
+}
+
+#[test]
+fn a_ledger_that_is_put_back_denies_no_reference_and_no_receipt() {
+    let (mut story, account) = (start(), Story::user(1).address());
+    let network = Story::network(&THREE_LEDGERS);
+    let mut orders = (0..100).map(|it| format!("order-{it}").parse::<Reference>().unwrap());
+    let reference = orders.find(|it| it.keeper(&network).ok() == Some(CASH)).unwrap();
+    let groups = [CASH, TICKETS, BUILDER, ARCHIVES, GATEWAYS];
+    let backups = back_up(&story, &groups);
+    let steps = vec![Step::reference(CASH, account, &reference), Step::transfer(CASH, account, SHOP, 1)];
+    let id = land(&mut story, steps);
+    story.wait_ms(2000);
+    kill(&mut story, &[FEES]);
+    switch_off(&mut story, &groups);
+    put_back(&mut story, &backups);
+    boot(&mut story, &groups);
+    story.wait_ms(5000);
+    land(&mut story, vec![Step::transfer(CASH, account, SHOP, 2)]);
+    let order = story.ask(0, GetReference { account, reference }).map(|it| it.value);
+    let receipt = story.ask(0, GetReceipt { id }).map(drop);
+    assert_eq!((order, receipt), (Err(ApiError::InDoubt), Err(ApiError::Unavailable)));
 }
 
 #[test]
@@ -113,6 +148,14 @@ fn cut_the_power(dead: &[NodeId]) -> Story {
 #[test]
 fn after_a_power_cut_singles_go_on_without_a_ledger_and_a_replica_of_the_builder() {
     pay_a_fee(&mut cut_the_power(&[NodeId { group: BUILDER, number: 1 }]));
+}
+
+#[test]
+fn after_a_power_cut_singles_go_on_without_the_builder_group() {
+    tell_each([2, 3], |count| {
+        let dead = Vec::from_iter((0..count).map(|number| NodeId { group: BUILDER, number }));
+        pay_a_fee(&mut cut_the_power(&dead));
+    });
 }
 
 #[test]

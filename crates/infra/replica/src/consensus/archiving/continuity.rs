@@ -5,7 +5,7 @@
 
 use sb_protocol::NodeId;
 
-use super::seats::is_recent;
+use super::seats::{asked_at_ms, is_recent};
 use crate::{
     archive::{Incarnations, Report},
     consensus::Consensus,
@@ -47,8 +47,8 @@ impl Consensus {
         is_news
     }
 
-    pub(crate) fn second_archives(&mut self) {
-        self.archiving.trust.is_seconded = true;
+    pub(crate) fn second_archives(&mut self, is_seconded: bool) {
+        self.archiving.trust.is_seconded = is_seconded;
     }
 
     fn trusts(&self, id: NodeId, report: &Report) -> bool {
@@ -98,6 +98,16 @@ impl Consensus {
         let is_known =
             |(number, it): &(u16, u64)| self.most_trusted(|report| report.archives.0.get(number) == Some(it));
         Incarnations(self.unnamed().filter(is_known).collect())
+    }
+
+    pub(crate) fn archives_untrusted_ms(&self) -> Option<u32> {
+        let archives = self.archives().filter(|_| !self.archiving.trust.incarnations.0.is_empty())?;
+        let age_ms = |id| {
+            let (_, report) = archives.reports().find(|it| it.0 == id && self.trusts(id, it.1))?;
+            self.turn_at_ms.saturating_sub(asked_at_ms(report)).try_into().ok()
+        };
+        let oldest_ms = archives.set.nodes().map(|id| age_ms(id).unwrap_or(u32::MAX)).max();
+        oldest_ms.filter(|_| self.most_trusted(|_| true))
     }
 
     /// Whether the archives' word is enough for a start. A strict group risks nothing by starting.

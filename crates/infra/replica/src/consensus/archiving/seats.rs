@@ -176,7 +176,11 @@ impl Archives {
 
 /// Whether the question that `report` answers was asked lately.
 pub(super) fn is_recent(report: &Report, now_ms: u64) -> bool {
-    now_ms < report.round / ROUNDS_PER_MS + SILENCE_MS
+    now_ms < asked_at_ms(report) + SILENCE_MS
+}
+
+pub(super) fn asked_at_ms(report: &Report) -> u64 {
+    report.round / ROUNDS_PER_MS
 }
 
 /// Whether neither archive has restarted between the two reports.
