@@ -4,7 +4,7 @@
 
 **Cause.** The groups' catalogs still name the lost objects, and the operator's consent was recorded nowhere.
 
-**Fix.** `restore` lists their hashes in `operator/lost-history.toml`, which every backup carries. Backups and restores do without those, and still copy one that turns up.
+**Fix.** `restore` lists their hashes in `operator/lost-history.toml`, which every backup carries. Backups and restores do without those, and still copy one that turns up. That [excused too much](lost-history-excused-too-much.md) at first.
 
 **Cost.** The nodes do not know the list, so `HistoryStoreFails` fires until the objects are back or a retention has pruned them. No command gives objects up without a restore.
 

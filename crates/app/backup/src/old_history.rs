@@ -8,6 +8,7 @@ use sb_history::{Copies, Depth, Filled, History, Lacking};
 use sb_host::HistoryObject;
 use sb_node::OperatorFolder;
 use sb_node::deploy::Setup;
+use sb_protocol::Hash;
 use sb_store::Catalog;
 
 use crate::BackupOptions;
@@ -20,6 +21,16 @@ pub(crate) struct OldHistory<'a> {
     repository: &'a Arc<Repository>,
     options: BackupOptions,
     own: Arc<History>,
+}
+
+/// What a complete backup has of old history.
+#[derive(Default)]
+pub(crate) struct Brought {
+    pub(crate) written_bytes: u64,
+    /// What a restore has given up, and every place has just answered that it lacks.
+    pub(crate) lost: BTreeSet<Hash>,
+    /// The backups that may have the last copy of that, and so must stay.
+    pub(crate) spared: Vec<ManifestId>,
 }
 
 impl<'a> OldHistory<'a> {
@@ -36,9 +47,47 @@ impl<'a> OldHistory<'a> {
         }
     }
 
+    /// Fails unless the destination then has all that is `needed` and not lost. The `outdated` backups are about to go,
+    /// unless they are spared.
+    pub(crate) fn bring(&self, needed: &[HistoryObject], outdated: &[ManifestId]) -> Result<Brought> {
+        let listed = Setup::read(self.operator)?.lost_history()?;
+        let (given_up, others): (Vec<_>, Vec<_>) = needed.iter().partition(|it| listed.contains(&it.hash));
+        let sought = self.seek(&given_up);
+        let oldest = outdated.iter().find(|id| sought.as_ref().is_ok_and(|it| !it.spared.contains(id)));
+        let copied = self.copy(&others, oldest.copied())?;
+        sought.map(|it| Brought { written_bytes: it.written_bytes + copied, ..it })
+    }
+
+    /// Looks for the objects that were `given_up`. One that is found is demanded again from then on.
+    fn seek(&self, given_up: &[HistoryObject]) -> Result<Brought> {
+        if given_up.is_empty() {
+            return Ok(Brought::default());
+        }
+        let setup = Setup::read(self.operator)?;
+        let stores = self.stores(&setup)?;
+        let are_mounted = stores.check_folders();
+        let Filled { bytes, lacking } = stores.fill(&self.own, self.own.lacking(given_up, Depth::Whole)?)?;
+        let lost = hashes(&lacking.0);
+        let found = &hashes(given_up) - &lost;
+        if !found.is_empty() {
+            Setup::note_lost_history(self.operator.path(), &setup.lost_history()? - &found)?;
+        }
+        if !lost.is_empty() {
+            are_mounted?;
+        }
+        Ok(Brought { written_bytes: bytes, spared: self.holders(&lost)?, lost })
+    }
+
+    /// The backups from before any of these `objects` moved, which may have its frames. So may one that cannot be read.
+    fn holders(&self, objects: &BTreeSet<Hash>) -> Result<Vec<ManifestId>> {
+        let mut backups = if objects.is_empty() { Vec::new() } else { self.repository.manifests()? };
+        backups.retain(|&id| !self.catalog_of(id).is_ok_and(|it| hashes(&it.needed).is_superset(objects)));
+        Ok(backups)
+    }
+
     /// Fails unless the destination then has all that is `needed` by a backup which outdates the `oldest`. Returns how
     /// much it has written.
-    pub(crate) fn copy(&self, needed: &[HistoryObject], oldest: Option<ManifestId>) -> Result<u64> {
+    fn copy(&self, needed: &[HistoryObject], oldest: Option<ManifestId>) -> Result<u64> {
         let Self { own, repository, .. } = self;
         // What a `--verify` could not mend must not pass the next, shallower check.
         let noted = repository.noted_as_lacking()?;
@@ -59,10 +108,10 @@ impl<'a> OldHistory<'a> {
         copied
     }
 
-    /// Removes the objects that a retention has pruned, once no backup here needs them. The newest has `needed` some.
+    /// Removes the objects that a retention has pruned, once no backup here needs them. The `newest` has `needed` some.
     /// It leaves the network's own store alone, which other networks may share.
-    pub(crate) fn prune(&self, needed: &[HistoryObject]) -> Result<()> {
-        if self.stores(&Setup::read(self.operator)?)?.include(&self.own) {
+    pub(crate) fn prune(&self, newest: ManifestId, needed: &[HistoryObject]) -> Result<()> {
+        if self.stores(&Setup::read(self.operator)?)?.include(&self.own, &newest.path()) {
             return Ok(());
         }
         let mut spare = self.repository.old_history()?;
@@ -93,20 +142,21 @@ impl<'a> OldHistory<'a> {
             return Ok(0);
         }
         // The store may have been changed since this backup began.
-        let setup = Setup::read(self.operator)?;
-        let (stores, given_up) = (self.stores(&setup)?, setup.lost_history()?);
-        let (lost, lacking) = lacking.0.into_iter().partition(|it| given_up.contains(&it.hash));
-        let Filled { bytes, lacking } = stores.fill(&self.own, Lacking(lacking))?;
+        let stores = self.stores(&Setup::read(self.operator)?)?;
+        let Filled { bytes, lacking } = stores.fill(&self.own, lacking)?;
         if !lacking.0.is_empty() {
             ensure!(!stores.0.is_empty(), "the network file has no `[history]`, and {lacking}");
             bail!("in the history store, {lacking}");
         }
-        // What was given up may have been found since.
-        Ok(bytes + stores.fill(&self.own, Lacking(lost)).map_or(0, |filled| filled.bytes))
+        Ok(bytes)
     }
 
     fn stores(&self, setup: &Setup) -> Result<Copies> {
         let folder = self.operator.path();
         setup.history_stores(folder.parent().unwrap_or(folder), self.options.credentials)
     }
+}
+
+fn hashes(objects: &[HistoryObject]) -> BTreeSet<Hash> {
+    objects.iter().map(|it| it.hash).collect()
 }

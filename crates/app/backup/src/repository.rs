@@ -93,18 +93,19 @@ impl Repository {
         self.put(id.path(), &contents).map(|_| id)
     }
 
-    /// Removes all backups but the newest `keep` and the last of each series, and then the objects that none needs.
+    /// Removes all backups but the newest `keep`, the last of each series and the `spared`, and then the objects that
+    /// none needs.
     ///
     /// It takes no lock. A backup that is under way has the newest number or the next, and builds on the one before.
     /// So `keep` is at least 2, and no object goes whose number is the newest or later.
-    pub(crate) fn prune(&self, keep: u64) -> Result<()> {
+    pub(crate) fn prune(&self, keep: u64, spared: &[ManifestId]) -> Result<()> {
         assert!(keep >= 2, "a backup that is under way may build on the last but one");
         let manifests = self.manifests()?;
         let Some(newest) = manifests.last().map(|id| id.number) else { return Ok(()) };
         let outdated = outdated(&manifests, keep);
         let mut unneeded = BTreeSet::from_iter(self.objects()?.into_keys().filter(|id| id.number < newest));
         for id in manifests {
-            if outdated.contains(&id) {
+            if outdated.contains(&id) && !spared.contains(&id) {
                 self.remove(id.path())?;
                 continue;
             }
@@ -208,14 +209,14 @@ mod tests {
         let others = others.map(|name| folder.path().join(name));
         others.iter().for_each(|path| std::fs::write(path, "").unwrap());
 
-        repository.prune(2).unwrap();
+        repository.prune(2, &[]).unwrap();
 
         assert_eq!(Vec::from_iter(repository.manifests().unwrap().iter().map(|id| id.number)), [2, 5, 6]);
         assert_eq!(Vec::from_iter(repository.objects().unwrap().keys().map(|id| id.number)), [1, 3, 6, 7]);
         assert_eq!(others.map(|path| path.exists()), [false, true, true]);
 
         std::fs::write(folder.path().join(repository.manifests().unwrap()[0].path()), "misread").unwrap();
-        repository.prune(2).unwrap();
+        repository.prune(2, &[]).unwrap();
         assert!(repository.read(objects[1]).is_ok(), "a manifest that cannot be read keeps its objects");
     }
 }

@@ -98,7 +98,7 @@ impl Restorable {
         if let Origin::Backup(_) = self.origin {
             self.read_frames(&|_, _| Ok(()))?;
         }
-        self.check_complete(self.history.lost(self.needed_history()?))
+        self.check_complete(self.history.lost(self.needed_history()?).0)
     }
 
     /// Lays the network out, with new `addresses` for some hosts. Returns false if that has been done already.
@@ -140,11 +140,14 @@ impl Restorable {
         let (needed, stores) =
             (self.needed_history()?, self.setup.history_stores(directory, self.credentials)?);
         let all = Copies([&self.history.0[..], &stores.0].concat());
-        let lost = all.lost(needed.clone());
+        let (lost, is_certain) = all.lost(needed.clone());
         if !may_lack_history {
             self.check_complete(lost.clone())?;
         }
-        Setup::note_lost_history(directory, lost.0.iter().map(|object| object.hash).collect())?;
+        // What is only out of reach is not given up.
+        let earlier = self.setup.lost_history()?;
+        let given_up = lost.0.iter().map(|it| it.hash).filter(|hash| is_certain || earlier.contains(hash));
+        Setup::note_lost_history(&directory.join("operator"), given_up.collect())?;
         if !lost.0.is_empty() {
             tracing::warn!("{lost}. Questions about it will get `unavailable`");
         }
@@ -175,8 +178,14 @@ impl Restorable {
     /// Refuses if any of the `lost` objects was not given up by an earlier restore.
     fn check_complete(&self, mut lost: Lacking) -> Result<()> {
         let given_up = self.setup.lost_history()?;
+        let count = lost.0.len();
         lost.0.retain(|object| !given_up.contains(&object.hash));
         ensure!(lost.0.is_empty(), "the source is incomplete: {lost}. {ADVICE}");
+        if count > 0 {
+            tracing::warn!(
+                "the source does without {count} objects of old history that a restore has given up"
+            );
+        }
         Ok(())
     }
 

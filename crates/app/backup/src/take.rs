@@ -13,9 +13,9 @@ use sb_protocol::{Hash, Name, NodeId, wire};
 use tokio::runtime::Handle;
 
 use crate::copy::{Copied, Copy};
-use crate::format::{Manifest, ManifestId};
+use crate::format::{GroupBackup, Manifest, ManifestId};
 use crate::live::LiveArchive;
-use crate::old_history::OldHistory;
+use crate::old_history::{Brought, OldHistory};
 use crate::repository::{Damage, Repository, outdated};
 use crate::workers::Workers;
 use crate::writer::Writer;
@@ -49,6 +49,10 @@ pub struct Taken {
     pub written_bytes: u64,
     /// How many objects of old history it needs.
     pub old_objects: usize,
+    /// How many of those it does without, because a restore has given them up.
+    pub lost_objects: usize,
+    /// The numbers of the backups that stay because they may have the last copy of that history.
+    pub spared: Vec<u64>,
 }
 
 /// A later backup must never push out one that holds more.
@@ -112,9 +116,7 @@ pub fn take_from<S: Source>(
                 base,
                 earlier: manifests,
             };
-            if let Some((taken, needed)) = backup.take(|id| connect(id, runtime.handle()))? {
-                let pruned = repository.prune(options.keep).and_then(|()| history.prune(&needed));
-                pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
+            if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
                 return Ok(taken);
             }
         }
@@ -147,22 +149,20 @@ struct Backup<'a> {
     earlier: Vec<ManifestId>,
 }
 
-/// A backup whose own objects are written.
+/// A backup whose groups' objects are written.
 struct Written {
-    manifest: Manifest,
+    setup: Setup,
+    groups: BTreeMap<Name, GroupBackup>,
     summary: Summary,
     old_history: Vec<HistoryObject>,
 }
 
 impl Backup<'_> {
-    /// Returns it with the old history that it needs, or `None` if another backup has overtaken it. One that lacks old
+    /// Takes it and removes what it outdates, or returns `None` if another backup has overtaken it. One that lacks old
     /// history is kept for its state, but is an error.
-    fn take<S: Source>(
-        mut self,
-        connect: impl Fn(NodeId) -> S,
-    ) -> Result<Option<(Taken, Vec<HistoryObject>)>> {
+    fn take<S: Source>(mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Taken>> {
         let mut tries = 0;
-        let Written { manifest, summary, old_history } = loop {
+        let Written { setup, groups, summary, old_history } = loop {
             tries += 1;
             match self.write_objects(&connect) {
                 Ok(Some(written)) => break written,
@@ -178,17 +178,33 @@ impl Backup<'_> {
         let series = self.base.as_ref().map_or(number, |base| base.id.series);
         let with_this =
             [&self.earlier[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
-        let copied = self.history.copy(&old_history, outdated(&with_this, self.keep).first().copied());
+        let brought = self.history.bring(&old_history, &outdated(&with_this, self.keep));
+        // A restore excuses only what this very backup has found to be lost.
+        let setup =
+            setup.with_lost_history(brought.as_ref().map(|it| it.lost.clone()).unwrap_or_default())?;
+        let network_key = setup.file()?.network.builders[0].key;
+        let manifest = Manifest { network_key, setup: self.writer.write(&wire::encode(&setup))?, groups };
         let id = repository.write_manifest(number, series, &manifest)?;
         self.writer.settle_damage()?;
         let is_overtaken = self.is_overtaken(id, &manifest)?;
-        let copied =
-            copied.with_context(|| format!("backup {number} is incomplete, so all older ones stay"))?;
+        let Brought { written_bytes, lost, spared } =
+            brought.with_context(|| format!("backup {number} is incomplete, so all older ones stay"))?;
+        if is_overtaken {
+            return Ok(None);
+        }
+        let pruned = repository.prune(self.keep, &spared).and_then(|()| self.history.prune(id, &old_history));
+        pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
         let bytes =
             BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
-        let written_bytes = self.writer.written_bytes() + copied;
-        let taken = Taken { number, summary, bytes, written_bytes, old_objects: old_history.len() };
-        Ok((!is_overtaken).then_some((taken, old_history)))
+        Ok(Some(Taken {
+            number,
+            summary,
+            bytes,
+            written_bytes: self.writer.written_bytes() + written_bytes,
+            old_objects: old_history.len(),
+            lost_objects: lost.len(),
+            spared: spared.iter().map(|id| id.number).collect(),
+        }))
     }
 
     fn setup_of_base(&self) -> Result<Option<Setup>> {
@@ -236,9 +252,7 @@ impl Backup<'_> {
             self.writer.forget_pieces();
             return Ok(None);
         }
-        let setup = self.writer.write(&wire::encode(&setup))?;
-        let manifest = Manifest { network_key: file.network.builders[0].key, setup, groups };
-        Ok(Some(Written { manifest, summary: Summary::of(&cut), old_history }))
+        Ok(Some(Written { setup, groups, summary: Summary::of(&cut), old_history }))
     }
 }
 

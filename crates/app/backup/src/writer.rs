@@ -27,7 +27,7 @@ pub(crate) struct Writer<'a> {
     /// The objects that it may refer to, by their contents.
     objects: Mutex<BTreeMap<Hash, Object>>,
     pieces: Mutex<BTreeMap<PieceKey, Piece>>,
-    /// Those of earlier backups that are missing or damaged.
+    /// Those of earlier backups that are missing, damaged or unreadable.
     damaged: Vec<Object>,
     written_bytes: AtomicU64,
 }
@@ -45,12 +45,13 @@ impl<'a> Writer<'a> {
         let left =
             listed.iter().filter(|(id, _)| id.number == number).map(|(&id, &bytes)| Object { id, bytes });
         let is_intact = |object: Object| match listed.get(&object.id) == Some(&object.bytes) {
-            true if verify => repository.is_intact(object),
-            is_listed => Ok(is_listed),
+            true if verify => {
+                repository.is_intact(object).inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or(false)
+            }
+            is_listed => is_listed,
         };
         let candidates = Vec::from_iter(base.into_iter().flat_map(Manifest::objects).chain(left));
-        let verdicts: Vec<bool> =
-            candidates.par_iter().map(|&object| is_intact(object)).collect::<Result<_>>()?;
+        let verdicts: Vec<bool> = candidates.par_iter().map(|&object| is_intact(object)).collect();
         let (mut objects, mut damaged) = (BTreeMap::new(), Vec::new());
         for (object, is_intact) in candidates.into_iter().zip(verdicts) {
             match is_intact {
@@ -119,8 +120,8 @@ impl<'a> Writer<'a> {
             let sound = lock(&self.objects).get(&damaged.id.checksum).copied();
             match sound.and_then(|sound| self.repository.read(sound).ok()) {
                 Some(contents) => self.repository.write(damaged.id, &contents).map(drop),
-                // One bad read is no reason to remove it.
-                None if self.repository.is_intact(damaged)? => Ok(()),
+                // One bad read is no reason to remove it, and nor is any number of failed ones.
+                None if self.repository.is_intact(damaged).unwrap_or(true) => Ok(()),
                 None => self.repository.remove(damaged.id.path()),
             }
         })
@@ -138,4 +139,34 @@ impl<'a> Writer<'a> {
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the command")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workers::Workers;
+    use crate::{Credentials, Location};
+
+    #[test]
+    fn an_object_that_cannot_be_read_is_written_again_or_else_left_alone() {
+        let (folder, workers) = (tempfile::tempdir().unwrap(), Workers::start().unwrap());
+        let location = Location::Folder(folder.path().into());
+        let repository =
+            Repository::open(&location, Credentials::Environment, workers.runtime.handle()).unwrap();
+        let begin = || Writer::new(&repository, 1, None, true).unwrap();
+        let objects = [b"again", b"other"].map(|contents| begin().write(contents).unwrap());
+        let files = objects.map(|it| folder.path().join(it.id.path()));
+        for file in &files {
+            // Reading it fails even for root, since it is shorter than it says.
+            std::fs::remove_file(file).unwrap();
+            std::os::unix::fs::symlink("/sys/devices/system/cpu/online", file).unwrap();
+        }
+
+        let writer = begin();
+        let written = writer.write(b"again").unwrap();
+        writer.settle_damage().unwrap();
+
+        assert_eq!(repository.read(written).unwrap(), &b"again"[..]);
+        assert!(files[1].exists());
+    }
 }

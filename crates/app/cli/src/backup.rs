@@ -53,7 +53,7 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let options = BackupOptions { keep, verify, credentials: store.credentials() };
     let begun_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let Taken { number, summary, bytes, written_bytes, old_objects } =
+    let Taken { number, summary, bytes, written_bytes, old_objects, lost_objects, spared } =
         sb_backup::take(&operator.open()?, &destination, options)?;
     let [all_mb, written_mb] = [bytes, written_bytes].map(|bytes| bytes as f64 / 1e6);
     say!(
@@ -62,6 +62,12 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     say!("{summary}")?;
     if old_objects > 0 {
         say!("It needs {old_objects} objects of old history.")?;
+    }
+    if lost_objects > 0 {
+        say!("It does without {lost_objects} of them, which a restore has given up.")?;
+    }
+    for number in spared {
+        say!("Older backup {number} stays, since it may have the last copy of that history.")?;
     }
     if number == 1 {
         note!(

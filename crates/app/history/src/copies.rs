@@ -51,16 +51,25 @@ impl Copies {
         Arc::new(Visits { visits, copies: Self(places) })
     }
 
-    /// Whether `other` is in one of these places.
-    pub fn include(&self, other: &History) -> bool {
-        self.0.iter().any(|place| place.location.is_same(&other.location))
+    /// Whether `other` may be one of these places. Two providers can have the same names, and one can have two
+    /// addresses. So a namesake is told apart only by lacking the `witness`, a path that `other` has.
+    pub fn include(&self, other: &History, witness: &str) -> bool {
+        let differs = |place: &History| place.has(witness) == Some(false) && other.has(witness) == Some(true);
+        self.0.iter().any(|place| place.location.is_same(&other.location) && !differs(place))
     }
 
-    /// Those of the `needed` objects that cannot be shown to be intact in any of them.
-    pub fn lost(&self, needed: Vec<HistoryObject>) -> Lacking {
-        self.0.iter().fold(Lacking(needed), |left, place| {
+    /// Fails if a folder is missing, as one is that is not mounted.
+    pub fn check_folders(&self) -> Result<()> {
+        self.0.iter().try_for_each(|place| place.check_folder())
+    }
+
+    /// Those of the `needed` objects that cannot be shown to be intact in any of them, and whether all have answered.
+    pub fn lost(&self, needed: Vec<HistoryObject>) -> (Lacking, bool) {
+        self.0.iter().fold((Lacking(needed), true), |(left, is_certain), place| {
             let checked = place.lacking(&left.0, Depth::Whole);
-            checked.inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or(left)
+            checked
+                .inspect_err(|error| tracing::warn!("{error:#}"))
+                .map_or((left, false), |it| (it, is_certain))
         })
     }
 

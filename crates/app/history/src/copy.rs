@@ -77,6 +77,19 @@ impl History {
         Ok(filled)
     }
 
+    /// Whether anything is stored at `path`, if it says.
+    pub(crate) fn has(&self, path: &str) -> Option<bool> {
+        let (objects, path) = (self.objects().ok()?, path.into());
+        match runtime()
+            .ok()?
+            .block_on(async { tokio::time::timeout(PATIENCE, objects.head(&path)).await })
+            .ok()?
+        {
+            Err(object_store::Error::NotFound { .. }) => Some(false),
+            answer => answer.ok().map(|_| true),
+        }
+    }
+
     /// What is stored for `object`, as far as `depth` goes, unless that is missing or damaged.
     async fn intact(&self, object: HistoryObject, depth: Depth) -> Result<Option<Bytes>> {
         if self.check_folder().is_err() {

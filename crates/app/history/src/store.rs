@@ -166,6 +166,17 @@ mod tests {
     }
 
     #[test]
+    fn a_namesake_is_another_place_only_if_it_has_what_the_store_lacks() {
+        let folder = tempfile::tempdir().unwrap();
+        let (Copies(places), _) = delayed(folder.path(), [0, 0]);
+        let (store, namesake) = (Copies(places[..1].into()), &places[1]);
+        let put = |place: &Arc<History>| crate::path(place.visit(HistoryUse::Move).put(b"new").unwrap().hash);
+        assert!(store.include(namesake, "nowhere"));
+        assert!(!store.include(namesake, put(namesake).as_ref()));
+        assert!(store.include(namesake, put(&places[0]).as_ref()));
+    }
+
+    #[test]
     fn the_mirror_answers_a_client_while_the_store_is_slow() {
         let folder = tempfile::tempdir().unwrap();
         let (copies, object) = delayed(folder.path(), [2_500, 0]);

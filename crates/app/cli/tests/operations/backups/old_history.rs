@@ -9,7 +9,7 @@ use sb_node::{NetworkFile, NodeConfig};
 use sb_protocol::{Block, BundleId, HistorySettings, NodeId, Receipt, Refusal, Status};
 
 use super::buyers::Buyers;
-use super::{assert_refused, cut_in, files_in, lose_everything, restore_and_start, s3};
+use super::{assert_refused, boot_restored, cut_in, files_in, lose_everything, restore_and_start, s3};
 use crate::fleet::Fleet;
 use crate::indexer::Indexer;
 use crate::load::{merchant, transaction};
@@ -240,6 +240,66 @@ async fn history_that_a_restore_has_given_up_fails_no_later_backup_or_restore() 
     fleet.run("backup later").await.unwrap();
 
     assert_refused(fleet.run("restore later --out new").await, "the source is intact");
+}
+
+#[tokio::test]
+async fn history_that_was_given_up_is_excused_neither_while_out_of_reach_nor_once_it_is_back() {
+    let (mut fleet, _) = moved_to_a_folder().await;
+    back_up_old_history(&fleet).await;
+    lose_everything(&mut fleet, 0..3).await;
+    let [store, away, list] =
+        ["store/history", "away", "operator/lost-history.toml"].map(|it| fleet.path(it));
+    fs::rename(&store, &away).unwrap();
+    fs::remove_dir_all(fleet.path("safe/history")).unwrap();
+    // Nothing can make the folder again.
+    fs::write(&store, "").unwrap();
+    fleet.run("restore safe --out restored --accept-data-loss --accept-lost-history").await.unwrap();
+    boot_restored(&mut fleet);
+    fleet.pay(true).await;
+    assert!(list.exists());
+
+    assert_refused(fleet.run("backup later").await, "is incomplete");
+    assert_refused(fleet.run("restore later --out new").await, "the source is incomplete");
+
+    fs::remove_file(&store).unwrap();
+    fs::rename(&away, &store).unwrap();
+    fleet.run("backup later").await.unwrap();
+    assert!(!list.exists());
+    rot(&fleet.path("later/history"));
+    assert_refused(fleet.run("restore later --out new").await, "the source is incomplete");
+}
+
+#[tokio::test]
+async fn a_restore_gives_up_only_what_is_gone_and_the_backup_with_its_last_copy_stays() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    move_to_a_folder(&fleet).await;
+    back_up_old_history(&fleet).await;
+    lose_everything(&mut fleet, 0..3).await;
+    fs::remove_dir_all(fleet.path("safe/history")).unwrap();
+    // No node can write an object again through a link that leads nowhere. One that leads to itself fails reads too.
+    let parts =
+        Vec::from_iter(fs::read_dir(fleet.path("store/history")).unwrap().map(|it| it.unwrap().path()));
+    for (out, is_gone) in [("unsure", false), ("restored", true)] {
+        for part in &parts {
+            fs::remove_dir_all(part).unwrap();
+            std::os::unix::fs::symlink(if is_gone { Path::new("nowhere") } else { part }, part).unwrap();
+        }
+        fleet
+            .run(&format!("restore safe --out {out} --accept-data-loss --accept-lost-history"))
+            .await
+            .unwrap();
+        assert_eq!(fleet.path(out).join("operator/lost-history.toml").exists(), is_gone);
+    }
+    boot_restored(&mut fleet);
+    fleet.pay(true).await;
+
+    for _ in 0..2 {
+        let said = fleet.run("backup safe --keep 2").await.unwrap();
+        assert!(said.contains("It does without") && said.contains("backup 1 stays"), "{said}");
+    }
+
+    assert_refused(fleet.run("restore safe --number 1 --out new").await, "the source is intact");
 }
 
 #[tokio::test]

@@ -1,4 +1,5 @@
-//! The objects of old history that restores have given up, and that no later backup or restore demands.
+//! The objects of old history that restores have given up, and that no later backup or restore demands
+//! until they are seen again.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -24,9 +25,19 @@ impl Setup {
         Ok(noted.map(|it| it.objects).unwrap_or_default())
     }
 
-    /// Notes that the network which is restored in `directory` has lost just these `objects`.
-    pub fn note_lost_history(directory: &Path, objects: BTreeSet<Hash>) -> Result<()> {
-        let path = directory.join(OPERATOR).join(FILE);
+    /// The same set-up, with just these `objects` lost.
+    pub fn with_lost_history(mut self, objects: BTreeSet<Hash>) -> Result<Self> {
+        let path = Path::new(OPERATOR).join(FILE);
+        match objects.is_empty() {
+            true => self.files.remove(&path),
+            false => self.files.insert(path, toml::to_string(&LostHistory { objects })?.into()),
+        };
+        Ok(self)
+    }
+
+    /// Notes in the `operator`'s folder that its network has lost just these `objects`.
+    pub fn note_lost_history(operator: &Path, objects: BTreeSet<Hash>) -> Result<()> {
+        let path = operator.join(FILE);
         if objects.is_empty() {
             return Ok(files::remove(&path)?);
         }
