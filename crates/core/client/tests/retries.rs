@@ -117,9 +117,11 @@ async fn it_does_not_pause_between_gateways_that_are_cut_off() {
 #[tokio::test]
 async fn it_gets_past_a_gateway_that_missed_a_ledger_and_passes_the_error_on_if_all_have() {
     let unknown = Refusal::UnknownLedger { step: 1, ledger: Name::new("payments-9") };
-    for (error, turns) in
-        [(unknown.into(), 13), (ApiError::InvalidRequest("this gateway knows no such ledger".into()), 1)]
-    {
+    for (error, turns) in [
+        (unknown.into(), 13),
+        (ApiError::InvalidRequest("this gateway knows no ledger payments-9".into()), 13),
+        (ApiError::InvalidRequest("this gateway knows no such ledger".into()), 1),
+    ] {
         let stale = || gateway(vec![Err(error.clone()); turns]);
         let busy = gateway(vec![Err(OVERLOADED), Ok(ID)]).await;
         assert_eq!(send(&Client::new([stale().await, busy])).await, Ok(ID));

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use sb_client::api;
-use sb_node::admin::{Operation, RecoveryStatus};
+use sb_node::admin::{NodeStatus, Operation, RecoveryStatus};
 use sb_node::{NetworkFile, NodeConfig, OperatorFolder, Peers, Switches};
 use sb_protocol::{BundleId, Failure, NodeId, Reason, Status};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -14,7 +14,7 @@ use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::leaving::stop_payments;
 use crate::load::Load;
 use crate::operators::{
-    config_of, folder_of, found_in_place, found_with_archives_apart, init, lay_out, open, ready,
+    config_of, cut_off, folder_of, found_in_place, found_with_archives_apart, init, lay_out, open, ready,
 };
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
 
@@ -85,6 +85,25 @@ async fn a_replica_that_returns_while_its_override_waits_begins_only_on_the_newe
 
     let begun = async || fleet.admin().status(BEHIND).await.ok().filter(|it| it.role.recovery.is_some());
     assert_eq!(eventually("it begins to recover", begun).await.file, fleet.file().revision());
+}
+
+/// That replica could end its recovery without asking the new gateway, and lose what that has told.
+#[tokio::test]
+async fn no_gateway_is_added_while_a_replica_that_may_be_recovering_is_out_of_reach() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    fleet.stop(0).await;
+    cut_off(&fleet, AHEAD).await;
+    let is_led = |it: &NodeStatus| it.id.group == PAYMENTS && (it.role.ready || it.role.leading);
+    eventually("it has no leader", async || (!fleet.statuses().await.iter().any(is_led)).then_some(())).await;
+    fleet.run(&format!("admin override {BEHIND} --patience-s 1")).await.unwrap_err();
+    fleet.admin().switch(AHEAD, Switches::default()).await.unwrap();
+    eventually("the others go on", async || (ready(&fleet, PAYMENTS).await == 2).then_some(())).await;
+    let before = fleet.file();
+
+    let refusal = fleet.run("admin grow gateway --replicas 3 --on h1 --patience-s 1").await.unwrap_err();
+
+    assert!(refusal.contains(&format!("{BEHIND} may still be recovering")), "{refusal}");
+    assert_eq!(fleet.file(), before);
 }
 
 #[tokio::test]

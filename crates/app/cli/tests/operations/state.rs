@@ -203,10 +203,10 @@ async fn a_ledger_that_must_not_serve_holds_up_no_change_of_another() {
 }
 
 #[tokio::test]
-async fn a_new_ledger_waits_while_no_other_can_say_who_the_issuer_is() {
+async fn a_new_ledger_waits_while_another_can_no_longer_say_who_the_issuer_is() {
     let (fleet, _) = with_a_pending_ledger().await;
     start_pending(&fleet).await;
-    for id in [PAYMENTS, TICKETING].into_iter().flat_map(|ledger| fleet.file().group(ledger)) {
+    for id in fleet.file().group(TICKETING) {
         cut_off(&fleet, id).await;
     }
 

@@ -24,8 +24,8 @@ struct Rights {
     issuers: BTreeSet<Address>,
     /// The genesis's creators that any of them has revoked.
     revoked: BTreeSet<Address>,
-    /// Whether some ledger has not answered.
-    is_partial: bool,
+    /// The ledgers that have not answered.
+    unheard: BTreeSet<Name>,
 }
 
 /// An issuer that the ledger which is being added has taken from a running ledger.
@@ -34,11 +34,13 @@ pub(super) struct Inheritance {
     issuer: Address,
     /// Those of all the running ledgers at that time. Any other shows that a handover has begun since.
     issuers: BTreeSet<Address>,
+    /// The ledgers that were down then. All others must answer again.
+    unheard: BTreeSet<Name>,
 }
 
 impl Inheritance {
-    fn of(issuer: Address, issuers: BTreeSet<Address>) -> Option<Self> {
-        issuers.contains(&issuer).then_some(Self { issuer, issuers })
+    fn of(issuer: Address, issuers: BTreeSet<Address>, unheard: BTreeSet<Name>) -> Option<Self> {
+        issuers.contains(&issuer).then_some(Self { issuer, issuers, unheard })
     }
 
     fn is_outdated_by(&self, present: &BTreeSet<Address>) -> bool {
@@ -52,7 +54,8 @@ impl Deployment {
     pub async fn inherit_authority(&mut self, name: Name, chosen: Option<Address>) -> Result<Address> {
         ensure!(self.role(name).is_err(), "there is a group {name} already");
         let genesis = self.genesis_at_hand()?;
-        let Rights { issuers, mut revoked, is_partial } = self.present_rights(&genesis).await?;
+        let Rights { issuers, mut revoked, unheard } = self.present_rights(&genesis).await?;
+        let is_partial = !unheard.is_empty();
         if chosen.is_none() {
             ensure!(
                 !issuers.is_empty() || !is_partial,
@@ -84,7 +87,7 @@ impl Deployment {
                 }
             );
         }
-        self.estate.inheritance = Inheritance::of(issuer, issuers);
+        self.estate.inheritance = Inheritance::of(issuer, issuers, unheard);
         Ok(issuer)
     }
 
@@ -96,7 +99,8 @@ impl Deployment {
         self.estate.inheritance = None;
         let Some(issuer) = named.filter(|_| chosen.is_none()) else { return Ok(named) };
         let genesis = self.genesis_at_hand()?;
-        let Rights { issuers, is_partial, .. } = self.present_rights(&genesis).await?;
+        let Rights { issuers, unheard, .. } = self.present_rights(&genesis).await?;
+        let is_partial = !unheard.is_empty();
         let may_have_changed = !self.is_test_network()
             && (issuers.is_empty() && is_partial || issuers.iter().any(|&it| it != genesis.issuer));
         let has_been =
@@ -107,7 +111,7 @@ impl Deployment {
              there, or confirm this one with `--issuer`",
             path.display()
         );
-        self.estate.inheritance = Inheritance::of(issuer, issuers);
+        self.estate.inheritance = Inheritance::of(issuer, issuers, unheard);
         Ok(named)
     }
 
@@ -120,20 +124,21 @@ impl Deployment {
         let has_first_issuer = !(self.has_own_genesis(name)
             || self.file.authorities.contains_key(&name)
             || self.is_test_network());
-        let unrecorded =
-            Inheritance::of(genesis.issuer, [genesis.issuer].into()).filter(|_| has_first_issuer);
+        let unrecorded = Inheritance::of(genesis.issuer, [genesis.issuer].into(), BTreeSet::new())
+            .filter(|_| has_first_issuer);
         let inheritance = self.estate.inheritance.clone().or(unrecorded);
         if inheritance.is_none() && genesis.creators.is_empty() {
             return Ok(None);
         }
-        let Rights { issuers, revoked, is_partial } = self.present_rights(&genesis).await?;
+        let Rights { issuers, revoked, unheard } = self.present_rights(&genesis).await?;
+        let is_partial = !unheard.is_empty();
         ensure!(
-            !inheritance.is_some_and(|it| it.is_outdated_by(&issuers)) && revoked.is_empty(),
+            !inheritance.as_ref().is_some_and(|it| it.is_outdated_by(&issuers)) && revoked.is_empty(),
             "the issuer has handed over, or revoked a creator, since {name} was added: run `superbuilder admin \
              withdraw-ledger {name}`, and add it again"
         );
-        let awaited = if issuers.is_empty() {
-            Some("a ledger to say who the issuer is")
+        let awaited = if issuers.is_empty() || inheritance.is_some_and(|it| !unheard.is_subset(&it.unheard)) {
+            Some("the other ledgers to say who the issuer is")
         } else {
             (!genesis.creators.is_empty()).then_some("every ledger to say which creators it has revoked")
         };
@@ -166,9 +171,10 @@ impl Deployment {
         let (own, stock): (Vec<_>, Vec<_>) =
             ledgers.filter(|it| !self.file.founding.contains(it)).partition(|&it| self.has_own_genesis(it));
         let asked = if stock.is_empty() { own } else { stock };
-        for answer in join_all(asked.iter().map(|&it| self.authority_of(&admin, it, &genesis.creators))).await
-        {
-            rights.is_partial |= answer.is_none();
+        let answers =
+            join_all(asked.iter().map(|&it| self.authority_of(&admin, it, &genesis.creators))).await;
+        for (ledger, answer) in asked.into_iter().zip(answers) {
+            rights.unheard.extend(answer.is_none().then_some(ledger));
             if let Some(Authority { issuer, revoked }) = answer {
                 rights.issuers.extend(Some(issuer).filter(|&it| it != Address::default()));
                 rights.revoked.extend(revoked);

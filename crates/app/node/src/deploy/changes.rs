@@ -173,6 +173,7 @@ impl Deployment {
     fn grow_in_service(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<Vec<NodeId>> {
         let role = self.role(group)?;
         if role == Role::Gateway {
+            self.check_chosen_answer()?;
             return self.grow(group, count, hosts);
         }
         ensure!(

@@ -147,6 +147,20 @@ impl Deployment {
         self.estate.overriding.get(&id.group).is_some_and(|intent| intent.chosen.contains(&id))
     }
 
+    /// A recovery outlives its command, and asks only the gateways that its replica knows. Meanwhile the
+    /// ledger's other replicas could serve through a new one.
+    pub(super) fn check_chosen_answer(&self) -> Result<()> {
+        let may_run = |id| self.host_of(id).is_some_and(|host| Some(host.name) != self.new_machine);
+        let mut chosen = self.silent.iter().filter(|&&id| self.is_chosen(id) && may_run(id));
+        match chosen.find(|id| self.file.network.ledger(id.group).is_some() && self.is_led(id.group)) {
+            Some(id) => bail!(
+                "{id} may still be recovering {}, and would not ask a new gateway: first start or replace it",
+                id.group
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Does what is left of an override once its group has a leader.
     fn carry_on(&mut self, request: Override) -> Result<NodeId> {
         let group = request.chosen.group;
