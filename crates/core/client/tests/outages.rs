@@ -162,17 +162,24 @@ async fn a_wait_outlasts_a_limit_and_finds_a_single_whose_ledger_has_changed_its
     for is_over_limit in [false, true] {
         let mut module = RpcModule::new(AtomicBool::new(is_over_limit));
         let info = NetworkInfo { network: network.clone(), typed_data: ().into() };
-        let wait = move |is_over_limit: &AtomicBool| match is_over_limit.swap(false, Relaxed) {
+        let wait = move |WaitForOutcome { id, .. }, is_over_limit: &AtomicBool| match is_over_limit
+            .swap(false, Relaxed)
+        {
             true => Err(ErrorObjectOwned::from(ApiError::OverLimit("too many calls".into()))),
-            false => Ok(report(outdated)),
+            false => Ok(report(id)),
         };
         let statuses =
             move |GetStatuses { ids }| Vec::from_iter(ids.into_iter().map(|id| Item(Ok(report(id)))));
         module
             .register_method(GetNetwork::NAME, move |_, _, _| Ok::<_, ErrorObjectOwned>(info.clone()))
             .unwrap();
-        module.register_method(WaitForOutcome::NAME, move |_, it, _| wait(it)).unwrap();
+        module
+            .register_method(WaitForOutcome::NAME, move |call, it, _| wait(call.parse().unwrap(), it))
+            .unwrap();
         module.register_method(GetStatuses::NAME, move |call, _, _| statuses(call.parse().unwrap())).unwrap();
-        assert_eq!(Client::new([serve(module).await]).wait(outdated).await, Ok(report(landed)));
+        let (client, mut unsaved) = (Client::new([serve(module).await]), outdated);
+        unsaved.0[31] ^= 1;
+        assert_eq!(client.wait(outdated).await, Ok(report(landed)));
+        assert_eq!(client.wait(unsaved).await, Ok(Report { id: unsaved, status: Status::Never }));
     }
 }

@@ -186,7 +186,7 @@ impl Gateway {
         let home = network.home(&send_tag.id);
         let home = home.ok_or_else(|| Refusal::Malformed { detail: "no builder group takes it".into() })?;
         let group = self.groups.get_mut(&home).expect("a group of the network");
-        if group.reach.is_lost() || self.notes.lacks_room_for(home, host.uptime_ms()) {
+        if group.reach.is_lost() || self.notes.takes_no_singles_of(home, host.uptime_ms()) {
             return Err(ApiError::Unavailable);
         }
         (send_tag.weight, send_tag.led_ms) = (signed.bundle.weight(), group.intake.led_ms());

@@ -110,7 +110,7 @@ impl Gateway {
     fn unserved(&self, host: &dyn Host) -> impl Iterator<Item = Name> {
         let (notes, now_ms) = (&self.notes, host.uptime_ms());
         let groups = self.config.network.groups();
-        groups.filter(move |&it| notes.cannot_follow(it, now_ms) || notes.lacks_room_for(it, now_ms))
+        groups.filter(move |&it| notes.cannot_follow(it, now_ms) || notes.takes_no_singles_of(it, now_ms))
     }
 
     /// Whether a client has no reason to prefer another gateway.

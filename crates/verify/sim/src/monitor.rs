@@ -142,6 +142,7 @@ impl Monitor {
         if replica.standing == Standing::Retired
             || world.overridden.iter().any(is_overridden)
             || is_still_recovering(world, replica)
+                && !self.has_had_archives(world, replica.id.group, world.now_ms)
         {
             // The network file lists it until the operator has seen its removal, but it is part of no majority.
             self.caught_up_ms.remove(&replica.id);

@@ -15,14 +15,20 @@ pub(super) struct Lag {
     /// The mark that is being timed, and since when.
     timed: Option<(SignedMark, u64)>,
     is_too_long: bool,
+    /// Whether that has yet to be seen.
+    is_presumed: bool,
 }
 
 impl Lag {
     /// That of a gateway which has just started, and may have missed any amount.
-    pub(super) const UNKNOWN: Self = Self { timed: None, is_too_long: true };
+    pub(super) const UNKNOWN: Self = Self { timed: None, is_too_long: true, is_presumed: true };
 
     pub(super) fn is_too_long(self) -> bool {
         self.is_too_long
+    }
+
+    pub(super) fn is_seen_too_long(self) -> bool {
+        self.is_too_long && !self.is_presumed
     }
 
     fn is_overdue(self, network: &Network, now_ms: u64) -> bool {
@@ -32,7 +38,9 @@ impl Lag {
     /// Notes that the ledger has sent this unprotected `mark`.
     pub(super) fn hear(&mut self, network: &Network, mark: &SignedMark, now_ms: u64) {
         let is_of_same_lead = self.timed.is_some_and(|(it, _)| it.lead() == mark.lead());
-        self.is_too_long |= is_of_same_lead && self.is_overdue(network, now_ms);
+        if is_of_same_lead && self.is_overdue(network, now_ms) {
+            (self.is_too_long, self.is_presumed) = (true, false);
+        }
         self.timed = self.timed.map(|timed| if is_of_same_lead { timed } else { (*mark, now_ms) });
     }
 
@@ -50,6 +58,6 @@ impl Lag {
             Some(_) => self.is_too_long && self.is_overdue(network, now_ms),
             None => self.is_too_long,
         };
-        Self { timed: Some((wanted, now_ms)), is_too_long }
+        Self { timed: Some((wanted, now_ms)), is_too_long, ..self }
     }
 }

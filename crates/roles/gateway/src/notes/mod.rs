@@ -121,13 +121,14 @@ impl Notes {
 
     /// Whether it could pass on no answer of `ledger` in time.
     pub(crate) fn cannot_follow(&self, ledger: Name, now_ms: u64) -> bool {
-        self.tails.get(&ledger).is_some_and(|it| it.lag.is_too_long())
+        self.tails.get(&ledger).is_some_and(|it| it.lag.is_seen_too_long())
             || self.is_disk_stuck() && self.is_unprotected(ledger, now_ms)
     }
 
-    /// Whether the room for the tail may end before a new single of `ledger` is final.
-    pub(crate) fn lacks_room_for(&self, ledger: Name, now_ms: u64) -> bool {
+    /// Whether the tail may come too late for a new single of `ledger`, or its room may end before that is final.
+    pub(crate) fn takes_no_singles_of(&self, ledger: Name, now_ms: u64) -> bool {
         self.journal.bytes() >= self.limits.for_singles_bytes && self.is_unprotected(ledger, now_ms)
+            || self.tails.get(&ledger).is_some_and(|it| it.lag.is_too_long())
     }
 
     fn is_unprotected(&self, ledger: Name, now_ms: u64) -> bool {
