@@ -212,3 +212,19 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Three more changes that left a set of archives without a majority](more-changes-that-stopped-bundles.md)
 - [Statuses and blocks waited behind other clients' logs](reads-waited-behind-logs.md)
 - [`replace-host` revoked the last copy of applied singles](the-last-tail-was-revoked.md)
+- [After a restore the indexer raised a false `split`](a-false-split-after-a-restore.md)
+- [A gateway did not notice a missing or emptied file of its tail](a-lost-file-of-a-tail.md)
+- [Pruned history stayed at a second provider with the store's names](a-namesake-kept-pruned-history.md)
+- [An index that was built again listed history out of order](a-rebuilt-index-was-out-of-order.md)
+- [With a retention, the indexer was stranded for good](a-retention-stranded-the-indexer.md)
+- [One unreadable object stopped every later backup](an-unreadable-object-stopped-backups.md)
+- [Both clients choked a slow line with copies of one call](clients-choked-a-slow-line.md)
+- [Free endless loops failed and delayed others' transactions](endless-loops.md)
+- [A raw transaction that was told as failed can land later](failed-raw-transaction-lands-later.md)
+- [Two nearly full archives stopped every single](full-archives-stopped-singles.md)
+- [The list of lost history excused too much](lost-history-excused-too-much.md)
+- [A gap in nonces was told as `held`, and a `pending` nonce led into one](nonce-gap-told-as-held.md)
+- [An outcome was pruned while no gateway could ask for it](pruned-while-no-gateway-could-ask.md)
+- [An override took running gateways for silent, and repeated requests drowned downloads](running-gateways-taken-for-silent.md)
+- [Behind a proxy, the Rust client never left a gateway that was cut off](the-rust-client-stayed-behind-a-proxy.md)
+- [The SDK's idea of the network went stale](the-sdks-network-went-stale.md)
