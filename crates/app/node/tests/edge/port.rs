@@ -91,7 +91,11 @@ impl Port {
             tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }
         let monitor = (interface, file.nodes[&id].monitor_port).into();
-        Self { monitor, address: (interface, file.nodes[&id].rpc_port.unwrap()).into(), _folder: folder }
+        let port =
+            Self { monitor, address: (interface, file.nodes[&id].rpc_port.unwrap()).into(), _folder: folder };
+        // The monitor listens at once, but answers only when the public port is open.
+        port.metric("open_calls").await;
+        port
     }
 
     /// The value of the series whose line begins with `name` and has `label`.

@@ -52,21 +52,30 @@ fn forget<T>(story: &mut Story, forgotten: impl FnOnce(&mut Story) -> T) -> T {
     result
 }
 
+fn a_ledger_that_is_put_back_waits((delay_ms, builder_late_ms): (u64, u64)) {
+    let mut story = start();
+    let id = forget(&mut story, |story| buy(story, CASH));
+    story.members(CASH).into_iter().for_each(|id| story.delay(id, delay_ms));
+    boot(&mut story, &[FEES, TICKETS, ARCHIVES, GATEWAYS]);
+    story.wait_ms(builder_late_ms);
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(10_000);
+    assert!(has_stopped(&story, BUILDER));
+    let mut replicas = story.members(TICKETS).into_iter().filter_map(|id| story.replica(id));
+    assert!(replicas.all(|it| it.leader.is_none()), "it goes on without her seat");
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::Unavailable));
+}
+
 #[test]
 fn a_ledger_that_is_put_back_with_the_builder_and_the_archives_waits_if_another_ledger_knows_better() {
-    tell_each([(0, 0), (150, 0), (0, 1000)], |(delay_ms, builder_late_ms)| {
-        let mut story = start();
-        let id = forget(&mut story, |story| buy(story, CASH));
-        story.members(CASH).into_iter().for_each(|id| story.delay(id, delay_ms));
-        boot(&mut story, &[FEES, TICKETS, ARCHIVES, GATEWAYS]);
-        story.wait_ms(builder_late_ms);
-        boot(&mut story, &[BUILDER]);
-        story.wait_ms(10_000);
-        assert!(has_stopped(&story, BUILDER));
-        let mut replicas = story.members(TICKETS).into_iter().filter_map(|id| story.replica(id));
-        assert!(replicas.all(|it| it.leader.is_none()), "it goes on without her seat");
-        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::Unavailable));
-    });
+    tell_each([(0, 0), (150, 0), (0, 1000)], a_ledger_that_is_put_back_waits);
+}
+
+/// Known issue 2.
+#[test]
+#[should_panic(expected = "it goes on without her seat")]
+fn a_ledger_that_is_put_back_waits_for_a_builder_group_that_is_20_s_late() {
+    a_ledger_that_is_put_back_waits((0, 20_000));
 }
 
 /// To that ledger this is a power cut after which the builder group stays down, so it cannot wait.
