@@ -12,3 +12,9 @@ The old leader had measured its time before the entry was applied, so the sum st
 **Cost.** With a retention, one more small entry for each change of leader. A replica that has only just restarted has little or nothing to add, as after any outage.
 
 **Test.** `changes_of_leader_do_not_put_never_off`, which was an expected failure.
+
+## The fix failed a bundle too early
+
+Seed 951100022 of `failed-seeds.txt` found it. A builder group with right clocks came back from an outage while all its witnesses were 14 s ahead, and failed a bundle as expired 1.35 s early.
+The added time had passed before that bundle was saved, and still came off its life. A leader now adds nothing while most gateways are ahead of it.
+By reading, witnesses that go ahead only after that first entry can still take up to 3 s off such a bundle. Logging the time before the lead saves anything would close that.

@@ -382,7 +382,8 @@ fn the_busy_seconds_leave_out_the_quiet_ones() {
     assert!(busy["busiest"][0]["core_percent"].as_f64().unwrap() > 0.0);
     let written = |whose: &str| report["written_bytes_per_tx"][whose].as_f64().unwrap();
     assert!(written("ledger") > 3.0 * 65.0, "three replicas each save at least the signature");
-    assert!(written("builder") > 0.0 && written("gateway") == 0.0);
+    assert!(written("builder") > 0.0);
+    assert!(written("gateway") < 5.0, "gateways write only their marks, which come to 2 bytes here");
 }
 
 #[test]

@@ -608,7 +608,9 @@ impl<L: Leader> Leadership<L> {
             }
             let now_ms = cx.host.uptime_ms();
             self.latecomers.forget_before(now_ms.saturating_sub(2 * cx.network.slot_ms));
+            // It also comes off the life of what this lead has saved so far, which matters if witnesses are ahead.
             let unlogged_ms = mem::take(&mut self.unlogged_ms);
+            let unlogged_ms = if cx.are_gateways_ahead() { 0 } else { unlogged_ms };
             let ran_ms = unlogged_ms + now_ms - mem::replace(&mut self.tidied_ms, now_ms);
             let was_silent = cx.confirmed_index() < mem::replace(&mut self.tidied_index, cx.applied_index());
             let unheard_ms = self.unheard.take_ms(now_ms);

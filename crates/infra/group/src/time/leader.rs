@@ -71,6 +71,11 @@ impl<L: Leader> Context<'_, L> {
         self.readings.gateways_time(self.network, self.host.uptime_ms())
     }
 
+    /// Whether most gateways are further ahead of the group than clocks that agree can be.
+    pub(crate) fn are_gateways_ahead(&self) -> bool {
+        self.gateways_time().gateways_from_ms.is_some_and(|it| it > self.time_ms() + AGREEMENT_MS)
+    }
+
     /// The time that has passed by its witnesses, even if the group's own has not.
     pub fn earliest_ms(&self) -> u64 {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
