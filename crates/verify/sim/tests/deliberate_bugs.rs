@@ -105,11 +105,20 @@ fn move_unsettled_link_never_half() {
 }
 
 /// Two builder replicas fail a bundle without the third. One of them dies, and the other comes back on an old disk.
-/// So do the archives, which would otherwise stop the group.
+/// So do the archives, which would otherwise stop the group. From format 10, rule 17 hides the bug.
 #[test]
 fn vote_on_old_disk_forward_only() {
-    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
-    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    for start in [Story::start_unswitched, Story::start] {
+        fail_a_bundle_and_go_back(start(
+            0,
+            Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]),
+            Story::genesis(2, 100),
+        ));
+    }
+}
+
+fn fail_a_bundle_and_go_back(mut story: Story) {
+    let mut auditor = Auditor::default();
     let (leader, alice) = (story.leader(BUILDER), Story::user(1));
     let [old, absent] = [1, 2].map(|on| NodeId { group: BUILDER, number: (leader.number + on) % 3 });
     // No ledger is a witness, and the bundle can only expire.
