@@ -228,3 +228,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [An override took running gateways for silent, and repeated requests drowned downloads](running-gateways-taken-for-silent.md)
 - [Behind a proxy, the Rust client never left a gateway that was cut off](the-rust-client-stayed-behind-a-proxy.md)
 - [The SDK's idea of the network went stale](the-sdks-network-went-stale.md)
+- [The audit called a rewrapped transaction unsent](the-audit-and-a-new-wrapper.md)

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Mutex};
 
-use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Status, action::SET_CAP};
+use sb_protocol::{Address, AsOf, BundleId, Failure, Name, PartStatus, Reason, Status, action::SET_CAP};
 
 use crate::{
     Answer, Call, EthSeen, Fact, Flaw, Map, Promise, RawAnswer, Seen, Sent,
@@ -32,6 +32,9 @@ pub(crate) struct Watch {
     pub(crate) progress: Progress,
     /// Empty unless it is an EVM ledger.
     pub(crate) evm: evm::Watch,
+    /// The Ethereum transactions that clients have wrapped themselves, each with its sender, and when it was first sent.
+    /// Anyone who sees one can wrap it anew.
+    pub(crate) wrapped_ms: Map<(Vec<u8>, Address), u64>,
 }
 
 /// Fills the audit's index, and says what to watch on each ledger.
@@ -93,6 +96,11 @@ impl Indexer<'_> {
             || model::defect(bundle, self.audit.network).is_some();
         if !is_invalid && sent.id != Sent::id_of(bundle, self.audit.network) {
             return Err(damaged(format!("the record has a transaction under the wrong id {}", sent.id)));
+        }
+        if let Some(raw) = bundle.raw_transaction().filter(|_| !is_invalid) {
+            let mut watch = lock(self.watch(bundle.steps[0].ledger)?);
+            let first_ms = watch.wrapped_ms.entry((raw.to_vec(), bundle.steps[0].from)).or_insert(NEVER);
+            *first_ms = sent.sent_ms.min(*first_ms);
         }
         let fingerprint = fingerprint(bundle, &sent.signed.signatures);
         self.audit.index.with(sent.id, |known| {

@@ -169,12 +169,17 @@ impl<'a> Replay<'a> {
         let (audit, name) = (self.audit, self.ledger.name);
         let landing = (self.place, self.trace.blocks.len() as u32);
         let fingerprint = fingerprint(&part.bundle, &part.signatures);
-        let raw =
-            part.bundle.raw_transaction().and_then(|raw| self.watch.evm.transactions.get(&keccak256(raw)));
-        let raw = raw.filter(|raw| raw.from == Some(part.bundle.steps[0].from));
+        let raw_sent_ms = part.bundle.raw_transaction().and_then(|raw| {
+            let from = part.bundle.steps[0].from;
+            let unwrapped =
+                self.watch.evm.transactions.get(&keccak256(raw)).filter(|it| it.from == Some(from));
+            unwrapped
+                .map(|it| it.sent_ms)
+                .or_else(|| self.watch.wrapped_ms.get(&(raw.to_vec(), from)).copied())
+        });
         let (is_as_sent, sent_ms) = audit.index.with(part.id, |known| {
-            if let Some(raw) = raw.filter(|_| known.body.is_none()) {
-                (known.is_wrapper, known.sent_ms) = (true, raw.sent_ms);
+            if let Some(sent_ms) = raw_sent_ms.filter(|_| known.body.is_none()) {
+                (known.is_wrapper, known.sent_ms) = (true, sent_ms);
             }
             let first = (known.slot, known.at);
             if known.block_on(self.place.into()).is_some() {
