@@ -24,9 +24,7 @@ An independent reading found no bundle that can never fit: a share counts parts 
 **A faulty group keeps what it holds.** A ledger that has voted for a part cannot tell a silent group from one that has committed the bundle on the other ledgers. If it released the hold, it could split that bundle.
 If it kept the hold but let a rival land, it could sell one seat twice. Expected failure: `a_builder_group_that_withholds_its_decision_holds_up_no_bundle_of_another`.
 
-**It can lie to a gateway that has missed a newer group**, since that gateway takes it for the home of some of the new group's ids.
-A gateway that hears only the liar sees exactly what it would if no group had been added. So it could be safe only by serving no bundle without a fresh word from others.
-Expected failure: `a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_its_bundles`.
+The two runs: in one, the silent group has crashed before it decided. In the other, it has committed the bundle on the other ledgers, and its certificate to this one is delayed. This ledger hears the same in both.
+The rival may land in the first, and must not in the second. So the rival waits, which the brief allows of bundles.
 
-That was tried for the easier case, on the branch `waits-attempts`: a gateway that most ledgers show to be a revision behind told no bundle's status. The test then passed.
-But `a_gateway_that_missed_a_new_builder_group_denies_nothing_of_its_share` failed, since such a gateway no longer served the old group's own bundles. A pulse does not say what has changed, so any missed revision would cost that.
+**It could lie to a gateway that had missed a newer group.** That is [fixed](32-a-stale-gateway-and-an-old-builder-group.md) for a gateway that hears the ledgers.

@@ -533,7 +533,7 @@ impl<L: Leader> Server<L> {
                 return CheckJob { number: job, purpose, bundles, asked_by: Some(from) }
                     .start(host, &network);
             }
-            Message::Knows { revision } if !from.is_gateway() && route.relays() == 0 => {
+            Message::Knows { revision } if route.relays() == 0 => {
                 let newer = self.committed().filter(|it| it.network.revision > revision);
                 return newer.into_iter().for_each(|it| Message::Newer(it.clone()).send(host, from));
             }

@@ -20,6 +20,7 @@ use crate::{
     feeds::Feeds,
     group::Group,
     groups::Groups,
+    homes::Homes,
     merged_reads::Merged,
     notes::{CopyRead, Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
@@ -70,6 +71,7 @@ pub struct Gateway {
     /// When to give up each call to a leader, and its group. Entries outlive their calls' answers.
     deadlines: BinaryHeap<Reverse<(u64, Name, sb_group::CallId)>>,
     pub(crate) groups: Groups,
+    homes: Homes,
     sweeps: Sweeps,
     pub(crate) sendings: Map<CallId, Sending>,
     pub(crate) raw_sends: RawSends,
@@ -105,6 +107,7 @@ impl Gateway {
             measured: MeasuredNetwork::new(network.clone()),
             deadlines: BinaryHeap::new(),
             groups: Groups::default(),
+            homes: Homes::default(),
             sweeps: Sweeps::default(),
             sendings: Map::with_hasher(seed.clone()),
             raw_sends: RawSends::new(&seed),
@@ -263,7 +266,8 @@ impl Gateway {
         self.deadlines.push(Reverse((deadline_ms, name, call)));
     }
 
-    fn hear(&mut self, host: &mut dyn Host, event: CallEvent<Purpose>) {
+    fn hear(&mut self, host: &mut dyn Host, mut event: CallEvent<Purpose>) {
+        self.homes.screen(host, &mut self.caller, &mut event);
         match event {
             CallEvent::Answer { group, tag, mut response, repeated, .. } => {
                 if is_denial(&response) && self.may_lack_a_ledger(group) {
@@ -281,6 +285,9 @@ impl Gateway {
                 if self.config.rulebook.gives_verdicts(&self.config.network, name) {
                     let singles = self.caller.pulse(name).map_or(0, |pulse| pulse.pending);
                     self.group(name).expect_cut(singles);
+                }
+                if let Some(pulse) = self.caller.pulse(name) {
+                    self.homes.hear_pulse(host, &self.config.network, name, pulse.revision);
                 }
                 self.answer_height_waits(host, name);
             }
@@ -392,6 +399,7 @@ impl Process for Gateway {
                     self.latest_marks.hear(host, &route, &witness_message);
                     self.witness.receive(host, &self.config.network, &route, &witness_message)
                 }
+                (Message::Newer(shown), _) => self.homes.hear_revision(group, &shown.network),
                 (Message::Recovery(message), _) => {
                     self.notes.hear_recovery(&self.config.network, route.peer, &message)
                 }

@@ -28,6 +28,7 @@ mod feeds;
 mod gateway;
 mod group;
 mod groups;
+mod homes;
 mod merged_reads;
 mod notes;
 mod outcomes;

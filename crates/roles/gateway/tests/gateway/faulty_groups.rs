@@ -1,12 +1,14 @@
 //! A group is believed only about the bundles that it was sent, or is the home of.
 
+use std::sync::Arc;
+
 use sb_client::{
     ApiError, Report,
     api::{GetBlock, GetHead, GetReceipt, GetStatus, WaitForOutcome},
 };
-use sb_group::{Request, Response};
+use sb_group::{Message, Request, Response};
 use sb_protocol::{
-    Block, Bundle, CommitProof, Hash, Header, LinkAt, Name, PartProof, Proof, SignedBundle, SignedHeader,
+    Block, Bundle, CommitProof, Hash, Header, LinkAt, Name, Network, PartProof, Proof, SignedBundle, SignedHeader,
     Step, wire,
 };
 
@@ -54,9 +56,7 @@ fn a_ledger_cannot_make_a_gateway_report_on_another_ledgers_single() {
 }
 
 /// The second revision has added a builder group. The ledgers say that there is one, and the first group denies it.
-// Known issue: builder groups are not isolated from each other.
 #[test]
-#[should_panic(expected = "it has passed on the lie")]
 fn a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_its_bundles() {
     let (mut stage, revised) = (Stage::new(), network(2));
     let id = (0..).map(|salt| id_of(&purchase(salt))).find(|id| revised.home(id) != Some(BUILDER)).unwrap();
@@ -67,6 +67,48 @@ fn a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_i
         stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
     }
     assert!(matches!(stage.answer(&status), Some(Err(_))), "it has passed on the lie");
+}
+
+/// These `ledgers` show the gateway a second builder group. Returns a bundle that stays with the first, and one that does not.
+fn show_second_builder_group(stage: &mut Stage, ledgers: &[Name]) -> [SignedBundle; 2] {
+    let revised = Arc::new(Network { revision: 2, ..network(2) });
+    ledgers.iter().for_each(|&ledger| stage.revise(ledger, 2));
+    stage.pass(200);
+    ledgers.iter().for_each(|&ledger| stage.say(ledger, &Message::Newer(Arc::new(revised.clone().into()))));
+    let stays = |it: &SignedBundle| revised.home(&id_of(it)) == Some(BUILDER);
+    [true, false].map(|wanted| (0..).map(purchase).find(|it| stays(it) == wanted).unwrap())
+}
+
+#[test]
+fn an_old_builder_group_acknowledges_only_its_own_bundles_through_a_stale_gateway() {
+    let mut stage = Stage::new();
+    let [own, foreign] = show_second_builder_group(&mut stage, &[MONEY, TICKETS]);
+    let (call, asked) = (stage.send([own.clone(), foreign], None), stage.asked(BUILDER));
+    stage.judge(&asked, &Ok(APPLIED));
+    let asked = stage.asked(BUILDER);
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
+    assert_eq!(stage.items(&call), [Ok(id_of(&own)), Err(ApiError::OutcomeUnknown)]);
+}
+
+#[test]
+fn a_stale_gateway_believes_an_old_builder_groups_notice_only_about_its_own_bundles() {
+    let mut stage = Stage::new();
+    let ids = show_second_builder_group(&mut stage, &[MONEY, TICKETS]).map(|it| id_of(&it));
+    let [own, foreign] = ids.map(|id| stage.call(WaitForOutcome { id, timeout_ms: None }));
+    [MONEY, TICKETS].into_iter().for_each(|ledger| stage.kill_leader(ledger));
+    stage.pass(1000);
+    stage.notify(BUILDER, ids.map(|id| (id, APPLIED)).into());
+    assert_eq!(stage.answer(&own), Some(Ok(Report { id: ids[0], status: APPLIED })));
+    assert_eq!(stage.answer(&foreign), None);
+}
+
+#[test]
+fn one_ledger_that_makes_up_a_builder_group_hides_no_status() {
+    let mut stage = Stage::new();
+    let id = id_of(&show_second_builder_group(&mut stage, &[TICKETS])[1]);
+    let (status, asked) = (stage.call(GetStatus { id }), stage.asked(BUILDER));
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
+    assert_eq!(stage.answer(&status), Some(Ok(Report { id, status: APPLIED })));
 }
 
 #[test]

@@ -458,6 +458,7 @@ impl Stage {
                     },
                 );
             }
+            Message::Knows { .. } => {}
             other => panic!("a gateway does not send {other:?}"),
         }
     }
