@@ -760,8 +760,9 @@ impl<L: Leader> Server<L> {
         // If the group has lost what one of those marks covers, it stops before it has confirmed this call.
         if let Message::Call { shown, .. } = &message {
             for &mark in shown.iter().take(1 + witness::MAX_SHOWN_LEADS) {
-                // With several, the gateway waits to hear that the older ones have been checked.
-                if shown.len() > 1 || !mark.is_in_the_past_of(&self.replica) {
+                // The gateway drops this lead's notices until it hears that earlier leads' marks have been checked.
+                let is_awaited = shown.len() > 1 || mark.position().term < self.replica.term();
+                if is_awaited || !mark.is_in_the_past_of(&self.replica) {
                     self.marking.check(host, &self.newest.network, &mut self.replica, (&route, mark));
                 }
             }

@@ -377,6 +377,8 @@ pub(crate) struct Marking {
     /// Whether it founds the network, and has had the first round of oaths.
     is_in_second_round: bool,
     ignored_until_ms: BTreeMap<NodeId, u64>,
+    /// The last mark that each gateway showed before this lead had one of its own to replace it with.
+    unreplaced: BTreeMap<NodeId, (Route, SignedMark)>,
 }
 
 impl Marking {
@@ -414,7 +416,7 @@ impl Marking {
             }
         }
         if !replica.is_leading() {
-            return (self.sent, self.contacts) = Default::default();
+            return (self.sent, self.contacts, self.unreplaced) = Default::default();
         }
         let lead_of = |mark: Option<Mark>| mark.map(|it| it.lead);
         let is_unprotected = Tellable::of(network, replica).is_unprotected();
@@ -426,6 +428,9 @@ impl Marking {
             self.marked_at_ms = now_ms;
             if has_new_lead {
                 self.contacts = Contacts::default();
+            }
+            for (route, shown) in std::mem::take(&mut self.unreplaced).into_values() {
+                self.replace(host, replica, &route, shown);
             }
             self.send_marks(host, network, replica);
             // Other groups show their marks in answer to a new one, and without the archives it has none for them.
@@ -556,6 +561,21 @@ impl Marking {
         !replica.has_been_led() && !self.is_in_second_round
     }
 
+    /// Gives a witness this lead's mark for one that it has `shown`, and that is of this log's past.
+    fn replace<M: Machine>(
+        &mut self,
+        host: &mut dyn Host,
+        replica: &Replica<M>,
+        route: &Route,
+        shown: SignedMark,
+    ) {
+        if let Some(signed) = self.sent_to(route.peer, replica) {
+            WitnessMessage::Keep { signed, replaces: Some(shown.mark) }.send_by(host, route);
+        } else if route.peer.is_gateway() && replica.is_leading() {
+            self.unreplaced.insert(route.peer, (route.clone(), shown));
+        }
+    }
+
     /// Takes a mark that a witness has shown, which may be forged. Says whether it is true, if it was checked.
     pub(crate) fn check<M: Machine>(
         &mut self,
@@ -575,10 +595,7 @@ impl Marking {
             }
         }
         if shown.is_in_the_past_of(replica) {
-            let renewal = self
-                .sent_to(witness, replica)
-                .map(|signed| WitnessMessage::Keep { signed, replaces: Some(shown.mark) });
-            renewal.into_iter().for_each(|renewal| renewal.send_by(host, route));
+            self.replace(host, replica, route, shown);
             return Some(true);
         }
         if self.ignored_until_ms.get(&witness).is_some_and(|&until_ms| now_ms < until_ms) {

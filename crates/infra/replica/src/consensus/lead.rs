@@ -117,6 +117,11 @@ impl Consensus {
         });
         self.loss_detector.has_served = true;
         self.append(&Payload::Lead(number));
+        // Nothing can be told before that entry is archived. `raft` has queued its blank entry alone, and would send
+        // the next only a round trip later.
+        self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
+        self.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+        self.offer_entries();
     }
 
     /// The entry that opened the present lead, unless there is none or it is being handed over.

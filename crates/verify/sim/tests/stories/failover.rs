@@ -1,6 +1,6 @@
 //! Leaders that die at the worst moment.
 
-use sb_client::api::WaitForOutcome;
+use sb_client::api::{SendAndWait, WaitForOutcome};
 use sb_host::Point;
 use sb_protocol::{Network, Status};
 use sb_sim::Story;
@@ -43,6 +43,39 @@ fn wait_through_failovers_ms(seed: u64, failovers: usize) -> u64 {
         story.wait_ms(1);
     }
     story.now_ms() - sent_ms
+}
+
+/// From the election of a successor until a client hears of its single. The leader dies so long after the cut is due.
+fn wait_after_election_ms(seed: u64, dies_after_ms: i64) -> u64 {
+    let network = Network { delay_ms: 20, ..Story::network(&CASH_AND_TICKETS) };
+    let mut story = Story::start(seed, network, genesis(2, 100));
+    story.wait_ms(3000);
+    story.wait_until_slot_age(100);
+    let single = story.sign_payment(&Story::user(1), 60, &[CASH]);
+    let call = story.begin(0, SendAndWait { bundle: single.into(), timeout_ms: None });
+    story.wait_ms(900u64.saturating_add_signed(dies_after_ms));
+    let (leader, elections) = (story.leader(CASH), story.times_reached(Point::Elected));
+    story.kill(leader);
+    while story.times_reached(Point::Elected) == elections {
+        story.wait_ms(1);
+    }
+    let elected_ms = story.now_ms();
+    assert!(story.answer::<SendAndWait>(call).unwrap().status.is_final());
+    story.now_ms() - elected_ms
+}
+
+/// A round trip opens the lead, one commits the cut and one archives it. Half of one brings the outcome.
+#[test]
+fn a_new_leaders_first_cut_is_told_within_four_and_a_half_round_trips() {
+    let waits_ms = Vec::from_iter((0..5).map(|seed| wait_after_election_ms(seed, -30)));
+    assert!(waits_ms.iter().all(|&ms| ms < 180), "{waits_ms:?}");
+}
+
+/// A round trip opens the lead and one archives it. Half of one brings the outcome.
+#[test]
+fn a_cut_that_a_new_leader_finds_is_told_within_three_round_trips() {
+    let waits_ms = Vec::from_iter((0..5).map(|seed| wait_after_election_ms(seed, 30)));
+    assert!(waits_ms.iter().all(|&ms| ms < 120), "{waits_ms:?}");
 }
 
 // Known issue: many failovers in a row take a single past 2 s.

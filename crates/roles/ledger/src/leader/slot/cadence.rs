@@ -6,8 +6,10 @@ use crate::{LedgerCommand, leader::Context};
 
 /// The promise to singles.
 const SINGLE_WITHIN_MS: u64 = 2000;
-/// How much of that is kept back from a single that waits on a hold, for an election.
+/// How much of that is kept back from a single that waits on a hold, for an election...
 const SINGLE_SLACK_MS: u64 = 700;
+/// ...and how many delays between nodes, for its way to the leader and its outcome's way back.
+const SINGLE_DELAYS: u64 = 8;
 /// What a leader saves this soon, plus two round trips, may have been sent again after a failover.
 /// Such a single is older than it looks, and has no time left to wait on a hold.
 const RESENT_WITHIN_MS: u64 = 20;
@@ -76,7 +78,8 @@ impl Cadence {
         self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + (slot_ms * 100 / FASTEST_PERCENT) as i64;
         self.leading_since_ms = self.leading_since_ms.min(cx.time_ms());
         let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
-        let in_time_from_ms = (cx.start_ms(slot + 1) + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
+        let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
+        let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
         cx.propose(LedgerCommand::Cut {
             height,
             slot,
