@@ -223,7 +223,6 @@ fn a_leader_that_is_cut_off_from_its_callers_costs_a_bundle_one_slot() {
     assert!(waits.count() > 500 && waits.longest_ms() < 2500, "{tally}");
 }
 
-// Known issue 38: the true share is near the bound, so a change to the nodes, which redraws the seeds, can miss it.
 #[test]
 fn failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way() {
     use FaultKind::{BadLink, CrashAtPoint, Cut, Pause, PowerLoss, SlowChecks, SlowDisk};
