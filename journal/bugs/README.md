@@ -229,3 +229,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Behind a proxy, the Rust client never left a gateway that was cut off](the-rust-client-stayed-behind-a-proxy.md)
 - [The SDK's idea of the network went stale](the-sdks-network-went-stale.md)
 - [The audit called a rewrapped transaction unsent](the-audit-and-a-new-wrapper.md)
+- [A new leader's first outcomes took two round trips too many](issue-38-slack-after-an-election.md)
