@@ -8,7 +8,6 @@ import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { Code, Status, connect } from '@superbuilder/sdk'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
-import { knownIssue } from './known-issue.mjs'
 
 const ID = `0x${'07'.repeat(32)}`
 const APPLIED = { id: ID, status: Status.applied, link: 7 }
@@ -113,13 +112,13 @@ const NO_LEDGER = { error: { code: Code.invalidRequest, message: 'invalid reques
 const single = (client, ledger) => client.build([{ ledger, action: 'transfer', from: alice.address }])
 
 /** A client from before a restore, after which `us` has moved from place 2 to 1. All other ledgers say `never`. */
-async function outdatedClient(t, atHome) {
+async function outdatedClient(t, atHome, fixedPlaces) {
   let info = infoWith('money', 'eu', 'us', 'lost')
   const item = (id) => (id.slice(10, 14) === '0001' ? atHome(id) : { result: { id, status: Status.unknown, never: true } })
   const script = (_, { id, ids, bundle, cancellation }) => (bundle ? { result: landed } : ids ? { result: ids.map(item) } : item(id ?? cancellation.id))
   const url = await gateway(t, script, () => info)
   const client = await connect(url)
-  info = infoWith('money', 'us', 'eu')
+  info = { ...infoWith('money', 'us', 'eu'), fixedPlaces }
   const [bundle, fresh] = [single(client, 'us'), await connect(url)]
   const landed = fresh.id(bundle)
   return { client, fresh, bundle, landed }
@@ -151,9 +150,11 @@ test('`never` waits for a ledger that has left that place, and for no other', as
   assert.equal((await fresh.status(fresh.id(single(fresh, 'eu')))).never, true)
 })
 
-knownIssue("a client that never saw the old network does not say `never` while the single's ledger is down", /^it says never/, async (t) => {
-  const { client, fresh, bundle } = await outdatedClient(t, () => CUT_OFF)
-  assert.ok(!(await fresh.status(client.id(bundle))).never, 'it says never')
+test("a client that never saw the old network does not say `never` while the single's ledger is down", async (t) => {
+  for (const [fixedPlaces, never] of [[1, undefined], [2, true]]) {
+    const { client, fresh, bundle } = await outdatedClient(t, () => CUT_OFF, fixedPlaces)
+    assert.equal((await fresh.status(client.id(bundle))).never, never)
+  }
 })
 
 test('a client learns from a send that a ledger has changed its place', async (t) => {

@@ -2,7 +2,7 @@
 
 **Found by** reading, in an independent test of the clients and the indexer.
 
-## After `replaced` (fixed)
+## After `replaced`
 
 **Cause.** After a restore or an override the index began again from block 1, which had been pruned.
 
@@ -12,11 +12,18 @@
 
 **Test.** `with_a_retention_the_index_goes_back_only_as_far_as_its_chains_were_replaced`.
 
-## After a ledger's outage that is longer than the retention (open)
+## A retention that was set later, or lifted
 
-If a ledger stops before its part of a bundle has been read, the others' followers wait with eight blocks each, and their later blocks are pruned. Answers stay right, and the trouble says why they grow old.
+An independent test of upgrades and storage showed this on real processes. The undo record went by the indexer's own copy of the network file, which need not be renewed for a retention.
+It now goes by the gateways too, and stays on once it is on. Test: `the_index_goes_back_though_its_file_never_had_the_retention_…`.
 
-No fix has been tried. Keeping the waiting blocks on disk would not be enough: the block that everything waits for is itself older than the retention when its ledger returns.
-A cure needs a way to read a ledger's whole state, which the API lacks.
+## After a ledger's outage that is longer than the retention
 
-**Expected failure.** `the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention`.
+This was known issue 123. If a ledger stopped before its part of a bundle had been read, the others' followers waited with eight blocks each, and their later blocks were pruned.
+
+**Fix.** With a retention, a follower that is held up for 2 s copies its ledger's blocks to a file until it has caught up (`reserve.rs`). One is used only once the ledger has pruned it, so nothing else changes.
+The stopped ledger's own block is still there, since its outage does not count towards the retention.
+
+**Cost.** Disk for the outage's blocks, and those that are not yet pruned are read twice.
+
+**Test.** `the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention`, with and without a restart.

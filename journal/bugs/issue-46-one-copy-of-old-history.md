@@ -24,3 +24,7 @@ The cost: every replica reads each object, and the disk of one that cannot reach
 What is left: archives have no credentials for the store, and follow the checkpoints. So behind a false hash the history is only on the honest replicas, and in the store under a name that no catalog has. A new replica cannot serve it, and backups fail as incomplete, which keeps the older ones. No command corrects a catalog.
 
 `no_block_is_lost_though_a_stolen_leader_logs_objects_that_it_never_stored`, `replicas_keep_what_they_have_not_read_back_through_checkpoints_and_restarts` and `a_replica_whose_folder_is_not_the_shared_one_loses_no_block` show it.
+
+## A suspected loss that was none
+
+An independent test emptied the store while one replica still kept a segment. After 35 s a transaction could not be read, and later the segment was gone. A second run gave the same. Its log shows that the replica was still storing its 323 objects, which took 48 s, and that it had stored the missing ones before it deleted the segment.

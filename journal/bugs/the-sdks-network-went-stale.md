@@ -17,7 +17,7 @@ The Rust client keeps no network, but its caller does. So its `wait` asks the ot
 
 **Cost.** `never` of a single takes two more calls, and a few seconds more while another ledger is down. A mistyped ledger costs up to some dozens of calls.
 
-**What is left.** A ledger that is down holds `never` back only if that SDK client has seen it change its place. Otherwise one dead ledger would hold back every other's.
-So a wrong id that was stored, and is asked about by another client while its real ledger is down, still reads as `never`. A full cure needs ids that do not hold a place, since a restored network cannot know which places it has lost.
+**A client that never saw the old network** (known issue 121) still said `never` while the single's real ledger was down: one dead ledger must not hold back every other's `never`.
+But only a ledger that was added to a restored network can have moved. `sb_getNetwork` now tells which those may be, as `fixedPlaces`, and both clients wait for just those. The network file notes a restore from format 10.
 
 **Tests.** `e2e/sdk-outages.test.mjs` and `crates/core/client/tests/outages.rs`.

@@ -1456,6 +1456,11 @@ export interface NetworkInfo {
   typedData: {
     [k: string]: unknown
   }
+  /**
+   * Present once the network has been restored: how many of its first ledgers have never had another place. A single's
+   * id holds that place, so on a later ledger an id that was computed before the restore may be wrong.
+   */
+  fixedPlaces?: number | null
 }
 /**
  * A network. Ledgers and builder groups are only ever added, at the end of their lists.

@@ -11,7 +11,7 @@ const BUSY_READ_GAP_MS = 10_000
 /** And one that makes none, this often. */
 const IDLE_READ_GAP_MS = 60_000
 
-/** Another id that the same single may have. It `isLikely` if this client has seen that very ledger change its place. */
+/** Another id that the same single may have. It `isLikely` if a restore may have moved that ledger, or this client has seen it move. */
 export type Alias = { id: Hex; isLikely: boolean }
 
 /** The place of a single's ledger, or `LINKED`. */
@@ -83,10 +83,12 @@ export class KnownNetwork {
 
   /** The ids that a single has if `id` was computed when its ledger had another place. */
   aliasesOf(id: Hex): Alias[] {
-    return this.info.network.ledgers.flatMap(({ name }, place) => {
+    const { network, fixedPlaces } = this.info
+    return network.ledgers.flatMap(({ name }, place) => {
       if (place === 0 || place === placeIn(id)) return []
       const alias = `${id.slice(0, 10)}${place.toString(16).padStart(4, '0')}${id.slice(14)}` as Hex
-      return [{ id: alias, isLikely: this.#places.has(`${placeIn(id)} ${name}`) }]
+      const mayHaveMoved = Math.min(place, placeIn(id)) >= (fixedPlaces ?? Infinity)
+      return [{ id: alias, isLikely: mayHaveMoved || this.#places.has(`${placeIn(id)} ${name}`) }]
     })
   }
 }

@@ -63,8 +63,7 @@ export type Outcome = Exclude<
 export type Simulation = Omit<Api.Simulation, 'failure' | 'revertData'> & { failure: Failure | null; revertData?: Hex }
 
 /** The answer to `sb_getNetwork`. */
-export type FullNetworkInfo = {
-  network: Api.Network
+export type FullNetworkInfo = Omit<Api.NetworkInfo, 'typedData'> & {
   typedData: { domain: TypedDataDomain; types: Record<string, { name: string; type: string }[]> }
 }
 

@@ -109,14 +109,14 @@ impl<'a> OldHistory<'a> {
     }
 
     /// Removes the objects that a retention has pruned, once no backup here needs them. The `newest` has `needed` some.
-    /// It leaves the network's own store alone, which other networks may share.
+    /// It leaves a place alone that is or was a history store, which other networks may share.
     pub(crate) fn prune(&self, newest: ManifestId, needed: &[HistoryObject]) -> Result<()> {
         if self.stores(&Setup::read(self.operator)?)?.include(&self.own, &newest.path()) {
             return Ok(());
         }
         let mut spare = self.repository.old_history()?;
         needed.iter().for_each(|it| _ = spare.remove(&it.hash));
-        if spare.is_empty() {
+        if spare.is_empty() || spare.contains(&sb_history::mark_of_a_store()?) {
             return Ok(());
         }
         let mut pruned = BTreeSet::new();

@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use object_store::path::Path;
-use sb_host::HistoryObject;
+use sb_host::{HISTORY_PROBE, HistoryObject};
 use sb_protocol::Hash;
 
 /// The part of a place that has the objects.
@@ -45,6 +45,11 @@ pub(crate) fn encode(contents: &[u8]) -> Result<(HistoryObject, Vec<Bytes>)> {
     let object = HistoryObject { hash: hash(&table), bytes };
     parts[0] = table.into();
     Ok((object, parts))
+}
+
+/// The name of the object that [marks a store](HISTORY_PROBE).
+pub fn mark_of_a_store() -> Result<Hash> {
+    Ok(encode(HISTORY_PROBE)?.0.hash)
 }
 
 /// Whether `stored` is all of the object at `location`.

@@ -3,18 +3,23 @@
 use std::sync::{Arc, mpsc::Sender};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use sb_client::{ApiError, Client, api};
-use sb_protocol::{Block, Name, Network, SignedHeader, action::kind, root};
-use tokio::{sync::watch, time::sleep};
+use anyhow::{Result, anyhow};
+use sb_client::{ApiError, api};
+use sb_protocol::{Block, Name, Network};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::Shared;
 use crate::api::{Alarm, Tip};
-use crate::cut::parts;
-use crate::transfers::{Transfer, TransferReader};
+use crate::source::{Fetched, RETRY_AFTER, Source};
+use crate::transfers::Transfer;
 use crate::unpinned::{self, Unpinned};
 
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A follower that has had no room for so long begins to fill the reserve.
+const HELD_UP_AFTER: Duration = Duration::from_secs(2);
+/// A power cut may lose the index's last cuts, so this many stored blocks stay in the reserve.
+const STILL_RESERVED: u64 = 128;
 pub(crate) const NETWORK_FILE: Name = Name::new("network.toml");
 const NETWORK_POLL: Duration = Duration::from_secs(2);
 
@@ -32,26 +37,39 @@ pub(crate) enum Event {
     Alarm(Alarm),
 }
 
+/// The writer has room for so many `blocks`, `after` the height of its last cut.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    pub(crate) after: u64,
+    pub(crate) blocks: u64,
+}
+
 pub(crate) struct Follower {
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) network: Arc<Network>,
+    pub(crate) source: Source,
     pub(crate) tip: Tip,
     pub(crate) unpinned: Vec<Unpinned>,
-    /// The highest block that the writer has room for.
-    pub(crate) limit: watch::Receiver<u64>,
+    pub(crate) room: watch::Receiver<Room>,
     pub(crate) events: Sender<Event>,
 }
 
 impl Follower {
     pub(crate) async fn run(mut self) {
-        let ledger = self.tip.ledger;
-        let mut logs = TransferReader::new(self.shared.clone(), ledger);
-        let mut failures = 0;
-        while self.limit.wait_for(|&limit| limit > self.tip.height).await.is_ok() {
-            match self.next_event(&mut logs, crate::patience_after(failures)).await {
+        let (ledger, shared) = (self.tip.ledger, self.source.shared.clone());
+        let (mut failures, mut filler) = (0, JoinSet::new());
+        loop {
+            let room = self.room.wait_for(|room| room.after + room.blocks > self.tip.height);
+            let event = match timeout(HELD_UP_AFTER, room).await.map(|room| room.is_ok()) {
+                Ok(true) => self.next_event(&mut filler, crate::patience_after(failures)).await,
+                Ok(false) => return,
+                Err(_) => {
+                    self.fill_reserve(&mut filler);
+                    continue;
+                }
+            };
+            match event {
                 Ok(Event::Block { block, transfers, has_more }) => {
                     failures = 0;
-                    self.shared.troubles().remove(&ledger);
+                    shared.troubles().remove(&ledger);
                     self.tip = Tip { ledger, height: block.seal.header.height, hash: block.seal.hash };
                     unpinned::advance(&mut self.unpinned, &block);
                     let _ = self.events.send(Event::Block { block, transfers, has_more });
@@ -59,95 +77,86 @@ impl Follower {
                 Ok(alarm) => return drop(self.events.send(alarm)),
                 Err(error) => {
                     failures += 1;
-                    self.shared.complain(ledger, &error.context(format!("block {}", self.tip.height + 1)));
+                    shared.complain(ledger, &error.context(format!("block {}", self.tip.height + 1)));
                     sleep(RETRY_AFTER).await;
                 }
             }
+        }
+    }
+
+    /// With a retention, the `filler` runs until this follower has caught up.
+    fn fill_reserve(&self, filler: &mut JoinSet<()>) {
+        if filler.is_empty() && self.source.shared.retention_s().is_some() {
+            filler.spawn(self.source.fill_reserve(self.room.borrow().after));
         }
     }
 
     /// The next block with its transfers, or the alarm that one before it has been replaced.
-    async fn next_event(&self, logs: &mut TransferReader, patience: Duration) -> Result<Event> {
-        let reader = &self.shared.client.clone().with_patience(patience);
-        let Some((block, has_more)) = self.next(reader).await? else {
-            return Ok(Event::Alarm(Alarm::Replaced(self.tip)));
+    async fn next_event(&mut self, filler: &mut JoinSet<()>, patience: Duration) -> Result<Event> {
+        let Shared { client, reserve, .. } = &*self.source.shared.clone();
+        let (ledger, height) = (self.tip.ledger, self.tip.height + 1);
+        let replaced =
+            |tip: Tip| reserve.forget_from(ledger, tip.height).map(|()| Event::Alarm(Alarm::Replaced(tip)));
+        let (block, reserved, sealed) = loop {
+            let sealed = client.call(api::WaitForHeight { ledger, height }).await?;
+            match self.source.block(height, patience).await? {
+                Fetched::Block(block) => break (block, None, sealed),
+                Fetched::Pruned => {
+                    let (block, transfers) = reserve.get(ledger, height)?.ok_or(ApiError::Pruned)?;
+                    self.source.check(&block, height)?;
+                    self.fill_reserve(filler);
+                    break (block.into(), Some(transfers), sealed);
+                }
+                // A gateway may be behind, so only the leader's word shows that the chain has become shorter.
+                Fetched::NotFound if client.call(api::GetHead { ledger }).await?.height < self.tip.height => {
+                    return replaced(self.tip);
+                }
+                Fetched::NotFound => sleep(RETRY_AFTER).await,
+            }
         };
-        if let Some(changed) = self.find_changed(reader).await? {
-            return Ok(Event::Alarm(Alarm::Replaced(changed)));
+        if block.seal.header.parent != self.tip.hash {
+            return replaced(self.tip);
         }
-        let ledger = self.tip.ledger;
-        let is_evm = self.network.ledger(ledger).is_some_and(|it| it.kind == kind::EVM);
-        let transfers = if is_evm && self.shared.files.has_shop(ledger)? {
-            logs.read(&block, patience).await?
-        } else {
-            Vec::new()
+        if let Some(changed) = self.find_changed(patience).await? {
+            return replaced(changed);
+        }
+        let transfers = match reserved {
+            Some(transfers) => transfers,
+            None => self.source.transfers(&block, patience).await?,
         };
-        Ok(Event::Block { block: block.into(), transfers, has_more })
+        let has_more = sealed > height;
+        if !has_more {
+            *filler = JoinSet::new();
+            let Room { after, .. } = *self.room.borrow();
+            reserve.forget_below(ledger, after.saturating_sub(STILL_RESERVED))?;
+            reserve.forget_from(ledger, height + 1)?;
+        }
+        Ok(Event::Block { block, transfers, has_more })
     }
 
     /// Reads the unpinned blocks again, and returns the first that is no longer as it was.
-    async fn find_changed(&self, reader: &Client) -> Result<Option<Tip>> {
-        let ledger = self.tip.ledger;
+    async fn find_changed(&self, patience: Duration) -> Result<Option<Tip>> {
         for known @ &Unpinned { height, hash, .. } in &self.unpinned {
-            let block = match reader.call(api::GetEncodedBlock { ledger, height }).await {
-                Err(ApiError::Pruned) => continue,
-                encoded => encoded?.decode()?,
-            };
-            if !known.matches(&block) {
-                self.check(&block, height)?;
-                return Ok(Some(Tip { ledger, height, hash }));
+            match self.source.block(height, patience).await? {
+                Fetched::Block(block) if !known.matches(&block) => {
+                    return Ok(Some(Tip { height, hash, ..self.tip }));
+                }
+                Fetched::Block(_) | Fetched::Pruned => {}
+                Fetched::NotFound => return Err(ApiError::NotFound.into()),
             }
         }
         Ok(None)
-    }
-
-    /// The block after the tip and whether a later one is sealed, or `None` if the tip is no longer in the chain.
-    async fn next(&self, reader: &Client) -> Result<Option<(Block, bool)>> {
-        let (client, ledger, height) = (&self.shared.client, self.tip.ledger, self.tip.height + 1);
-        loop {
-            let sealed = client.call(api::WaitForHeight { ledger, height }).await?;
-            match reader.call(api::GetEncodedBlock { ledger, height }).await {
-                Err(ApiError::NotFound) => {
-                    // A gateway may be behind, so only the leader's word shows that the chain has become shorter.
-                    if client.call(api::GetHead { ledger }).await?.height < self.tip.height {
-                        return Ok(None);
-                    }
-                    sleep(RETRY_AFTER).await;
-                }
-                encoded => {
-                    let block = encoded?.decode()?;
-                    self.check(&block, height)?;
-                    return Ok(
-                        (block.seal.header.parent == self.tip.hash).then_some((block, sealed > height))
-                    );
-                }
-            }
-        }
-    }
-
-    fn check(&self, block: &Block, height: u64) -> Result<()> {
-        let (SignedHeader { header, hash, signature }, network) = (&block.seal, &*self.network);
-        let key = network.key(self.tip.ledger).context("its ledger is unknown")?;
-        let wanted = (network.name, self.tip.ledger, height);
-        ensure!((header.network, header.ledger, header.height) == wanted, "another block came");
-        ensure!(header.hash() == *hash && key.signed(hash, signature), "its ledger has not signed it");
-        let sections = block.linked.iter().map(|section| (section.group, root(section.accepted())));
-        ensure!(
-            root(block.own.iter().map(|single| single.id)) == header.own
-                && sections.eq(header.links.iter().map(|link| (link.group, link.accepted)))
-                && parts(block).all(|part| part.bundle.id(network) == Some(part.id)),
-            "it does not hold what its header says"
-        );
-        Ok(())
     }
 }
 
 /// Tells the writer of new ledgers. One that only the gateways know of is a trouble, since its opening state is unknown.
 pub(crate) async fn follow_network(shared: Arc<Shared>, events: Sender<Event>) {
     let look = async || {
-        let served = shared.client.call(api::GetNetwork {}).await.map(|info| info.network.ledgers);
+        let served = shared.client.call(api::GetNetwork {}).await.map(|info| info.network);
         let network = shared.files.network()?;
-        let unknown = served.into_iter().flatten().find(|ledger| network.ledger(ledger.name).is_none());
+        served.iter().chain([&network]).for_each(|it| shared.note_retention(it));
+        let unknown =
+            served.into_iter().flat_map(|it| it.ledgers).find(|ledger| network.ledger(ledger.name).is_none());
         let _ = events.send(Event::Network(network));
         unknown.map_or(Ok(()), |ledger| {
             Err(anyhow!("it lacks {}, which the index leaves out so far", ledger.name))

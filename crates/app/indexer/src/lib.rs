@@ -1,7 +1,7 @@
 //! Follows a network's blocks through its public API into SQLite, and answers what an account owns and what happened.
 //!
 //! ```text
-//! gateway -> follower (one for each ledger) -> cut -> replay -> database -> answers -> server
+//! gateway -> source -> follower (one for each ledger) -> cut -> replay -> database -> answers -> server
 //! ```
 //!
 //! An EVM ledger's parts are not run again. Its follower reads their `transfers` from its logs, and `tokens` adds them up.
@@ -11,7 +11,7 @@
 //! Bundles are listed in the order in which they are stored, so a cut keeps `pace` with the ledger that is furthest behind.
 //! A part that stays missing starts an inquiry, which may end in an [`api::Alarm`].
 //!
-//! It persists one file, whose tables are in `schema.sql`.
+//! It persists the index, whose tables are in `schema.sql`, and a `reserve` of the blocks that wait for it.
 
 mod answers;
 pub mod api;
@@ -26,8 +26,10 @@ mod opening;
 mod order;
 mod pace;
 mod replay;
+mod reserve;
 mod rewind;
 mod server;
+mod source;
 mod tokens;
 mod transfers;
 mod unpinned;
@@ -37,7 +39,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -49,6 +51,7 @@ use sb_protocol::{Genesis, Name, Network};
 use tokio::runtime::{self, Runtime};
 
 use crate::opening::Opening;
+use crate::reserve::Reserve;
 
 /// For how long a call is tried before it counts as a trouble.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -102,6 +105,9 @@ struct Shared {
     gateways: Vec<String>,
     files: Arc<dyn NetworkFiles>,
     opening: Opening,
+    reserve: Reserve,
+    /// The longest that the file or a gateway has named, or 0. The file may be old, and what is pruned stays so.
+    retention_s: AtomicU32,
     /// Why a ledger, or the indexer itself, makes no progress just now.
     troubles: Mutex<BTreeMap<Name, String>>,
     is_stopping: AtomicBool,
@@ -123,6 +129,8 @@ impl Indexer {
             client: Client::new(&gateways).with_patience(PATIENCE),
             gateways,
             opening: Opening::new(genesis, files.clone()),
+            reserve: Reserve::open(&directory.join("reserve.sqlite")).with_context(about)?,
+            retention_s: network.retention_s.unwrap_or_default().into(),
             files,
             troubles: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -162,6 +170,14 @@ impl Drop for Indexer {
 }
 
 impl Shared {
+    fn note_retention(&self, network: &Network) {
+        self.retention_s.fetch_max(network.retention_s.unwrap_or_default(), Relaxed);
+    }
+
+    fn retention_s(&self) -> Option<u32> {
+        Some(self.retention_s.load(Relaxed)).filter(|&it| it > 0)
+    }
+
     fn troubles(&self) -> MutexGuard<'_, BTreeMap<Name, String>> {
         self.troubles.lock().expect("nothing panics while it is held")
     }

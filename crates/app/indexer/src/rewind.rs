@@ -23,13 +23,14 @@ pub(crate) struct Mark {
     tips: Vec<(Tip, Name)>,
 }
 
-/// Runs `store`, so that it can be undone if the network has a retention.
+/// Runs `store`, so that it can be undone if the network has a retention, or has had one.
 pub(crate) fn record(
     database: &Connection,
-    network: &Network,
+    retention_s: Option<u32>,
     store: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let Some(retention_s) = network.retention_s else { return store() };
+    let has_had_one = database::value::<u32>(database, "SELECT 0 FROM marks LIMIT 1", [])?;
+    let Some(retention_s) = retention_s.or(has_had_one) else { return store() };
     if marks(database)?.is_empty() {
         forget(database)?;
         add_mark(database)?;

@@ -15,7 +15,7 @@ use jsonrpsee::core::client::{ClientT, Error};
 use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
 use sb_client::api;
 use sb_protocol::{Address, Block, BundleId, Name};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::Shared;
@@ -26,7 +26,7 @@ use crate::inquiry::still_holds;
 const TRANSFER: B256 = b256!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub(crate) bundle: BundleId,
     pub(crate) ledger: Name,

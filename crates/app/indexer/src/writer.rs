@@ -15,8 +15,9 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::api::Alarm;
 use crate::cut::{Cut, Missing, Waiting};
-use crate::follower::{Event, Follower, NETWORK_FILE, follow_network};
+use crate::follower::{Event, Follower, NETWORK_FILE, Room, follow_network};
 use crate::pace::Pace;
+use crate::source::Source;
 use crate::transfers::Transfer;
 use crate::{Shared, database, history, inquiry, replay, rewind, tokens};
 
@@ -74,7 +75,7 @@ struct Chain {
     height: u64,
     /// Those of the waiting blocks, by height.
     transfers: BTreeMap<u64, Vec<Transfer>>,
-    limit: watch::Sender<u64>,
+    room: watch::Sender<Room>,
     inquiry: Option<AbortHandle>,
 }
 
@@ -183,14 +184,15 @@ impl Writer<'_> {
             }
             let tip = database::tip(self.connection, ledger)?;
             self.pace.note(ledger.name, 0, false);
-            let (sender, limit) = watch::channel(tip.height + self.window);
+            let (sender, room) = watch::channel(Room { after: tip.height, blocks: self.window });
             self.chains.insert(
                 ledger.name,
-                Chain { height: tip.height, transfers: BTreeMap::new(), limit: sender, inquiry: None },
+                Chain { height: tip.height, transfers: BTreeMap::new(), room: sender, inquiry: None },
             );
             let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
             let unpinned = database::unpinned(self.connection, ledger.name)?;
-            self.tasks.spawn(Follower { shared, network, tip, unpinned, limit, events }.run());
+            let source = Source::new(shared, network, ledger.name);
+            self.tasks.spawn(Follower { source, tip, unpinned, room, events }.run());
         }
         Ok(())
     }
@@ -208,7 +210,7 @@ impl Writer<'_> {
             self.chain(header.ledger).height = header.height;
         }
         for chain in self.chains.values() {
-            chain.limit.send_replace(chain.height + self.window);
+            chain.room.send_replace(Room { after: chain.height, blocks: self.window });
         }
     }
 
@@ -234,7 +236,7 @@ impl Writer<'_> {
             transfers.extend(self.chain(header.ledger).transfers.remove(&header.height).unwrap_or_default());
         }
         let database = self.connection.transaction()?;
-        rewind::record(&database, &self.network, || {
+        rewind::record(&database, self.shared.retention_s(), || {
             tokens::store(&database, &transfers)?;
             replay::store(&database, &self.shared.opening, &self.network, blocks)?;
             history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;

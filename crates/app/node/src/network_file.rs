@@ -225,6 +225,12 @@ impl NetworkFile {
         self.restored = self.format_number() >= FORMAT_WITH_RESTORED;
     }
 
+    /// After a restore, how many ledgers there are before the first that may have been lost and added again.
+    pub(crate) fn fixed_places(&self) -> Option<usize> {
+        let ledgers = self.network.ledgers.iter();
+        self.restored.then(|| ledgers.take_while(|it| !self.authorities.contains_key(&it.name)).count())
+    }
+
     /// Checks the contents, and replaces the file in one step.
     pub fn save(&self, path: &Path) -> Result<(), SetupError> {
         self.check().in_file(path)?;

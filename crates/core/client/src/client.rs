@@ -141,14 +141,26 @@ impl Client {
         let Some(named @ 1..) = id.single_on() else { return never };
         let Ok(info) = self.call(GetNetwork {}).await else { return unknown };
         let others = (1..info.network.ledgers.len()).filter(|&place| place != named);
-        let Ok(items) = self.call(GetStatuses { ids: others.map(|place| alias(id, place)).collect() }).await
-        else {
-            return unknown;
-        };
-        let is_saved = |it: &Report| {
-            matches!(it.status, Status::Pending(_) | Status::Applied { .. } | Status::Failed(_))
-        };
-        items.into_iter().filter_map(|item| item.0.ok()).find(is_saved).unwrap_or(never)
+        let ids = others.clone().map(|place| alias(id, place)).collect();
+        let Ok(items) = self.call(GetStatuses { ids }).await else { return unknown };
+        let mut verdict = never;
+        for (place, item) in others.zip(items) {
+            let may_have_moved = info.fixed_places.is_some_and(|fixed| fixed <= place.min(named));
+            match item.0 {
+                Ok(
+                    saved @ Report {
+                        status: Status::Pending(_) | Status::Applied { .. } | Status::Failed(_),
+                        ..
+                    },
+                ) => {
+                    return saved;
+                }
+                Ok(Report { status: Status::Never, .. }) => {}
+                _ if may_have_moved => verdict = unknown,
+                _ => {}
+            }
+        }
+        verdict
     }
 
     /// Saves a bundle and waits for its outcome. A bundle that fails is an outcome, not an error.

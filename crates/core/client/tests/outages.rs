@@ -159,17 +159,20 @@ async fn a_wait_outlasts_a_limit_and_finds_a_single_whose_ledger_has_changed_its
         gateways: vec![0],
     };
     let report = move |id| Report { id, status: if id == landed { APPLIED.status } else { Status::Never } };
-    for is_over_limit in [false, true] {
+    for (is_over_limit, is_down) in [(false, false), (true, false), (false, true)] {
         let mut module = RpcModule::new(AtomicBool::new(is_over_limit));
-        let info = NetworkInfo { network: network.clone(), typed_data: ().into() };
+        let info = NetworkInfo { network: network.clone(), typed_data: ().into(), fixed_places: Some(1) };
         let wait = move |WaitForOutcome { id, .. }, is_over_limit: &AtomicBool| match is_over_limit
             .swap(false, Relaxed)
         {
             true => Err(ErrorObjectOwned::from(ApiError::OverLimit("too many calls".into()))),
             false => Ok(report(id)),
         };
-        let statuses =
-            move |GetStatuses { ids }| Vec::from_iter(ids.into_iter().map(|id| Item(Ok(report(id)))));
+        let is_down = Arc::new(AtomicBool::new(is_down));
+        let status = move |id| {
+            Item(if is_down.swap(false, Relaxed) { Err(ApiError::Unavailable) } else { Ok(report(id)) })
+        };
+        let statuses = move |GetStatuses { ids }| Vec::from_iter(ids.into_iter().map(&status));
         module
             .register_method(GetNetwork::NAME, move |_, _, _| Ok::<_, ErrorObjectOwned>(info.clone()))
             .unwrap();

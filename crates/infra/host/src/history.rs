@@ -13,6 +13,9 @@ pub struct HistoryObject {
     pub bytes: u64,
 }
 
+/// What replicas write to a store, to see that they can. It also marks a place that is or was some network's store.
+pub const HISTORY_PROBE: &[u8] = b"superbuilder";
+
 /// Objects that are named by their contents, and never change. It may keep several copies. Every method blocks.
 pub trait HistoryStore: Send + Sync {
     /// Stores every copy of `contents` durably.

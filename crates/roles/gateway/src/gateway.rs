@@ -43,6 +43,8 @@ pub struct GatewayConfig {
     pub network: Arc<Network>,
     /// The rules of the network's kinds of ledger.
     pub rulebook: Rulebook,
+    /// See [`NetworkInfo::fixed_places`].
+    pub fixed_places: Option<usize>,
 }
 
 /// What a call to a leader is for.
@@ -234,8 +236,9 @@ impl Gateway {
             Request::Ping(_) if !self.is_ready(host) => return Err(ApiError::Unavailable),
             Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
             Request::GetNetwork(_) => {
-                let network = Network::clone(self.measured.stated());
-                let info = NetworkInfo { network, typed_data: eip712::typed_data() };
+                let (network, fixed_places) =
+                    (Network::clone(self.measured.stated()), self.config.fixed_places);
+                let info = NetworkInfo { network, typed_data: eip712::typed_data(), fixed_places };
                 self.answer(call, Ok(Reply::GetNetwork(info)));
             }
             request => {

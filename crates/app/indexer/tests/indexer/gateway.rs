@@ -33,15 +33,22 @@ pub(crate) struct Chains {
     /// For how long the answer with a block that has singles is on its way.
     pub(crate) busy_block_takes: Duration,
     pub(crate) pruned_below: BTreeMap<Name, u64>,
+    /// The highest block of each ledger that has been waited for.
+    pub(crate) awaited: BTreeMap<Name, u64>,
+    pub(crate) file_lacks_retention: bool,
+    /// How often the network has been asked for.
+    pub(crate) described: u64,
     pub(crate) eth: crate::tokens::Eth,
     /// The method of [`NetworkFiles`] that panics when it is next called.
     pub(crate) panics_in: Option<&'static str>,
 }
 
-/// The operator's files are always up to date.
+/// The operator's files are up to date, but may lack the retention.
 impl NetworkFiles for Gateway {
     fn network(&self) -> anyhow::Result<Network> {
-        Ok(self.chains().network.clone())
+        let chains = self.chains();
+        let retention_s = chains.network.retention_s.filter(|_| !chains.file_lacks_retention);
+        Ok(Network { retention_s, ..chains.network.clone() })
     }
 
     fn imported(&self, _: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
@@ -81,6 +88,9 @@ impl Gateway {
             added_after: BTreeMap::new(),
             busy_block_takes: Duration::ZERO,
             pruned_below: BTreeMap::new(),
+            awaited: BTreeMap::new(),
+            file_lacks_retention: false,
+            described: 0,
             eth: Default::default(),
             panics_in: None,
         };
@@ -105,9 +115,14 @@ impl Gateway {
 fn methods(chains: Arc<Mutex<Chains>>) -> RpcModule<Mutex<Chains>> {
     let mut module = RpcModule::from_arc(chains);
     serve(&mut module, |chains, api::GetNetwork {}| {
-        Ok(api::NetworkInfo { network: chains.network.clone(), typed_data: ().into() })
+        chains.described += 1;
+        Ok(api::NetworkInfo { network: chains.network.clone(), typed_data: ().into(), fixed_places: None })
     });
-    serve(&mut module, |chains, api::WaitForHeight { ledger, .. }| Ok(chains.height(ledger)));
+    serve(&mut module, |chains, api::WaitForHeight { ledger, height }| {
+        let awaited = chains.awaited.entry(ledger).or_default();
+        *awaited = height.max(*awaited);
+        Ok(chains.height(ledger))
+    });
     serve(&mut module, |chains, api::GetHead { ledger }| {
         Ok(api::Head { height: chains.height(ledger), slot: 0 })
     });

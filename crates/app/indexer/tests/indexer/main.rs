@@ -402,19 +402,49 @@ async fn with_a_retention_the_index_goes_back_only_as_far_as_its_chains_were_rep
 }
 
 #[tokio::test]
-#[should_panic(expected = "the blocks that it waited with are pruned")]
+async fn the_index_goes_back_though_its_file_never_had_the_retention_and_that_has_been_lifted() {
+    let mut stage = Stage::new().await;
+    stage.gateway.chains().file_lacks_retention = true;
+    stage.gateway.chains().network.retention_s = Some(600);
+    let described = stage.gateway.chains().described;
+    until("it has read that", async || stage.gateway.chains().described > described + 1).await;
+    for amount in [1, 2, 4] {
+        stage.gateway.chains().land(&[&payment(ALICE, amount)]);
+        stage.caught_up(0).await;
+        stage.indexer = None;
+        stage.gateway.chains().network.retention_s = None;
+        stage.indexer = Some(stage.start(genesis()).unwrap());
+    }
+
+    stage.indexer = None;
+    stage.gateway.chains().pruned_below.insert(MONEY, 2);
+    stage.gateway.chains().blocks.values_mut().for_each(|chain| chain.truncate(2));
+    [3, 5].into_iter().for_each(|amount| stage.gateway.chains().land(&[&payment(ALICE, amount)]));
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+
+    stage.caught_up(1).await;
+    assert_eq!(stage.owns(ALICE).await, [89, 0]);
+}
+
+#[tokio::test]
 async fn the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention() {
-    let (stage, bought) = (Stage::new().await, purchase(ALICE));
-    stage.gateway.chains().seal(MONEY, &[&bought], &[]);
-    (0..30).for_each(|_| stage.gateway.chains().seal(MONEY, &[], &[]));
-    until("it has waited for the other part", async || stage.gateway.chains().doubted.len() > 2).await;
-    stage.gateway.chains().pruned_below.insert(MONEY, 20);
-    stage.gateway.chains().seal(TICKETS, &[&bought], &[]);
-    until("it goes on", async || {
-        let answer = stage.ask(GetAlarms::default()).await;
-        let is_stranded = answer.troubles.get(&MONEY).is_some_and(|it| it.contains("older than the history"));
-        assert!(!is_stranded, "the blocks that it waited with are pruned");
-        answer.as_of.heights[&MONEY] == 31
-    })
-    .await;
+    for is_restarted in [false, true] {
+        let (mut stage, bought) = (Stage::new().await, purchase(ALICE));
+        stage.gateway.chains().network.retention_s = Some(10);
+        stage.gateway.chains().seal(MONEY, &[&bought], &[]);
+        (0..15).for_each(|_| stage.gateway.chains().seal(MONEY, &[], &[]));
+        stage.gateway.chains().seal(MONEY, &[&payment(BOB, 7)], &[]);
+        (0..14).for_each(|_| stage.gateway.chains().seal(MONEY, &[], &[]));
+        until("it has read on", async || stage.gateway.chains().awaited.get(&MONEY) == Some(&32)).await;
+        stage.gateway.chains().pruned_below.insert(MONEY, 20);
+        if is_restarted {
+            stage.indexer = None;
+            stage.indexer = Some(stage.start(genesis()).unwrap());
+        }
+
+        stage.gateway.chains().seal(TICKETS, &[&bought], &[]);
+
+        assert_eq!(stage.caught_up(0).await, []);
+        assert_eq!([stage.owns(ALICE).await, stage.owns(BOB).await], [[90, 1], [93, 0]]);
+    }
 }

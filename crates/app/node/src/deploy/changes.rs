@@ -290,12 +290,14 @@ impl Deployment {
         let is_new = [self.file.new_ledger(), self.file.new_builder()].contains(&Some(name));
         ensure!(is_new, "{name} is in service, and cannot be withdrawn");
         self.remove_group(name);
-        self.file.announcement.take_if(|_| role == Role::Builder);
         self.estate.inheritance.take_if(|_| role == Role::Ledger);
         self.save_revision()
     }
 
     pub(super) fn remove_group(&mut self, name: Name) {
+        if self.file.new_builder() == Some(name) {
+            self.file.announcement = None;
+        }
         self.file.group(name).into_iter().for_each(|id| self.retire(id));
         self.estate.leaving.retain(|id, _| id.group != name);
         self.estate.overriding.remove(&name);

@@ -37,6 +37,7 @@ impl Node {
                 number: self.config.id.number,
                 network: self.configuration().network,
                 rulebook,
+                fixed_places: self.file.fixed_places(),
             };
             let gateway = Gateway::new(config, self.disk(), host)?;
             // A long tail takes seconds to read. A closed port sends clients to another gateway meanwhile.

@@ -151,6 +151,10 @@ pub struct NetworkInfo {
     pub network: Network,
     /// The EIP-712 `domain` and `types`. The primary type is `Bundle`, or `Cancel`.
     pub typed_data: serde_json::Value,
+    /// Present once the network has been restored: how many of its first ledgers have never had another place. A single's
+    /// id holds that place, so on a later ledger an id that was computed before the restore may be wrong.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fixed_places: Option<usize>,
 }
 
 /// The network as one gateway sees it. It is for people to look at, and promises nothing.

@@ -2,15 +2,13 @@
 
 use std::{io, ops::Range};
 
-use sb_host::{HistoryObject, HistoryStore};
+use sb_host::{HISTORY_PROBE, HistoryObject, HistoryStore};
 use sb_store::StoreError;
 
 use super::Stored;
 
 /// So much is compared at a time.
 const COMPARED_BYTES: u64 = 8 << 20;
-/// What a group with nothing in the store writes there, to see that it can.
-const PROBE: &[u8] = b"superbuilder";
 
 /// The result of a job.
 pub(crate) enum HistoryDone {
@@ -73,9 +71,18 @@ pub(super) fn read_back(
     }
 }
 
-/// Reads the byte of `object` that `draw` picks. With no object, it first writes one.
-pub(super) fn probe(history: &dyn HistoryStore, object: Option<HistoryObject>, draw: u64) -> HistoryDone {
-    match object.map_or_else(|| history.put(PROBE), Ok) {
+/// Reads the byte of `object` that `draw` picks. If it `is_first`, or has no object, it writes [`HISTORY_PROBE`] before that.
+pub(super) fn probe(
+    history: &dyn HistoryStore,
+    object: Option<HistoryObject>,
+    draw: u64,
+    is_first: bool,
+) -> HistoryDone {
+    if is_first && object.is_some() {
+        // A store that takes no writes raises the alarm once something has to move.
+        _ = history.put(HISTORY_PROBE);
+    }
+    match object.map_or_else(|| history.put(HISTORY_PROBE), Ok) {
         Ok(object) => {
             let offset = draw % object.bytes;
             HistoryDone::Probed(Some(object), history.read_every_copy(object, offset..offset + 1).map(drop))

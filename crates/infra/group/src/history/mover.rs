@@ -137,8 +137,10 @@ impl Mover {
         } else if now_ms >= self.probe_at_ms {
             let last = || self.probed.filter(|&it| !objects.is_pruned(it));
             let object = self.suspect.or(objects.get(host.random())).or_else(last);
-            let draw = host.random();
-            self.spawn(host, &view, HistoryUse::Probe, move |history| jobs::probe(history, object, draw));
+            let (draw, is_first) = (host.random(), self.probed.is_none());
+            self.spawn(host, &view, HistoryUse::Probe, move |history| {
+                jobs::probe(history, object, draw, is_first)
+            });
         } else if let Some(span) = next.filter(|_| self.offer.is_none() && now_ms >= self.put_at_ms) {
             let (own, revision) = (view.store.span_reader(span), self.revision);
             self.spawn(host, &view, HistoryUse::Move, move |history| {
@@ -256,16 +258,22 @@ impl Mover {
             None => (self.object_count(store) > 0)
                 .then(|| "old history cannot be read: put `[history]` back into the network file".into()),
         };
-        let unchecked = self.scrubber.unchecked(self.object_count(store));
+        let unchecked = View::of(replica).map_or(0, |view| {
+            let leads_with_mirror = replica.is_leading() && view.settings.mirror.is_some();
+            self.scrubber.unchecked(
+                self.object_count(store),
+                leads_with_mirror,
+                view.network.revision != self.revision,
+            )
+        });
         gauges.extend([
             Gauge::new("history_recent_bytes", store.recent_bytes()),
             Gauge::new("history_objects", self.object_count(store)),
             Gauge::new("history_unchecked", unchecked),
             Gauge::new("history_store_fails", trouble.is_some().into()),
         ]);
-        let is_sweeping = unchecked > 0 && machine.history.is_some();
         trouble.or_else(|| {
-            is_sweeping
+            (unchecked > 0)
                 .then(|| format!("{unchecked} objects of old history are not yet known to be in both places"))
         })
     }

@@ -98,8 +98,11 @@ impl Scrubber {
         }
     }
 
-    /// How many of so many `objects` its sweep has yet to come to.
-    pub(super) fn unchecked(&self, objects: u64) -> u64 {
+    /// How many of so many `objects` its sweep has yet to come to. One that is due counts before it has begun.
+    pub(super) fn unchecked(&self, objects: u64, leads_with_mirror: bool, is_outdated: bool) -> u64 {
+        if leads_with_mirror && (is_outdated || !self.has_swept) {
+            return objects;
+        }
         self.swept.map_or(0, |swept| objects.saturating_sub(swept).max(1))
     }
 
@@ -107,5 +110,17 @@ impl Scrubber {
         let sweeping =
             self.has_mended.then_some("a copy of an object had to be mended, so all are being checked");
         self.failed.as_ref().map(|(_, why)| why.as_str()).or(sweeping)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_with_a_mirror_has_checked_nothing_until_it_has_swept_under_the_newest_revision() {
+        let done = Scrubber { has_swept: true, ..Scrubber::default() };
+        assert_eq!([done.unchecked(7, true, false), done.unchecked(7, true, true)], [0, 7]);
+        assert_eq!([false, true].map(|leads| Scrubber::default().unchecked(7, leads, false)), [0, 7]);
     }
 }

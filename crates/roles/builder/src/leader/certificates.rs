@@ -292,8 +292,8 @@ fn from_link(
             Which::Numbered(number) => number,
             Which::Committing(id) => match statuses.get(&id, in_memory)? {
                 Status::Applied { at } => at,
-                status if is_doubted && !status.is_final() => return Ok(Response::Trouble(Trouble::InDoubt)),
                 Status::Pruned => return Ok(Response::Trouble(Trouble::Pruned)),
+                status if is_doubted && !status.is_final() => return Ok(Response::Trouble(Trouble::InDoubt)),
                 _ => return Ok(Response::Trouble(Trouble::NotFound)),
             },
         };

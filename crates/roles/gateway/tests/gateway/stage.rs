@@ -152,7 +152,12 @@ impl Stage {
             inbox: Vec::new(),
         };
         let leaders = network.groups().map(|name| (name, leader())).collect();
-        let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
+        let config = GatewayConfig {
+            number: 0,
+            network: Arc::new(network),
+            rulebook: Rulebook::standard(),
+            fixed_places: None,
+        };
         let mut host = MemoryHost::drawing(0, (), |()| 42);
         let disk = Arc::new(MemoryDisk::new());
         let gateway = Gateway::new(config.clone(), disk.clone(), &mut host).unwrap();

@@ -287,7 +287,12 @@ impl Deployment {
         for (&id, disk) in &disks {
             start(&mut world, &file, id, disk.clone(), adjust);
         }
-        let config = GatewayConfig { number: 0, network: file.network, rulebook: Rulebook::standard() };
+        let config = GatewayConfig {
+            number: 0,
+            network: file.network,
+            rulebook: Rulebook::standard(),
+            fixed_places: None,
+        };
         world
             .start(GATEWAY, |host| Gateway::new(config, Arc::new(sb_host::MemoryDisk::default()), host).ok());
         world.run(1500, |_, _| {});

@@ -44,7 +44,8 @@ impl Role {
             return Ok(Self::Archive(Archive::new(config, disk, host)?.into()));
         }
         if id.is_gateway() {
-            let config = GatewayConfig { number: id.number, network: file.network, rulebook };
+            let config =
+                GatewayConfig { number: id.number, network: file.network, rulebook, fixed_places: None };
             return Ok(Self::Gateway(Gateway::new(config, disk, host)?.into()));
         }
         let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));

@@ -412,6 +412,20 @@ fn a_first_retention_prunes_the_links_that_an_override_has_lost() {
     }
 }
 
+#[test]
+fn the_receipt_of_a_bundle_from_before_a_restore_is_pruned_and_not_in_doubt() {
+    let (mut story, _) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
+    let id = buy(&mut story, 1);
+    story.wait_ms(2000);
+    let copy = story.back_up(story.archives()[0]);
+
+    story.restore(&[copy]).unwrap();
+    story.wait_ms(200_000);
+
+    assert_eq!((story.balance(CASH, SHOP), story.status(id)), (Ok(1), Status::Pruned));
+    assert_eq!(story.ask(0, GetReceipt { id }), Err(ApiError::Pruned));
+}
+
 // Known issue: each ledger counts the retention from its own settling.
 #[test]
 #[should_panic(expected = "it never had a receipt")]

@@ -1,9 +1,11 @@
 //! Ids that were told as applied after the cut, under a network file that the backup never saw.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sb_client::{ApiError, api};
-use sb_node::{NetworkFile, OperatorFolder};
+use sb_node::deploy::Setup;
+use sb_node::{Announcement, NetworkFile, OperatorFolder};
 use sb_protocol::{Bundle, BundleId, Name, Status};
 
 use super::repeats::go_back;
@@ -18,13 +20,16 @@ async fn assert_in_doubt(fleet: &Fleet, id: BundleId) {
     assert_eq!(answer.map(|it| it.status), Err(ApiError::InDoubt));
 }
 
-async fn found_in_format_9() -> Fleet {
-    let mut fleet = Fleet::init(3).await;
-    let mut file = NetworkFile { format: None, ..fleet.file() };
+fn save_sealed(fleet: &Fleet, mut file: NetworkFile) {
     OperatorFolder::open(&fleet.path("operator")).unwrap().seal(&mut file).unwrap();
     for name in ["operator/network.toml", "operator/network.saved.toml"] {
         file.save(&fleet.path(name)).unwrap();
     }
+}
+
+async fn found_in_format_9() -> Fleet {
+    let mut fleet = Fleet::init(3).await;
+    save_sealed(&fleet, NetworkFile { format: None, ..fleet.file() });
     // Any change writes that file to the hosts' folders.
     fleet.run_admin("set-site h0 here").await.unwrap();
     (0..3).for_each(|host| fleet.start(host, "--found"));
@@ -51,11 +56,30 @@ async fn add_a_ledger(fleet: &mut Fleet) -> BundleId {
 #[tokio::test]
 async fn a_ledger_that_is_added_again_denies_no_single_of_the_one_that_was_given_up() {
     let mut fleet = Fleet::found(3).await;
+    let founded = fleet.client().call(api::GetNetwork {}).await.unwrap();
     let told = lose_a_ledger(&mut fleet).await;
 
     fleet.change("add-ledger payments-1 --kind payments").await;
 
     assert_in_doubt(&fleet, told).await;
+    let restored = fleet.client().call(api::GetNetwork {}).await.unwrap();
+    assert_eq!([founded.fixed_places, restored.fixed_places], [None, Some(founded.network.ledgers.len())]);
+}
+
+#[tokio::test]
+async fn a_restore_that_loses_an_announced_builder_group_leaves_the_others_in_service() {
+    let (fleet, scenario) =
+        (Fleet::describe(3, ""), "seed = 1\nduration_s = 1\nnetwork = { payments = 1, builder_groups = 3 }");
+    std::fs::write(fleet.path("scenario.toml"), scenario).unwrap();
+    fleet.run("init hosts.toml --out . --scenario scenario.toml").await.unwrap();
+    let operator = OperatorFolder::open(&fleet.path("operator")).unwrap();
+    let file = NetworkFile { announcement: Some(Announcement { notice_s: 8 }), ..fleet.file() };
+    let lost = file.new_builder().into_iter().collect();
+    save_sealed(&fleet, file);
+
+    let renewed = Setup::read(&operator).unwrap().renew(&fleet.path("new"), &BTreeMap::new(), &lost).unwrap();
+
+    assert_eq!((renewed.file.network.builders.len(), renewed.file.new_builder()), (2, None));
 }
 
 #[tokio::test]

@@ -123,7 +123,8 @@ async fn a_store_and_its_mirror_fill_each_other_and_either_can_be_lost() {
     };
     fs::create_dir_all(mirror.join("history")).unwrap();
     revise(&fleet, |file| file.history.as_mut().unwrap().mirror = mirror.to_str().map(Into::into)).await;
-    is_filled(&mirror).await;
+    fleet.all_is_well().await;
+    assert!(objects_in(&mirror).is_superset(&moved), "`status` was content too soon");
 
     // Each loss would be final if the last had not been mended.
     for place in [&store, &mirror] {
@@ -333,6 +334,32 @@ async fn history_that_a_retention_has_pruned_leaves_with_the_last_backup_that_ne
     for (file, _) in stored {
         assert!(fleet.path("store").join(file.strip_prefix(fleet.path("safe")).unwrap()).exists());
     }
+}
+
+/// A network that was restored from an older backup may still use that store.
+#[tokio::test]
+async fn a_backup_removes_no_history_from_a_former_store() {
+    let (fleet, _) = moved_to_a_folder().await;
+    back_up_old_history(&fleet).await;
+    let mirror = Some(fleet.path("safe").to_str().unwrap().into());
+    revise(&fleet, |file| file.history.as_mut().unwrap().mirror = mirror).await;
+    fleet.all_is_well().await;
+    revise(&fleet, |file| file.network.retention_s = Some(3)).await;
+    eventually("a backup needs no old history", async || {
+        fleet.run("backup safe --keep 2").await.ok().filter(|said| !said.contains("objects of old history"))
+    })
+    .await;
+    revise(&fleet, |file| file.history = None).await;
+    let stored = files_in(&fleet.path("safe/history"));
+
+    for _ in 0..3 {
+        fleet.run("backup safe --keep 2").await.unwrap();
+    }
+
+    // The name of a draft has a `#`.
+    let objects =
+        Vec::from_iter(stored.into_iter().filter(|(file, _)| !file.to_string_lossy().contains('#')));
+    assert!(objects.len() > 1 && objects.iter().all(|(file, _)| file.exists()));
 }
 
 #[tokio::test]
