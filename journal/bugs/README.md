@@ -230,3 +230,8 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The SDK's idea of the network went stale](the-sdks-network-went-stale.md)
 - [The audit called a rewrapped transaction unsent](the-audit-and-a-new-wrapper.md)
 - [A new leader's first outcomes took two round trips too many](issue-38-slack-after-an-election.md)
+- [A backup deleted history from a former store](a-backup-pruned-a-former-store.md)
+- [After a restore, a pruned receipt was in doubt for ever](a-pruned-receipt-in-doubt.md)
+- [A restore left a lost builder group's announcement behind](a-restore-announced-the-wrong-group.md)
+- [`status` was content with an empty mirror](content-with-an-empty-mirror.md)
+- [One failed read stopped the indexer for good](one-failed-read-stopped-the-indexer.md)

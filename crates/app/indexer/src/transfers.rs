@@ -49,8 +49,8 @@ pub(crate) struct TransferReader {
     patience: Duration,
     /// Each new connection goes to the next gateway.
     connections_made: usize,
-    /// What is left of the last `eth_` block that was read, which has this number.
-    rest: Option<(u64, ByBundle)>,
+    /// The last `eth_` block that was read, which has this number.
+    last: Option<(u64, ByBundle)>,
 }
 
 #[derive(Deserialize)]
@@ -83,7 +83,7 @@ struct Log {
 
 impl TransferReader {
     pub(crate) fn new(shared: Arc<Shared>, ledger: Name) -> Self {
-        Self { shared, ledger, connection: None, patience: crate::PATIENCE, connections_made: 0, rest: None }
+        Self { shared, ledger, connection: None, patience: crate::PATIENCE, connections_made: 0, last: None }
     }
 
     /// The transfers that the singles and parts of `block` have made.
@@ -97,11 +97,11 @@ impl TransferReader {
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
         let mut due_below = 0;
         while !wanted.is_empty() {
-            let found = match self.rest.take() {
-                Some((kept, rest)) if kept == number => Some(rest),
+            let found = match self.last.take() {
+                Some((kept, last)) if kept == number => Some(last),
                 _ => self.fetch(number).await?,
             };
-            let Some(mut found) = found else {
+            let Some(found) = found else {
                 // In a chain that has been replaced, the parts would never come.
                 let again = self.shared.client.call(api::GetHeader { ledger, height }).await?;
                 ensure!(again.hash == block.seal.hash, "it has been replaced");
@@ -113,8 +113,8 @@ impl TransferReader {
                 tokio::time::sleep(ASK_AGAIN_AFTER).await;
                 continue;
             };
-            transfers.extend(found.extract_if(|id, _| wanted.remove(id)).flat_map(|(_, made)| made));
-            self.rest = Some((number, found));
+            transfers.extend(found.iter().filter(|(id, _)| wanted.remove(*id)).flat_map(|(_, made)| made));
+            self.last = Some((number, found));
             // Nor would a part that a restore has voided under the same header.
             if number > height && !wanted.is_empty() {
                 ensure!(

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use alloy_primitives::{B256, U256, keccak256};
 use jsonrpsee::{ConnectionId, RpcModule, types::ErrorObjectOwned};
-use sb_indexer::api::GetHoldings;
+use sb_indexer::api::{GetAlarms, GetHoldings};
 use sb_protocol::{Bundle, BundleId, Name, Step, action::kind};
 use serde_json::{Value, json};
 
@@ -14,6 +14,8 @@ use crate::{ALICE, SELLER, Stage, gateway::Chains, payment, until};
 #[derive(Default)]
 pub(crate) struct Eth {
     bundle: Option<BundleId>,
+    /// What blocks from 3 on have in its place. With it, the ledger's own block vanishes once block 2 is first asked for.
+    later: Option<BundleId>,
     minted: U256,
     has_too_many_logs: bool,
     /// Whether the first connection never gets the block.
@@ -37,10 +39,16 @@ impl Eth {
 
 pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
     for method in ["eth_getBlockByNumber", "eth_getLogs", "eth_getTransactionReceipt"] {
-        let registered = module.register_method(method, move |_, chains, extensions| {
-            let (eth, connection) = (&mut chains.lock().unwrap().eth, *extensions.get().unwrap());
+        let registered = module.register_method(method, move |parameters, chains, extensions| {
+            let (Chains { eth, pruned_below, .. }, connection) =
+                (&mut *chains.lock().unwrap(), *extensions.get().unwrap());
+            if eth.later.is_some() && eth.first_connection.is_none() {
+                pruned_below.insert(Name::new("rollup"), 2);
+            }
             let is_behind = *eth.first_connection.get_or_insert(connection) == connection && eth.lags;
-            let transaction = json!({ "hash": B256::ZERO, "bundleId": eth.bundle });
+            let is_later = parameters.sequence().next::<U256>().is_ok_and(|number| number > 2);
+            let bundle = eth.later.filter(|_| is_later).or(eth.bundle);
+            let transaction = json!({ "hash": B256::ZERO, "bundleId": bundle });
             match method {
                 "eth_getBlockByNumber" if is_behind => Ok(Value::Null),
                 "eth_getBlockByNumber" => Ok(json!({ "hash": B256::ZERO, "transactions": [transaction] })),
@@ -99,4 +107,25 @@ async fn a_part_that_a_restore_has_voided_is_not_searched_for_without_end() {
     }
     stage.caught_up(0).await;
     assert_eq!(stage.history(ALICE).await, []);
+}
+
+#[tokio::test]
+async fn a_read_that_fails_between_two_eth_blocks_is_repeated_whole() {
+    let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
+    let [first, second] = [1, 2].map(|amount| {
+        let mut bought = payment(ALICE, amount);
+        bought.steps.push(Step::call(ledger, ALICE, SELLER, &[1][..]));
+        bought
+    });
+    stage.gateway.chains().add_ledger(ledger, kind::EVM);
+    let [bundle, later] = [&first, &second].map(|it| Some(stage.id(it)));
+    stage.gateway.chains().eth = Eth { bundle, later, minted: U256::ONE, ..Eth::default() };
+    stage.gateway.chains().land(&[&first, &second]);
+    until("a read has failed", async || stage.ask(GetAlarms::default()).await.troubles.contains_key(&ledger))
+        .await;
+
+    stage.gateway.chains().pruned_below.clear();
+
+    stage.caught_up(0).await;
+    assert_eq!(stage.ask(GetHoldings { account: ALICE }).await.value.tokens[0].amount, "2");
 }
