@@ -10,7 +10,7 @@ or that the group believes, is followed at once. Until then, each block comes on
 **Rejected.** Letting block time fall breaks contracts that subtract times, and does not close the time locks that were opened. Going by the believed time alone
 leaves block time behind for a day after each restart of the whole network, which looks just like a step.
 
-**Cost.** After the whole network was down for a day, block time is a day behind for 24 minutes, and contracts' deadlines go by that.
+**Cost.** After the whole network was down for a day, block time is a day behind for 24 minutes, and [nothing that reads it can land](calls-beat-their-deadlines.md).
 
 **What remains.** Clocks that are an hour ahead for over a minute, or a year ahead for over a day, are followed. Block time then stands still until the true time arrives.
 

@@ -235,3 +235,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A restore left a lost builder group's announcement behind](a-restore-announced-the-wrong-group.md)
 - [`status` was content with an empty mirror](content-with-an-empty-mirror.md)
 - [One failed read stopped the indexer for good](one-failed-read-stopped-the-indexer.md)
+- [A stale gateway repeated an old builder group's lie](32-a-stale-gateway-and-an-old-builder-group.md)
+- [After an outage, calls landed minutes after their contract's deadline](calls-beat-their-deadlines.md)
+- [Over HTTP, ethers hears an event up to four times (open)](ethers-hears-events-twice.md)
+- [`PREVRANDAO` gave zero in a call at a block's number](prevrandao-at-an-earlier-block.md)

@@ -19,6 +19,7 @@ pub enum Verdict {
     /// It touches what an open part holds. Or it is raw, and an earlier nonce of its sender has not landed.
     Depends,
     /// It needs more than its own fuel, and too little is left of what is shared. Or the open parts claim too much.
+    /// Or it reads a time that [is stale](crate::Config::is_time_stale).
     Busy,
 }
 
@@ -52,6 +53,8 @@ pub enum Fault {
     UnsupportedPrecompile(Address),
     #[error("PREVRANDAO is not supported: a ledger has no source of randomness")]
     NoRandomness,
+    #[error("block time is catching up after an outage, and cannot be read: try again later")]
+    StaleTime,
     #[error("insufficient funds for gas * price + value")]
     InsufficientFunds,
     #[error("nonce too low: next nonce {next}, tx nonce {found}")]
@@ -87,6 +90,7 @@ impl Fault {
             Self::InsufficientFunds => Reason::InsufficientFunds,
             Self::NonceTooLow { .. } => Reason::AlreadyExists,
             Self::NonceTooHigh { .. } | Self::Invalid(_) | Self::Panicked => Reason::RuleBroken,
+            Self::StaleTime => Reason::TooBusy,
             Self::NoGrant => Reason::NotAuthorised,
             Self::NotIssuer => Reason::NotIssuer,
             Self::StateFull => Reason::StateFull,

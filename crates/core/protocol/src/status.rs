@@ -77,7 +77,7 @@ reasons! {
     /// is lost. Only bundles from before the network had archives have this reason.
     Overridden = "overridden",
     /// A single might have needed what undecided bundles held, and its ledger had no time to find out within its 2 s.
-    /// Or an EVM ledger had no time to run its part. Sign a new one.
+    /// Or an EVM ledger had no time to run its part, or was unsure of the block time that it reads. Sign a new one.
     TooBusy = "too_busy",
     /// A single was answered before its ledger's archives had it, and the ledger then lost its disks. It has
     /// no effect, whatever was said of it before. Sign a new one.

@@ -32,8 +32,6 @@ use crate::{
 
 pub(crate) struct EvmEngine {
     pub(crate) evm: Evm,
-    /// The same with nothing open, for calls on the state of an earlier block.
-    pub(crate) evm_of_past: Evm,
     pub(crate) state: State,
     pub(crate) blocks: Blocks,
     pub(crate) links: Links,
@@ -97,11 +95,11 @@ impl Setup {
             settings,
             format: Format::FIRST,
             new_signatures_from,
+            is_time_stale: false,
         };
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
             links: Links::restore(links, owed, &config),
-            evm_of_past: Evm::new(config.clone()),
             evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held),
             state,
             blocks,
@@ -121,6 +119,7 @@ impl Engine for EvmEngine {
         self.evm.begin_cut(block.height);
         let start_ms = self.start_ms_of(block);
         self.blocks.advance_to(start_ms);
+        self.evm.set_time_stale(start_ms < block.start_ms);
         self.retry_what_is_owed(store);
 
         // Those that fail take room too. Otherwise nothing would bound how many are run.
@@ -149,6 +148,10 @@ impl Engine for EvmEngine {
     }
 
     fn begin_batch(&mut self, link: LinkAt) {
+        // A replica may have restarted since the cut.
+        self.evm.set_time_stale(
+            self.blocks.tip().latest.timestamp < link.slot.saturating_mul(self.slot_ms) / 1000,
+        );
         self.links.begin_batch(link);
     }
 

@@ -106,7 +106,9 @@ fn withhold(request: &Request, response: &mut Response, is_disputed: impl Fn(&Bu
             let disputed = verdicts.iter_mut().flatten().filter(|(id, _)| is_disputed(id));
             disputed.for_each(|(_, status)| *status = Status::Pruned);
         }
-        (Request::Cancel(Cancellation { id, .. }) | Request::CommitProof(id), response) if is_disputed(id) => {
+        (Request::Cancel(Cancellation { id, .. }) | Request::CommitProof(id), response)
+            if is_disputed(id) =>
+        {
             *response = Response::Trouble(Trouble::Unavailable);
         }
         _ => {}

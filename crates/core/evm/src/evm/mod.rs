@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use singles::Landed;
 
 use crate::{
-    Claims, Fault, Key, Verdict, World,
+    Claims, Fault, Key, Rejection, Verdict, World,
     guards::holds::{Fit, Holds, Layers, Misfit},
     machine::{
         Stop,
@@ -42,6 +42,8 @@ pub struct Config {
     /// The first block whose steps have [`StepSignature::One`], once that is known. A part that is open while the
     /// format changes must keep its hashes.
     pub new_signatures_from: Option<u64>,
+    /// Whether block time has yet to follow a step of the clocks. No deadline may then be judged by it.
+    pub is_time_stale: bool,
 }
 
 impl Config {
@@ -110,6 +112,11 @@ impl Evm {
         self.config.format = format;
     }
 
+    /// See [`Config::is_time_stale`].
+    pub fn set_time_stale(&mut self, is_stale: bool) {
+        self.config.is_time_stale = is_stale;
+    }
+
     /// Comes before the cut of the block with this `number`.
     pub fn begin_cut(&mut self, number: u64) {
         if StepSignature::in_format(self.config.format) == StepSignature::One {
@@ -165,7 +172,10 @@ fn holds_of(open: &BTreeMap<BundleId, Held>, state: &State) -> Holds {
 
 /// The verdict on a run that stopped after these `reads`. A failure is sure only if no open part may change any.
 fn verdict_on_stop(stop: Stop, reads: &[Key], holds: Layers) -> Verdict {
-    let Stop::Failed(rejection) = stop else { return Verdict::Busy };
+    let rejection = match stop {
+        Stop::OutOfFuel | Stop::Failed(Rejection { fault: Fault::StaleTime, .. }) => return Verdict::Busy,
+        Stop::Failed(rejection) => rejection,
+    };
     let may_succeed =
         reads.iter().any(|key| holds.may_change(key)) && !Bug::EvmFailureIsAlwaysSure.is_planted();
     if may_succeed || matches!(rejection.fault, Fault::NonceTooHigh { .. }) {

@@ -44,7 +44,8 @@ pub(super) const FIXED: [u8; 256] = {
             op::SLOAD | op::SSTORE | op::TSTORE | op::EXTCODESIZE => LOOKUP as u8,
             op::EXP | op::KECCAK256 | op::LOG0..=op::LOG4 | op::CREATE..=op::SELFDESTRUCT => 0,
             op::MCOPY | op::CALLDATACOPY | op::CODECOPY | op::RETURNDATACOPY | op::EXTCODECOPY => 0,
-            op::BALANCE | op::SELFBALANCE | op::EXTCODEHASH | op::BLOCKHASH | op::DIFFICULTY => 0,
+            op::BALANCE | op::SELFBALANCE | op::EXTCODEHASH | op::BLOCKHASH => 0,
+            op::DIFFICULTY | op::TIMESTAMP => 0,
             _ => 1,
         };
         code += 1;
@@ -68,7 +69,7 @@ pub(super) fn of_opcode(code: u8, interpreter: &Interpreter) -> u64 {
         op::RETURN | op::REVERT => 2 + of_memory(bytes(1) as usize),
         op::CALL | op::CALLCODE | op::DELEGATECALL | op::STATICCALL => frame(),
         op::CREATE | op::CREATE2 => 2 * frame() + bytes(2),
-        op::DIFFICULTY => 1,
+        op::DIFFICULTY | op::TIMESTAMP => 1,
         _ => LOOKUP,
     }
 }

@@ -89,7 +89,7 @@ impl EvmEngine {
             At::Hash(hash) => self.blocks.recent_number(hash),
         };
         match number.and_then(|number| self.past(number)) {
-            Some((past, block)) => read_past(&self.evm_of_past, &past, block, read),
+            Some((past, block)) => read_past(&Evm::new(self.evm.config().clone()), &past, block, read),
             None => Queried { reply: self.refuse_state(store, at), work_us: 0 },
         }
     }

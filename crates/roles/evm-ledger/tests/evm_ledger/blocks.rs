@@ -7,8 +7,8 @@ use alloy_sol_types::SolEvent;
 use alloy_trie::root::state_root_ref_unhashed;
 use sb_contracts::{MONEY, Money, tickets_address};
 use sb_eth::{Answer, At, Detail, LogFilter, Query, Transactions, Unanswerable};
-use sb_ledger::engine::{Landing, Single, Workers};
-use sb_protocol::{Failure, Reason, wire};
+use sb_ledger::engine::{Holding, Landing, Single, Workers};
+use sb_protocol::{BundleId, CheckedBundle, Failure, LinkAt, Name, Reason, Step, wire};
 use sb_store::{HashIndex, StoreConfig, StreamId};
 
 use crate::{ledger::*, shop::*};
@@ -198,6 +198,51 @@ fn a_deployed_contract_sees_the_hash_of_the_block_before() {
     assert_eq!(seen, Ok(ledger.block(At::Number(1)).unwrap().0.hash.into()));
     assert_eq!(ledger.ask(Query::Code { account, at: At::Latest }), Ok(Answer::Code(code.into())));
     assert_eq!(ledger.ask(Query::Code { account, at: At::Number(0) }), Ok(Answer::Code([].into())));
+}
+
+/// A ledger of format 10 with a contract whose code is `sstore(0, OPCODE())`.
+fn with_a_reader_of(opcode: u8) -> (Ledger, alloy_primitives::Address) {
+    let (mut ledger, creation) =
+        (Ledger::found(), [&[0x62, opcode][..], &hex!("5f55 5f52 6003 601d f3")].concat());
+    ledger.format = Some(10);
+    ledger.cut(&[&raw(SELLER, 0, TxKind::Create, &creation)]);
+    (ledger, address(SELLER).create(0))
+}
+
+#[test]
+fn nothing_that_reads_the_time_lands_while_that_is_behind() {
+    let (mut ledger, contract) = with_a_reader_of(0x42);
+    let (reading, plain, mut part) =
+        (raw(0, 0, contract.into(), &[]), pay(1, 2, 1), swap(3, 2, 1).bundle.clone());
+    let from = part.steps[0].from;
+    part.steps.push(Step::call(LEDGER, from, sb_eth::from_eth(contract), &[1][..]));
+    let part = CheckedBundle::new(BundleId([7; 32]), part, Default::default());
+    let singles = [&reading, &plain].map(|bundle| Single { bundle, may_wait: true });
+    (ledger.start_ms, ledger.max_leap_ms) = (ledger.start_ms + 125_000, 11_000);
+
+    assert_eq!(ledger.try_cut(&singles, 9), [Landing::Waits, Landing::Landed { place: 0 }]);
+    let link = LinkAt { height: 2, slot: ledger.start_ms / 1000 - 1, group: Name::new("builder"), number: 1 };
+    let held = ledger.command(|engine, _| {
+        engine.begin_batch(link);
+        engine.hold(&[&part], None)
+    });
+    assert_eq!(held, [Holding::NotNow]);
+    ledger.link(&[]);
+
+    ledger.max_leap_ms = u64::MAX;
+    ledger.cut(&[&reading]);
+    let seen = ledger.word(Query::Storage { account: contract, slot: U256::ZERO, at: At::Latest });
+    assert_eq!(seen, Ok(U256::from(START_MS / 1000 + 127)));
+    ledger.link(&[&part]);
+}
+
+#[test]
+fn a_call_at_an_earlier_block_has_no_randomness_either() {
+    let (mut ledger, contract) = with_a_reader_of(0x44);
+    ledger.cut(&[]);
+    let call = sb_eth::Call { to: Some(contract), ..Default::default() };
+    let answer = ledger.steady.ask_bytes(&Query::Call { call: call.into(), at: At::Number(1) }.encode(10));
+    assert!(format!("{answer:?}").contains("PREVRANDAO"), "{answer:?}");
 }
 
 #[test]

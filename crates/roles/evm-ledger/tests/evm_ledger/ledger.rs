@@ -84,6 +84,9 @@ pub(crate) struct Ledger {
     pub(crate) height: u64,
     /// When the next slot begins.
     pub(crate) start_ms: u64,
+    pub(crate) max_leap_ms: u64,
+    /// That of every command, as the chain would set it.
+    pub(crate) format: Option<u16>,
 }
 
 impl Ledger {
@@ -96,7 +99,7 @@ impl Ledger {
         let [steady, mut restarted] =
             [threads, Workers::default()].map(|it| Replica::found_on(config, file.into(), it).unwrap());
         restarted.restart();
-        Self { steady, restarted, height: 0, start_ms: START_MS }
+        Self { steady, restarted, height: 0, start_ms: START_MS, max_leap_ms: u64::MAX, format: None }
     }
 
     pub(crate) fn command<T: PartialEq + Debug>(
@@ -104,6 +107,7 @@ impl Ledger {
         run: impl Fn(&mut dyn Engine, &mut Store) -> T,
     ) -> T {
         let [one, other] = [&mut self.steady, &mut self.restarted].map(|it| {
+            self.format.into_iter().for_each(|format| it.engine.set_format(format));
             let result = run(&mut *it.engine, &mut it.store);
             it.engine.flush(&mut it.store, &mut it.effects);
             (result, it.effects, it.store.digest(), it.engine.usage(), it.engine.trouble())
@@ -118,7 +122,7 @@ impl Ledger {
         let cut = Cut {
             height: self.height + 1,
             start_ms: self.start_ms,
-            max_leap_ms: u64::MAX,
+            max_leap_ms: self.max_leap_ms,
             max_landed,
             is_of_format_8: false,
         };

@@ -256,7 +256,9 @@ fn words_for(reason: Reason) -> &'static str {
         Reason::Held => {
             "it waited in vain for an earlier nonce, or for an undecided bundle: send the same bytes again"
         }
-        Reason::TooBusy => "the ledger had no time left to run it: send the same bytes again",
+        Reason::TooBusy => {
+            "the ledger had no time left to run it, or its block time is catching up: send the same bytes again"
+        }
         Reason::Cancelled => "its sender has cancelled it",
         _ => "this attempt has failed: send the same bytes again",
     }

@@ -8,8 +8,8 @@ use sb_client::{
 };
 use sb_group::{Message, Request, Response};
 use sb_protocol::{
-    Block, Bundle, CommitProof, Hash, Header, LinkAt, Name, Network, PartProof, Proof, SignedBundle, SignedHeader,
-    Step, wire,
+    Block, Bundle, CommitProof, Hash, Header, LinkAt, Name, Network, PartProof, Proof, SignedBundle,
+    SignedHeader, Step, wire,
 };
 
 use crate::stage::*;

@@ -61,6 +61,7 @@ impl History {
             settings: (*opening.settings).clone(),
             format: sb_protocol::format::Format::FIRST,
             new_signatures_from: None,
+            is_time_stale: false,
         };
         Self {
             evm: Evm::new(config),
