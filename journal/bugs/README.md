@@ -48,6 +48,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - 39: [Singles were late when a link flapped, lost much or turned slow](39-failure-detectors.md)
 - 40: [Steps of the clocks made blocks come too fast, or twice in a slot](40-blocks-and-clock-steps.md)
 - 41: [What had expired stayed pending, and clocks that were ahead closed future expiries](41-expired-stays-pending.md)
+- [Wrong answers about expiry where some clocks were right](expiry-where-clocks-disagree.md)
 - 42: [Subscribers waited in silence, and clients stopped at a stale gateway](42-silent-and-stale-gateways.md)
 - 43: [A block that was long in doubt was pruned as soon as it could be read](43-pruned-at-once.md)
 - 43: [One ledger that was cut off stopped all pruning of links](43-pruning-of-links.md)

@@ -300,7 +300,7 @@ impl<L: Leader> Leadership<L> {
         let earliest_ms = cx.earliest_ms().max(cx.foreseen_ms()).max(cx.archives_time_ms());
         let (latest_expiry_s, next_cut_ms) = (cx.latest_expiry_s(), next_cut_ms(cx));
         let overtaken_ms = cx.overtaken_ms(next_cut_ms);
-        let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
+        let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms())).max(cx.disputed_ms());
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut judge = |terms: Result<Terms, Refusal>| {
             let terms @ Terms { sender, .. } = terms?;
@@ -397,7 +397,7 @@ impl<L: Leader> Leadership<L> {
     /// left out for its expiry, and one that is pruned may never have been saved.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
         self.saving.give_back(call.from.number.into(), taken);
-        let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
+        let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
         self.tell(cx, call, ids, watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
@@ -408,9 +408,8 @@ impl<L: Leader> Leadership<L> {
                 verdicts.iter().cloned().map(|verdict| match (verdict?, statuses.next().flatten()) {
                     (id, None) => Ok((id, Status::Pruned)),
                     (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
-                    (id, Some(Status::Unknown | Status::Never | Status::Pruned)) => {
-                        let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
-                        Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
+                    (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
+                        Err(limits.refusal(&id, status))
                     }
                     (id, Some(status)) => {
                         tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");

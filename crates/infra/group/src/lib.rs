@@ -94,6 +94,7 @@ pub use statuses::{StatusReader, Statuses};
 pub use sweeps::{Recount, Sweeps};
 pub use tail::{CopyMessage, CopyPlace, CopyQuestion, KeptTail, TailAnswer, TailQuestion};
 pub use time::{
+    expiry::CLOCKS_DISAGREE,
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},
 };

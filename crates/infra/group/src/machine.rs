@@ -1,6 +1,6 @@
 //! The replicated state of a group: what all groups share, around a role's [`RoleState`].
 
-use std::{cell::RefCell, collections::VecDeque, sync::Arc};
+use std::{cell::RefCell, collections::VecDeque, mem, sync::Arc};
 
 use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::{Format, Medium};
@@ -129,6 +129,8 @@ pub enum Command<C> {
     /// From format 10: whoever leads, the role's next paced step comes so many milliseconds after this at the earliest.
     /// That moment may be past.
     Pace(i64),
+    /// From format 10: one of the role's own, from a leader that has heard of this time, which is ahead of the group's.
+    OwnAfter(C, u64),
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -169,7 +171,7 @@ impl<C> Command<C> {
     /// The role's own command, if it is one.
     pub fn own(&self) -> Option<&C> {
         match self {
-            Self::Own(command) | Self::OwnWithMarks(command, _) => Some(command),
+            Self::Own(command) | Self::OwnWithMarks(command, _) | Self::OwnAfter(command, _) => Some(command),
             _ => None,
         }
     }
@@ -253,12 +255,14 @@ impl<'a> Change<'a> {
 
     /// To keep with a bundle that is being saved.
     pub fn deadline(&self, id: &BundleId) -> Deadline {
-        self.running.deadline(id, self.time_ms)
+        self.running.deadline(id, self.time_ms, self.format)
     }
 
     /// Takes in what the leader heard of the time when it gave this command.
     pub fn hear(&mut self, outside_time: &OutsideTime) {
-        self.bounds = self.running.bounds(self.time_ms, outside_time);
+        let heard = self.running.bounds(self.time_ms, outside_time);
+        let before = mem::replace(&mut self.bounds, heard);
+        self.bounds.earliest_ms = heard.earliest_ms.max(before.earliest_ms);
     }
 
     /// Whether `id` may no longer land at `time_ms`, by that or by what was heard.
@@ -500,6 +504,10 @@ impl<C: RoleState> GroupMachine<C> {
                     (self.history, self.configuration) = (next.history(), Some(next));
                 }
             }
+            Command::OwnAfter(command, passed_ms) => {
+                change.bounds.earliest_ms = passed_ms;
+                event = Some(core.apply(&mut change, command))
+            }
             Command::Own(command) | Command::OwnWithMarks(command, _) => {
                 event = Some(core.apply(&mut change, command))
             }
@@ -519,7 +527,7 @@ fn fail_as_lost(core: &mut impl RoleState, change: &mut Change, id: BundleId) {
 /// Retires and prunes by the running time.
 fn keep_house(core: &mut impl RoleState, change: &mut Change, tidy: &Tidy) {
     let ids_in_memory = change.statuses.count_in_memory();
-    let believed_ms = change.running.advance(change.time_ms, tidy, ids_in_memory);
+    let believed_ms = change.running.advance(change.time_ms, tidy, ids_in_memory, change.format);
     change.hear(&tidy.outside_time);
     let retire_before_ms = believed_ms.saturating_sub(RETIRE_AFTER_MS);
     let may_retire = RunningTime::may_retire(retire_before_ms, &change.bounds, ids_in_memory);

@@ -539,12 +539,8 @@ impl<L: Leader> Server<L> {
             }
             Message::Newer(told) if route.relays() == 0 => return self.hear_newer(from, &told),
             Message::Time { reading, pass_on } => {
-                let (network, now_ms) = (&self.newest.network, host.uptime_ms());
-                if self.readings.hear(from, reading, now_ms) {
-                    let outside = self.readings.outside_time(network, self.group, now_ms);
-                    let groups_ms = self.readings.groups_time_ms(network, self.group, now_ms);
-                    self.replica.set_outside_time(host, outside.agreed_ms(), groups_ms);
-                }
+                self.readings.hear(&self.newest.network, from, reading, host.uptime_ms());
+                self.review_outside_time(host);
                 let leader = self.replica.leader().map(|number| NodeId { group: self.group, number });
                 let other = leader.filter(|&leader| pass_on && leader != self.replica.id());
                 return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
@@ -697,12 +693,23 @@ impl<L: Leader> Server<L> {
         Some(TimeReading { time_ms, believed_ms: machine.running.believed_ms().min(time_ms) })
     }
 
+    /// Gives the replica the times by which it chooses between two clocks.
+    fn review_outside_time(&mut self, host: &dyn Host) {
+        let (network, now_ms) = (&self.newest.network, host.uptime_ms());
+        if self.readings.is_review_due(now_ms) {
+            let outside = self.readings.outside_time(network, self.group, now_ms);
+            let agreed_ms = outside.agreed_ms(self.replica.archives_time_ms(now_ms));
+            let groups_ms = self.readings.groups_time_ms(network, self.group, now_ms);
+            self.replica.set_outside_time(host, agreed_ms, groups_ms);
+        }
+    }
+
     fn tell_time(&mut self, host: &mut dyn Host) {
         if let Some(reading) = self.lead.as_ref().and_then(|_| self.reading(host)) {
             let groups = witness::witness_groups(&self.newest.network, self.group).map(|(name, _)| name);
             let (contacts, now_ms) = (&self.marking.contacts, host.uptime_ms());
             let reaches_leader = |group| contacts.reaches_leader_of(group, now_ms);
-            self.teller.advance(host, &self.newest.network, groups, reaches_leader, reading);
+            self.teller.advance(host, &self.newest.network, groups, reaches_leader, |_, _| reading);
         }
     }
 
@@ -869,6 +876,7 @@ impl<L: Leader> Process for Server<L> {
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.replica.renew_lead_after_sleep(host);
         self.return_lead(host);
+        self.review_outside_time(host);
         self.drain(host)?;
         self.follow_distances(host);
         self.advance_recovery(host);

@@ -9,7 +9,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_group::{
     CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, Response, Route, Rule, Sweeps,
-    TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
+    TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, Status, eip712};
@@ -21,6 +21,7 @@ use crate::{
     group::Group,
     groups::Groups,
     homes::Homes,
+    kept_times::KeptTimes,
     merged_reads::Merged,
     notes::{CopyRead, Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
@@ -89,6 +90,7 @@ pub struct Gateway {
     stored_marks: StoredMarks,
     latest_marks: LatestMarks,
     teller: TimeTeller,
+    kept_times: KeptTimes,
     outputs: Vec<Output>,
     pub(crate) work: Vec<(CallId, Work)>,
     seed: Seed,
@@ -123,6 +125,7 @@ impl Gateway {
             witness,
             latest_marks: LatestMarks::default(),
             teller: TimeTeller::default(),
+            kept_times: KeptTimes::default(),
             outputs: Vec::new(),
             work: Vec::new(),
             seed,
@@ -397,7 +400,11 @@ impl Process for Gateway {
                 (Message::WitnessMessage(witness_message), _) => {
                     // A replica that has just started must hear the time before it leads.
                     if matches!(witness_message, WitnessMessage::Ask { .. }) {
-                        Message::Time { reading: reading(host), pass_on: true }.send(host, route.peer);
+                        Message::Time {
+                            reading: self.kept_times.reading(host, route.peer.group),
+                            pass_on: true,
+                        }
+                        .send(host, route.peer);
                     }
                     self.latest_marks.hear(host, &route, &witness_message);
                     self.witness.receive(host, &self.config.network, &route, &witness_message)
@@ -481,13 +488,16 @@ impl Process for Gateway {
         self.serve_queues(host);
         let batch_due_ms = self.send_due_batches(host);
         self.give_up_overdue_calls(host);
-        let (network, reading) = (&self.config.network, reading(host));
+        let network = &self.config.network;
         self.teller.advance(
             host,
             network,
             network.groups(),
             |it| self.caller.is_served_directly(it),
-            reading,
+            |host, group| {
+                self.caller.pulse(group).inspect(|it| self.kept_times.hear(host, group, it.time_ms));
+                self.kept_times.reading(host, group)
+            },
         );
         let sequels_due_ms = if self.raw_sends.has_ended() { self.advanced_ms + 1 } else { u64::MAX };
         self.groups.end_turn();
@@ -507,8 +517,4 @@ fn is_denial(response: &Response) -> bool {
         Response::Cancelled(CancelOutcome::Status(status)) => denies(status),
         response => matches!(response, Response::Trouble(Trouble::NotFound)),
     }
-}
-
-fn reading(host: &dyn Host) -> TimeReading {
-    TimeReading { time_ms: host.wall_ms(), believed_ms: 0 }
 }

@@ -29,6 +29,7 @@ mod gateway;
 mod group;
 mod groups;
 mod homes;
+mod kept_times;
 mod merged_reads;
 mod notes;
 mod outcomes;

@@ -37,14 +37,6 @@ pub struct Allowances {
     /// The groups whose time may have been further off than that for a while. Only theirs may go back.
     #[serde(default)]
     pub wrong_times: Vec<WrongTime>,
-    /// The periods in which groups that were founded ahead took their time for true. They may have closed the
-    /// seconds that they then ran through for good, and so refuse what expires in them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub founded_ahead: Vec<WrongTime>,
-    /// The periods in which a group heard a time that was ahead from all its kinds of witness.
-    /// It may then refuse what has expired by that time.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub witnesses_ahead: Vec<WrongTime>,
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,

@@ -61,7 +61,8 @@ impl Monitor {
         if let Some(id) = self.singles.pop_front_if(is_up) {
             let single = &clients.transactions[&id];
             let may_linger = || {
-                clocks.may_linger(world, &id, single.sent_ms)
+                single.disputed_ms.iter().any(|call_ms| clocks.disagree_on(world, &id, call_ms))
+                    || clocks.may_linger(world, &id, single.sent_ms)
                     || expires_only_on_its_ledger(world, errors, id, single)
             };
             if single.answered_ms.is_some() || !may_linger() {

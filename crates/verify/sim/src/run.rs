@@ -18,7 +18,7 @@ use crate::{
     operator::Operator,
     world::{EPOCH_MS, World},
     wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks},
-    wrong_times::{misled_by_archives, misled_by_the_liar, wrong_times},
+    wrong_times::wrong_times,
 };
 
 /// For how long each step of the recovery may take, as in a scenario.
@@ -318,20 +318,13 @@ impl Run {
         self.recover();
         self.fetch_chains();
         let chains = self.both_chains();
-        let Self { world, clients, clocks, .. } = &*self;
+        let Self { world, clients, .. } = &*self;
         let plan = &world.plan;
         let allowances = Allowances {
             group_clocks_ms: CLOCK_SLACK_MS,
             wrong_times: wrong_times(world),
             recoveries: world.given_up.recoveries.clone(),
             restores_ms: world.given_up.restores_ms.clone(),
-            founded_ahead: clocks.founded_ahead(world),
-            witnesses_ahead: [
-                clocks.witnesses_ahead(world),
-                misled_by_the_liar(world),
-                misled_by_archives(world),
-            ]
-            .concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             has_format_9: plan.format == sb_protocol::format::Format::FIRST,
             ..Allowances::default()

@@ -3,7 +3,10 @@
 //! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
 //! nothing is timed but the singles of ledgers that are left a majority of right clocks. If every group is, all is timed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use sb_audit::WrongTime;
 use sb_protocol::{BundleId, Name, NodeId};
@@ -13,7 +16,7 @@ use crate::{
     dice::Dice,
     monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
-    wrong_times::clocks_needed,
+    wrong_times::{clocks_needed, misled_by_archives, misled_by_the_liar, wrong_times},
 };
 
 /// How soon after the clocks are right again service must be normal.
@@ -134,9 +137,30 @@ impl WrongClocks {
         self.misled.iter().all(|&group| world.network.home(id) != Some(group))
     }
 
+    /// Whether `id` may have expired by some clocks and not by others, during a call. It is then refused: a known issue.
+    pub(crate) fn disagree_on(&self, world: &World, id: &BundleId, call_ms: &Range<u64>) -> bool {
+        let (asked_ms, answered_ms) = (EPOCH_MS + call_ms.start, EPOCH_MS + call_ms.end);
+        let is_of_home = |it: &WrongTime| world.network.home(id) == Some(it.group);
+        let most_ahead_ms = |times: Vec<WrongTime>| {
+            let is_then = |it: &WrongTime| it.during_ms.start <= answered_ms && asked_ms < it.during_ms.end;
+            times.into_iter().filter(is_of_home).filter(is_then).map(|it| it.ahead_ms).max()
+        };
+        let has_run_through = |it: &WrongTime| {
+            let passed_ms = (u64::from(id.expiry_s()) * 1000).saturating_add_signed(-it.ahead_ms);
+            is_of_home(it) && it.during_ms.contains(&passed_ms) && passed_ms <= answered_ms
+        };
+        let own_ms = most_ahead_ms(wrong_times(world)).unwrap_or(0).max(0).unsigned_abs();
+        let heard =
+            [self.witnesses_ahead(world), misled_by_the_liar(world), misled_by_archives(world)].concat();
+        let is_any_wrong = !world.clock_moves.is_empty() || world.plan.lying_group().is_some();
+        is_any_wrong && id.is_expired_at(answered_ms + own_ms + 2 * world.network.slot_ms)
+            || most_ahead_ms(heard).is_some_and(|it| id.is_expired_at(answered_ms.saturating_add_signed(it)))
+            || self.founded_ahead(world).iter().any(has_run_through)
+    }
+
     /// The groups that were founded ahead, together with most gateways. Such a group may refuse what expires
     /// in the seconds that it has run through, even once all clocks are right: a known issue.
-    pub(crate) fn founded_ahead(&self, world: &World) -> Vec<WrongTime> {
+    fn founded_ahead(&self, world: &World) -> Vec<WrongTime> {
         match world.plan.episode {
             Some(Episode::Wrong { from_ms, for_ms, error_ms: ahead_ms @ 1.., .. })
                 if self.has_most_gateways(world) =>
@@ -151,7 +175,7 @@ impl WrongClocks {
 
     /// The groups whose witness groups were mostly founded ahead, together with most gateways.
     /// Such a group refuses what has expired by their time: a known issue.
-    pub(crate) fn witnesses_ahead(&self, world: &World) -> Vec<WrongTime> {
+    fn witnesses_ahead(&self, world: &World) -> Vec<WrongTime> {
         let Some(Episode::Wrong { from_ms, for_ms, error_ms: ahead_ms, .. }) = world.plan.episode else {
             return Vec::new();
         };

@@ -5,10 +5,7 @@
 
 use std::cell::Cell;
 
-use crate::{
-    Command, Context, Leader, OutsideTime,
-    time::running::{AGREEMENT_MS, TimeBounds},
-};
+use crate::{Command, Context, Leader, OutsideTime, time::running::AGREEMENT_MS};
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
@@ -74,52 +71,6 @@ impl<L: Leader> Context<'_, L> {
     /// Whether most gateways are further ahead of the group than clocks that agree can be.
     pub(crate) fn are_gateways_ahead(&self) -> bool {
         self.gateways_time().gateways_from_ms.is_some_and(|it| it > self.time_ms() + AGREEMENT_MS)
-    }
-
-    /// The time that has passed by its witnesses, even if the group's own has not.
-    pub fn earliest_ms(&self) -> u64 {
-        self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
-    }
-
-    /// A witness group that is silent now may be heard again before a single's cut.
-    fn bounds_at_the_cut(&self) -> TimeBounds {
-        let outside_time = self.readings.by_last_words(self.network, self.group, self.host.uptime_ms());
-        self.machine().0.running.bounds(self.time_ms(), &outside_time)
-    }
-
-    /// The time that most of its witnesses have reached, by their last word, or 0.
-    pub(crate) fn witnessed_ms(&self) -> u64 {
-        self.bounds_at_the_cut().witnessed_ms
-    }
-
-    /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
-    /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
-    pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
-        let bounds = self.bounds_at_the_cut();
-        let wait_ms = cut_ms.saturating_sub(self.host.uptime_ms());
-        bounds.ahead_ms.filter(|_| self.saves_singles()).map_or(0, |it| it.saturating_add(wait_ms))
-    }
-
-    /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
-    pub(crate) fn foreseen_ms(&self) -> u64 {
-        let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
-        foreseen_ms.and_then(|it| Some(it.min(self.gateways_time().gateways_from_ms?))).unwrap_or(0)
-    }
-
-    /// A second before the time that most gateways and most archives have reached, or 0. Neither can tell an outage
-    /// from a wrong step, so this only refuses new transactions, and fails none that is saved.
-    pub(crate) fn archives_time_ms(&self) -> u64 {
-        let archives_ms = self.replica.archives_time_ms(self.host.uptime_ms());
-        archives_ms.min(self.gateways_time().gateways_from_ms).map_or(0, |it| it.saturating_sub(AGREEMENT_MS))
-    }
-
-    /// The latest expiry that a bundle may have now.
-    pub fn latest_expiry_s(&self) -> u64 {
-        self.latest_expiry_s_at(self.time_ms())
-    }
-
-    pub(crate) fn latest_expiry_s_at(&self, time_ms: u64) -> u64 {
-        time_ms.div_ceil(1000) + u64::from(self.network.max_lifetime_s)
     }
 
     /// Tells later leaders of an uptime before which they must not take the role's next paced step. Each replica

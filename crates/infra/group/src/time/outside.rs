@@ -24,7 +24,8 @@ const AGREEMENT_MS: u64 = 300;
 pub struct TimeReading {
     /// A gateway's clock, or a group's time.
     pub time_ms: u64,
-    /// A group's time, less the steps forward that it doubts. 0 from a gateway, which cannot tell.
+    /// A group's time, less the steps forward that it doubts. From a gateway, a time that it once had in common with
+    /// the group that it tells, plus its uptime since, or 0.
     pub believed_ms: u64,
 }
 
@@ -42,11 +43,17 @@ pub struct OutsideTime {
 }
 
 impl OutsideTime {
-    /// The time, if most gateways and most witness groups agree on it.
-    pub(crate) fn agreed_ms(&self) -> Option<u64> {
-        let (gateways_ms, groups_ms) = self.gateways_until_ms.zip(self.groups_until_ms)?;
+    /// The time, if two of these agree on it: most gateways, most witness groups, and most archives. Or if only the
+    /// archives have been heard.
+    pub(crate) fn agreed_ms(&self, archives_ms: Option<u64>) -> Option<u64> {
+        let (gateways_ms, groups_ms) = (self.gateways_until_ms, self.groups_until_ms);
+        if gateways_ms.or(groups_ms).is_none() {
+            return archives_ms;
+        }
+        let pairs = [gateways_ms.zip(groups_ms), groups_ms.zip(archives_ms), gateways_ms.zip(archives_ms)];
+        let (one_ms, other_ms) = pairs.into_iter().flatten().find(|it| it.0.abs_diff(it.1) < AGREEMENT_MS)?;
         // Each was on its way for a while, so the later is nearer the truth.
-        (gateways_ms.abs_diff(groups_ms) < AGREEMENT_MS).then_some(gateways_ms.max(groups_ms))
+        Some(one_ms.max(other_ms))
     }
 }
 
@@ -57,21 +64,22 @@ pub struct TimeTeller {
 }
 
 impl TimeTeller {
-    /// Sends `reading` to every replica of `groups`, if that is due. Any of them may lead next.
+    /// Sends a reading to every replica of `groups`, if that is due. Any of them may lead next.
     pub fn advance(
         &mut self,
         host: &mut dyn Host,
         network: &Network,
         groups: impl Iterator<Item = Name>,
         reaches_leader: impl Fn(Name) -> bool,
-        reading: TimeReading,
+        mut reading_for: impl FnMut(&dyn Host, Name) -> TimeReading,
     ) {
         if host.uptime_ms() < self.due_ms {
             return;
         }
         self.due_ms = host.uptime_ms() + TELL_EVERY_MS;
         for group in groups {
-            let message = Message::Time { reading, pass_on: !reaches_leader(group) };
+            let message =
+                Message::Time { reading: reading_for(host, group), pass_on: !reaches_leader(group) };
             for &number in network.members(group).unwrap_or_default() {
                 message.send(host, NodeId { group, number });
             }
@@ -119,22 +127,40 @@ struct Tally {
 #[derive(Default)]
 pub(crate) struct Readings {
     gateways: BTreeMap<u16, Heard>,
+    /// Most gateways' time when they were first heard, or last stepped back, and the uptime then.
+    unstepped: Option<(u64, u64)>,
     groups: BTreeMap<Name, Heard>,
     recount: Recount,
+    review_ms: u64,
     /// A builder has a witness group for each ledger, and asks what they say for each call that it saves.
     tally: Cell<Option<Tally>>,
 }
 
 impl Readings {
-    /// Says whether it is worth working out anew what most witnesses say.
-    pub(crate) fn hear(&mut self, from: NodeId, reading: TimeReading, now_ms: u64) -> bool {
+    pub(crate) fn hear(&mut self, network: &Network, from: NodeId, reading: TimeReading, now_ms: u64) {
         if from.is_gateway() {
             self.gateways.insert(from.number, (reading, now_ms));
-            return true;
+            // A reading may have been on its way for a while, so only a large step back counts.
+            if let Some(time_ms) = self.gateways_time(network, now_ms).gateways_from_ms
+                && self.unstepped_ms(now_ms).is_none_or(|it| time_ms.saturating_add(STALE_MS) < it)
+            {
+                self.unstepped = Some((time_ms, now_ms));
+            }
+            self.review_ms = now_ms;
+            return;
         }
         self.groups.insert(from.group, (reading, now_ms));
-        let is_due = self.recount.is_due(self.groups.len());
-        self.tally.get_mut().take_if(|_| is_due);
+        if self.recount.is_due(self.groups.len()) {
+            (*self.tally.get_mut(), self.review_ms) = (None, now_ms);
+        }
+    }
+
+    /// Says whether it is worth working out anew what most witnesses say. The archives' time comes with no reading.
+    pub(crate) fn is_review_due(&mut self, now_ms: u64) -> bool {
+        let is_due = now_ms >= self.review_ms;
+        if is_due {
+            self.review_ms = now_ms + TELL_EVERY_MS;
+        }
         is_due
     }
 
@@ -171,12 +197,30 @@ impl Readings {
 
     /// The same for the gateways alone.
     pub(crate) fn gateways_time(&self, network: &Network, now_ms: u64) -> OutsideTime {
-        let gateways: Vec<_> = network.gateways.iter().map(|number| self.gateways.get(number)).collect();
+        let gateways = self.of_gateways(network);
         OutsideTime {
             gateways_from_ms: reached_by_most(&gateways, now_ms, |reading| reading.time_ms),
             gateways_until_ms: unpassed_by_most(&gateways, now_ms),
             ..OutsideTime::default()
         }
+    }
+
+    /// The time that most gateways have reached, less any step forward since they were first heard.
+    pub(crate) fn unstepped_gateways_ms(&self, network: &Network, now_ms: u64) -> Option<u64> {
+        self.gateways_time(network, now_ms).gateways_from_ms.min(self.unstepped_ms(now_ms))
+    }
+
+    fn unstepped_ms(&self, now_ms: u64) -> Option<u64> {
+        self.unstepped.map(|(time_ms, at_ms)| time_ms.saturating_add(now_ms - at_ms))
+    }
+
+    /// The group's own earlier time, as far as most gateways have kept it going.
+    pub(crate) fn kept_by_gateways_ms(&self, network: &Network, now_ms: u64) -> Option<u64> {
+        reached_by_most(&self.of_gateways(network), now_ms, |reading| reading.believed_ms)
+    }
+
+    fn of_gateways(&self, network: &Network) -> Vec<Option<&Heard>> {
+        network.gateways.iter().map(|number| self.gateways.get(number)).collect()
     }
 
     /// What all would say if the witness groups that have fallen silent were heard again, and had not changed.

@@ -21,7 +21,7 @@ use crate::OutsideTime;
 /// Times that are this close agree.
 pub(super) const AGREEMENT_MS: u64 = 1000;
 /// A cut may come this much late, or hear witnesses whose readings took that much less time to come.
-const CUT_SLACK_MS: u64 = 200;
+pub(super) const CUT_SLACK_MS: u64 = 200;
 /// A pending bundle's life may be this much off, since a change of leader can lose some running time.
 const BELIEVED_STEP_MS: u64 = 10_000;
 /// Steps are gathered until they come to this much, so that drift does not make a record each second.
@@ -36,6 +36,8 @@ const LEAP_PER_LASTED: u64 = 60;
 const DRAINED_AFTER_MS: u64 = 60_000;
 /// How far history has come is noted this many times in one retention, at most.
 const NOTES_PER_RETENTION: u64 = 256;
+/// From this format on, a step forward does not shorten a bundle's life, and witness groups can deny a step back.
+const DOUBTS_MORE_FROM_FORMAT: u16 = 10;
 
 /// A leader's housekeeping, about once a second.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -125,14 +127,18 @@ impl RunningTime {
     }
 
     /// Takes in housekeeping that was done at `time_ms`, and returns the time as far as it is believed.
-    pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize) -> u64 {
+    pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize, format: u16) -> u64 {
         self.now_ms += tidy.ran_ms;
         self.note_time(time_ms);
-        // Gateways share machines with replicas, so their word alone does not bear out a step forward.
-        let undoubted_ms = self.believed_ms().max(tidy.outside_time.groups_from_ms.unwrap_or(0));
+        // Gateways share machines with replicas, so their word alone does not bear out a step, either way.
+        let groups_ms = tidy.outside_time.groups_from_ms.unwrap_or(0);
+        let undoubted_ms = self.believed_ms().max(groups_ms);
+        let has_gone_behind =
+            format >= DOUBTS_MORE_FROM_FORMAT && self.carried_ms().min(groups_ms) > time_ms + AGREEMENT_MS;
         if let Some(agreed_ms) = tidy.outside_time.gateways_from_ms
             && agreed_ms.abs_diff(time_ms) < AGREEMENT_MS
             && time_ms.saturating_sub(undoubted_ms) <= BELIEVED_STEP_MS
+            && !has_gone_behind
         {
             self.agreed_ahead_ms = Some(agreed_ms.min(time_ms) as i64 - self.now_ms as i64);
         }
@@ -146,6 +152,12 @@ impl RunningTime {
 
         self.doubted_ms = time_ms - self.believed_ms();
         self.believed_ms()
+    }
+
+    /// The last time that most gateways agreed with, plus the running time since, or 0. The running time never
+    /// outruns the true time, so this is ahead of the group's only after a step back.
+    pub(crate) fn carried_ms(&self) -> u64 {
+        self.agreed_ahead_ms.map_or(0, |it| self.now_ms.saturating_add_signed(it))
     }
 
     /// The time at the last housekeeping, less the steps forward that are doubted.
@@ -168,12 +180,11 @@ impl RunningTime {
     /// Weighs what is heard at `time_ms`. Witnesses that have stepped ahead do not raise the earliest time, so
     /// they cannot stop a ledger's singles. Those that believe their time do: the group may have been founded behind.
     pub(crate) fn bounds(&self, time_ms: u64, outside_time: &OutsideTime) -> TimeBounds {
-        let has_stepped = !self.steps.is_empty() && time_ms > self.believed_ms() + BELIEVED_STEP_MS;
+        let has_stepped = self.has_stepped(time_ms);
         let gateways_ms = outside_time.gateways_from_ms.unwrap_or(0);
         let witnessed_ms = gateways_ms.min(outside_time.groups_from_ms.unwrap_or(0));
         let proven_ms = if has_stepped { witnessed_ms } else { 0 };
-        // The running time never outruns the true time, so this is ahead only after a step back.
-        let carried_ms = self.agreed_ahead_ms.map_or(0, |it| self.now_ms.saturating_add_signed(it));
+        let carried_ms = self.carried_ms();
         let seconded_ms = if has_stepped { Some(0) } else { outside_time.groups_until_ms };
         let latest_ms = outside_time.gateways_until_ms.zip(seconded_ms).map(|(one, other)| one.max(other));
         // A group tells its believed time as of its last housekeeping, so `witnessed_ms` lags, and catches up in leaps.
@@ -244,8 +255,20 @@ impl RunningTime {
         self.notes.iter_mut().for_each(|(at_ms, _)| *at_ms += by_ms);
     }
 
-    pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64) -> Deadline {
-        Deadline(self.now_ms + (u64::from(id.expiry_s()) * 1000).saturating_sub(time_ms))
+    /// A step that is in doubt takes nothing off a bundle's life, unless its wallet must have taken that step too.
+    /// A single cannot wait for that long.
+    pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64, format: u16) -> Deadline {
+        let life_ms = |from_ms| (u64::from(id.expiry_s()) * 1000).saturating_sub(from_ms);
+        let unstepped_life_ms = life_ms(self.believed_ms());
+        let may_be_ahead = format >= DOUBTS_MORE_FROM_FORMAT
+            && id.single_on().is_none()
+            && self.has_stepped(time_ms)
+            && unstepped_life_ms <= self.max_lifetime_ms + BELIEVED_STEP_MS;
+        Deadline(self.now_ms + if may_be_ahead { unstepped_life_ms } else { life_ms(time_ms) })
+    }
+
+    fn has_stepped(&self, time_ms: u64) -> bool {
+        !self.steps.is_empty() && time_ms > self.believed_ms() + BELIEVED_STEP_MS
     }
 
     /// A bundle has the life that it had left when it was saved, whatever the time says later, unless
@@ -295,9 +318,9 @@ mod tests {
     /// For how many seconds a step is doubted by a group that holds so many ids.
     fn doubted_for_s(step_ms: u64, ids: usize) -> u64 {
         let mut running = configured();
-        running.advance(0, &SECOND, ids);
+        running.advance(0, &SECOND, ids, 10);
         let mut times_ms = (1..).map(|second| second * 1000 + step_ms);
-        times_ms.position(|time_ms| running.advance(time_ms, &SECOND, ids) == time_ms).unwrap() as u64
+        times_ms.position(|time_ms| running.advance(time_ms, &SECOND, ids, 10) == time_ms).unwrap() as u64
     }
 
     #[test]
@@ -314,7 +337,7 @@ mod tests {
         for second in 1..=3 * 86_400 {
             // The clocks gain 100 parts in a million, and each hour an election loses 1.5 s of running time.
             time_ms += 1000 + u64::from(second % 10 == 0) + if second % 3600 == 0 { 1500 } else { 0 };
-            running.advance(time_ms, &SECOND, CONVINCING_IDS);
+            running.advance(time_ms, &SECOND, CONVINCING_IDS, 10);
             assert!(running.doubted_ms <= 8640 + 25 * 1500 + 1000 && running.steps.len() <= 50);
         }
     }
@@ -324,7 +347,7 @@ mod tests {
         let mut running = configured();
         for second in 0..2 * 86_400 {
             let ahead_ms = if second >= 86_390 { 320_000 } else { second.min(1) * 20_000 };
-            running.advance(second * 1000 + ahead_ms, &SECOND, 0);
+            running.advance(second * 1000 + ahead_ms, &SECOND, 0, 10);
             assert_eq!(running.doubted_ms >= 300_000, (86_390..=86_390 + 86_400).contains(&second));
         }
     }
@@ -334,14 +357,14 @@ mod tests {
         let mut running = configured();
         running.begin_at(5000);
         running.begin_at(5000 + WEEK_MS);
-        assert_eq!(running.advance(6000 + WEEK_MS, &SECOND, 0), 6000);
+        assert_eq!(running.advance(6000 + WEEK_MS, &SECOND, 0, 10), 6000);
     }
 
     #[test]
     fn a_long_retention_needs_few_notes_and_is_never_cut_short() {
         let mut running = configured();
         for second in 1..30_000 {
-            running.advance(second * 1000, &SECOND, 0);
+            running.advance(second * 1000, &SECOND, 0, 10);
             let horizon = running.horizon(Horizon { record: second, ..Horizon::default() });
             assert!(horizon.map_or(second <= 10_000, |it| (10_000..10_050).contains(&(second - it.record))));
             assert!(running.notes.len() <= 258);

@@ -43,21 +43,7 @@ impl Judge<'_> {
             Refusal::Denied => audit.setting.allowances.never_policy,
             Refusal::Expired => {
                 let ahead_ms = audit.ahead_ms(&id, call.asked_ms, call.answered_ms);
-                let has_run_through = |it: &crate::WrongTime| {
-                    let passed_ms = expiry_ms.saturating_add_signed(-it.ahead_ms);
-                    audit.network.home(&id) == Some(it.group)
-                        && it.during_ms.contains(&passed_ms)
-                        && passed_ms <= call.answered_ms
-                };
-                let has_heard_it_pass = |it: &crate::WrongTime| {
-                    audit.network.home(&id) == Some(it.group)
-                        && it.during_ms.start <= call.answered_ms
-                        && call.asked_ms < it.during_ms.end
-                        && id.is_expired_at(call.answered_ms.saturating_add_signed(it.ahead_ms))
-                };
                 id.is_expired_at(call.answered_ms.saturating_add(ahead_ms))
-                    || audit.setting.allowances.witnesses_ahead.iter().any(has_heard_it_pass)
-                    || audit.setting.allowances.founded_ahead.iter().any(has_run_through)
             }
             Refusal::LivesTooLong => {
                 let behind_ms = audit.behind_ms(&id, call.asked_ms, call.answered_ms);

@@ -73,40 +73,6 @@ fn a_ledgers_time_goes_back_only_as_far_as_its_own_clocks_were_wrong_and_only_th
 }
 
 #[test]
-fn a_closed_second_excuses_a_refusal_only_by_its_own_group_and_of_what_expires_in_it() {
-    // The group's own time passes the expiry at `passed_ms`, and the refusal comes at 7,000 ms.
-    let passes = |group, (from_ms, until_ms), passed_ms| {
-        let mut story = Story::new();
-        story.send(7000, vec![pay(Ann, Bob, 1)], Answer::Refused(sb_protocol::Refusal::Expired));
-        let ahead_ms = u64::from(story.sent.last().unwrap().id.expiry_s()) * 1000 - time_ms(passed_ms);
-        story.setting.allowances.founded_ahead = wrong_time(group, from_ms, until_ms, ahead_ms as i64);
-        keeps(Promise::HonestFailure, &story.verdict())
-    };
-    assert!(passes(PAY, (1000, 3000), 2000));
-    assert!(!passes(TICKETS, (1000, 3000), 2000), "another group has closed it");
-    assert!(!passes(PAY, (1000, 3000), 0), "it has closed only later seconds");
-    assert!(!passes(PAY, (1000, 3000), 4000), "it has closed only earlier seconds");
-    assert!(!passes(PAY, (1000, 20_000), 9000), "it has not come to that second yet");
-}
-
-#[test]
-fn witnesses_that_are_ahead_excuse_a_refusal_only_meanwhile_and_of_what_has_expired_by_their_time() {
-    // Their time passes the expiry at `passed_ms`, and the refusal comes at 7,000 ms.
-    let passes = |group, (from_ms, until_ms), passed_ms| {
-        let mut story = Story::new();
-        story.send(7000, vec![pay(Ann, Bob, 1)], Answer::Refused(sb_protocol::Refusal::Expired));
-        let ahead_ms = u64::from(story.sent.last().unwrap().id.expiry_s()) * 1000 - time_ms(passed_ms);
-        story.setting.allowances.witnesses_ahead = wrong_time(group, from_ms, until_ms, ahead_ms as i64);
-        keeps(Promise::HonestFailure, &story.verdict())
-    };
-    assert!(passes(PAY, (6000, 8000), 2000));
-    assert!(!passes(TICKETS, (6000, 8000), 2000), "they have misled another group");
-    assert!(!passes(PAY, (1000, 3000), 2000), "they had been put right");
-    assert!(!passes(PAY, (9000, 20_000), 2000), "they misled it later");
-    assert!(!passes(PAY, (6000, 20_000), 9000), "it has not expired by their time either");
-}
-
-#[test]
 fn a_slot_comes_again_only_on_a_ledger_whose_clocks_were_wrong() {
     let passes = |wrong_times| {
         let mut story = Story::new();

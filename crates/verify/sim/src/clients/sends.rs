@@ -1,5 +1,7 @@
 //! A transaction's life: sent, sent again, perhaps cancelled, and waited for.
 
+use std::ops::Range;
+
 use sb_audit::{Answer, Flaw, Promise, Seen, Sent};
 use sb_client::{
     ApiError, Report,
@@ -31,6 +33,8 @@ pub(crate) struct Transaction {
     pub(super) attempted_ms: u64,
     /// When it was first refused for a real reason, or its outcome told.
     pub(crate) answered_ms: Option<u64>,
+    /// When the calls were made and answered whose refusals may mean that clocks disagree.
+    pub(crate) disputed_ms: Vec<Range<u64>>,
     /// When its status first read as pruned. An outage that outlasts the retention can hide its outcome.
     pub(crate) pruned_ms: Option<u64>,
 }
@@ -119,6 +123,7 @@ impl Clients {
                 outcome: None,
                 attempted_ms: sent_ms,
                 answered_ms: None,
+                disputed_ms: Vec::new(),
                 pruned_ms: None,
             },
         );
@@ -180,6 +185,9 @@ impl Clients {
             Err(ApiError::Refused(refusal @ Refusal::Overloaded { retry_after_ms }))
                 if !self.is_overloaded(world, call, id) =>
             {
+                if refusal == sb_group::CLOCKS_DISAGREE {
+                    self.transaction(id).disputed_ms.push(call.asked_ms..world.now_ms);
+                }
                 self.go_on(world, call, (id, Errand::Send { id, notify }), retry_after_ms);
                 Answer::Refused(refusal)
             }

@@ -4,13 +4,13 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetReceipt, GetStatus, SendBundle},
 };
-use sb_group::{Message, Response};
+use sb_group::{CLOCKS_DISAGREE, Message, Response};
 use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, GATEWAYS, SHOP, THREE_LEDGERS, TICKETS,
-    clocks::{HOUR_MS, pay_on, reboot, three_ledgers},
+    clocks::{HOUR_MS, has_expired, pay_on, reboot, three_ledgers},
     is_certificate,
     machines::{follower, kill_all_but, kill_peers, nodes, override_on},
     purchases::{ending, purchase, send_a_chain, start},
@@ -98,7 +98,7 @@ fn a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead() 
     story.wait_ms(5000);
     let single = pay_on(&mut story, &[CASH], 60);
     let id = single.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
-    assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
+    assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()));
     let mut is_first = true;
     story.lose(move |_, _, _, message| {
         matches!(message, Some(Message::Answer { response: Response::Saved(_), .. }))
@@ -500,20 +500,33 @@ fn a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow() 
     assert!(ids.len() < 180, "the story needs a step");
 }
 
-// Known issue: a single that has expired only by its ledger's time waits for its true expiry.
-#[test]
-#[should_panic(expected = "it is pending after its second cut")]
-fn a_single_is_final_within_2_s_though_it_expires_by_its_ledgers_wrong_time() {
+/// Sends two singles with this life while `groups` are 2.5 s ahead. Those that are acknowledged must end in time.
+fn send_to_a_full_block_while_ahead(groups: &[Name], lifetime_s: u32) -> Vec<Status> {
     let mut story = three_ledgers();
-    story.members(CASH).into_iter().for_each(|id| story.move_clock(id, 2500));
+    set_clocks(&mut story, groups, 2500);
     story.wait_ms(25_000);
-    // The second misses the last cut at which it could land, and has room in the next.
+    // With 3 s to live, the second misses the last cut at which it could land, and has room in the next.
     let block_size = sb_ledger::BlockSize { singles: 1, ..Default::default() };
     let leader = story.leader(CASH);
     story.wait_until_slot_age(100);
-    let singles = [(); 2].map(|()| pay_on(&mut story, &[CASH], 3));
-    let ids = singles.map(|single| story.send(&single).unwrap());
+    let singles = [(); 2].map(|()| pay_on(&mut story, &[CASH], lifetime_s));
+    let ids = Vec::from_iter(singles.iter().filter_map(|single| story.send(single).ok()));
     story.change_policy(leader, sb_ledger::StandardPolicy { block_size, ..Default::default() });
     story.wait_ms(1950);
     assert!(ids.iter().all(|&id| story.status(id).is_final()), "it is pending after its second cut");
+    ids.into_iter().map(|id| story.status(id)).collect()
+}
+
+#[test]
+fn a_single_is_refused_or_final_within_2_s_though_it_expires_by_its_ledgers_wrong_time() {
+    assert_eq!([3, 4].map(|lifetime_s| send_to_a_full_block_while_ahead(&[CASH], lifetime_s).len()), [0, 2]);
+}
+
+// Known issue: with all clocks ahead, such a single fails as expired before its expiry.
+// Every node sees here what it would see if all had stood still for 2.5 s, when it must be final within 2 s.
+#[test]
+#[should_panic(expected = "it has a second to live")]
+fn no_single_fails_as_expired_early_though_all_clocks_are_ahead() {
+    let ends = send_to_a_full_block_while_ahead(&ALL, 3);
+    assert!(!ends.into_iter().any(has_expired), "it has a second to live");
 }

@@ -1,7 +1,7 @@
 //! Clocks that go wrong, and are put right.
 
 use sb_client::api::{GetHead, SendBundle, Simulate};
-use sb_group::{Message, TimeReading};
+use sb_group::{CLOCKS_DISAGREE, Message, TimeReading};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
 use sb_sim::{ResumedClocks, Story};
 
@@ -261,7 +261,8 @@ fn what_expired_during_an_outage_of_the_whole_network_fails_within_30_s() {
 }
 
 /// A ledger is off for `outage_ms`. Then the clocks of `witnesses` are right, or an hour behind.
-fn assert_single_expires_within_2_s(outage_ms: u64, witnesses: &[Name]) {
+/// A single that expires before its cut fails in time, unless they are behind and it `is_refused`.
+fn assert_single_expires_within_2_s(outage_ms: u64, witnesses: &[Name], is_refused: bool) {
     for by_ms in [0, -HOUR_MS] {
         let network = Network { slot_ms: 750, ..Story::network(&THREE_LEDGERS) };
         let mut story = Story::start(0, network, genesis(2, 1000));
@@ -271,6 +272,9 @@ fn assert_single_expires_within_2_s(outage_ms: u64, witnesses: &[Name]) {
         // It expires at 31,000 ms, and the next cut is at 31,500.
         story.wait_ms(30_800 - story.now_ms());
         let single = pay_on(&mut story, &[CASH], 1);
+        if is_refused && by_ms < 0 {
+            return assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()));
+        }
         let id = story.send(&single).unwrap();
         story.wait_ms(2000);
         let status = story.status(id);
@@ -280,22 +284,19 @@ fn assert_single_expires_within_2_s(outage_ms: u64, witnesses: &[Name]) {
 
 #[test]
 fn gateways_alone_cannot_keep_an_expired_single_pending() {
-    assert_single_expires_within_2_s(0, &[NodeId::GATEWAYS]);
+    assert_single_expires_within_2_s(0, &[NodeId::GATEWAYS], false);
 }
 
-// Known issue: a ledger that has had an outage does not fail what has expired while most gateways are behind.
-// It sees here what it would see if it had come back at once, with its clocks ahead.
+/// The ledger sees here what it would see if it had come back at once, with its clocks ahead.
 #[test]
-#[should_panic(expected = "with gateways -3600000 ms off, it is Pending")]
-fn a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind() {
-    assert_single_expires_within_2_s(20_000, &[NodeId::GATEWAYS]);
+fn a_single_that_expires_before_its_cut_is_refused_while_the_gateways_are_behind() {
+    assert_single_expires_within_2_s(20_000, &[NodeId::GATEWAYS], true);
 }
 
-// Known issue: nor does any ledger while the builder groups are behind too. It may have been founded ahead.
+/// The ledger may have been founded ahead.
 #[test]
-#[should_panic(expected = "with gateways -3600000 ms off, it is Pending")]
-fn a_single_that_expires_before_its_cut_fails_within_2_s_though_all_its_witnesses_are_behind() {
-    assert_single_expires_within_2_s(0, &[NodeId::GATEWAYS, BUILDER]);
+fn a_single_that_expires_before_its_cut_is_refused_while_all_its_witnesses_are_behind() {
+    assert_single_expires_within_2_s(0, &[NodeId::GATEWAYS, BUILDER], true);
 }
 
 // Known issue: with most of the whole network's clocks behind, a transaction lands after its expiry.
@@ -313,7 +314,7 @@ fn nothing_lands_after_its_expiry_though_all_clocks_are_behind() {
 }
 
 /// A network in which these `groups` are founded with their clocks an hour ahead.
-fn founded_ahead(groups: &[Name]) -> Story {
+pub(crate) fn founded_ahead(groups: &[Name]) -> Story {
     let network = Network { retention_s: Some(60), ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::found(0, network, genesis(2, 1000));
     let nodes = nodes(&story, groups);
@@ -331,7 +332,7 @@ fn a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one()
     reboot(&mut story, &replicas, 0, -100_000);
     let single = pay_on(&mut story, &[CASH], 5);
     story.wait_ms(30_000);
-    assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
+    assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()));
     assert_good_singles_land(&mut story);
 }
 
@@ -343,7 +344,7 @@ fn a_ledger_whose_clocks_stood_still_in_its_outage_takes_no_expired_single_and_e
     let replicas = story.members(CASH);
     reboot(&mut story, &replicas, 90_000, -90_000);
     story.wait_ms(3000);
-    assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
+    assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()));
     assert_good_singles_land(&mut story);
 }
 
@@ -364,7 +365,7 @@ fn a_ledger_whose_machines_stood_still_takes_no_expired_single() {
     story.wait_ms(90_000);
     machines.iter().for_each(|&id| story.resume_machine(id, &mut paused, ResumedClocks::Stale));
     story.wait_ms(1000);
-    assert_eq!(story.send(&single), Err(Refusal::Expired.into()), "an expired single is taken");
+    assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()), "an expired single is taken");
 }
 
 // Known issue: a lying builder group gets a ledger's good singles refused, while most gateways' clocks are ahead.
@@ -406,18 +407,14 @@ fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_b
     come_back_behind_without(&[BUILDER]);
 }
 
-// Known issue: a ledger that comes back behind lands a single late, if only the gateways can show how long it was off.
-// It sees here what it would see after an outage of 30 s, with the gateways' clocks a minute ahead since then.
+/// The gateways' uptime shows how long the ledger was off.
 #[test]
-#[should_panic(expected = "it has landed after its expiry")]
 fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_archives_are_down_too() {
     come_back_behind_without(&[BUILDER, Story::ARCHIVES]);
 }
 
-// Known issue: with most of the whole network's clocks ahead, a bundle fails as expired before its expiry.
-// Every node sees here what it would see after an outage of 280 s.
+/// Every node sees here what it would see after an outage of 280 s, so there the failure comes that much late.
 #[test]
-#[should_panic(expected = "it has minutes to live")]
 fn nothing_fails_as_expired_early_though_all_clocks_are_ahead() {
     let mut story = three_ledgers();
     let all = nodes(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
@@ -428,10 +425,14 @@ fn nothing_fails_as_expired_early_though_all_clocks_are_ahead() {
     let id = story.send(&bundle).unwrap();
     story.wait_ms(30_000);
     assert!(!has_expired(story.status(id)), "it has minutes to live");
+    story.wait_ms(255_000);
+    assert!(!has_expired(story.status(id)), "it has 15 s to live");
+    story.wait_ms(20_000);
+    assert!(has_expired(story.status(id)));
 }
 
 #[track_caller]
-fn assert_good_singles_land(story: &mut Story) {
+pub(crate) fn assert_good_singles_land(story: &mut Story) {
     let ids = pay_each_second(story, 5, 5);
     story.wait_ms(1000);
     assert_eq!(story.tally(&ids), [("applied", 5)].into(), "good singles are refused");
@@ -580,7 +581,7 @@ fn a_ledger_that_was_added_while_all_were_ahead_takes_good_singles_when_the_true
 // Known issue: a builder group refuses good bundles when its witnesses agree on a time that is ahead.
 // It sees here what it would see after an outage of an hour more, with its own clocks an hour behind.
 #[test]
-#[should_panic(expected = "after an outage of 30000 ms, a good bundle is refused: Some(Refused(Expired))")]
+#[should_panic(expected = "after an outage of 30000 ms, a good bundle is refused: Some(Refused(Overloaded")]
 fn a_builder_group_that_has_had_an_outage_takes_good_bundles_though_its_witnesses_have_always_been_ahead() {
     let mut story = founded_ahead(&[CASH, FEES, TICKETS, NodeId::GATEWAYS]);
     let replicas = story.members(BUILDER);
@@ -758,7 +759,7 @@ fn is_left_pending_by_a_builder_that_comes_back(ahead_ms: i64, has_restarted: bo
     story.wait_until_slot_age(50);
     let single = pay_on(&mut story, &[CASH], 10);
     let sent = story.send(&single);
-    assert!(sent.is_ok() || ahead_ms > 0 && sent == Err(Refusal::Expired.into()), "{sent:?}");
+    assert!(sent.is_ok() || ahead_ms > 0 && sent == Err(CLOCKS_DISAGREE.into()), "{sent:?}");
     story.heal();
     story.wait_ms(2000);
     sent.is_ok_and(|id| !story.status(id).is_final())

@@ -115,7 +115,7 @@ fn a_bundle_that_fast_clocks_have_refused_has_no_status_after_an_override_and_ca
     };
     restart_with_clocks_moved(&mut story, 10_800_000);
     let purchase = purchase(&mut story, 1, 300);
-    assert_eq!(story.send(&purchase), Err(ApiError::Refused(sb_protocol::Refusal::Expired)));
+    assert_eq!(story.send(&purchase), Err(sb_group::CLOCKS_DISAGREE.into()));
     story.wait_ms(1000);
     restart_with_clocks_moved(&mut story, -10_800_000);
     let survivor = story.leader(BUILDER);

@@ -8,6 +8,7 @@ mod chance;
 mod clock_steps;
 mod clocks;
 mod damaged_history;
+mod disputed_expiry;
 mod empty_builder;
 mod evm;
 mod failover;

@@ -1,7 +1,7 @@
 //! Groups that have lost machines, and are being mended.
 
-use sb_client::api::{ApiError, GetStatus, SendBundle};
-use sb_protocol::{NodeId, Refusal, Status};
+use sb_client::api::{GetStatus, SendBundle};
+use sb_protocol::{NodeId, Status};
 use sb_replica::Operation;
 use sb_sim::Story;
 
@@ -113,7 +113,7 @@ fn a_ledger_of_two_comes_back_from_the_future_once_both_clocks_are_right() {
     story.wait_ms(25_000);
     let alice = Story::user(1);
     let single = story.sign_payment(&alice, 60, &[CASH]);
-    assert_eq!(story.send(&single), Err(ApiError::Refused(Refusal::Expired)), "it must be in the future");
+    assert_eq!(story.send(&single), Err(sb_group::CLOCKS_DISAGREE.into()), "it must be in the future");
 
     story.move_clock(REPLICAS[0], -HOUR_MS);
     story.wait_ms(35_000);

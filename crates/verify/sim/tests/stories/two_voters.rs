@@ -96,9 +96,8 @@ fn one_clock_of_two_that_drifts_away_does_not_stop_a_ledgers_bundles() {
     assert_a_sale_lands_after_a_drift(0);
 }
 
-// Known issue: two voters can follow a clock that drifts away, while the gateways and the witness groups disagree.
+/// The archives side with the builder group.
 #[test]
-#[should_panic(expected = "drifts by")]
 fn one_clock_of_two_that_drifts_away_does_not_stop_a_ledger_whose_witnesses_disagree() {
     assert_a_sale_lands_after_a_drift(5000);
 }
@@ -152,10 +151,8 @@ fn one_fast_clock_of_two_is_not_chosen_on_the_word_of_one_builder_group_of_two()
     }
 }
 
-// Known issue: two voters that restart take the clock that most witness groups bear out, even if it is wrong.
-// They see what they would see if the other clock and the gateways were a minute slow.
+/// The archives side with the gateways.
 #[test]
-#[should_panic(expected = "it keeps to the fast clock: Some(Refused(Expired))")]
 fn one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_fast() {
     let (mut story, replicas) = leave_two_voters();
     restart_beside_a_fast_builder(&mut story, BUILDER, replicas);
@@ -165,10 +162,8 @@ fn one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_f
     assert!(error.is_none(), "it keeps to the fast clock: {error:?}");
 }
 
-// Known issue: two voters that hear no witness's time can keep to the wrong clock.
-// They see what they would see after an outage of 20 s, if the other clock were 20 s fast.
+/// It still hears its archives.
 #[test]
-#[should_panic(expected = "it keeps to the slow clock")]
 fn one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness() {
     let (mut story, replicas) = leave_two_voters();
     story.lose(|_, _, to, message| to.group == CASH && matches!(message, Some(Message::Time { .. })));
@@ -180,9 +175,7 @@ fn one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness() {
     assert!(a_sale_lands(&mut story), "it keeps to the slow clock");
 }
 
-// Known issue: the word of half of the witness groups does not choose between two clocks.
 #[test]
-#[should_panic(expected = "it keeps to the slow clock")]
 fn one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_one_builder_group_of_two() {
     let (mut story, replicas) = leave_two_voters();
     let added = Story::builder(1, u32::MAX);
@@ -194,4 +187,17 @@ fn one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_one_builder_group_of_
     replicas.iter().for_each(|&id| story.boot(id));
     story.wait_ms(8000);
     assert!(a_sale_lands(&mut story), "it keeps to the slow clock");
+}
+
+// Known issue: two voters take the clock that most others bear out, even if it is wrong.
+// They see what they would see if the other clock and the gateways were a minute slow.
+#[test]
+#[should_panic(expected = "it keeps to the fast clock: Some(Refused(Overloaded")]
+fn one_fast_clock_of_two_does_not_stop_a_ledger_whose_builder_group_and_archives_are_as_fast() {
+    let (mut story, replicas) = leave_two_voters();
+    story.members(Story::ARCHIVES).into_iter().for_each(|id| story.move_clock(id, 60_000));
+    restart_beside_a_fast_builder(&mut story, BUILDER, replicas);
+    let single = story.sign_payment(&Story::user(1), 30, &[CASH]);
+    let error = story.send(&single).err();
+    assert!(error.is_none(), "it keeps to the fast clock: {error:?}");
 }

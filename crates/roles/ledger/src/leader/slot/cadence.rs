@@ -80,7 +80,7 @@ impl Cadence {
         let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
         let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
         let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
-        cx.propose(LedgerCommand::Cut {
+        cx.propose_landing(LedgerCommand::Cut {
             height,
             slot,
             max_singles: cx.settings.policy.block_size().singles,

@@ -1,0 +1,145 @@
+//! Rule 8 for a leader: by which times it refuses a transaction, keeps it from landing, or calls it expired.
+//!
+//! A group cannot tell whether its own clocks are wrong, or its witnesses'. So it takes nothing that may have expired,
+//! and says *expired* only where they agree. In between, the sender is told to send again.
+
+use sb_protocol::{BundleId, Refusal, Status};
+
+use crate::{
+    Command, Context, Leader, RoleState,
+    time::running::{AGREEMENT_MS, CUT_SLACK_MS, TimeBounds},
+};
+
+/// The first format that has [`Command::OwnAfter`].
+const LOGS_PASSED_TIME: u16 = 10;
+
+/// What a sender hears while clocks disagree on whether its transaction has expired.
+pub const CLOCKS_DISAGREE: Refusal = Refusal::Overloaded { retry_after_ms: 1000 };
+
+/// The times by which a leader gives its reason for not having saved a transaction.
+#[derive(Clone, Copy)]
+pub(crate) struct ExpiryLimits {
+    time_ms: u64,
+    /// Neither most gateways nor most witness groups deny that this has passed.
+    undenied_ms: u64,
+    latest_expiry_s: u64,
+}
+
+impl ExpiryLimits {
+    pub(crate) fn refusal(self, id: &BundleId, status: Status) -> Refusal {
+        // The group's time may have passed the expiry, and then gone back.
+        let has_passed = id.is_expired_at(self.time_ms) || matches!(status, Status::Never | Status::Pruned);
+        if u64::from(id.expiry_s()) > self.latest_expiry_s {
+            Refusal::LivesTooLong
+        } else if has_passed && id.is_expired_at(self.undenied_ms) {
+            Refusal::Expired
+        } else {
+            CLOCKS_DISAGREE
+        }
+    }
+}
+
+impl<L: Leader> Context<'_, L> {
+    /// The time that has passed by its witnesses, even if the group's own has not.
+    pub fn earliest_ms(&self) -> u64 {
+        self.bounds().earliest_ms.max(self.passed_ms())
+    }
+
+    /// Like [`Context::propose`], for a command that lands transactions. It lands none that has expired by
+    /// [`Self::earliest_ms`], provided that it carries the [`Self::outside_time`].
+    pub fn propose_landing(&mut self, command: <L::RoleState as RoleState>::Command) {
+        let passed_ms = self.passed_ms();
+        let is_behind = passed_ms > self.time_ms() && self.machine().0.format.number >= LOGS_PASSED_TIME;
+        self.propose_any(&if is_behind {
+            Command::OwnAfter(command, passed_ms)
+        } else {
+            Command::Own(command)
+        });
+    }
+
+    /// A second before the latest time that is shown by sources which [`crate::OutsideTime`] lacks, or 0.
+    /// It ignores a step forward of the gateways' clocks, which would hold up singles that are saved already.
+    fn passed_ms(&self) -> u64 {
+        let (now_ms, outside_time) = (self.host.uptime_ms(), self.outside_time());
+        let archives_ms = self.replica.archives_time_ms(now_ms);
+        let with_gateways_ms = archives_ms.min(self.readings.unstepped_gateways_ms(self.network, now_ms));
+        let with_own_past_ms =
+            archives_ms.min(outside_time.groups_from_ms).min(Some(self.machine().0.running.carried_ms()));
+        // The group may have been ahead together with the gateways, so any other witness can deny this.
+        let kept_by_gateways_ms = (self.readings.kept_by_gateways_ms(self.network, now_ms))
+            .map(|it| [archives_ms, outside_time.groups_until_ms].into_iter().flatten().fold(it, u64::min));
+        with_gateways_ms
+            .max(with_own_past_ms)
+            .max(kept_by_gateways_ms)
+            .unwrap_or(0)
+            .saturating_sub(AGREEMENT_MS)
+    }
+
+    fn bounds(&self) -> TimeBounds {
+        self.machine().0.running.bounds(self.time_ms(), &self.outside_time())
+    }
+
+    /// A witness group that is silent now may be heard again before a single's cut.
+    fn bounds_at_the_cut(&self) -> TimeBounds {
+        let outside_time = self.readings.by_last_words(self.network, self.group, self.host.uptime_ms());
+        self.machine().0.running.bounds(self.time_ms(), &outside_time)
+    }
+
+    /// The time that most of its witnesses have reached, by their last word, or 0.
+    pub(crate) fn witnessed_ms(&self) -> u64 {
+        self.bounds_at_the_cut().witnessed_ms
+    }
+
+    /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
+    /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
+    pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
+        if !self.saves_singles() {
+            return 0;
+        }
+        let passed_ms = Some(self.passed_ms().saturating_add(CUT_SLACK_MS)).filter(|&it| it > self.time_ms());
+        let wait_ms = cut_ms.saturating_sub(self.host.uptime_ms());
+        self.bounds_at_the_cut().ahead_ms.max(passed_ms).map_or(0, |it| it.saturating_add(wait_ms))
+    }
+
+    /// While its witnesses deny a ledger's time, the start of the last slot that a new single may need. Otherwise 0.
+    /// One that expires before that might neither land nor fail.
+    pub(crate) fn disputed_ms(&self) -> u64 {
+        if !self.saves_singles() {
+            return 0;
+        }
+        let is_denied = self.bounds().latest_ms.is_some_and(|it| it < self.time_ms());
+        if is_denied { self.start_ms(self.slot() + 2) } else { 0 }
+    }
+
+    /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
+    pub(crate) fn foreseen_ms(&self) -> u64 {
+        let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
+        foreseen_ms.and_then(|it| Some(it.min(self.gateways_time().gateways_from_ms?))).unwrap_or(0)
+    }
+
+    /// A second before the time that most gateways and most archives have reached, or 0. They may have just stepped,
+    /// so this only refuses new transactions.
+    pub(crate) fn archives_time_ms(&self) -> u64 {
+        let archives_ms = self.replica.archives_time_ms(self.host.uptime_ms());
+        archives_ms.min(self.gateways_time().gateways_from_ms).map_or(0, |it| it.saturating_sub(AGREEMENT_MS))
+    }
+
+    pub(crate) fn expiry_limits(&self) -> ExpiryLimits {
+        let outside_time = self.outside_time();
+        let denied_ms = [outside_time.gateways_until_ms, outside_time.groups_until_ms].into_iter().flatten();
+        ExpiryLimits {
+            time_ms: self.time_ms(),
+            undenied_ms: denied_ms.min().map_or(u64::MAX, |it| it.saturating_add(AGREEMENT_MS)),
+            latest_expiry_s: self.latest_expiry_s(),
+        }
+    }
+
+    /// The latest expiry that a bundle may have now.
+    pub fn latest_expiry_s(&self) -> u64 {
+        self.latest_expiry_s_at(self.time_ms())
+    }
+
+    pub(crate) fn latest_expiry_s_at(&self, time_ms: u64) -> u64 {
+        time_ms.div_ceil(1000) + u64::from(self.network.max_lifetime_s)
+    }
+}
