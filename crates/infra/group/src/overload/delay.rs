@@ -42,11 +42,16 @@ impl Delay {
         self.standing_since_ms = is_standing.then(|| self.standing_since_ms.unwrap_or(now_ms));
         let refused = self.tally.refused + self.earlier.refused;
         if refused * OVERLOAD_ONE_IN > refused + self.tally.taken + self.earlier.taken {
-            self.overloaded_until_ms = now_ms + RECOVERY_MS;
+            self.note_overload();
         }
         if now_ms >= self.tally.since_ms + TALLY_MS {
             self.earlier = mem::replace(&mut self.tally, Tally { since_ms: now_ms, ..Tally::default() });
         }
+    }
+
+    /// Notes that there is an overload now.
+    pub fn note_overload(&mut self) {
+        self.overloaded_until_ms = self.now_ms + RECOVERY_MS;
     }
 
     /// Counts one that was taken, or refused for its wait.
@@ -54,7 +59,7 @@ impl Delay {
         *(if is_taken { &mut self.tally.taken } else { &mut self.tally.refused }) += 1;
     }
 
-    /// Whether more than a few have been refused lately.
+    /// Whether an overload has been seen lately.
     pub fn is_overloaded(&self) -> bool {
         self.now_ms < self.overloaded_until_ms
     }

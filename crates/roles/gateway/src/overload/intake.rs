@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use sb_group::{Delay, FairQueue, Rule, Window, WindowSize, forecast_ms};
 use sb_protocol::{Load, NodeId, Refusal, SignedBundle};
 
+use super::surge::Surge;
 use crate::sends::SendTag;
 
 /// The leader has as much as it answers in this time, which covers the pause in which it cuts and seals.
@@ -22,8 +23,8 @@ const QUEUELESS_SINGLES: usize = 256;
 const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
 const SINGLE_PATIENCE_MS: u64 = 400;
-/// Bundles have no such promise, so a burst of them is queued.
-const BUNDLE_PATIENCE_MS: u64 = 3_000;
+/// Bundles have no such promise, so a burst of them is queued. With the window, that makes 3 s.
+const BUNDLE_PATIENCE_MS: u64 = 3_000 - WINDOW_MS;
 /// The most that may wait here, which takes about 70 MB.
 const MAX_QUEUED: usize = 1 << 18;
 /// How often the whole queue is searched for those that have waited too long.
@@ -50,6 +51,7 @@ pub(crate) struct Intake {
     queue: FairQueue<IpAddr, Box<Queued>>,
     window: Window,
     delay: Delay,
+    surge: Option<Surge>,
     patience_ms: u64,
     least_window: usize,
     /// The weight that makes no queue at the leader.
@@ -72,6 +74,7 @@ impl Intake {
             queue: FairQueue::default(),
             window: Window::default(),
             delay: Delay::default(),
+            surge: None,
             patience_ms: if takes_singles { SINGLE_PATIENCE_MS } else { BUNDLE_PATIENCE_MS },
             least_window: if takes_singles { LEAST_WINDOW } else { LEAST_WINDOW * BUNDLE_WEIGHT },
             queueless: if takes_singles { QUEUELESS_SINGLES } else { LEAST_WINDOW * BUNDLE_WEIGHT / 2 },
@@ -91,7 +94,22 @@ impl Intake {
         let new = leader.filter(|&it| self.last_leader.is_none_or(|(last, _)| last != it));
         self.last_leader = new.map(|it| (it, self.led_ms)).or(self.last_leader);
         self.delay.advance(self.led_ms, self.has_queue() && new.is_none());
+        self.surge.take_if(|_| new.is_some());
+        self.follow_surge(now_ms);
         self.window.advance(self.led_ms);
+    }
+
+    fn follow_surge(&mut self, now_ms: u64) {
+        // After a pause the whole queue may fit in the window, and is then no nearer its answers.
+        let waiting = self.weight().saturating_sub(self.least_window);
+        if self.has_queue() {
+            self.surge.get_or_insert_with(|| Surge::new(now_ms, self.led_ms));
+        } else {
+            self.surge.take_if(|surge| surge.is_over(now_ms, waiting));
+        }
+        if self.surge.as_mut().is_some_and(|surge| surge.advance(now_ms, self.led_ms, waiting)) {
+            self.delay.note_overload();
+        }
     }
 
     /// The time on its own clock, by which [`Intake::waited_ms`] counts.
@@ -173,6 +191,7 @@ impl Intake {
         let Departure { led_ms, weight, bypassing, had_no_queue } = departure;
         self.bypassing -= bypassing;
         self.window.remove(weight, checked);
+        self.surge.iter_mut().for_each(|surge| surge.count_answer(weight));
         if checked > 0 {
             self.window.time(self.waited_ms(led_ms), had_no_queue);
         }

@@ -1,4 +1,5 @@
 //! Admission control: which bundles go to a leader, in what order, and which are refused.
 
 pub(crate) mod intake;
+mod surge;
 pub(crate) mod waste;

@@ -37,7 +37,7 @@ fn refused_of(burst_ms: u64, per_s: u64, begins_ms: impl Fn(u64) -> u64) -> usiz
 fn refused_on(mut stage: Stage, burst_ms: u64, per_s: u64, begins_ms: impl Fn(u64) -> u64) -> usize {
     let (mut calls, mut queue, mut work) = (Vec::new(), VecDeque::new(), 0);
     let mut salts = 0..BUNDLES;
-    for now_ms in (0..5000).step_by(TICK_MS as usize) {
+    for now_ms in (0..4000).step_by(TICK_MS as usize) {
         let burst: Vec<_> = salts.by_ref().take((BUNDLES * TICK_MS / burst_ms) as usize).map(order).collect();
         calls.extend(burst.chunks(400).map(|bundles| stage.send(bundles.to_vec(), None)));
         stage.pass(TICK_MS);
@@ -57,7 +57,7 @@ fn refused_on(mut stage: Stage, burst_ms: u64, per_s: u64, begins_ms: impl Fn(u6
     items.filter(|Item(item)| matches!(item, Err(ApiError::Refused(Refusal::Overloaded { .. })))).count()
 }
 
-/// Such a leader needs 0.4 s for all of them, and a bundle may wait over 3 s.
+/// Such a leader needs 0.4 s for all of them, and a bundle may wait 3 s.
 #[test]
 fn a_burst_of_bundles_that_a_leader_can_save_in_time_is_not_refused() {
     assert_eq!([50, 100, 120, 150].map(|latency_ms| refused_of_a_burst(40_000, latency_ms)), [0; 4]);
@@ -142,8 +142,13 @@ fn a_burst_of_bundles_is_not_refused_after_a_short_failover() {
 }
 
 #[test]
+fn a_burst_of_a_second_is_not_taken_for_an_overload_though_its_queue_stands_for_long() {
+    assert_eq!(refused_of(1000, 5_000, |asked_ms| asked_ms + 20), 0);
+}
+
+#[test]
 fn a_new_leader_that_cannot_keep_up_has_bundles_refused() {
-    assert!(refused_of_a_burst(2_500, 20) > 0);
+    assert!(refused_of_a_burst(4_000, 20) > 0);
 }
 
 #[test]
@@ -170,7 +175,7 @@ fn most_waiting_in_an_overload(pause_ms: u64, period_ms: u64) -> usize {
         }
         calls.retain(|call| stage.answer(call).is_none());
         assert!(calls.len() * per_call < 18_000, "more are queued than a burst's deadline allows");
-        most = if now_ms < 8000 { 0 } else { most.max(calls.len() * per_call) };
+        most = if now_ms < 5000 { 0 } else { most.max(calls.len() * per_call) };
     }
     most
 }
