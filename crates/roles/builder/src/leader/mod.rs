@@ -169,10 +169,7 @@ impl Leader for BuilderLeader {
 
     fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
         self.staging.finished(outcomes);
-        for (id, _) in outcomes {
-            self.slot.held.finished(id);
-            self.slot.deferrals.finished(id);
-        }
+        self.slot.finished(outcomes);
     }
 
     fn advance(&mut self, cx: &mut Context) -> u64 {
@@ -272,7 +269,8 @@ impl BuilderLeader {
             Asked::Pass => {}
             Asked::Judge(recheck) => {
                 let parts = recheck.judge(cx, ledger, response);
-                self.slot.failures.fail(cx, &mut self.ledgers, parts);
+                let world = &mut World { cx, ledgers: &mut self.ledgers, staging: &mut self.staging };
+                self.slot.fail_judged(world, parts);
             }
             Asked::Rerun(parts) => self.slot.failures.reran(cx, ledger, parts, response),
             Asked::Settle => self.certificates.answered(cx, ledger),

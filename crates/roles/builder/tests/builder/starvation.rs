@@ -86,16 +86,39 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
     let short_line = rivals(&mut stage, 100, 8);
     for wave in 0..3 {
         (0..10).for_each(|sender| drop(rivals(&mut stage, 10 * wave + sender, 4_500)));
-        stage.sender = Some(Holding::default());
         let id = stage.save([a, c]).unwrap();
-        stage.sender = None;
         assert!(stage.waits_ms(id) < 1200);
         stage.wait_until(500);
     }
-    // The last wave is tried in two links, and each of its bundles has a second try.
-    stage.wait_ms(2000);
+    stage.wait_ms(1000);
     assert!((30_000..33_000).contains(&stage.pending()), "{} are pending", stage.pending());
     assert!(stage.is_pending(short_line[7]), "the last of a short line still waits for its turn");
+}
+
+#[test]
+fn a_flood_of_them_is_cut_down_beside_another_bundle_that_is_void_in_every_link() {
+    let ([a, _, late], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(late).vote_ms = 5000;
+    let void = stage.save([a, late]).unwrap();
+    (0..10).for_each(|sender| drop(rivals(&mut stage, sender, 4_500)));
+    stage.wait_ms(5000);
+    assert!(stage.is_pending(void));
+    assert!((30_000..33_000).contains(&stage.pending()), "{} are pending", stage.pending());
+}
+
+#[test]
+fn a_flood_of_them_whose_other_ledger_misses_every_link_is_refused_and_keeps_nobody_out() {
+    let ([a, late, c], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(late).vote_ms = 5000;
+    let mut taken = Vec::new();
+    for (wave, senders) in (0..).zip([10, 1, 1, 1, 1, 1, 1, 1]) {
+        taken.push((0..senders).map(|sender| rivals(&mut stage, 10 * wave + sender, 4_500).len()).sum());
+        let id = stage.save([a, c]).unwrap();
+        assert!(stage.waits_ms(id) < 1200);
+        stage.wait_until(500);
+    }
+    assert_eq!(taken[5..], [0; 3], "{taken:?}");
+    assert_eq!(stage.pending(), taken.iter().sum::<usize>(), "some have failed");
 }
 
 #[test]
@@ -121,9 +144,11 @@ fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones
         [programme.clone(), Step { ledger: b, ..programme }]
     };
     let taken = stage.save_steps(15_000, heavy).iter().flatten().count();
-    assert!((4_700..5_800).contains(&taken), "{taken} were taken");
+    assert!((10_000..12_000).contains(&taken), "{taken} were taken");
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
+    let taken = stage.save_steps(15_000, heavy).iter().flatten().count();
+    assert!((4_700..7_000).contains(&taken), "{taken} were taken in the next slot");
 }
 
 #[test]

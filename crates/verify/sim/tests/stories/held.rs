@@ -1,4 +1,4 @@
-//! Too many bundles wait for each other. One may fail as `held` only if another really held what it needs.
+//! Too many bundles wait for each other. One may fail as `held` only if another really held what it needs, and has landed.
 
 use std::collections::BTreeMap;
 
@@ -175,23 +175,6 @@ fn rivals_are_not_held_by_a_part_that_was_vetoed() {
 
 /// The first in line holds the seats in each slot, and never gets them.
 #[test]
-fn a_flood_of_rivals_is_cut_down_even_if_another_ledger_misses_every_link() {
-    let mut story = start(200, 100);
-    let sales = sales(&mut story, 200, 0);
-    let ids = send(&mut story, &sales);
-    story.lose(|_, _, to, message| to.group == CASH && is_offer(message));
-    story.wait_ms(3000);
-    let tally = story.tally(&ids);
-    assert!(
-        (50..70).contains(&tally["pending"]) && tally["pending"] + tally["held"] == ids.len(),
-        "{tally:?}"
-    );
-}
-
-/// The story above, as those who are cut from the flood see it.
-// Known issue: a bundle can fail as held by one that never lands.
-#[test]
-#[should_panic(expected = "they have failed for seats that nobody got")]
 fn no_rival_fails_as_held_by_a_bundle_that_never_lands() {
     let mut story = start(200, 100);
     let sales = sales(&mut story, 200, 0);
@@ -201,4 +184,9 @@ fn no_rival_fails_as_held_by_a_bundle_that_never_lands() {
     let tally = story.tally(&ids);
     assert!(!tally.contains_key("applied"));
     assert!(!tally.contains_key("held"), "they have failed for seats that nobody got: {tally:?}");
+
+    story.wait_ms(5000);
+    story.heal();
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 1), ("seat_taken", ids.len() - 1)]));
 }

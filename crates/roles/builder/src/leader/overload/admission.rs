@@ -16,6 +16,8 @@ const PATIENCE_SLOTS: u64 = 3;
 const LIGHT_PART: usize = 4;
 /// Less weight than this is never too much for a line, whatever its rate.
 const LEAST_LINE: usize = 4096;
+/// The weight of the heavy bundles that get the largest share of a link.
+const LIGHTEST_HEAVY: usize = 5;
 
 /// Whether a bundle of this `weight` from this `sender` may go past a backlog.
 pub(crate) fn is_light(sender: Option<Holding>, weight: usize) -> bool {
@@ -39,6 +41,8 @@ pub(crate) struct Progress {
 #[derive(Default)]
 pub(crate) struct Admission {
     line: Line,
+    /// What that took in the last slot.
+    taken_before: Load,
     pace: Pace,
     ledgers: BTreeMap<Name, LedgerLine>,
     /// Whether any of those is behind, which is rare.
@@ -72,6 +76,7 @@ impl Admission {
 
     /// Closes the counts of the last slot.
     pub(crate) fn end_slot(&mut self, time: SlotTime, progress: impl Iterator<Item = (Name, Progress)>) {
+        self.taken_before = self.line.taken;
         self.line.end_slot();
         for (name, Progress { finished, unstaged }) in progress {
             let ledger = self.ledgers.entry(name).or_default();
@@ -117,8 +122,12 @@ impl Admission {
         let Applicant { bundle, sender, saving } = applicant;
         let (weight, time) = (bundle.weight(), self.time);
         let is_light = is_light(sender, weight);
-        // Keys and connections are free, so heavy bundles together get only a share of each slot.
-        if self.line.taken.is_too_heavy(weight, state.per_slot) {
+        // Keys and connections are free, so heavy bundles together get only a share of each slot. A burst of them
+        // gets two shares in its first slot, as long as that leaves room in the link.
+        let shares = if self.taken_before.is_too_heavy(weight, state.per_slot / 2) { 1 } else { 2 };
+        if self.line.taken.is_too_heavy(weight, shares * state.per_slot)
+            || self.line.taken.is_too_heavy(weight.min(LIGHTEST_HEAVY), state.per_slot)
+        {
             return false;
         }
         if !self.line.has_time(LineState { in_line: state.in_line + saving, ..state }, is_light, time) {

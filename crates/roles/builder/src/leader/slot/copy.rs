@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
-use sb_execution::{Chained, Effects, PartKeys, Reading, Rules, Scratch, Verdict};
+use hashbrown::HashMap;
+use sb_execution::{Chained, Effects, Footprint, PartKeys, Reading, Rules, Scratch, Verdict};
 use sb_group::{Request, Response};
 use sb_protocol::{Base, Bundle, CheckedBundle, Failure, Name, Reason};
 
-use super::verdicts::{CheckOrder, Verdicts};
+use super::verdicts::{CheckOrder, Verdicts, first_contract};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Contact {
@@ -195,6 +196,46 @@ impl LedgerCopy {
             return None;
         }
         self.evidence(keys).failure(&*self.rules, bundle, self.ledger).filter(|it| it.reason != Reason::Held)
+    }
+
+    /// Those of `waiting` that would not have been held up without the link's void parts. `linked` has its bundles on
+    /// this ledger, in order, each with whether it has landed.
+    pub(crate) fn held_only_by_void_parts<'a>(
+        &self,
+        linked: &[(&Bundle, bool)],
+        mut waiting: Vec<&'a CheckedBundle>,
+    ) -> Vec<&'a CheckedBundle> {
+        let (rules, ledger) = (&*self.rules, self.ledger);
+        let Some(first) = &self.first else {
+            // A verdict does not say what a part depends on, so those that call one contract are taken for rivals.
+            let mut has_any_landed = HashMap::<_, bool>::new();
+            linked.iter().for_each(|&(it, has_landed)| {
+                *has_any_landed.entry(first_contract(it)).or_default() |= has_landed
+            });
+            waiting.retain(|it| has_any_landed.get(&first_contract(&it.bundle)) == Some(&false));
+            return waiting;
+        };
+        let mut footprint = Footprint::default();
+        let landed = Vec::from_iter(
+            linked.iter().filter(|it| it.1).map(|&(it, _)| (it, footprint.add(rules, it, ledger))),
+        );
+        let waiting =
+            Vec::from_iter(waiting.into_iter().map(|it| (it, footprint.add(rules, &it.bundle, ledger))));
+        // Those that wait are old, and so of the first batch. A later batch's keys are none of theirs.
+        let views = self.state.views().enumerate();
+        let base: HashMap<_, _> =
+            views.map(|(at, (key, view))| (key, first.views.get(at).unwrap_or(view))).collect();
+        let views = footprint.keys().iter().map(|key| base.get(key).copied().cloned()).collect::<Option<_>>();
+        let Some(mut state) = views.and_then(|views| footprint.fill(views)) else { return Vec::new() };
+        for (bundle, keys) in landed {
+            if let Verdict::Yes(effects) = state.run(rules, bundle, ledger, keys) {
+                state.hold(keys, &effects);
+            } else if let Some(chained) = state.run_chained(rules, bundle, ledger, keys) {
+                state.hold_chained(keys, &chained);
+            }
+        }
+        let is_held = |bundle, keys| matches!(state.run(rules, bundle, ledger, keys), Verdict::Depends(_));
+        waiting.into_iter().filter_map(|(it, keys)| (!is_held(&it.bundle, keys)).then_some(it)).collect()
     }
 
     /// What the ledger has shown of a part of the first batch, by which the group can run that again.

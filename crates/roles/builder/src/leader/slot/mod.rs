@@ -20,6 +20,7 @@ pub(crate) mod deferrals;
 mod draft;
 mod failures;
 mod growing;
+mod last_tries;
 mod liveness;
 mod offers;
 pub(crate) mod recheck;
@@ -32,8 +33,8 @@ mod voting;
 
 use std::mem;
 
-use sb_group::{CallId, Pulse, Request, Response};
-use sb_protocol::{Base, BundleId, LinkAt, Name, Timing, action, sabotage::Bug};
+use sb_group::{CallId, Request, Response};
+use sb_protocol::{BundleId, Name, Timing, action, sabotage::Bug};
 
 use self::{
     deferrals::Deferrals,
@@ -329,18 +330,6 @@ impl Slot {
                 cx.propose(BuilderCommand::Votes { number, votes, tells_first: false });
             }
             _ => {}
-        }
-    }
-
-    /// Asks `ledger` about the bundles that have had their last try, once it has opened all that it will of
-    /// this slot's link. An earlier link may hold their own void parts, so that must be settled there.
-    fn fail_if_held(&mut self, world: &mut World, ledger: Name, base: Base) {
-        let is_other = |link: &LinkAt| link.group == world.cx.group && link.height != base.height;
-        let has_settled =
-            |pulse: &Pulse| pulse.height >= base.height.saturating_sub(1) && !pulse.open.iter().any(is_other);
-        if world.ledgers.pulse(ledger).is_some_and(has_settled) {
-            let ids = self.held.take_out_of_tries(ledger);
-            self.judge(world, ledger, ids, Moment::Open);
         }
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, iter, mem, sync::Arc};
 use hashbrown::HashMap;
 use sb_execution::{Effects, Reading, Verdict};
 use sb_group::PartVerdict;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Failure, Name, Reason, action, sabotage::Bug};
+use sb_protocol::{Address, Bundle, BundleId, CheckedBundle, Failure, Name, Reason, action, sabotage::Bug};
 
 use crate::FailedPart;
 
@@ -113,9 +113,8 @@ impl Verdicts {
         let mut line = Vec::from_iter(mem::take(&mut self.to_ask).into_iter().map(placed));
         let mut callers = HashMap::<_, u32>::new();
         for (place, part) in line.iter_mut().filter(|(place, _)| place.tries == 0) {
-            let call =
-                self.entries[*part as usize].bundle.bundle.steps.iter().find(|it| it.action == action::CALL);
-            let count = callers.entry(call.map(|it| it.to)).or_default();
+            let count =
+                callers.entry(first_contract(&self.entries[*part as usize].bundle.bundle)).or_default();
             place.callers_ahead = mem::replace(count, *count + 1);
         }
         for (count, (place, part)) in line.iter_mut().filter(|(place, _)| place.tries > 0).enumerate() {
@@ -235,4 +234,9 @@ impl CheckOrder {
     pub(crate) fn retain(&mut self, is_pending: impl Fn(&BundleId) -> bool) {
         self.places.retain(|id, _| is_pending(id));
     }
+}
+
+/// The first contract that `bundle` calls.
+pub(super) fn first_contract(bundle: &Bundle) -> Option<Address> {
+    bundle.steps.iter().find(|it| it.action == action::CALL).map(|it| it.to)
 }

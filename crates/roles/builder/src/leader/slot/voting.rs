@@ -279,7 +279,9 @@ impl Slot {
     }
 
     /// Learns from a link that is wholly decided and booked.
-    fn end_link(&mut self, World { cx, ledgers, .. }: &mut World, voting: Voting) {
+    fn end_link(&mut self, world: &mut World, voting: Voting) {
+        self.end_last_tries(world, voting.number(), &voting.origin.draft);
+        let World { cx, ledgers, .. } = world;
         let Voting { schedule, offers, origin, mut busy_ms, logged_ms, .. } = voting;
         if !Bug::LinkOpenBundle.is_planted() {
             offers.cancel(ledgers);
