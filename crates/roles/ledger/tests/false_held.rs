@@ -266,6 +266,14 @@ fn twelve_moves(net: &mut Net, is_shared: bool) -> (Link, CheckedBundle) {
     (link, net.sign(&BOB, gifts.into()))
 }
 
+fn gifts_of_bob(net: &mut Net, payees: [u8; 3]) -> CheckedBundle {
+    net.sign(&BOB, payees.map(|to| Step::transfer(CASH, BOB.address(), Address([to; 20]), 1)).into())
+}
+
+fn start_in_format_10() -> Net {
+    Net::start_in(10, network(), &sb_execution::Rulebook::standard())
+}
+
 #[test]
 fn a_single_that_fits_beside_many_unrelated_parts_does_not_wait() {
     let mut net = Net::start();
@@ -295,12 +303,34 @@ fn a_single_with_too_many_fates_to_try_lands_if_the_link_is_settled_by_the_next_
     assert!(matches!(net.status(&single), Status::Applied { .. }));
 }
 
+#[test]
+fn a_single_with_too_many_fates_to_try_lands_while_the_link_is_open() {
+    let mut net = start_in_format_10();
+    let (_, single) = twelve_moves(&mut net, true);
+    let status = last_outcome(&mut net, &[single]);
+    assert!(matches!(status, Status::Applied { .. }), "it fits whichever way the link goes, but {status:?}");
+}
+
+/// There is room for 14, and all twelve together add one.
+#[test]
+fn a_single_with_too_many_fates_to_try_lands_only_if_it_fits_in_the_largest() {
+    for (payees, fits) in [(13, true), (14, false)] {
+        let mut net = start_in_format_10();
+        twelve_moves(&mut net, true);
+        let gifts = (100..100 + payees).map(|to| Step::transfer(CASH, BOB.address(), Address([to; 20]), 1));
+        let single = net.sign(&BOB, gifts.collect());
+        assert_eq!(matches!(last_outcome(&mut net, &[single]), Status::Applied { .. }), fits);
+    }
+}
+
+/// It also pays the account that all twelve pay.
 // Known issue: such a single fails as `too_busy`, though it would succeed.
 #[test]
 #[should_panic(expected = "it fits whichever way the link goes")]
-fn a_single_with_too_many_fates_to_try_lands_while_the_link_is_open() {
-    let mut net = Net::start();
-    let (_, single) = twelve_moves(&mut net, true);
+fn a_single_whose_own_keys_have_too_many_fates_lands_while_the_link_is_open() {
+    let mut net = start_in_format_10();
+    twelve_moves(&mut net, true);
+    let single = gifts_of_bob(&mut net, [100, 101, 199]);
     let status = last_outcome(&mut net, &[single]);
     assert!(matches!(status, Status::Applied { .. }), "it fits whichever way the link goes, but {status:?}");
 }

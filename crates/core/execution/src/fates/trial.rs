@@ -19,6 +19,9 @@ use crate::{
 /// All fates are tried if no more parts than this bear on the single.
 const MAX_PARTS: usize = 10;
 
+/// Splits a single's own keys, and some others, into groups. The first has all its own. `None` if the steps run out.
+type Split = fn(&Fates, BTreeSet<Key>, &BTreeSet<Key>) -> Option<Vec<BTreeSet<Key>>>;
+
 /// What trying the fates has shown.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Trial<T> {
@@ -145,7 +148,7 @@ impl Fates {
             }
             Verdict::Yes(ref effects) if !size::fits(state.settled(), state.settled_bytes(), effects) => {
                 let trial = match is_alike() {
-                    Trial::Always(()) => self.try_size(effects, state, false),
+                    Trial::Always(()) => self.try_size(effects, state, false, Self::independent_groups),
                     trial => trial,
                 };
                 (trial, Failure::at(1, ledger, Reason::StateFull))
@@ -164,18 +167,30 @@ impl Fates {
         if !size::fits(state.settled(), state.settled_bytes(), effects) {
             return Trial::Depends;
         }
-        self.try_size(effects, state, true)
+        self.try_size(effects, state, true, Self::independent_groups)
+    }
+
+    /// For `effects` that [`Fates::try_room`] has left undecided: whether they fit even if keys that share only some of
+    /// their parts are all at their largest together. So one account that many parts pay does not tie their fates.
+    pub fn has_room_at_worst(&self, effects: &Effects, state: &impl SizedState) -> bool {
+        self.try_size(effects, state, true, Self::groups_with_same_parts) == Trial::Always(())
     }
 
     /// Whether there is room for `effects` in every fate or, unless it `is_to_fit`, in none.
-    fn try_size(&self, effects: &Effects, state: &impl SizedState, is_to_fit: bool) -> Trial<()> {
+    fn try_size(
+        &self,
+        effects: &Effects,
+        state: &impl SizedState,
+        is_to_fit: bool,
+        split: Split,
+    ) -> Trial<()> {
         if self.is_out_of_steps() {
             return Trial::Undecided;
         }
         self.spend(state.holds().keys_held());
         let uncertain = size::uncertain_keys(state);
         let own = effects.iter().map(|&(key, _)| key).chain([Authority::cap()]).collect();
-        let Some(groups) = self.independent_groups(own, &uncertain) else { return Trial::Undecided };
+        let Some(groups) = split(self, own, &uncertain) else { return Trial::Undecided };
         // The single is likeliest to fail beside the largest fate of each group that it does not touch, and to fit beside the smallest.
         let worse = if is_to_fit { u64::max } else { u64::min };
         let (mut others_add, mut is_worst) = (0, true);
@@ -207,7 +222,7 @@ impl Fates {
     fn independent_groups(&self, own: BTreeSet<Key>, others: &BTreeSet<Key>) -> Option<Vec<BTreeSet<Key>>> {
         let (mut parts_of, mut keys_of) = (BTreeMap::new(), BTreeMap::<u32, Vec<Key>>::new());
         for &key in own.union(others) {
-            let parts = &self.parts_that_move(&[key], -1) | &self.parts_that_move(&[key], 1);
+            let parts = self.parts_that_bear_on(key);
             parts.iter().for_each(|&part| keys_of.entry(part).or_default().push(key));
             parts_of.insert(key, parts);
             if self.is_out_of_steps() {
@@ -226,6 +241,26 @@ impl Fates {
             next.extend(parts_of.keys().next());
         }
         Some(groups)
+    }
+
+    /// Splits the keys into the `own` ones, and groups of others on which just the same parts bear.
+    fn groups_with_same_parts(
+        &self,
+        own: BTreeSet<Key>,
+        others: &BTreeSet<Key>,
+    ) -> Option<Vec<BTreeSet<Key>>> {
+        let mut by_parts = BTreeMap::<_, BTreeSet<Key>>::new();
+        for &key in others.difference(&own) {
+            by_parts.entry(self.parts_that_bear_on(key)).or_default().insert(key);
+            if self.is_out_of_steps() {
+                return None;
+            }
+        }
+        Some([own].into_iter().chain(by_parts.into_values()).collect())
+    }
+
+    fn parts_that_bear_on(&self, key: Key) -> BTreeSet<u32> {
+        &self.parts_that_move(&[key], -1) | &self.parts_that_move(&[key], 1)
     }
 
     /// The fates of the parts that change these `keys`, and whether those are all. If the parts are too many, they are

@@ -10,7 +10,7 @@ use sb_group::{Message, Request, Response, Trouble};
 use sb_ledger::{LedgerState, StandardPolicy};
 use sb_protocol::{
     Block, Bundle, BundleId, CheckedBundle, Name, Network, NodeId, PartStatus, Refusal, Salt, Status, Step,
-    Wallet, wire,
+    Wallet, format::Format, wire,
 };
 
 use crate::{cast::*, node::Node};
@@ -55,8 +55,13 @@ impl Net {
     }
 
     pub(crate) fn start_on(network: Network, rulebook: &Rulebook) -> Self {
+        Self::start_in(Format::FIRST, network, rulebook)
+    }
+
+    pub(crate) fn start_in(format: u16, network: Network, rulebook: &Rulebook) -> Self {
         let (slot_ms, network) = (network.slot_ms, Arc::new(network));
-        let nodes = LEDGERS.map(|name| (name, Node::found_with(&network, name, rulebook.clone()))).into();
+        let nodes =
+            LEDGERS.map(|name| (name, Node::found_with(&network, name, rulebook.clone(), format))).into();
         let mut net = Self { network, builder_pings: true, chained: 0, nodes, uptime_ms: 0, serial: 0 };
         let late = net.nodes.remove(&TICKETS).unwrap();
         net.wait_ms(slot_ms);

@@ -6,10 +6,10 @@ use std::{
 };
 
 use sb_execution::Rulebook;
-use sb_group::{Message, Response, SealCheck, SignedMark, WitnessMessage};
+use sb_group::{Configuration, Message, Response, SealCheck, SignedMark, WitnessMessage};
 use sb_host::{Channel, Fatal, Host, Job, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
-use sb_protocol::{Name, Network, NodeId, wire};
+use sb_protocol::{Name, Network, NodeId, format::Format, wire};
 use sb_replica::ReplicaConfig;
 
 use crate::cast::{START_MS, genesis, key_of};
@@ -79,12 +79,13 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn found(network: &Arc<Network>, name: Name) -> Self {
-        Self::found_with(network, name, Rulebook::standard())
+        Self::found_with(network, name, Rulebook::standard(), Format::FIRST)
     }
 
-    pub(crate) fn found_with(network: &Arc<Network>, name: Name, rulebook: Rulebook) -> Self {
+    pub(crate) fn found_with(network: &Arc<Network>, name: Name, rulebook: Rulebook, format: u16) -> Self {
         let replica = ReplicaConfig::tiny(NodeId { group: name, number: 0 }, vec![0], network.name);
         let (disk, mut host) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
+        host.format = format;
         sb_replica::found(&*disk, &replica).unwrap();
         let ledger = start(network, &replica, &rulebook, &disk, &mut host);
         let mut node = Self { ledger, replica, rulebook, disk, host, machine: Machine::default() };
@@ -186,9 +187,10 @@ fn start(
     disk: &Arc<MemoryDisk>,
     host: &mut MemoryHost,
 ) -> Ledger {
+    let file = Configuration::from(network.clone());
     let config = LedgerConfig {
         replica: replica.clone(),
-        file: network.clone().into(),
+        file: if host.format == Format::FIRST { file } else { file.with_format(host.format) },
         seal_check: SealCheck::accept_all(),
         key: key_of(replica.id.group),
         rulebook: rulebook.clone(),

@@ -12,6 +12,9 @@ use sb_store::Store;
 use super::{HeldLink, RulesEngine, WARM_BATCH};
 use crate::engine::{Cut, Landing, Single};
 
+/// From this format on, a single with too many fates to try lands if it [has room at worst](Fates::has_room_at_worst).
+const ROOM_AT_WORST_FROM_FORMAT: u16 = 10;
+
 /// What lasts from one single of a cut to the next.
 pub(super) struct Cutting {
     room: Room,
@@ -142,6 +145,12 @@ impl RulesEngine {
             Err(Halt::Depends) => match fates().try_room(&effects, &self.state) {
                 Trial::Always(()) => room.take_anyway(&self.state, &effects),
                 Trial::Depends => return Some(Verdict::Depends(1)),
+                Trial::Undecided
+                    if self.format >= ROOM_AT_WORST_FROM_FORMAT
+                        && fates().has_room_at_worst(&effects, &self.state) =>
+                {
+                    room.take_anyway(&self.state, &effects)
+                }
                 Trial::Undecided => return None,
             },
         }

@@ -133,6 +133,8 @@ struct RulesEngine {
     sealed_holds: Option<Holds>,
     /// Present from a cut until its command ends.
     cutting: Option<cut::Cutting>,
+    /// The format that the log has come to.
+    format: u16,
     /// Of the first parts of the last unsealed link. The others are added only if a part needs to borrow.
     credits: Credits,
     /// How many parts that link had when this batch began, and the room then.
@@ -151,7 +153,17 @@ impl RulesEngine {
             credits.add(&part.effects);
         }
         let state = HeldState { values, holds };
-        Self { ledger, rules, head, state, sealed_holds, credits, cutting: None, before_batch: None }
+        Self {
+            ledger,
+            rules,
+            head,
+            state,
+            sealed_holds,
+            credits,
+            cutting: None,
+            format: 0,
+            before_batch: None,
+        }
     }
 
     /// Finds the keys of the parts of `bundles`, and fetches their values.
@@ -182,6 +194,10 @@ impl Prepared {
 }
 
 impl Engine for RulesEngine {
+    fn set_format(&mut self, format: u16) {
+        self.format = format;
+    }
+
     fn cut(&mut self, store: &mut Store, singles: &[Single], block: Cut) -> Vec<Landing> {
         assert!(self.head.room.is_none(), "singles never meet an unsealed hold");
         self.run_singles(store, singles, block)
