@@ -37,3 +37,6 @@ The scenario has not been run at full size since. It may miss its bound on appli
   A smaller first window would refuse bursts, and singles behind a stalled disk, that land in time today.
 - A machine can be shorter of processors after the acknowledgement than before it, and no refusal can foresee that. `a_single_is_refused_or_final_within_2_s_however_busy_its_gateway_becomes` is expected to fail.
 - A leader that gets no processor for 400 ms cannot be told from a frozen one, nor one whose pings wait for 100 ms from a deaf one. Both are replaced. One other run, with all changes but the first, had an election.
+
+**Why that test cannot pass for every pause.** Take two runs that are the same until a single is acknowledged. In one its gateway goes on, and in the other it then gets no processor for 2 s.
+A refusal would be right only in the second, and no node can tell them apart. The single is final in its ledger in time, and another gateway would have told it.
