@@ -240,3 +240,6 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [After an outage, calls landed minutes after their contract's deadline](calls-beat-their-deadlines.md)
 - [Over HTTP, ethers hears an event up to four times (open)](ethers-hears-events-twice.md)
 - [`PREVRANDAO` gave zero in a call at a block's number](prevrandao-at-an-earlier-block.md)
+- [Four tests of overload had been loosened](four-loosened-tests-of-overload.md)
+- [A bundle failed as `held` by one that never landed](issue-25-held-by-a-void-part.md)
+- [Near the cap, one shared account made a good single `too_busy`](issue-12-one-account-tied-all-fates.md)
