@@ -31,19 +31,23 @@ pub(super) struct Summary {
     pub(super) inventory: Option<Inventory>,
 }
 
-/// Which segments there must be. Only by this can one that is lost be told from one that was archived and dropped.
+/// Which segments there must be, and how long. Only by this can a loss be told from what was archived and dropped.
+/// It is written before a segment is dropped, and before one is begun.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Inventory {
-    pub(super) numbers: Vec<u64>,
-    /// Those that have been begun since then have consecutive numbers from this one on.
+    /// The durable bytes of each, by its number.
+    pub(super) sizes: BTreeMap<u64, u64>,
+    /// The number of the one that is being written, or is to be begun.
     pub(super) next: u64,
 }
 
 impl Inventory {
-    /// The numbers that are not `present`. One stands for each gap among the later ones.
-    fn missing(&self, present: &BTreeMap<u64, u64>) -> Vec<u64> {
-        let later = present.keys().filter(|&&number| number > self.next).map(|number| number - 1);
-        self.numbers.iter().copied().chain(later).filter(|it| !present.contains_key(it)).collect()
+    /// The least sizes, by number, given those that are `present`. If it has missed the beginning of a segment,
+    /// nothing shows where the one before that ended, which so counts as cut.
+    fn least_sizes(&self, present: &BTreeMap<u64, u64>) -> Vec<(u64, u64)> {
+        let unlisted = present.keys().filter(|&&number| number > self.next).map(|number| number - 1);
+        let unlisted = unlisted.map(|number| (number, present.get(&number).map_or(1, |bytes| bytes + 1)));
+        self.sizes.clone().into_iter().chain(unlisted).collect()
     }
 }
 
@@ -127,13 +131,14 @@ pub(super) struct Extent {
 }
 
 impl Extent {
-    /// All segments, oldest first. One that is empty, or is missing by the `inventory`, [reads](Self::read) as damaged.
+    /// All segments, oldest first. One that is empty, or is missing or cut by the `inventory`, [reads](Self::read) as damaged.
     pub(super) fn list(disk: &dyn Disk, inventory: Option<&Inventory>) -> io::Result<Vec<Self>> {
         let parse =
             |(file, bytes): (String, u64)| Some((file.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?, bytes));
         let mut sizes = BTreeMap::from_iter(disk.list()?.into_iter().filter_map(parse));
-        let missing = inventory.map(|it| it.missing(&sizes)).unwrap_or_default();
-        sizes.extend(missing.into_iter().map(|number| (number, 0)));
+        for (number, least) in inventory.map(|it| it.least_sizes(&sizes)).unwrap_or_default() {
+            sizes.entry(number).and_modify(|bytes| *bytes = least.max(*bytes)).or_insert(least);
+        }
         Ok(sizes.into_iter().map(|(number, bytes)| Self { number, bytes: bytes.max(1) }).collect())
     }
 
@@ -156,13 +161,20 @@ impl Extent {
 
     /// Its records, with `None` for each part that is damaged.
     pub(super) fn read(self, disk: &dyn Disk) -> io::Result<Vec<Option<Record>>> {
+        let scan = |bytes: Vec<u8>| Vec::from_iter(record::scan(&bytes, self.number as u32));
         match read(disk, &self.file(), self.bytes) {
-            Ok(bytes) => Ok(record::scan(&bytes, self.number as u32).collect()),
+            Ok(bytes) => Ok(scan(bytes)),
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
-                Ok(vec![None])
+                let left = read_file(disk, &self.file()).map(scan).unwrap_or_default();
+                Ok(left.into_iter().chain([None]).collect())
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Makes durable what there is of it.
+    pub(super) fn sync(self, disk: &dyn Disk) -> io::Result<()> {
+        if disk.list()?.iter().any(|it| it.0 == self.file()) { disk.sync(&self.file()) } else { Ok(()) }
     }
 
     pub(super) fn remove(self, disk: &dyn Disk) -> io::Result<()> {

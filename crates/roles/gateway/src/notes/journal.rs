@@ -119,6 +119,8 @@ impl Journal {
             }
             segments.push_back(segment);
         }
+        // The last run may have died before its last write was durable, and this one will answer by it.
+        segments.back().iter().try_for_each(|it| it.extent.sync(&*disk))?;
         if is_damaged {
             summary.complete_after.clear();
         }
@@ -250,12 +252,12 @@ impl Journal {
             return;
         }
         self.begun += 1;
-        self.has_new_summary |=
-            are_tails_kept(host) && (self.summary.inventory.is_none() || !self.dropped.is_empty());
+        let changes_files = !self.dropped.is_empty() || !self.gathered.is_empty() && !self.has_open_segment();
+        self.has_new_summary |= are_tails_kept(host) && (self.summary.inventory.is_none() || changes_files);
         if self.has_new_summary {
-            let numbers = self.segments.iter().map(|it| it.extent.number);
-            self.summary.inventory = are_tails_kept(host)
-                .then(|| Inventory { numbers: numbers.collect(), next: self.open_number });
+            let sizes = self.segments.iter().map(|it| (it.extent.number, it.durable_bytes));
+            self.summary.inventory =
+                are_tails_kept(host).then(|| Inventory { sizes: sizes.collect(), next: self.open_number });
         }
         let appended = (!self.gathered.is_empty()).then(|| self.take_gathered());
         if self.segments.len() > MAX_SEGMENTS_OF_NOTES && !are_tails_kept(host) {
@@ -272,9 +274,13 @@ impl Journal {
         host.spawn(Lane::Log, Box::new(move || Box::new(Finished::Written(write()))));
     }
 
+    fn has_open_segment(&self) -> bool {
+        self.segments.back().is_some_and(|it| it.extent.number == self.open_number)
+    }
+
     /// Gives the records that have gathered a place. Returns what they are to follow, and their bytes.
     fn take_gathered(&mut self) -> (Extent, Vec<u8>) {
-        if self.segments.back().is_none_or(|it| it.extent.number != self.open_number) {
+        if !self.has_open_segment() {
             self.segments.push_back(Segment::new(Extent { number: self.open_number, bytes: 0 }));
         }
         let segment = self.segments.back_mut().expect("there is an open one");

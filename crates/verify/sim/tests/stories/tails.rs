@@ -4,10 +4,10 @@ use sb_client::{
     ApiError,
     api::{GetBlock, GetHead, GetStatus},
 };
-use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus, TailAnswer};
-use sb_host::Disk;
-use sb_protocol::{Network, NodeId, Status, wire};
-use sb_replica::{Payload, Stretch};
+use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus, SignedMark, TailAnswer};
+use sb_host::{Bytes, Disk};
+use sb_protocol::{Name, Network, NodeId, Status, wire};
+use sb_replica::{Payload, Stretch, record};
 use sb_sim::Story;
 
 use crate::{
@@ -217,8 +217,8 @@ fn a_leader_that_began_at_a_peers_checkpoint_leaves_no_gap_in_a_tail() {
 }
 
 #[test]
-fn a_gateway_fetches_its_tail_again_if_a_file_of_it_is_missing_or_empty() {
-    tell_each([(0, false), (0, true), (1, false)], |(place, is_emptied)| {
+fn a_gateway_fetches_its_tail_again_if_a_file_of_it_is_missing_empty_or_cut() {
+    tell_each([(0, None), (0, Some(0)), (1, None), (0, Some(1)), (1, Some(2))], |(place, records_left)| {
         let mut story = start(10);
         destroy(&mut story, SECOND);
         switch_off(&mut story, &[ARCHIVES]);
@@ -231,11 +231,18 @@ fn a_gateway_fetches_its_tail_again_if_a_file_of_it_is_missing_or_empty() {
         story.kill(FIRST);
         story.wait_ms(100);
         let disk = story.back_up(FIRST);
-        let (file, _) =
+        let (file, length) =
             disk.list().unwrap().into_iter().filter(|it| it.0.starts_with("notes-")).nth(place).unwrap();
+        let mut bytes = vec![0; length as usize];
+        disk.salvage(&file, 0, &mut bytes).unwrap();
         disk.remove(&file).unwrap();
-        if is_emptied {
-            disk.write(&file, 0, &[]).unwrap();
+        if let Some(count) = records_left {
+            let (salt, mut left) = (file["notes-".len()..].parse().unwrap(), Vec::new());
+            let records = record::scan::<(Name, SignedMark, Bytes)>(&bytes, salt).take(count);
+            records.for_each(|it| record::append(&mut left, salt, &it.unwrap()));
+            assert!(bytes.starts_with(&left) && bytes != left);
+            disk.write(&file, 0, &left).unwrap();
+            disk.sync(&file).unwrap();
         }
         disk.sync_directory().unwrap();
         story.swap_disk(FIRST, &disk);
