@@ -13,4 +13,4 @@
 An independent test of that fix lost singles in the same way. The command had given up in a partition, a gateway was added on the other side, and the replica later ended its recovery alone.
 No gateway is now added while a chosen replica is silent and its ledger serves: `no_gateway_is_added_while_a_replica_that_may_be_recovering_is_out_of_reach`.
 
-By reading, such an attempt can still miss a gateway that is added while the ledger is down, or recover from archives that were revoked meanwhile. Neither change is refused, since the operator may need it to get on. A recovery that lapses without its command would cover both, and was not tried.
+Such an attempt could still miss a gateway that was added while the ledger was down, or recover from archives that were revoked meanwhile. [It now lapses without its command](122-an-abandoned-override.md).

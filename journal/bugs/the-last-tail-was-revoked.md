@@ -4,6 +4,15 @@
 
 **Cause.** Every gateway counted as spare, which was true until [gateways kept tails](109-lost-single.md).
 
-**Fix.** While a ledger does not serve, a gateway that answers and has notes is not revoked. One that does not answer still is: the operator has called its machine lost. An independent test lost singles in that way with a gateway that was only paused, which is part of known issue 1.
+**Fix.** While a ledger does not serve, a gateway that answers and has notes is not revoked.
 
 **Test.** `a_gateway_that_has_the_last_copy_of_a_single_is_not_revoked`.
+
+## A gateway that was only paused
+
+An independent test of that fix lost 3 of 3 singles, because silence was taken for an empty disk.
+
+While a ledger does not serve, a silent gateway now stays in the network file, as that ledger's replicas do. The new machine gets its gateway at once, and the first command after every ledger serves revokes the old one.
+The cost: `replace-host` then exits with 2, or is refused if it has no `--address`. A stolen gateway's certificate stays valid for that long.
+
+`replace_host_keeps_a_silent_gateway_until_every_ledger_serves` shows it.

@@ -290,7 +290,10 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());
-    let left = old.into_iter().find(|&id| !deployment.is_leaving(id) && !deployment.is_postponed(id));
+    // The command itself sees a postponed archive off.
+    let is_seen_off =
+        |id: NodeId| deployment.is_leaving(id) || deployment.is_postponed(id) && !id.is_gateway();
+    let left = Vec::from_iter(old.into_iter().filter(|&id| !is_seen_off(id)));
     let finished = tokio::select! {
         finished = deployment.finish((!is_for_all).then_some(&awaited), patience) => finished,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted: `superbuilder admin finish` carries on")),
@@ -301,7 +304,8 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
     for id in finished? {
         note!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
     }
-    if let Some(id) = left {
+    let listed = NetworkFile::load(&operator.network_file())?.nodes;
+    if let Some(id) = left.into_iter().find(|id| listed.contains_key(id)) {
         bail!("{id} was left behind, and is not revoked");
     }
     if adds_archives {

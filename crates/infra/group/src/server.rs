@@ -226,6 +226,7 @@ impl<L: Leader> Server<L> {
     }
 
     fn adopt(&mut self, newest: Arc<Configuration>) {
+        self.review_recovery(&newest);
         self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
         if let Some(set) = newest.archives().serving(self.group) {
             self.replica.set_archives(set, &self.key);

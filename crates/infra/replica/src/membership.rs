@@ -86,6 +86,13 @@ pub enum Operation {
     CallForged(u64),
     /// Gives a checkpoint to every archive whose log ends before the entries that the leader still has.
     Seed,
+    /// Begins a recovery as [`Override`](Self::Override) does, or takes over the one that is under way. It goes on in
+    /// a new generation only once it is confirmed, and lapses within seconds unless it is renewed.
+    PrepareOverride,
+    /// Says that the command which has prepared the recovery still runs.
+    RenewOverride,
+    /// Lets a prepared recovery go on, once it has all that it could get.
+    ConfirmOverride,
 }
 
 /// Why an [`Operation`] was refused.

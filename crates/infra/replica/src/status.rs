@@ -58,6 +58,8 @@ pub struct Recovery {
     pub step: RecoveryStep,
     /// Whether the operator has sent [`Operation::AcceptLoss`](crate::Operation::AcceptLoss).
     pub is_loss_accepted: bool,
+    /// Whether it needs no [`Operation::ConfirmOverride`](crate::Operation::ConfirmOverride), or has had one.
+    pub is_confirmed: bool,
 }
 
 /// The steps of a recovery, in order. Each displays as what the recovery waits for.

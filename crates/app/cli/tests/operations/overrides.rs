@@ -330,6 +330,8 @@ async fn begin_an_override() -> (Fleet, BundleId) {
     fleet.boot(0, "");
     fleet.until_loaded(BEHIND).await;
     kill_override(&mut fleet).await;
+    // As if the command had been that of 0.2.0, whose recovery goes on by itself.
+    fleet.admin().operate(BEHIND, Operation::Override).await.unwrap();
     (fleet, single)
 }
 
@@ -362,6 +364,53 @@ async fn carry_an_override_out() -> (Fleet, BundleId) {
     boot(&mut fleet, ARCHIVE_HOSTS);
     fleet.leader(PAYMENTS).await;
     (fleet, single)
+}
+
+/// Gateways or archives may have been added since, of which its replica has never heard.
+#[tokio::test]
+async fn an_override_whose_command_is_gone_lapses() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let single = fleet.pay(false).await;
+    fleet.stop_all(PAYMENTS_HOSTS).await;
+    fleet.boot(0, "");
+    fleet.until_loaded(BEHIND).await;
+    kill_override(&mut fleet).await;
+
+    boot(&mut fleet, ARCHIVE_HOSTS);
+
+    let generation = |it: &NodeStatus| it.role.replica.as_ref().unwrap().generation;
+    let has_ended = |it: &NodeStatus| it.role.recovery.is_none() || generation(it) > 0;
+    let ended =
+        eventually("it ends", async || fleet.admin().status(BEHIND).await.ok().filter(has_ended)).await;
+    assert_eq!(generation(&ended), 0, "it has gone on by itself");
+    fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
+    fleet.assert_applied(single).await;
+}
+
+#[tokio::test]
+async fn replace_host_keeps_a_silent_gateway_until_every_ledger_serves() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    let old = fleet.node_on(4, NodeId::GATEWAYS);
+    fleet.stop_all(ARCHIVE_HOSTS).await;
+    let single = fleet.pay(false).await;
+    wipe_payments(&mut fleet).await;
+    boot(&mut fleet, ARCHIVE_HOSTS);
+    let others_have = async |fleet: &Fleet, count| {
+        (ready(fleet, TICKETING).await == count && ready(fleet, BUILDER).await == count).then_some(())
+    };
+    eventually("the other groups serve", async || others_have(&fleet, 3).await).await;
+    fleet.stop(4).await;
+    fs::rename(fleet.path("machine-4"), fleet.path("machine-9")).unwrap();
+    eventually("they serve without it", async || others_have(&fleet, 2).await).await;
+
+    fleet.change_but_leave_behind(&format!("replace-host h4 --address {}", fleet.address(104))).await;
+
+    assert!(fleet.file().nodes.contains_key(&old));
+    fleet.boot(9, "");
+    eventually("the old gateway answers", async || fleet.admin().status(old).await.ok()).await;
+    fleet.override_in_doubt(BEHIND).await;
+    assert!(!fleet.file().nodes.contains_key(&old) && fleet.file().network.gateways.len() == 2);
+    fleet.assert_applied(single).await;
 }
 
 #[tokio::test]

@@ -75,7 +75,9 @@ impl<P: Hosted> AdminServer<P> {
             Request::Publish(file) => self.reload(Some(file)).await,
             Request::Propose(file) => self.remote.with_core(move |core| core.propose(&file)).await,
             Request::Operate(operation) => {
-                tracing::info!(?operation, "the operator asks");
+                if operation != super::Operation::RenewOverride {
+                    tracing::info!(?operation, "the operator asks");
+                }
                 self.remote.call(move |process, host| process.operate(host, operation)).await
             }
             Request::Welcome(group) => {

@@ -34,7 +34,8 @@ impl Deployment {
     /// same one) a new node for each. They take new numbers, so the old machine can never come back as them.
     ///
     /// A group that is not serving cannot change its members, so its replica stays on the old machine, for
-    /// [`Deployment::replace_replica`]. An archive stays there while its set waits for another new one.
+    /// [`Deployment::replace_replica`]. An archive stays there while its set waits for another new one, and a
+    /// silent gateway while a ledger may need its tail.
     pub fn replace_host(&mut self, name: Name, address: Option<String>) -> Result<Vec<NodeId>> {
         let host = self.host(name)?;
         let address = address.filter(|address| *address != host.address);
@@ -46,13 +47,18 @@ impl Deployment {
                 Some(set) => self.can_spare_archive(set, id),
                 None => id.is_gateway() || serves(id.group),
             });
+        let is_kept = |id| address.is_some() && self.silent.contains(&id) && self.check_spared(id).is_err();
+        let (kept, replaced): (Vec<NodeId>, Vec<NodeId>) =
+            replaced.iter().partition(|&&id| id.is_gateway() && is_kept(id));
         replaced.iter().try_for_each(|&old| self.check_spared(old))?;
         // At the old address, the new machine would be given a replica that stays, under the same number.
         let is_refused = address.is_none() || !replaced.iter().any(|&id| self.file.is_replica(id));
         if let Some(&old) = staying.first().filter(|_| is_refused) {
             bail!("{} has no ready majority without {old}: {}", old.group, self.way_on(old.group));
         }
-        if let Some(&id) = staying.iter().chain(&postponed).find(|&&id| self.folder(name).has_run(id)) {
+        if let Some(&id) =
+            staying.iter().chain(&postponed).chain(&kept).find(|&&id| self.folder(name).has_run(id))
+        {
             let folder = self.folder(name);
             bail!(
                 "{} may need the disk of {id}, and {} is to be copied to the new machine: first move {} out of it",
@@ -84,13 +90,26 @@ impl Deployment {
             );
             self.estate.postponed.insert(id, name);
         }
-        let added = self.replace(&replaced, &[name])?;
+        let mut added = self.replace(&replaced, &[name])?;
+        for id in kept {
+            tracing::warn!(
+                "{id} stays on the old machine, since it may have the last copy of singles of a ledger that does not \
+                 serve. Start it if you can. Once every ledger serves, `superbuilder admin finish` revokes it"
+            );
+            self.estate.postponed.insert(id, name);
+            added.extend(self.grow_in_service(id.group, 1, &[name])?);
+        }
         self.save_revision().map(|()| [added, postponed].concat())
     }
 
-    /// Replaces an archive that [`Deployment::replace_host`] has put off, if one can now be spared. Says whether so.
+    /// Revokes a node that [`Deployment::replace_host`] has put off, if one can now be spared. Says whether so.
+    /// A gateway has had its successor all along.
     pub(super) fn replace_postponed(&mut self) -> Result<bool> {
         let mut spared = self.estate.postponed.iter().filter(|&(&old, _)| self.check_spared(old).is_ok());
+        if let Some((&gateway, _)) = spared.clone().find(|(old, _)| old.is_gateway()) {
+            self.begin_leaving(gateway);
+            return self.save_revision().map(|()| true);
+        }
         let placed =
             spared.find_map(|(&old, &host)| Some((old, self.host_for_archive(old.group, host).ok()?)));
         let Some((old, host)) = placed else { return Ok(false) };
@@ -125,7 +144,7 @@ impl Deployment {
         let stopped = ledgers
             .filter(|it| !self.file.founding.contains(it))
             .find(|&it| !self.has_majority(it, None) || self.estate.overriding.contains_key(&it));
-        match stopped.filter(|_| self.answers.iter().any(|it| it.id == old && has_notes(it))) {
+        match stopped.filter(|_| self.answers.iter().find(|it| it.id == old).is_none_or(has_notes)) {
             Some(ledger) => bail!(
                 "{old} may have the last copy of singles of {ledger}, which does not serve: first {}",
                 self.way_on(ledger)
@@ -134,14 +153,16 @@ impl Deployment {
         }
     }
 
-    fn replace(&mut self, old: &[NodeId], hosts: &[Name]) -> Result<Vec<NodeId>> {
-        self.estate.leaving.extend(old.iter().map(|&id| (id, self.file.nodes[&id].clone())));
+    fn begin_leaving(&mut self, id: NodeId) {
+        self.estate.leaving.insert(id, self.file.nodes[&id].clone());
         // A gateway or an archive is in no group's log, and is revoked at once.
-        for &id in old {
-            if !self.file.is_replica(id) {
-                self.retire(id);
-            }
+        if !self.file.is_replica(id) {
+            self.retire(id);
         }
+    }
+
+    fn replace(&mut self, old: &[NodeId], hosts: &[Name]) -> Result<Vec<NodeId>> {
+        old.iter().for_each(|&id| self.begin_leaving(id));
         let mut added = Vec::new();
         for id in old {
             added.extend(self.grow_in_service(id.group, 1, hosts)?);

@@ -91,7 +91,7 @@ struct Estate {
     /// voter that is revoked can never answer again, and its group may yet need it to.
     #[serde(default)]
     leaving: BTreeMap<NodeId, Endpoint>,
-    /// The archives that stay on a replaced machine until their set can do without them, each with its host.
+    /// The archives and gateways that stay on a replaced machine until they can be spared, each with its host.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     postponed: BTreeMap<NodeId, Name>,
     /// The nodes whose files have been written. That is done only once: the operator may have given a

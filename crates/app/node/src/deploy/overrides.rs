@@ -35,6 +35,9 @@ pub(super) struct Intent {
     /// The replicas that may have been told to recover. No other is believed if it says that it has.
     chosen: BTreeSet<NodeId>,
     grows_back: bool,
+    /// Whether one of them may have been let go on in a new generation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_confirmed: bool,
 }
 
 impl Deployment {
@@ -99,9 +102,27 @@ impl Deployment {
         if NetworkFile::load(&self.operator.network_file())?.revision() == has {
             return Ok(true);
         }
-        let mut turn = Self::take_turn(self.operator.clone())?;
+        let mut turn = self.await_turn().await?;
         turn.survey().await?;
         turn.begin_override(request).await
+    }
+
+    /// The same, for a replica that is about to go on. That is noted in the same turn as the files are compared, so
+    /// that no gateway is added which it has not fenced.
+    pub(super) async fn allow_recovery(&self, request: Override<'_>, has: Revision) -> Result<bool> {
+        let mut turn = self.await_turn().await?;
+        if turn.file.revision() != has {
+            turn.survey().await?;
+            return turn.begin_override(request).await.map(|_| false);
+        }
+        turn.note_intent(request).is_confirmed = true;
+        turn.save_estate().map(|()| true)
+    }
+
+    /// Its recovery must go on being renewed while another command has the folder.
+    async fn await_turn(&self) -> Result<Self> {
+        let operator = self.operator.clone();
+        tokio::task::spawn_blocking(|| Self::take_turn(operator)).await?
     }
 
     /// Returns the replica of `group` on `host`, which is first given a new and empty one if it has none.
@@ -136,10 +157,11 @@ impl Deployment {
         Ok(())
     }
 
-    fn note_intent(&mut self, Override { chosen, grows_back, .. }: Override) {
+    fn note_intent(&mut self, Override { chosen, grows_back, .. }: Override) -> &mut Intent {
         let intent = self.estate.overriding.entry(chosen.group).or_default();
         intent.chosen.insert(chosen);
         intent.grows_back = grows_back;
+        intent
     }
 
     /// Whether an override that is under way has chosen `id`.
@@ -147,9 +169,16 @@ impl Deployment {
         self.estate.overriding.get(&id.group).is_some_and(|intent| intent.chosen.contains(&id))
     }
 
-    /// A recovery outlives its command, and asks only the gateways that its replica knows. Meanwhile the
-    /// ledger's other replicas could serve through a new one.
+    /// A recovery fences only the gateways that its replica knows. Until they are revoked, the ledger's other
+    /// replicas could serve through a new one.
     pub(super) fn check_chosen_answer(&self) -> Result<()> {
+        let mut confirmed = self.estate.overriding.iter().filter(|(_, it)| it.is_confirmed);
+        if let Some((ledger, _)) = confirmed.find(|&(&group, _)| self.file.network.ledger(group).is_some()) {
+            bail!(
+                "{ledger} may have been recovered, and a new gateway would not know: first repeat its override"
+            );
+        }
+        // An older program's command confirms nothing, and its recovery never lapses.
         let may_run = |id| self.host_of(id).is_some_and(|host| Some(host.name) != self.new_machine);
         let mut chosen = self.silent.iter().filter(|&&id| self.is_chosen(id) && may_run(id));
         match chosen.find(|id| self.file.network.ledger(id.group).is_some() && self.is_led(id.group)) {

@@ -1,14 +1,22 @@
 //! Seeing one replica through its recovery of a group from the archives.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use sb_group::{ListedSingle, RecoveryStatus};
 use sb_protocol::{Hasher, NodeId};
+use tokio::task::JoinSet;
 
 use super::{Deployment, Override, ask, persist};
 use crate::admin::{Admin, NodeStatus, Operation, Standing};
 use crate::files;
+
+/// Programs that have this format can prepare a recovery. Older ones go on by themselves once they have begun.
+const PREPARES_FROM_FORMAT: u16 = 10;
+/// A prepared recovery lapses after ten times this.
+const RENEW_EVERY: Duration = Duration::from_millis(500);
 
 /// The singles that a recovery would give up. They were told to clients while their ledger could not reach its archives.
 #[derive(Debug)]
@@ -32,7 +40,7 @@ pub struct Singles {
 
 impl Deployment {
     /// Waits until `chosen` has logged a new generation. If that may lose singles, it goes on only once `consent` has
-    /// passed. A replica forgets an unfinished recovery when it restarts, and is then asked again.
+    /// passed. A replica forgets an unfinished recovery when it restarts or gets other gateways or archives, and is then asked again.
     /// Returns `false` if the group has got a leader in another way.
     pub(super) async fn recover(
         &self,
@@ -41,7 +49,7 @@ impl Deployment {
     ) -> Result<bool> {
         let (admin, group) = (self.admin()?, chosen.group);
         let (mut asked_run, mut has_recovered, mut has_met_rival) = (None, true, false);
-        persist(patience, async || {
+        let recovering = persist(patience, async || {
             let Ok(own) = admin.status(chosen).await else {
                 return Ok(Some(self.how_to_start(chosen).unwrap_or(format!("{chosen} to answer"))));
             };
@@ -56,11 +64,18 @@ impl Deployment {
                     return Ok(None);
                 }
                 Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
+                Some(RecoveryStatus::Prepared) => match self.allow_recovery(request, own.file).await? {
+                    true => {
+                        ask(&admin, chosen, Operation::ConfirmOverride, format!("{chosen} to go on")).await
+                    }
+                    false => format!("{chosen} to take the newest network file"),
+                },
                 // It had finished and restarted, and was asked again before it was elected.
                 Some(RecoveryStatus::Refused(_)) if own.leads_alone_after_a_recovery() => return Ok(None),
                 // A replica that an earlier command had chosen may have overtaken it.
                 Some(RecoveryStatus::Refused(_))
-                    if !has_met_rival && self.file.group(group).iter().any(|&id| id != chosen && self.is_chosen(id)) =>
+                    if !has_met_rival
+                        && self.file.group(group).iter().any(|&id| id != chosen && self.is_chosen(id)) =>
                 {
                     (asked_run, has_met_rival) = (None, true);
                     format!("{chosen} to begin again")
@@ -83,14 +98,19 @@ impl Deployment {
                         has_recovered = false;
                         return Ok(None);
                     }
-                    if !self.inform_chosen(request, own.file).await? {
+                    let (operation, is_informed) = if own.newest_format >= PREPARES_FROM_FORMAT {
+                        (Operation::PrepareOverride, self.inform_chosen(request, own.file).await?)
+                    } else {
+                        (Operation::Override, self.allow_recovery(request, own.file).await?)
+                    };
+                    if !is_informed {
                         return Ok(Some(format!("{chosen} to take the newest network file")));
                     }
                     let begin = async {
                         for &lead in forged {
                             admin.operate(chosen, Operation::CallForged(lead)).await?;
                         }
-                        admin.operate(chosen, Operation::Override).await
+                        admin.operate(chosen, operation).await
                     };
                     match begin.await {
                         Ok(()) => {
@@ -102,8 +122,11 @@ impl Deployment {
                 }
             };
             Ok(Some(awaited))
-        })
-        .await?;
+        });
+        // The task ends with its set.
+        let mut renewals = JoinSet::new();
+        renewals.spawn(keep_renewing(self.operator.admin()?, chosen));
+        recovering.await?;
         Ok(has_recovered)
     }
 
@@ -134,6 +157,13 @@ impl Deployment {
         let path = self.operator.path().join(folder).join(format!("{}.{digest}.jsonl", chosen.group));
         files::write_public(&path, &lines)?;
         Ok(Singles { singles, file: Some(path) })
+    }
+}
+
+async fn keep_renewing(admin: Admin, chosen: NodeId) -> Infallible {
+    loop {
+        tokio::time::sleep(RENEW_EVERY).await;
+        let _is_begun_again_if_need_be = admin.operate(chosen, Operation::RenewOverride).await;
     }
 }
 

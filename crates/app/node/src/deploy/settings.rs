@@ -75,7 +75,8 @@ impl Deployment {
         replaced: &[NodeId],
     ) -> Result<Option<NodeId>> {
         let best = self.models_for(id)?.into_iter().min_by_key(|model| {
-            let is_predecessor = self.is_leaving(model.id) && !replaced.contains(&model.id);
+            let is_predecessor =
+                (self.is_leaving(model.id) || self.is_postponed(model.id)) && !replaced.contains(&model.id);
             let is_edited = model.settings != Settings::default();
             // Gateways may differ on purpose, but a policy is its whole ledger's.
             (model.settings.policy.is_empty(), !is_predecessor, !is_predecessor && !is_edited)

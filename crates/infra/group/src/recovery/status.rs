@@ -12,6 +12,8 @@ pub enum RecoveryStatus {
     Working(String),
     /// Going on would give up `lost` singles, or perhaps more, unless the list `is_complete`.
     NeedsConsent { lost: usize, is_complete: bool },
+    /// It has all that it could get, and any consent that it needs, and waits to be confirmed.
+    Prepared,
     /// It will not go on, for this reason.
     Refused(String),
     /// The group goes on in this `generation`, without `lost` singles, or perhaps more, unless the list `is_complete`.

@@ -6,7 +6,7 @@ use sb_replica::{Recovery, RecoveryStep, are_tails_kept};
 
 use super::Server;
 use crate::{
-    Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
+    Configuration, Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
     recovery::{
         given_up::unfenced_command, losses::StatusesRead, pager::EMPTY_PAGE, survey::Survey, tails::Tails,
     },
@@ -22,20 +22,31 @@ impl<L: Leader> Server<L> {
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
-        let &Recovery { generation, ref step, is_loss_accepted } = self.replica.recovery()?;
+        let &Recovery { generation, ref step, is_loss_accepted, is_confirmed } = self.replica.recovery()?;
         let survey = self.survey.as_ref().filter(|it| it.is_over);
         let losses = survey.map(|it| (it.losses.count, it.losses.is_complete));
+        let lacks_consent = !is_loss_accepted && survey.is_some_and(|it| it.losses.needs_consent());
         Some(match (step, losses) {
             (RecoveryStep::Refused(reason), _) => RecoveryStatus::Refused(reason.clone()),
-            (RecoveryStep::Ready, Some((lost, is_complete))) if !is_loss_accepted => {
+            (RecoveryStep::Ready, Some((lost, is_complete))) if lacks_consent => {
                 RecoveryStatus::NeedsConsent { lost, is_complete }
             }
+            (RecoveryStep::Ready, Some(_)) if !is_confirmed => RecoveryStatus::Prepared,
             (RecoveryStep::Done, Some((lost, is_complete))) => {
                 let restarted = survey.into_iter().flat_map(Survey::restarted_gateways).collect();
                 RecoveryStatus::Done { generation, lost, is_complete, restarted }
             }
             (step, _) => RecoveryStatus::Working(step.to_string()),
         })
+    }
+
+    /// A recovery must have fenced and heard the gateways and archives of the `next` file.
+    pub(super) fn review_recovery(&mut self, next: &Configuration) {
+        let archives =
+            |it: &Configuration| it.archives().serving(self.group).map(|set| Vec::from_iter(set.nodes()));
+        if next.network.gateways != self.newest.network.gateways || archives(next) != archives(&self.newest) {
+            self.replica.forget_prepared_recovery();
+        }
     }
 
     /// Takes the result of a job, and gives it back if the job was not a recovery's.
@@ -86,8 +97,10 @@ impl<L: Leader> Server<L> {
     pub(super) fn advance_recovery(&mut self, host: &mut dyn Host) {
         self.fence_gateways(host);
         self.collect_tails(host);
-        let Some(&Recovery { generation, ref step, is_loss_accepted }) = self.replica.recovery() else {
-            return;
+        let Some(&Recovery { generation, ref step, is_loss_accepted, is_confirmed }) =
+            self.replica.recovery()
+        else {
+            return self.survey = None;
         };
         match step {
             RecoveryStep::Ready => {}
@@ -102,7 +115,7 @@ impl<L: Leader> Server<L> {
             survey.advance(host, signer.network, &mut self.replica, pending, self.tails.as_ref())
         {
             self.replica.refuse_recovery(reason);
-        } else if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
+        } else if survey.is_over && is_confirmed && (is_loss_accepted || !survey.losses.needs_consent()) {
             self.replica.finish_recovery(survey.commands(signer.network, self.tails.as_ref()));
         }
     }

@@ -162,6 +162,12 @@ impl<M: Machine> Replica<M> {
         self.consensus.refuse_recovery(reason);
     }
 
+    /// Ends a recovery that has been [prepared](crate::Operation::PrepareOverride) with other gateways or archives.
+    pub fn forget_prepared_recovery(&mut self) {
+        self.is_stirred = true;
+        self.consensus.forget_prepared_recovery("the gateways or the archives have changed");
+    }
+
     pub(super) fn advance_recovery(&mut self, host: &mut dyn Host) {
         let bytes_to_fetch = || (!self.applier.is_changing()).then(|| self.applier.bytes_to_fetch());
         if self.consensus.advance_recovery(host, self.applier.local(), bytes_to_fetch) {

@@ -38,6 +38,7 @@ mod other_rules;
 mod outages;
 mod partitions;
 mod passed_over;
+mod prepared_overrides;
 mod pruned_links;
 mod pruned_parts;
 mod purchases;

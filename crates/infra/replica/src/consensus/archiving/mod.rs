@@ -1,6 +1,7 @@
 //! The replica's side of the [archives' protocol](crate::archive).
 
 mod continuity;
+mod orders;
 mod protection;
 mod recovery;
 mod reports;

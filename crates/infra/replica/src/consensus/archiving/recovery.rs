@@ -31,6 +31,8 @@ const STRAGGLERS_MS: u64 = 200;
 /// A recovery that is under way.
 #[derive(Default)]
 pub(super) struct Attempt {
+    /// When it ends, unless its command is heard again.
+    pub(super) lapses_at_ms: Option<u64>,
     /// Only reports of later rounds count.
     round: u64,
     /// `None` while it only asks.
@@ -109,13 +111,7 @@ impl Consensus {
         forged.drain(..forged.len().saturating_sub(MAX_FORGED));
     }
 
-    pub(in crate::consensus) fn accept_loss(&mut self) -> Result<(), OperationError> {
-        let recovery = self.archiving.recovery.as_mut().filter(|_| self.archiving.attempt.is_some());
-        recovery.ok_or(OperationError::NoRecovery)?.is_loss_accepted = true;
-        Ok(())
-    }
-
-    pub(in crate::consensus) fn begin_recovery(&mut self, now_ms: u64) -> Result<(), OperationError> {
+    pub(super) fn begin_recovery(&mut self, now_ms: u64) -> Result<(), OperationError> {
         if self.archiving.attempt.is_some() || self.recovery_step() == Some(&RecoveryStep::Archiving) {
             return Ok(());
         }
@@ -124,8 +120,12 @@ impl Consensus {
         }
         let round = self.archiving.archives.as_mut().ok_or(OperationError::NoArchives)?.ask_afresh();
         self.archiving.attempt = Some(Attempt { round, moved: ([0; 2], now_ms), ..Attempt::default() });
-        self.archiving.recovery =
-            Some(Recovery { generation: 0, step: RecoveryStep::Asking, is_loss_accepted: false });
+        self.archiving.recovery = Some(Recovery {
+            generation: 0,
+            step: RecoveryStep::Asking,
+            is_loss_accepted: false,
+            is_confirmed: false,
+        });
         Ok(())
     }
 
@@ -175,6 +175,7 @@ impl Consensus {
     ) -> bool {
         let now_ms = host.uptime_ms();
         self.local = local;
+        self.let_recovery_lapse(now_ms);
         if self.recovery_step() == Some(&RecoveryStep::Asking) {
             self.survey(now_ms);
         }

@@ -1,0 +1,68 @@
+//! An override lasts only as long as its command, and goes on only with the newest gateways and archives.
+
+use sb_group::RecoveryStatus;
+use sb_protocol::NodeId;
+use sb_replica::Operation;
+use sb_sim::Story;
+
+use crate::{
+    ARCHIVES, CASH,
+    machines::{follower, kill_peers},
+    unprotected::{CASH_0, lose_every_disk, pay, start},
+};
+
+/// Does what the command does, until the recovery on `id` needs its word.
+fn prepare(story: &mut Story, id: NodeId) -> RecoveryStatus {
+    assert!(story.operate(id, Operation::PrepareOverride));
+    for _ in 0..100 {
+        story.wait_ms(500);
+        story.operate(id, Operation::RenewOverride);
+        match story.recovery(id).expect("it has not lapsed") {
+            RecoveryStatus::Working(_) => {}
+            status => return status,
+        }
+    }
+    panic!("{id} does not get on");
+}
+
+#[test]
+fn an_abandoned_override_does_not_recover_without_a_gateway_that_was_added_since() {
+    let mut story = start(0);
+    let chosen = follower(&mut story, CASH);
+    story.lose(move |_, from, to, _| {
+        [from, to].contains(&chosen) || (from.group, to.group) == (CASH, ARCHIVES)
+    });
+    story.wait_ms(2000);
+    assert!(story.operate(chosen, Operation::PrepareOverride));
+    let missed = [chosen, NodeId::gateway(0), NodeId::gateway(1)];
+    story.revise_without(&missed, |network| network.gateways.push(2));
+    story.wait_ms(5000);
+    let told = pay(&mut story, 2, 1);
+    kill_peers(&mut story, chosen);
+
+    story.heal();
+    story.wait_ms(10_000);
+
+    assert_eq!((story.recovery(chosen), story.replica(chosen).unwrap().generation), (None, 0));
+    missed.into_iter().for_each(|id| story.publish(id));
+    prepare(&mut story, chosen);
+    assert!(story.operate(chosen, Operation::ConfirmOverride));
+    story.finish_recovery(chosen);
+    story.wait_ms(1000);
+    assert_eq!(story.status(told.id), told.status);
+}
+
+#[test]
+fn a_prepared_override_waits_for_its_command_and_cannot_be_confirmed_once_there_are_other_gateways() {
+    let mut story = start(1);
+    pay(&mut story, 0, 1);
+    lose_every_disk(&mut story, CASH);
+    for _ in 0..20 {
+        assert_eq!(prepare(&mut story, CASH_0), RecoveryStatus::Prepared);
+    }
+
+    story.revise_without(&[], |network| network.gateways.push(2));
+
+    assert!(!story.operate(CASH_0, Operation::ConfirmOverride));
+    assert_eq!(story.recovery(CASH_0), None);
+}
