@@ -97,6 +97,20 @@ impl Store {
         disk.sync_directory()
     }
 
+    /// Renames all the store's files to `stray-…`, under which they are never read. Blocks.
+    pub fn set_aside(disk: &dyn Disk) -> io::Result<()> {
+        let segments = Segment::list(disk)?;
+        let files = disk.list()?.into_iter().map(|(file, _)| file).filter(|file| file.starts_with("store-"));
+        let (frames, rest): (Vec<_>, Vec<_>) =
+            files.partition(|file| segments.iter().any(|it| it.file == *file));
+        // No manifest must outlast its frames.
+        for files in [rest, frames] {
+            files.iter().try_for_each(|file| disk.rename(file, &format!("stray-{file}")))?;
+            disk.sync_directory()?;
+        }
+        Ok(())
+    }
+
     /// Gives a hash to each frame that is completed from now on. Every replica must call it at the same point of its log.
     pub fn begin_hashing(&mut self) {
         // A checkpoint says that hashing has begun only beside a stream.

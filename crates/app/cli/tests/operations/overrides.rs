@@ -182,9 +182,7 @@ async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_c
     fleet.assert_applied(kept).await;
 }
 
-/// Known issue 85.
 #[tokio::test]
-#[should_panic(expected = "the ledger stays down")]
 async fn a_ledger_whose_disks_return_after_a_declined_override_goes_on_by_itself() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     fleet.stop_all(ARCHIVE_HOSTS).await;
@@ -199,14 +197,10 @@ async fn a_ledger_whose_disks_return_after_a_declined_override_goes_on_by_itself
 
     boot(&mut fleet, [1, 3, 4]);
 
-    let has_gone_on = crate::operators::within(10, async || ready(&fleet, PAYMENTS).await >= 2).await;
-    if !has_gone_on {
-        let replicas = fleet.statuses().await.into_iter().filter_map(|it| it.role.replica);
-        let newest = replicas.filter(|it| it.id.group == PAYMENTS).max_by_key(|it| it.sound_end).unwrap();
-        fleet.run_admin(&format!("override {} --accept-data-loss", newest.id)).await.unwrap();
-    }
+    fleet.all_is_well().await;
+    assert_eq!(fleet.voters(PAYMENTS).await, [0, 1, 2]);
     fleet.assert_applied(single).await;
-    assert!(has_gone_on, "the ledger stays down");
+    fleet.pay(true).await;
 }
 
 #[tokio::test]

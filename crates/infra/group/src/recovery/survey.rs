@@ -49,6 +49,8 @@ pub(crate) struct Survey {
     forked_by: Option<Position>,
     /// The leads that told it.
     forked_leads: BTreeSet<u64>,
+    /// Whether a witness has heard anything that the log lacks.
+    lacks_a_mark: bool,
     pub(crate) losses: Losses,
     /// Whether it waits no longer. Those that are silent are still asked.
     pub(crate) is_over: bool,
@@ -65,6 +67,7 @@ impl Survey {
             unjudged: BTreeMap::new(),
             forked_by: None,
             forked_leads: BTreeSet::new(),
+            lacks_a_mark: false,
             losses: Losses::default(),
             is_over: false,
         }
@@ -110,6 +113,15 @@ impl Survey {
         self.losses.is_complete = network.ledger(group).is_none()
             || gateways.copied().map(NodeId::gateway).all(is_whole) && self.losses.covers_all(pending);
         Ok(())
+    }
+
+    /// Whether every gateway has been heard, and nobody knows more than the log. That is more than a restart asks for.
+    pub(crate) fn shows_no_loss(&self, network: &Network) -> bool {
+        let is_whole = |it| self.heard.contains(&it) && !self.readings[&it].has_gap;
+        self.is_over
+            && !self.lacks_a_mark
+            && self.losses.count + self.losses.unread == 0
+            && network.gateways.iter().copied().map(NodeId::gateway).all(is_whole)
     }
 
     /// Those that have started since the log's end.
@@ -230,6 +242,7 @@ impl Survey {
                 let unjudged = self.unjudged.entry(witness).or_default();
                 unjudged.extend((unjudged.len() < MAX_UNCHECKED_LEADS).then_some(mark));
             } else if mark.unprotected_in().is_some_and(|it| it < self.fence.generation) {
+                self.lacks_a_mark = true;
                 let has_forked = end.is_some_and(|end| {
                     let position = end.progress.position;
                     mark.position() <= position

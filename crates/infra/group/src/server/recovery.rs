@@ -36,6 +36,8 @@ impl<L: Leader> Server<L> {
                 let restarted = survey.into_iter().flat_map(Survey::restarted_gateways).collect();
                 RecoveryStatus::Done { generation, lost, is_complete, restarted }
             }
+            // It has only resumed its group.
+            (RecoveryStep::Done, None) => return None,
             (step, _) => RecoveryStatus::Working(step.to_string()),
         })
     }
@@ -115,6 +117,11 @@ impl<L: Leader> Server<L> {
             survey.advance(host, signer.network, &mut self.replica, pending, self.tails.as_ref())
         {
             self.replica.refuse_recovery(reason);
+        } else if self.replica.is_resuming() {
+            if survey.shows_no_loss(signer.network) {
+                self.survey = None;
+                self.replica.finish_recovery(Vec::new());
+            }
         } else if survey.is_over && is_confirmed && (is_loss_accepted || !survey.losses.needs_consent()) {
             self.replica.finish_recovery(survey.commands(signer.network, self.tails.as_ref()));
         }

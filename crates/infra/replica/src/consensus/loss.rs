@@ -203,7 +203,7 @@ impl Consensus {
         }
     }
 
-    fn recent_verdict(&self, now_ms: u64) -> Verdict {
+    pub(super) fn recent_verdict(&self, now_ms: u64) -> Verdict {
         self.with_probe(|peer| peer.recent_report(now_ms), |probe| probe.verdict())
     }
 

@@ -124,6 +124,11 @@ impl<M: Machine> Replica<M> {
         self.consensus.recovery()
     }
 
+    /// Whether no operator has asked for the recovery that is under way. It keeps all members, and must lose nothing.
+    pub fn is_resuming(&self) -> bool {
+        self.consensus.is_resuming()
+    }
+
     /// The next entries that the archives lack, for a gateway that has them up to the index `kept`, and needs them
     /// `up_to` that one. `None` if it is to ask again, or ask another replica.
     pub fn stretch(&self, kept: u64, up_to: u64, now_ms: u64) -> Option<Stretch> {

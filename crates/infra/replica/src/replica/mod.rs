@@ -79,6 +79,7 @@ impl<M: Machine> Replica<M> {
         setup: Arc<M::Setup>,
         host: &mut dyn Host,
     ) -> Result<Self, Fatal> {
+        wal::set_stray_store_aside(&*disk, &config)?;
         let claimed = wal::claim_disk(&*disk, &config)?;
         let (founding, job_disk, job_config) = (claimed.founding(), disk.clone(), config.clone());
         job::spawn(host, Lane::Log, move || read_disk::<M>(&*job_disk, &job_config, claimed));

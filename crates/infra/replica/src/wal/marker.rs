@@ -105,17 +105,34 @@ impl Claimed {
     }
 }
 
+/// Frames name no owner. These may be a former member's, of a history that an override gave up.
+fn has_stray_store(disk: &dyn Disk) -> Result<bool, Fatal> {
+    let names_owner =
+        |(file, length): &(String, u64)| file == MARKER_FILE || Segment::from_file(file, *length).is_some();
+    Ok(!disk.list()?.iter().any(names_owner) && Store::has_frames(disk)?)
+}
+
+/// Makes a disk that has only such frames as good as empty, and deletes nothing.
+pub(crate) fn set_stray_store_aside(disk: &dyn Disk, config: &ReplicaConfig) -> Result<(), Fatal> {
+    if has_stray_store(disk)? {
+        tracing::error!(
+            node = %config.id,
+            "its data directory holds a store, but no marker or log to say whose. It starts as on an empty disk, and \
+             the files `stray-*` can be deleted once it is ready"
+        );
+        Store::set_aside(disk)?;
+    }
+    Ok(())
+}
+
 /// Checks that the disk is this replica's, and marks it if it is empty.
 pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Claimed, Fatal> {
     let owner = Owner::of(config);
     let mut bytes = Vec::new();
-    let files = disk.list()?;
-    let has_log = files.iter().any(|(file, length)| Segment::from_file(file, *length).is_some());
-    if let Some(&(_, length)) = files.iter().find(|(file, _)| file == MARKER_FILE) {
+    if let Some(&(_, length)) = disk.list()?.iter().find(|(file, _)| file == MARKER_FILE) {
         bytes.resize(length as usize, 0);
         disk.salvage(MARKER_FILE, 0, &mut bytes)?;
-    } else if !has_log && Store::has_frames(disk)? {
-        // Frames name no owner. These may be a former member's, of a history that an override gave up.
+    } else if has_stray_store(disk)? {
         return Err(Fatal::Mismatch(format!(
             "the data directory of {} holds a store, but no marker or log to say whose: empty it",
             config.id

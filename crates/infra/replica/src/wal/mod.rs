@@ -13,7 +13,7 @@ mod recovery;
 mod runway;
 mod writer;
 
-pub(crate) use marker::{Claimed, claim_disk};
+pub(crate) use marker::{Claimed, claim_disk, set_stray_store_aside};
 pub use marker::{FORMAT_VERSION, found};
 pub(crate) use recovery::{Recovered, recover};
 pub use runway::Runway;

@@ -201,6 +201,26 @@ fn the_log_of_another_node_is_refused_without_its_marker() {
     assert!(matches!(world.node(1).fatal, Some(Fatal::Mismatch(_))));
 }
 
+#[test]
+fn a_replica_that_has_lost_all_but_its_store_is_filled_by_its_peers() {
+    let mut world = World::running(1, 3);
+    world.run(10_000);
+    world.kill(1);
+    let disk = world.node(1).disk.clone();
+    let (store, rest): (Vec<_>, Vec<_>) =
+        disk.list().unwrap().into_iter().partition(|it| it.0.starts_with("store-"));
+    rest.iter().for_each(|(file, _)| disk.remove(file).unwrap());
+
+    world.start(1);
+
+    world.assert_recovers();
+    let files = disk.list().unwrap();
+    assert!(
+        store.len() > 2
+            && store.iter().all(|(file, bytes)| files.contains(&(format!("stray-{file}"), *bytes)))
+    );
+}
+
 /// Peers do not lie, so what a garbled message *says* is not checked: only that reading it is safe.
 #[test]
 fn no_bytes_panic_the_decoder() {

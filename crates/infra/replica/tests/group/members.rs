@@ -161,7 +161,7 @@ fn a_lone_voter_that_is_read_without_a_pause_can_grow() {
     }
 }
 
-/// A fetch would keep its frames, so there must be no way back into the group for that disk.
+/// A fetch would keep its frames, so there must be no way back into the group for those.
 #[test]
 fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
     let mut world = World::unprotected(1, 3);
@@ -177,14 +177,25 @@ fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
     assert_eq!(world.operate(2, Operation::AddMember(0)), Err(OperationError::Retired(0)));
 
     let disk = world.node(0).disk.clone();
-    let mut is_refused_as_new = || {
-        let replica = Replica::<Tally>::new(config(3, 3), disk.clone(), Arc::default(), &mut world.host);
-        matches!(replica, Err(Fatal::Mismatch(_)))
-    };
-    assert!(is_refused_as_new());
+    let as_new = Replica::<Tally>::new(config(3, 3), disk.clone(), Arc::default(), &mut world.host);
+    assert!(matches!(as_new, Err(Fatal::Mismatch(_))));
     let files = disk.list().unwrap().into_iter().map(|(file, _)| file);
     files.filter(|file| !file.starts_with("store")).for_each(|file| disk.remove(&file).unwrap());
-    assert!(is_refused_as_new(), "with its store alone");
+    let contents = |prefix: &str| {
+        let files = disk.list().unwrap().into_iter().filter(|it| it.0.starts_with(prefix));
+        Vec::from_iter(files.map(|(file, length)| {
+            let mut bytes = vec![0; length as usize];
+            disk.read(&file, 0, &mut bytes).unwrap();
+            bytes
+        }))
+    };
+    let given_up = contents("store");
+    assert!(given_up.len() > 2);
+
+    Replica::<Tally>::new(config(3, 3), disk.clone(), Arc::default(), &mut world.host).unwrap();
+
+    assert!(contents("store").is_empty(), "with its store alone, it begins as on an empty disk");
+    assert_eq!(contents("stray-"), given_up);
 }
 
 #[test]

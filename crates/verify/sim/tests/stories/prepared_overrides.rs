@@ -7,8 +7,9 @@ use sb_sim::Story;
 
 use crate::{
     ARCHIVES, CASH,
-    machines::{follower, kill_peers},
-    unprotected::{CASH_0, lose_every_disk, pay, start},
+    chance::tell_each,
+    machines::{follower, kill_peers, switch_off},
+    unprotected::{CASH_0, cut_off_from_archives, lose_every_disk, pay, start},
 };
 
 /// Does what the command does, until the recovery on `id` needs its word.
@@ -65,4 +66,38 @@ fn a_prepared_override_waits_for_its_command_and_cannot_be_confirmed_once_there_
 
     assert!(!story.operate(CASH_0, Operation::ConfirmOverride));
     assert_eq!(story.recovery(CASH_0), None);
+}
+
+#[test]
+fn a_ledger_whose_override_was_declined_goes_on_once_its_disks_and_gateways_are_back() {
+    tell_each([false, true], |is_emptied| {
+        let (mut story, gateway) = (start(2), NodeId::gateway(1));
+        cut_off_from_archives(&mut story, CASH);
+        let told = pay(&mut story, 1, 1);
+        switch_off(&mut story, &[CASH]);
+        story.kill(gateway);
+        if is_emptied {
+            story.wipe(CASH_0);
+        }
+        story.heal();
+        story.boot(CASH_0);
+        story.wait_ms(1000);
+        assert_eq!(prepare(&mut story, CASH_0), RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
+
+        (1..3).for_each(|number| story.boot(NodeId { number, ..CASH_0 }));
+        story.wait_ms(20_000);
+        let generations = |story: &Story| {
+            Vec::from_iter(story.members(CASH).into_iter().map(|id| story.replica(id).unwrap().generation))
+        };
+        assert_eq!(generations(&story), [0; 3], "only that gateway could show that these disks are old");
+        story.boot(gateway);
+        story.wait_ms(5000);
+
+        assert_eq!(generations(&story), [2; 3]);
+        assert_eq!(story.status(told.id), told.status);
+        let leader = story.leader(CASH);
+        story.kill(leader);
+        story.wait_ms(1000);
+        pay(&mut story, 0, 10);
+    });
 }

@@ -204,9 +204,8 @@ fn bundles_wait_for_no_ledger_while_the_archives_restart_in_turn() {
     buy(&mut story, FEES);
 }
 
-/// Until two archives have the new generation, another override could choose a log that no tail goes on from.
 #[test]
-fn an_override_whose_archives_stop_at_its_last_step_tells_nothing_until_they_are_back() {
+fn an_override_whose_archives_stop_at_its_last_step_serves_singles_meanwhile() {
     let (mut story, survivor) = (start(), NodeId { group: FEES, number: 0 });
     kill_all_but(&mut story, survivor);
     story.begin_recovery(survivor);
@@ -216,8 +215,9 @@ fn an_override_whose_archives_stop_at_its_last_step_tells_nothing_until_they_are
     }
     kill(&mut story, &[ARCHIVES]);
     story.wait_ms(3000);
-    let signed = story.sign_payment(&Story::user(1), 600, &[FEES]);
-    assert!(story.send(&signed).is_err());
+    let sent_ms = story.now_ms();
+    pay_a_fee(&mut story);
+    assert!(story.now_ms() < sent_ms + 2000);
     assert!(matches!(story.recovery(survivor), Some(RecoveryStatus::Working(_))));
     boot(&mut story, &[ARCHIVES]);
     story.finish_recovery(survivor);

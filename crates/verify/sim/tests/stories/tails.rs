@@ -6,7 +6,7 @@ use sb_client::{
 };
 use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus, SignedMark, TailAnswer};
 use sb_host::{Bytes, Disk};
-use sb_protocol::{Name, Network, NodeId, Status, wire};
+use sb_protocol::{Genesis, Name, Network, NodeId, Status, wire};
 use sb_replica::{Payload, Stretch, record};
 use sb_sim::Story;
 
@@ -162,6 +162,49 @@ fn a_gateways_tail_counts_for_more_than_the_survivors_own_even_if_it_comes_late(
         }
         assert_kept(&mut story, &told, 11);
     });
+}
+
+/// One archive has more of the first generation than the second went on from, and none has the second.
+#[test]
+fn the_singles_of_a_generation_that_no_archive_has_outlast_its_disk() {
+    tell_each(
+        [(false, false), (false, true), (true, false), (true, true)],
+        |(is_one_ahead, has_old_disk)| {
+            let (mut story, ahead) = (start_with_tiny_files(), NodeId { group: ARCHIVES, number: 2 });
+            let first = pay(&mut story, 0, 1);
+            story.lose(move |_, from, to, _| {
+                from.group == CASH && to.group != CASH && !(is_one_ahead && to == ahead)
+            });
+            story.wait_ms(30_000);
+            let (heir, old_disk) =
+                (NodeId { number: 1, ..CASH_0 }, story.back_up(NodeId { number: 1, ..CASH_0 }));
+            lose_every_disk(&mut story, CASH);
+            story.lose(move |_, from, to, _| [from, to].contains(&ahead));
+            story.wait_ms(3000);
+            story.begin_recovery(CASH_0);
+            while story.replica(CASH_0).unwrap().generation == 0 {
+                assert!(story.now_ms() < 120_000, "it does not recover");
+                story.wait_ms(1);
+            }
+            story.lose(|_, from, to, _| [from.group, to.group].contains(&ARCHIVES));
+            story.wait_ms(3000);
+            let told = [first, pay_within_2_s(&mut story, 0, 10)];
+            assert_eq!(story.replica(CASH_0).unwrap().archived_index, 0);
+            destroy(&mut story, CASH_0);
+            if has_old_disk {
+                destroy(&mut story, heir);
+                story.swap_disk(heir, &old_disk);
+                story.boot(heir);
+            }
+            story.wait_ms(1000);
+            story.heal();
+            story.wait_ms(1000);
+
+            recover_whole(&mut story, heir);
+
+            assert_kept(&mut story, &told, 11);
+        },
+    );
 }
 
 /// The replicas then know no hash from before their checkpoints.
@@ -395,8 +438,19 @@ fn a_gateway_cannot_change_the_entries_that_it_gives_back() {
 
 #[test]
 fn a_ledger_that_has_forked_doubts_only_the_ids_that_were_alive_since() {
+    fork_and_doubt(Story::start);
+}
+
+/// Known issue 73.
+#[test]
+#[should_panic(expected = "an id from long before the fork is in doubt")]
+fn a_ledger_that_has_forked_doubts_no_earlier_id_though_no_gateway_has_its_tail() {
+    fork_and_doubt(Story::start_unswitched);
+}
+
+fn fork_and_doubt(start: fn(u64, Network, Genesis) -> Story) {
     let network = Network { max_lifetime_s: 12, ..Story::network(&CASH_AND_TICKETS) };
-    let mut story = Story::start(7, network.clone(), genesis(2, 1_000_000));
+    let mut story = start(7, network.clone(), genesis(2, 1_000_000));
     let sign = |story: &mut Story| story.sign_payment(&Story::user(1), 10, &[CASH]);
     let long_before = sign(&mut story).bundle.id(&network).unwrap();
     story.wait_ms(60_000);
@@ -419,5 +473,25 @@ fn a_ledger_that_has_forked_doubts_only_the_ids_that_were_alive_since() {
     consent(&mut story, CASH_0);
 
     assert_eq!(story.ask(0, GetStatus { id: meanwhile }), Err(ApiError::InDoubt));
+    assert!(
+        story.ask(0, GetStatus { id: long_before }).is_ok(),
+        "an id from long before the fork is in doubt"
+    );
     assert!(matches!(story.status(long_before), Status::Unknown | Status::Never));
+}
+
+/// Known issue 96.
+#[test]
+#[should_panic(expected = "no gateway takes the single")]
+fn a_single_is_final_within_2_s_though_no_gateway_that_runs_can_get_the_start_of_the_tail() {
+    let mut story = start(11);
+    destroy(&mut story, SECOND);
+    switch_off(&mut story, &[ARCHIVES]);
+    pay(&mut story, 0, 1);
+    story.kill(FIRST);
+    drop_the_log_so_far(&mut story);
+    story.boot(SECOND);
+    story.wait_ms(10_000);
+    assert_eq!(story.gateway(1).unserved, [], "no gateway takes the single");
+    pay_within_2_s(&mut story, 1, 10);
 }

@@ -1,10 +1,12 @@
 //! The replica's side of the [archives' protocol](crate::archive).
 
 mod continuity;
+mod later_generations;
 mod orders;
 mod protection;
 mod recovery;
 mod reports;
+mod resuming;
 mod seats;
 mod shipping;
 mod stream;

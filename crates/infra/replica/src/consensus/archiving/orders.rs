@@ -22,7 +22,7 @@ impl Consensus {
     ) -> Result<(), OperationError> {
         self.begin_recovery(now_ms)?;
         if let Some(attempt) = &mut self.archiving.attempt {
-            attempt.lapses_at_ms = lapses_at_ms;
+            (attempt.lapses_at_ms, attempt.resumed) = (lapses_at_ms, None);
             self.open_recovery()?.is_confirmed = lapses_at_ms.is_none();
         }
         Ok(())

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use sb_host::{Channel, Host};
 use sb_protocol::{NodeId, sabotage::Bug, wire};
 
-use super::{seats::count_together, stream::Relation};
+use super::{later_generations::LaterGenerations, seats::count_together, stream::Relation};
 use crate::{
     Entry, Generation, Mark, Membership, OperationError, Pace, Position, Recovery, RecoveryStep, Standing,
     Tries,
@@ -47,6 +47,9 @@ pub(super) struct Attempt {
     has_parted: bool,
     /// Whether it has given up its own entries for a gateway's. Gateways may hold two histories, so it does that once.
     has_yielded: bool,
+    pub(super) later: LaterGenerations,
+    /// The generation that it goes on from with all members, if it only [resumes](super::resuming) its group.
+    pub(super) resumed: Option<u64>,
     /// The archive whose log is taken, and what it holds.
     source: Option<(NodeId, Holding)>,
     /// Another archive, whose older checkpoint is taken, and whose log leads from there to the source's checkpoint.
@@ -152,7 +155,7 @@ impl Consensus {
         self.archiving.recovery.as_mut().expect("a recovery has begun").step = step;
     }
 
-    fn attempt(&mut self) -> &mut Attempt {
+    pub(super) fn attempt(&mut self) -> &mut Attempt {
         self.archiving.attempt.as_mut().expect("a recovery is under way")
     }
 
@@ -176,6 +179,7 @@ impl Consensus {
         let now_ms = host.uptime_ms();
         self.local = local;
         self.let_recovery_lapse(now_ms);
+        self.consider_resuming(host);
         if self.recovery_step() == Some(&RecoveryStep::Asking) {
             self.survey(now_ms);
         }
@@ -210,7 +214,7 @@ impl Consensus {
         reports.filter(|(_, report)| report.round > round).collect()
     }
 
-    fn latest_generation(&self) -> u64 {
+    pub(super) fn latest_generation(&self) -> u64 {
         let holdings = self.archives().into_iter().flat_map(|it| it.reports()).map(|(_, it)| it.holding);
         let of =
             |holding: Holding| holding.fence.generation.max(holding.end().map_or(0, |end| end.generation));
@@ -464,7 +468,9 @@ impl Consensus {
             attempt.tries = Tries::default();
             attempt.base = older.map(|(id, _)| id).filter(|_| started_over_in.is_none());
             return true;
-        } else if relation != Relation::Ahead {
+        } else if relation != Relation::Ahead
+            || self.attempt().later.shared_index.is_some_and(|it| commit >= it)
+        {
             self.attempt().tries = Tries::default();
             self.set_step(RecoveryStep::Collecting);
             if !self.has_tail(host) {
@@ -502,7 +508,8 @@ impl Consensus {
             && wanted.after == commit
         {
             // Only the source's log was chosen, and its entries after its checkpoint bear these out.
-            let taken = commit + 1..=if from == source { u64::MAX } else { holding.checkpoint };
+            let last = if from == source { u64::MAX } else { holding.checkpoint };
+            let taken = commit + 1..=last.min(attempt.later.shared_index.unwrap_or(u64::MAX));
             let Some(theirs) = end_at(commit).filter(|_| run.end.end.index() > commit) else { return };
             (attempt.has_parted, attempt.tries) = (theirs != own_end, Tries::default());
             attempt.fetched_bytes += bytes;
@@ -537,11 +544,17 @@ impl Consensus {
         let parting = positions.find(|it| self.log().position(it.index).is_some_and(|own| own != *it));
         let yields = !has_yielded && parting.zip(archived).is_some_and(|(it, archived)| it.index > archived);
         if yields {
-            let attempt = self.attempt();
-            (attempt.has_yielded, attempt.has_parted, attempt.moved.0) = (true, true, [0; 2]);
-            self.set_step(RecoveryStep::Fetching);
+            self.attempt().has_yielded = true;
+            self.fetch_again();
         }
         yields
+    }
+
+    /// Gives up its log and state, and begins again from the archives' checkpoint.
+    pub(super) fn fetch_again(&mut self) {
+        let attempt = self.attempt();
+        (attempt.has_parted, attempt.moved.0) = (true, [0; 2]);
+        self.set_step(RecoveryStep::Fetching);
     }
 
     fn become_ready(&mut self) {
@@ -553,16 +566,17 @@ impl Consensus {
         }
     }
 
-    /// Logs the new generation and `commands`, with this replica as the only voter.
+    /// Logs the new generation and `commands`, with this replica as the only voter unless it only resumes its group.
     pub(crate) fn finish_recovery(&mut self, commands: Vec<Bytes>) {
         if self.recovery_step() != Some(&RecoveryStep::Ready) {
             return;
         }
-        let Attempt { fence, known, .. } = self.archiving.attempt.take().expect("it is ready");
+        let Attempt { fence, known, resumed, .. } = self.archiving.attempt.take().expect("it is ready");
         let (number, voters) = (fence.expect("it has fenced").generation, BTreeSet::from([self.me()]));
         let retired = &(&known | &self.known_numbers()) - &voters;
-        tracing::warn!(node = %self.config.id, generation = number, ?retired, "recovered from the archives");
-        let members = Membership { voters, learners: BTreeSet::new(), retired, ..self.members.clone() };
+        let alone = Membership { voters, learners: BTreeSet::new(), retired, ..self.members.clone() };
+        let members = if resumed.is_some() { self.members.clone() } else { alone };
+        tracing::warn!(node = %self.config.id, generation = number, retired = ?members.retired, "recovered from the archives");
         let forged = std::mem::take(&mut self.archiving.forged);
         let entry = Generation { number, members, forged, commands, is_restore: false }
             .into_entry(self.commit_position(), self.raft.term + 1);

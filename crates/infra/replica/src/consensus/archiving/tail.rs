@@ -3,9 +3,10 @@
 use sb_host::Host;
 use serde::{Deserialize, Serialize};
 
+use super::stream::Relation;
 use crate::{
     Entry, Payload, Position, RecoveryStep,
-    archive::{Run, SignedEnd},
+    archive::{Report, Run, SignedEnd},
     consensus::{Consensus, MAX_BACKLOG_BYTES},
 };
 
@@ -71,15 +72,11 @@ impl Consensus {
     /// `None` if the gateway is to ask again, or ask another replica.
     pub(crate) fn stretch(&self, kept: u64, up_to: u64, now_ms: u64) -> Option<Stretch> {
         let key = &self.archives()?.key;
-        let archived = self.archived_index().max(self.once_archived()).max(Position::FOUNDED.index);
+        let archived = self.archived_index().max(self.once_archived()).max(self.recovered_base());
         let after = archived.max(kept).min(up_to);
         let is_early = self.log().bytes_after(archived) > LONG_TAIL_BYTES
             && self.archiving.trail.passed_at_ms(archived).is_some_and(|it| now_ms < it + LONG_TAIL_AFTER_MS);
-        // Until a new generation is archived, the next recovery could take a log from which this tail does not go on.
-        if after < self.log().base().index
-            || is_early
-            || self.recovery_step() == Some(&RecoveryStep::Archiving)
-        {
+        if after < self.log().base().index || is_early {
             return None;
         }
         let mut bytes = 0;
@@ -91,6 +88,16 @@ impl Consensus {
         let last = after + entries.len() as u64;
         let end = self.end_at(last).filter(|end| end.lead != 0).map(|end| SignedEnd::new(end, key));
         (end.is_some() || last < up_to).then_some(Stretch { entries, end })
+    }
+
+    /// A recovered log may begin at a checkpoint that no entry yet calls archived. Most archives have shown it, though.
+    fn recovered_base(&self) -> u64 {
+        let base = self.log().base().index;
+        let has_it =
+            |it: &Report| matches!(self.relation(it.holding.end()), Relation::Within(index) if index >= base);
+        let is_shown = self.recovery_step() == Some(&RecoveryStep::Archiving)
+            && self.archives().is_some_and(|it| it.most(has_it));
+        Position::FOUNDED.index.max(if is_shown { base } else { 0 })
     }
 
     /// The index after which its recovery can take more of a tail now.
@@ -114,7 +121,9 @@ impl Consensus {
         if !is_wanted || !self.archives().is_some_and(|it| end.is_signed(&it.public_key)) {
             return false;
         }
-        if end.end.position > after.position && self.yield_own_tail(&entries) {
+        if end.end.position > after.position
+            && (self.yield_to_later_generation(&entries, end) || self.yield_own_tail(&entries))
+        {
             return false;
         }
         entries.retain(|entry| entry.position.index > after.index());
@@ -124,8 +133,10 @@ impl Consensus {
         }
         let follows = run.ends().is_some();
         if follows {
-            self.take_as_committed(&run.entries);
-            if self.recovery_step() == Some(&RecoveryStep::Ready) {
+            let later = &self.attempt().later;
+            let sound = run.entries.iter().take_while(|it| !later.have_given_up(it.position)).count();
+            self.take_as_committed(&run.entries[..sound]);
+            if sound > 0 && self.recovery_step() == Some(&RecoveryStep::Ready) {
                 self.set_step(RecoveryStep::Applying);
             }
         }
