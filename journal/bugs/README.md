@@ -199,6 +199,8 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A retention never pruned a backup's old history](a-retention-left-history-in-backups.md)
 - [Balances that 0.2.0 had imported were refused](an-imported-file-was-refused.md)
 - [An override on an old network file lost singles in silence](an-override-on-an-old-file.md)
+- [An abandoned override stayed armed](122-an-abandoned-override.md)
+- [A generation that no archive had told nothing, or lost what it told](99-a-generation-that-no-archive-has.md)
 - [An upgraded folder of `up` had no history store](an-upgraded-up-folder-had-no-store.md)
 - [After `--accept-lost-history`, every backup failed](backups-after-lost-history.md)
 - [Fourteen places where the documents disagreed](documents-that-disagreed.md)
@@ -214,7 +216,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Statuses and blocks waited behind other clients' logs](reads-waited-behind-logs.md)
 - [`replace-host` revoked the last copy of applied singles](the-last-tail-was-revoked.md)
 - [After a restore the indexer raised a false `split`](a-false-split-after-a-restore.md)
-- [A gateway did not notice a missing or emptied file of its tail](a-lost-file-of-a-tail.md)
+- [A gateway did not notice a missing, emptied or cut file of its tail](a-lost-file-of-a-tail.md)
 - [Pruned history stayed at a second provider with the store's names](a-namesake-kept-pruned-history.md)
 - [An index that was built again listed history out of order](a-rebuilt-index-was-out-of-order.md)
 - [With a retention, the indexer was stranded for good](a-retention-stranded-the-indexer.md)
