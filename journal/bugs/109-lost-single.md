@@ -32,7 +32,7 @@ In every format, a recovery no longer calls its list complete if a gateway has r
 - An unprotected answer takes one more round trip. Each gateway receives and writes every unprotected ledger's log, and so can read it.
 - A tail of over 256 KiB is handed out only after 400 ms, so that archives which are merely slow do not set off a flood. Answers wait for the archives until then.
 - A full gateway serves no unprotected ledger, and nor does a new one once the replicas have dropped the start of the tail, at 1 GiB.
-- A recovered ledger tells nothing until its new generation is archived.
+- A recovered ledger told nothing until its new generation was archived. [That is mended](99-a-generation-that-no-archive-has.md).
 - An override after a restart of any gateway needs `--accept-data-loss`, and leaves the unknown ids of that time in doubt. It waits 2 s longer for a gateway that is down.
 
 [A later fix](gateways-that-cannot-keep-a-tail.md) lifted the limits of 16 GiB and 1 GiB.

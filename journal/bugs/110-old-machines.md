@@ -54,7 +54,7 @@ The new entries redrew every seed. These failed in one draw or another, and kept
 | --- | --- | --- |
 | 100 | Each new leader had spare cuts of its own. | [Fixed](40-blocks-and-clock-steps.md#too-fast-while-the-lead-keeps-moving). |
 | 3 of `restores_split_no_bundle_…` | The fix's own cost. All archives restarted, one from an empty disk, while a ledger had no leader for 7 s. A bundle on two others took over 3 s. | The check was right, and is now kinder: the fix pays with this wait. Its 3 s begin again while most archives have restarted or are new, and the builder's leader names a ledger that it awaits, and that ledger is not healthy by the monitor's own count (`awaits_an_ill_ledger`). |
-| 25 of the same | Two archives stopped just as an override had taken their log. Until they have the new generation, the ledger hands out no tail, and so tells no single. That came with [the tails](109-lost-single.md). | The override has not ended then, so while its archives are away the monitor does not count that replica as healthy (`is_still_recovering`). The story is `an_override_whose_archives_stop_at_its_last_step_…`. |
+| 25 of the same | Two archives stopped just as an override had taken their log. Until they have the new generation, the ledger hands out no tail, and so tells no single. That came with [the tails](109-lost-single.md). | The monitor excused it at first. [It is fixed](99-a-generation-that-no-archive-has.md), and the excuse is gone. |
 | `failing_leaders_leave_slack_…` | 8 singles took over 1,500 ms, as in known issue 38. | Nothing. It passed in the next draw, which shows no fix. |
 
 ## What an independent test of the fix found

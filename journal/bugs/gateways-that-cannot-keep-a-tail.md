@@ -23,3 +23,5 @@ In one run, a gateway was ready 3.3 s after its start with 2 GB on its disk, mad
 In `nothing_is_told_until_the_tail_has_come_…` the gateway now refuses until it has caught up, so the story sends after that, within the same 2 s.
 
 **What is left.** Singles are refused if every gateway's disk is full, or if no gateway that runs has the part of a tail which the replicas have dropped. A single that was acknowledged just before its gateway began to lag is final in time, but only another gateway can say so.
+To tell singles all the same would bring bug 109 back. Giving a gateway a checkpoint in place of a tail's start would not, and was not tried.
+`a_single_is_final_within_2_s_though_no_gateway_that_runs_can_get_the_start_of_the_tail` is expected to fail.

@@ -72,10 +72,9 @@ impl Deployment {
                 },
                 // It had finished and restarted, and was asked again before it was elected.
                 Some(RecoveryStatus::Refused(_)) if own.leads_alone_after_a_recovery() => return Ok(None),
-                // A replica that an earlier command had chosen may have overtaken it.
+                // A peer may have overtaken it, by an earlier command or to resume the group.
                 Some(RecoveryStatus::Refused(_))
-                    if !has_met_rival
-                        && self.file.group(group).iter().any(|&id| id != chosen && self.is_chosen(id)) =>
+                    if !has_met_rival && self.has_rival(&admin, chosen).await =>
                 {
                     (asked_run, has_met_rival) = (None, true);
                     format!("{chosen} to begin again")
@@ -128,6 +127,13 @@ impl Deployment {
         renewals.spawn(keep_renewing(self.operator.admin()?, chosen));
         recovering.await?;
         Ok(has_recovered)
+    }
+
+    async fn has_rival(&self, admin: &Admin, chosen: NodeId) -> bool {
+        self.file.group(chosen.group).iter().any(|&id| id != chosen && self.is_chosen(id)) || {
+            let peers = self.peers_of(admin, chosen).await;
+            is_led(&peers) || peers.iter().any(|it| it.role.recovery.is_some() || it.rank().0 > 0)
+        }
     }
 
     async fn peers_of(&self, admin: &Admin, id: NodeId) -> Vec<NodeStatus> {
