@@ -245,3 +245,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Four tests of overload had been loosened](four-loosened-tests-of-overload.md)
 - [A bundle failed as `held` by one that never landed](issue-25-held-by-a-void-part.md)
 - [Near the cap, one shared account made a good single `too_busy`](issue-12-one-account-tied-all-fates.md)
+- [A restore left the store empty](a-restore-left-the-store-empty.md)
+- [A restore made a folder in place of a mount, and backups then left out all old history](a-restore-made-a-false-store.md)
+- [A backup that had been mended could not be restored](a-restore-read-the-rotten-spelling.md)
+- [No backup succeeded over a slow line to the archives](backups-on-a-slow-line-to-the-archives.md)

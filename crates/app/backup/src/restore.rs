@@ -152,7 +152,16 @@ impl Restorable {
             tracing::warn!("{lost}. Questions about it will get `unavailable`");
         }
         let fill = |store: &History| {
-            let left = all.fill(store, store.lacking(&needed, Depth::Whole)?)?.lacking;
+            if !store.is_within(directory)
+                && let Err(error) = store.check_folder()
+            {
+                // A folder in place of a mount would tell every later backup that the rest is lost for good.
+                ensure!(lost.0.is_empty(), error);
+                tracing::warn!("{error}. It is made now: if it should be a mount, move its contents there");
+            }
+            // To one who may not list a bucket, S3 calls a missing object forbidden. Writing it again is always safe.
+            let lacking = store.lacking(&needed, Depth::Whole).unwrap_or_else(|_| Lacking(needed.clone()));
+            let left = all.fill(store, lacking)?.lacking;
             ensure!(left.0.len() <= lost.0.len(), "in the history store, {left}");
             Ok(())
         };
@@ -180,7 +189,9 @@ impl Restorable {
         let given_up = self.setup.lost_history()?;
         let count = lost.0.len();
         lost.0.retain(|object| !given_up.contains(&object.hash));
-        ensure!(lost.0.is_empty(), "the source is incomplete: {lost}. {ADVICE}");
+        let mount = self.history.check_folders().err().filter(|_| matches!(self.origin, Origin::Archives(_)));
+        let mount = mount.map(|error| format!("{error}. ")).unwrap_or_default();
+        ensure!(lost.0.is_empty(), "the source is incomplete: {lost}. {mount}{ADVICE}");
         if count > 0 {
             tracing::warn!(
                 "the source does without {count} objects of old history that a restore has given up"

@@ -1,6 +1,7 @@
 //! Checking that a store has the objects that a network needs, and copying them there. No listing is trusted.
 
 use std::fmt;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -52,7 +53,8 @@ impl History {
         Ok(Lacking(verdicts.into_iter().flatten().collect()))
     }
 
-    /// Takes what it is `lacking` from `source`. An object that is lost there holds up no other.
+    /// Takes what it is `lacking` from `source`. An object that is lost there holds up no other. Nor does one that fails,
+    /// though that is then an error.
     pub fn fill_from(&self, source: &Self, lacking: Lacking) -> Result<Filled> {
         if std::ptr::eq(self, source) {
             return Ok(Filled { bytes: 0, lacking });
@@ -66,15 +68,20 @@ impl History {
                 patiently(async || objects.put(&path, stored.clone().into()).await).await.map_err(briefly);
             written.map(|_| Ok(bytes)).with_context(|| format!("cannot write {path} to {}", self.location))
         };
-        let copies = stream::iter(&lacking.0).map(&copy).buffered(OBJECTS_AT_ONCE);
-        let mut filled = Filled::default();
-        for outcome in runtime()?.block_on(copies.try_collect::<Vec<_>>())? {
+        let mut copies = pin!(stream::iter(&lacking.0).map(&copy).buffered(OBJECTS_AT_ONCE));
+        let (mut filled, mut failure, mut failures_in_a_row) = (Filled::default(), None, 0);
+        // So many show that a whole place fails.
+        while failures_in_a_row < OBJECTS_AT_ONCE
+            && let Some(outcome) = runtime()?.block_on(copies.next())
+        {
+            failures_in_a_row = if outcome.is_ok() { 0 } else { failures_in_a_row + 1 };
             match outcome {
-                Ok(bytes) => filled.bytes += bytes,
-                Err(object) => filled.lacking.0.push(object),
+                Ok(Ok(bytes)) => filled.bytes += bytes,
+                Ok(Err(object)) => filled.lacking.0.push(object),
+                Err(error) => failure = failure.or(Some(error)),
             }
         }
-        Ok(filled)
+        failure.map_or(Ok(filled), Err)
     }
 
     /// Whether anything is stored at `path`, if it says.

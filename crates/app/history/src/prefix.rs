@@ -32,7 +32,7 @@ pub(crate) fn under_prefix(
     Ok(Box::new(TwoSpellings { written, other }))
 }
 
-/// Writes under one, and reads, lists and removes under both.
+/// Writes new objects under one, and reads, lists, replaces and removes under both.
 #[derive(Debug, Clone)]
 struct TwoSpellings {
     written: Arc<dyn ObjectStore>,
@@ -53,6 +53,12 @@ impl fmt::Display for TwoSpellings {
 #[async_trait::async_trait]
 impl ObjectStore for TwoSpellings {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        if self.other.head(path).await.is_ok() {
+            let replaced = self.other.put_opts(path, payload.clone(), options.clone()).await;
+            if !finds_nothing(&replaced) {
+                replaced?;
+            }
+        }
         self.written.put_opts(path, payload, options).await
     }
 
@@ -125,6 +131,15 @@ mod tests {
             }
         }
         assert!(missed.is_empty(), "nothing is found under {missed:?}");
+    }
+
+    #[tokio::test]
+    async fn what_is_mended_after_the_switch_is_mended_for_a_reader_that_knows_no_format() {
+        let bucket: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+        let [before, after] = [9, 10].map(|format| under_prefix(bucket.clone(), "a~b", format).unwrap());
+        before.put(&"object".into(), "bad".into()).await.unwrap();
+        after.put(&"object".into(), "new".into()).await.unwrap();
+        assert_eq!(before.get_range(&"object".into(), 0..3).await.unwrap(), "new");
     }
 
     #[tokio::test]

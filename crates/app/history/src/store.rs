@@ -96,7 +96,13 @@ impl History {
         self.objects.get().is_some()
     }
 
-    pub(crate) fn check_folder(&self) -> Result<()> {
+    /// Whether it is a folder within `directory`.
+    pub fn is_within(&self, directory: &std::path::Path) -> bool {
+        matches!(&self.location, Location::Folder(path) if path.starts_with(directory))
+    }
+
+    /// Fails if its folder is missing, as one is that is not mounted.
+    pub fn check_folder(&self) -> Result<()> {
         let is_missing = matches!(&self.location, Location::Folder(path) if !path.join(FOLDER).is_dir());
         ensure!(
             !is_missing,

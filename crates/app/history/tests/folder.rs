@@ -131,3 +131,18 @@ fn a_copy_that_gives_an_error_is_mended_like_one_that_is_missing() {
     assert!(copies.visit(HistoryUse::Move).mend(object, Depth::Table).unwrap());
     assert_eq!(copies.visit(HistoryUse::Probe).read_every_copy(object, 0..5).unwrap(), b"block");
 }
+
+#[test]
+fn an_object_that_cannot_be_read_keeps_no_other_from_being_copied() {
+    let [from, to] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [source, copy] = [&from, &to].map(|folder| open(folder.path()));
+    let objects = Vec::from_iter((0..20).map(|byte| source.visit(HistoryUse::Move).put(&[byte]).unwrap()));
+    let file = file_of(from.path(), objects[0]);
+    fs::remove_file(&file).unwrap();
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    let lacking = || copy.lacking(&objects, Depth::Whole).unwrap();
+
+    assert!(copy.fill_from(&source, lacking()).is_err());
+
+    assert_eq!(lacking().0, objects[..1]);
+}

@@ -19,7 +19,9 @@ use crate::{Hosted, Remote};
 const MAX_QUESTION_BYTES: u32 = 1 << 10;
 /// A checkpoint's head comes in one answer.
 const MAX_ANSWER_BYTES: u32 = 1 << 30;
-/// A connection whose caller has asked nothing for this long is closed.
+/// A message must keep coming by so much at a time.
+const LEAST_PROGRESS_BYTES: usize = 16 << 10;
+/// A connection is closed if its caller has asked nothing for this long, or one answer takes this long.
 const IDLE_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Works out one answer. It blocks, so it is run off the core thread.
@@ -40,7 +42,7 @@ pub struct ExportConnection {
 }
 
 impl Admin {
-    /// Connects to the archive `node`, which then has `patience` for each answer.
+    /// Connects to the archive `node`, whose answers may then stall for as long as `patience`.
     pub async fn export(&self, node: NodeId, patience: Duration) -> Result<ExportConnection, AdminError> {
         let (stream, ()) = self.open(node, &Request::Export).await?;
         let socket = stream.get_ref().get_ref().0;
@@ -67,9 +69,9 @@ impl ExportConnection {
     async fn exchange<T: DeserializeOwned>(&mut self, question: Question) -> Result<T, AdminError> {
         let exchange = async {
             write_message(&mut self.stream, &wire::encode(&question)).await?;
-            read_message(&mut self.stream, MAX_ANSWER_BYTES).await
+            read_message(&mut self.stream, MAX_ANSWER_BYTES, self.patience).await
         };
-        within(self.patience, exchange).await.map_err(|error| AdminError::Unreachable(self.node, error))
+        within(IDLE_PATIENCE, exchange).await.map_err(|error| AdminError::Unreachable(self.node, error))
     }
 }
 
@@ -80,7 +82,7 @@ pub(super) async fn serve<P: Hosted>(
 ) -> io::Result<()> {
     loop {
         let Question { request, is_check } =
-            within(IDLE_PATIENCE, read_message(&mut stream, MAX_QUESTION_BYTES)).await?;
+            read_message(&mut stream, MAX_QUESTION_BYTES, IDLE_PATIENCE).await?;
         let job = remote.call(move |process, _| process.export(request)).await;
         let encode = move || if is_check { wire::encode(&hash(&job())) } else { wire::encode(&job()) };
         let answer = tokio::task::spawn_blocking(encode).await?;
@@ -101,12 +103,37 @@ async fn write_message(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> 
 async fn read_message<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
     max_bytes: u32,
+    patience: Duration,
 ) -> io::Result<T> {
-    let length = stream.read_u32().await?;
+    let length = within(patience, stream.read_u32()).await?;
     if length > max_bytes {
         return Err(io::Error::other(format!("a message of {length} bytes is too long")));
     }
     let mut bytes = vec![0; length as usize];
-    stream.read_exact(&mut bytes).await?;
+    for piece in bytes.chunks_mut(LEAST_PROGRESS_BYTES) {
+        within(patience, stream.read_exact(piece)).await?;
+    }
     wire::decode(&bytes).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_may_take_longer_than_the_patience_unless_it_stalls() {
+        for (pause_s, arrives) in [(10, true), (20, false)] {
+            let ((mut near, mut far), answer) = (tokio::io::duplex(1 << 20), vec![7u8; 100_000]);
+            let mut sent = Vec::new();
+            write_message(&mut sent, &wire::encode(&answer)).await.unwrap();
+            tokio::spawn(async move {
+                for piece in sent.chunks(LEAST_PROGRESS_BYTES) {
+                    _ = far.write_all(piece).await;
+                    tokio::time::sleep(Duration::from_secs(pause_s)).await;
+                }
+            });
+            let read = read_message(&mut near, MAX_ANSWER_BYTES, Duration::from_secs(15)).await;
+            assert!(read.ok() == arrives.then_some(answer), "with pauses of {pause_s} s");
+        }
+    }
 }

@@ -181,6 +181,23 @@ async fn old_history_outlasts_the_loss_of_every_host_and_of_its_folder() {
     .await;
 }
 
+#[tokio::test]
+async fn a_restore_fills_a_store_that_gives_errors_for_what_it_lacks() {
+    let (mut fleet, _) = moved_to_a_folder().await;
+    back_up_old_history(&fleet).await;
+    lose_everything(&mut fleet, 0..3).await;
+    let in_store = |file: &Path| fleet.path("store").join(file.strip_prefix(fleet.path("safe")).unwrap());
+    let backed_up = files_in(&fleet.path("safe/history"));
+    for file in backed_up.keys().map(|file| in_store(file)) {
+        fs::remove_file(&file).unwrap();
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+    }
+
+    fleet.run("restore safe --out restored --accept-data-loss").await.unwrap();
+
+    assert!(backed_up.into_iter().all(|(file, bytes)| fs::read(in_store(&file)).ok() == Some(bytes)));
+}
+
 /// Alters the last byte of every file in `folder`.
 fn rot(folder: &std::path::Path) {
     for (file, mut bytes) in files_in(folder) {
@@ -237,6 +254,8 @@ async fn history_that_a_restore_has_given_up_fails_no_later_backup_or_restore() 
         .for_each(|name| fs::rename(fleet.path("restored").join(name), fleet.path(name)).unwrap());
     (0..3).for_each(|host| fleet.start(host, ""));
     fleet.pay(true).await;
+    assert_refused(fleet.run("backup later").await, "mount it, or make it once");
+    fs::create_dir(fleet.path("store/history")).unwrap();
 
     fleet.run("backup later").await.unwrap();
 
