@@ -71,9 +71,9 @@ impl Network {
         self.delay_ms <= self.slot_ms / 40
     }
 
-    /// Whether a builder has its bases confirmed, if its slot begins with this `weight`. That spares a bundle that fails
-    /// a second read. It costs the link a round trip and the followers' cut, which a busy network that spans cities
-    /// cannot afford. Journal: journal/the-hub.md.
+    /// Whether a builder has its bases confirmed, if its slot begins with this `weight`. It then links nothing on the
+    /// base of a leader that has diverged. It costs the link a round trip and the followers' cut, which a busy network
+    /// that spans cities cannot afford. Journal: journal/the-hub.md.
     pub fn confirms_bases(&self, weight: usize) -> bool {
         self.has_time_to_confirm_bases() && (self.delay_ms <= ONE_CITY_MS || weight < BUSY_WEIGHT)
     }

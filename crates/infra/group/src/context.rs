@@ -14,6 +14,7 @@ use crate::{
     Admitted, Applicant, Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState,
     Route, Rule, SignedMark, Statuses, Trouble, Verdicts,
     checker::Checkers,
+    cross_check::{CROSS_CHECKS_FORMAT, CrossChecks},
     history::jobs::HistoryDone,
     leadership::Checking,
     machine::ProposedBundles,
@@ -63,6 +64,16 @@ pub trait Leader: Sized {
 
     /// Takes a call. If the request reads, the core holds all that was committed before it was made.
     fn request(&mut self, cx: &mut Context<Self>, call: Call, request: Request);
+
+    /// What a follower finds in its memory for a [`Context::cross_check`] of a call by the group `caller`.
+    fn reread(
+        machine: &GroupMachine<Self::RoleState>,
+        store: &Store,
+        caller: Name,
+        question: &Request,
+    ) -> Option<Response> {
+        None
+    }
 
     /// Takes the result of [`Context::check`].
     fn checked(&mut self, cx: &mut Context<Self>, call: Call, verdicts: Verdicts) {}
@@ -127,6 +138,7 @@ type Read = Box<dyn Fn() -> Result<Response, StoreError> + Send>;
 pub(crate) struct Resources {
     pub(crate) responder: Responder,
     pub(crate) checkers: Checkers<Checking>,
+    pub(crate) cross_checks: CrossChecks,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
     /// Whether the group may have been put back with its archives, and so must deny nothing.
@@ -265,6 +277,22 @@ impl<L: Leader> Context<'_, L> {
             self.resources.responder.answer(self.replica.applied_index(), call, response);
         } else {
             self.answer_at_once(call, response);
+        }
+    }
+
+    /// Holds the coming answer to `call` until a follower has `found` the same for `question`. If the followers find
+    /// something else, that answer is dropped, and the call is served again as `retry`, or else is unavailable.
+    pub fn cross_check(&mut self, call: Call, question: Request, found: &Response, retry: Option<Request>) {
+        let followers = self.replica.other_voters();
+        if self.host.format() >= CROSS_CHECKS_FORMAT && !followers.is_empty() {
+            self.resources.responder.await_cross_check(call);
+            let read = (self.replica.applied_index(), question, found);
+            self.resources.cross_checks.begin(
+                self.host,
+                (&followers, self.network.delay_ms),
+                (call, retry),
+                read,
+            );
         }
     }
 

@@ -204,13 +204,20 @@ impl<L: Leader> Leadership<L> {
             self.unconfirmed.pop_front_if(|(barrier, ..)| *barrier <= passed)
         {
             match request {
-                Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
-                Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
-                request if call.from.is_gateway() => self.role.request(cx, call, request),
+                request if call.from.is_gateway() => self.read(cx, call, request),
                 request => self.unprotected.push_back((barrier, call, request)),
             }
         }
         self.serve_protected(cx);
+    }
+
+    /// Serves a read that need wait no longer.
+    pub(crate) fn read(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
+        match request {
+            Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
+            Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
+            request => self.role.request(cx, call, request),
+        }
     }
 
     fn serve_protected(&mut self, cx: &mut Context<L>) {
@@ -399,7 +406,7 @@ impl<L: Leader> Leadership<L> {
         self.saving.give_back(call.from.number.into(), taken);
         let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
-        self.tell(cx, call, ids, watch, move |statuses| {
+        self.tell(cx, (call, None), ids, watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
             let unless_moved =
                 |read| if let Err(StoreError::Moved) = read { Ok(None) } else { read.map(Some) };
@@ -421,11 +428,12 @@ impl<L: Leader> Leadership<L> {
     }
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
+        let retry = Request::Status { ids: ids.clone(), watch };
         let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), cx.doubts(id))).collect();
         ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
         let can_fail_alone = cx.host.format() >= NoStatus::UNAVAILABLE_FORMAT;
-        self.tell(cx, call, ids, watch, move |statuses| {
+        self.tell(cx, (call, Some(retry)), ids, watch, move |statuses| {
             let alone = |read: Result<_, _>| match read {
                 Err(StoreError::History(_)) if can_fail_alone => Ok(Err(NoStatus::Unavailable)),
                 read => read.map(Ok),
@@ -443,7 +451,7 @@ impl<L: Leader> Leadership<L> {
     fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
         self.close_soon(cx, &[id]);
         let is_doubted = cx.doubts(&id);
-        self.tell(cx, call, vec![id], false, move |statuses| {
+        self.tell(cx, (call, None), vec![id], false, move |statuses| {
             match statuses.next().expect("one was asked for")? {
                 Status::Unknown if is_doubted => Ok(Response::Trouble(Trouble::InDoubt)),
                 status => Ok(Response::Cancelled(CancelOutcome::Status(status))),
@@ -461,11 +469,11 @@ impl<L: Leader> Leadership<L> {
         self.to_close.extend(open.filter(|&second| machine.running.has_run_since(second)).take(room));
     }
 
-    /// Answers `call` with what `respond` makes of the statuses of `ids`.
+    /// Answers `call` with what `respond` makes of the statuses of `ids`. See [`Context::cross_check`] for `retry`.
     fn tell(
         &self,
         cx: &mut Context<L>,
-        call: Call,
+        (call, retry): (Call, Option<Request>),
         ids: Vec<BundleId>,
         watch: bool,
         respond: impl Fn(StatusesRead) -> Result<Response, StoreError> + Send + 'static,
@@ -484,6 +492,18 @@ impl<L: Leader> Leadership<L> {
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
+        }
+        // A follower that is further on may know an id that is unknown here, so only a read can afford to ask about those.
+        let matters = |it: &Status| it.is_final() || *it == Status::Unknown && retry.is_some();
+        let read = ids.iter().zip(&known).filter_map(|(&id, status)| Some((id, Ok(status.filter(matters)?))));
+        let (checked, found): (Vec<_>, _) = read.unzip();
+        if !checked.is_empty() {
+            cx.cross_check(
+                call,
+                Request::Status { ids: checked, watch: false },
+                &Response::Statuses(found),
+                retry,
+            );
         }
         if known.iter().all(Option::is_some) {
             let response = respond(&mut known.into_iter().flatten().map(Ok));

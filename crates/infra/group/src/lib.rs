@@ -20,7 +20,8 @@
 //! # Reads
 //!
 //! Each read has a [cost](Request::read_cost). Each caller has an allowance of its own for unanswered
-//! reads, and callers take turns at the disk, so none can crowd out another.
+//! reads, and callers take turns at the disk, so none can crowd out another. What a leader reads from its memory, it tells only
+//! once a follower has found the same: see [`Context::cross_check`].
 //!
 //! # What is persisted
 //!
@@ -32,6 +33,7 @@ mod cache;
 mod checker;
 mod configuration;
 mod context;
+mod cross_check;
 mod distance;
 mod format;
 mod health;
@@ -57,6 +59,7 @@ pub use cache::Cache;
 pub use checker::{Passed, Verdicts};
 pub use configuration::{Configuration, SealCheck};
 pub use context::{Context, Leader};
+pub use cross_check::{CrossCheck, Finding};
 pub use distance::MeasuredNetwork;
 pub use health::{Gauge, ServerStatus};
 pub use history::{HistoryMessage, Stored};

@@ -389,6 +389,14 @@ impl<C: RoleState> GroupMachine<C> {
         self.latest_saved_s.max(self.statuses.latest_expiry_s())
     }
 
+    /// The status of `id`, unless it is pending or only the disk can tell.
+    pub(crate) fn status_in_memory(&self, id: &BundleId) -> Option<Status> {
+        match self.core.pending(id) {
+            Some(_) => self.core.told(id),
+            None => self.statuses.in_memory(id),
+        }
+    }
+
     /// How much history stays on the disk. With a retention all does, since nothing ever leaves the history store.
     pub(crate) fn keep_bytes(&self) -> u64 {
         self.history.as_ref().filter(|_| !self.running.has_retention()).map_or(u64::MAX, |it| it.keep_bytes)

@@ -2,6 +2,7 @@
 
 mod connections;
 mod continuity;
+mod cross_checks;
 mod recovery;
 mod returning;
 mod revisions;
@@ -21,6 +22,7 @@ use crate::{
     TimeTeller, Trouble, Witness, WitnessMessage,
     checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
     context::{ReadDone, Resources},
+    cross_check::{CrossChecks, Rereads},
     distance::Distances,
     health,
     history::{HistoryMessage, jobs::HistoryDone, mover::Mover, room::Room},
@@ -98,6 +100,9 @@ pub struct Server<L: Leader> {
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
+    rereads: Rereads,
+    /// Whether its followers have outvoted one of its reads since it started.
+    has_misread: bool,
     marking: Marking,
     doubt: continuity::Doubt,
     /// The uptime that the last [`Command::Pace`] stands for.
@@ -162,6 +167,8 @@ impl<L: Leader> Server<L> {
             room: Room::default(),
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
+            rereads: Rereads::default(),
+            has_misread: false,
             marking: Marking::default(),
             doubt: Default::default(),
             pace_ms: None,
@@ -352,6 +359,7 @@ impl<L: Leader> Server<L> {
         let mut troubles = health::troubles(&pulse, slot_ms);
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
         troubles.extend(self.continuity_trouble());
+        troubles.extend(self.memory_trouble());
         troubles.extend(self.mover.health(&self.replica, &mut gauges));
         if self.room.lack.is_some() {
             troubles
@@ -421,6 +429,7 @@ impl<L: Leader> Server<L> {
             |it| (it.responder, it.calls),
         );
         let mut resources = Resources {
+            cross_checks: CrossChecks::new(responder.session),
             responder,
             checkers: Checkers::new(host, *group),
             reads: Default::default(),
@@ -468,6 +477,7 @@ impl<L: Leader> Server<L> {
                         let due_ms = wait_ms.saturating_add_unsigned(host.uptime_ms());
                         self.pace_ms = Some(due_ms.saturating_sub_unsigned(age_ms));
                     }
+                    self.reread(host);
                     let tidied = applied.tidied;
                     self.as_leader(host, |lead, cx| lead.applied(cx, applied, proposal_id));
                     if tidied {
@@ -479,6 +489,7 @@ impl<L: Leader> Server<L> {
                 }
             }
         }
+        self.reread(host);
         self.keep_early_calls(host);
         self.send_confirmed_polls(host);
         if self.check_revision(host) {
@@ -534,6 +545,11 @@ impl<L: Leader> Server<L> {
                 return CheckJob { number: job, purpose, bundles, asked_by: Some(from) }
                     .start(host, &network);
             }
+            Message::CrossCheck(question) if from.group == self.group && route.relays() == 0 => {
+                self.rereads.take(from, question);
+                return self.reread(host);
+            }
+            Message::Found(finding) if route.relays() == 0 => return self.hear_finding(host, from, finding),
             Message::Knows { revision } if route.relays() == 0 => {
                 let newer = self.committed().filter(|it| it.network.revision > revision);
                 return newer.into_iter().for_each(|it| Message::Newer(it.clone()).send(host, from));
@@ -720,10 +736,7 @@ impl<L: Leader> Server<L> {
         let state = self.replica.machine().filter(|_| has_all && self.replica.standing() == Standing::Good);
         let Some(((machine, _), network)) = state.zip(self.network()) else { return };
         let own = ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| network.home(id) == Some(self.group));
-        let ending = |id| match machine.core.pending(id) {
-            Some(_) => machine.core.told(id),
-            None => machine.statuses.in_memory(id).filter(|it| it.is_ending()),
-        };
+        let ending = |id| machine.status_in_memory(id).filter(Status::is_ending);
         let outcomes: Vec<_> = own.filter_map(|id| Some((*id, ending(id)?))).collect();
         if !outcomes.is_empty() && self.unconfirmed_polls.len() < MAX_UNCONFIRMED_POLLS {
             let index = self.replica.applied_index();
@@ -882,13 +895,14 @@ impl<L: Leader> Process for Server<L> {
         self.follow_distances(host);
         self.advance_recovery(host);
         self.ask_for_newer(host);
+        self.advance_cross_checks(host);
         let mover_ms = self.mover.advance(host, &mut self.replica);
         self.room.advance(host, &self.replica);
         self.lead.iter_mut().for_each(|(lead, _)| lead.lack_of_room = self.room.lack);
         loop {
             let wake_ms = self.as_leader(host, |lead, cx| {
                 cx.keep_time();
-                lead.advance(cx)
+                lead.advance(cx).min(cx.resources.cross_checks.due_ms())
             });
             if !self.drain(host)? {
                 let logged = self.replica.machine().map(|(it, _)| &it.witness.marks);

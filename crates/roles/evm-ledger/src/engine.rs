@@ -243,6 +243,11 @@ impl Engine for EvmEngine {
         self.answer(store, question, max_work_us)
     }
 
+    fn tells_of_state(&self, answer: &[u8]) -> bool {
+        use sb_eth::Answer::{Code, Ran, Simulated, Word};
+        matches!(wire::decode(answer), Ok(Word(_) | Code(_) | Ran(_) | Simulated(_)))
+    }
+
     fn turn_of(&self, single: &CheckedBundle) -> Option<Turn> {
         let raw = single.bundle.steps.first().filter(|step| step.action == action::RAW)?;
         let nonce = RawTransaction::check_form(&raw.data, self.evm.config().chain_id).ok()?.nonce();

@@ -74,6 +74,10 @@ pub enum Message {
     Tail(Box<crate::TailAnswer>),
     /// Between two gateways, if no replica gives one of them a tail.
     Copy(Box<crate::CopyMessage>),
+    /// From format 10: a leader asks a follower to repeat a read.
+    CrossCheck(Arc<crate::CrossCheck>),
+    /// The follower's answer.
+    Found(crate::Finding),
 }
 
 impl Message {
@@ -158,7 +162,7 @@ pub enum Request {
     Stage { bundles: crate::Shipped, forget: Vec<BundleId> },
     /// Builder to a ledger, once for each batch: these `keys` at the base of `slot`, under the holds made since.
     /// The group's last batch will begin `close_ms` into the slot. The ledger waits for it, within its own bound.
-    /// A group that will fail no bundle on the answer asks for it `unconfirmed`, which saves a round trip.
+    /// No bundle fails on the answer alone, so a group may ask for it `unconfirmed`, which saves a round trip.
     Read { slot: u64, keys: Vec<Key>, close_ms: u64, unconfirmed: bool },
     /// Builder to a ledger: one batch of its candidate in the link with this `number`, which was simulated on `base`.
     /// The `parts` are those from place `first` on. The last so many of them are `chained`: they may spend what any

@@ -65,11 +65,22 @@ struct Open {
     cost: usize,
     /// Whether its caller wants the answer before a majority has had the state.
     is_unconfirmed: bool,
+    /// Whether its answer waits for a follower to find the same, and how many of its answers have.
+    awaits_cross_check: bool,
+    cross_checks: u8,
+    /// Such an answer, with the index of its state, unless it must keep its place among the notices.
+    set_aside: Option<Box<(u64, Response)>>,
 }
 
 enum Held {
     Answer(Call, Response),
     Notice(Vec<(BundleId, Status)>),
+}
+
+/// Whether what was made from the state at `index` may be sent, once that at `tellable` may be told.
+fn is_due(open: &HashMap<Call, Open>, (index, held): &(u64, Held), tellable: u64) -> bool {
+    let is_unchecked = |call| open.get(call).is_some_and(|it: &Open| it.awaits_cross_check);
+    *index <= tellable && !matches!(held, Held::Answer(call, _) if is_unchecked(call))
 }
 
 pub(crate) struct Responder {
@@ -148,12 +159,50 @@ impl Responder {
 
     /// Answers `call` once the state at `index` is confirmed.
     pub(crate) fn answer(&mut self, index: u64, call: Call, response: Response) {
+        let unchecked = self.open.get_mut(&call).filter(|open| open.awaits_cross_check);
+        if let Some(open) = unchecked.filter(|_| !response.tells_statuses()) {
+            open.set_aside = Some(Box::new((index, response)));
+            return;
+        }
         let held = self.held.entry(call.from).or_default();
         if held.len() < MAX_HELD {
             held.push_back((index, Held::Answer(call, response)));
         } else {
             self.close(call);
         }
+    }
+
+    pub(crate) fn await_cross_check(&mut self, call: Call) {
+        if let Some(open) = self.open.get_mut(&call) {
+            open.awaits_cross_check = true;
+            open.cross_checks += 1;
+        }
+    }
+
+    pub(crate) fn pass_cross_check(&mut self, call: Call) {
+        let Some(open) = self.open.get_mut(&call) else { return };
+        open.awaits_cross_check = false;
+        if let Some(answer) = open.set_aside.take() {
+            self.answer(answer.0, call, answer.1);
+        }
+    }
+
+    /// Drops the answer to `call` that has failed its cross-check, and says how many have. `None` if that answer has
+    /// yet to come from the disk, and then the call must be ended.
+    pub(crate) fn withdraw_answer(&mut self, call: Call) -> Option<u8> {
+        let open = self.open.get_mut(&call)?;
+        if open.set_aside.take().is_none() {
+            let held = self.held.get_mut(&call.from)?;
+            held.remove(held.iter().position(|it| matches!(it.1, Held::Answer(other, _) if other == call))?);
+        }
+        (open.awaits_cross_check, open.notices) = (false, None);
+        Some(open.cross_checks)
+    }
+
+    /// Ends a call whose answer has failed its cross-check, as if the network had lost that.
+    pub(crate) fn forget(&mut self, call: Call) {
+        self.withdraw_answer(call);
+        self.close(call);
     }
 
     /// Answers `call` now, unless it was made to an earlier leader.
@@ -252,7 +301,10 @@ impl Responder {
     /// Whether [`Responder::release`] has anything to do.
     pub(crate) fn has_due(&self, tellable: Tellable) -> bool {
         self.points.front().is_some_and(|it| it.0 <= tellable.to_groups)
-            || self.held.iter().any(|(&to, held)| held.front().is_some_and(|it| it.0 <= tellable.to(to)))
+            || self
+                .held
+                .iter()
+                .any(|(&to, held)| held.front().is_some_and(|it| is_due(&self.open, it, tellable.to(to))))
     }
 
     /// Sends all that was made from states that are `tellable`.
@@ -260,7 +312,7 @@ impl Responder {
         let mut due = Vec::new();
         for (&caller, held) in &mut self.held {
             due.extend(std::iter::from_fn(|| {
-                Some((caller, held.pop_front_if(|it| it.0 <= tellable.to(caller))?))
+                Some((caller, held.pop_front_if(|it| is_due(&self.open, it, tellable.to(caller)))?))
             }));
         }
         for (caller, (index, held)) in due {

@@ -42,7 +42,7 @@ pub enum Successor {
 }
 
 impl Consensus {
-    pub(super) fn other_voters(&self) -> impl Iterator<Item = u16> + '_ {
+    pub(crate) fn other_voters(&self) -> impl Iterator<Item = u16> + '_ {
         self.members.voters.iter().copied().filter(|&voter| voter != self.me())
     }
 

@@ -351,6 +351,11 @@ impl<M: Machine> Replica<M> {
         self.consensus.is_stalled_by_disks()
     }
 
+    /// The other voters of its group.
+    pub fn other_voters(&self) -> Vec<NodeId> {
+        self.consensus.other_voters().map(|number| NodeId { number, ..self.config.id }).collect()
+    }
+
     /// The other voters that are in good standing, have working disks, and have answered within half a second.
     pub fn healthy_peers(&self) -> Vec<u16> {
         self.consensus.healthy_peers(self.consensus.turn_at_ms()).collect()

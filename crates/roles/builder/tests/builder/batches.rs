@@ -79,7 +79,9 @@ fn a_ledger_may_join_a_link_in_a_later_batch() {
 fn empty(stage: &mut Stage, ledger: Name, wallet: &Wallet) {
     let balance = Money::balance(wallet.address());
     stage.ledger(ledger).lie = Box::new(move |request, response| {
-        if let (Request::Read { keys, .. }, Response::Base { views, .. }) = (request, response) {
+        if let (Request::Read { keys, .. }, Response::Base { views, .. })
+        | (Request::Look { keys, .. }, Response::Seen { views, .. }) = (request, response)
+        {
             let own = views.iter_mut().zip(keys).filter(|(_, key)| **key == balance);
             own.for_each(|(view, _)| *view = View::Counter(Range::default()));
         }

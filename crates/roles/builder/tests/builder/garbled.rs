@@ -210,9 +210,8 @@ fn no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle() {
     }
 }
 
-// Known issue: a ledger's followers do not repeat a read, so its leader makes the checksum of what it has misread.
+/// No follower repeats the read of a base, so the ledger's leader makes the checksum of what it has misread.
 #[test]
-#[should_panic(expected = "a good bundle has failed")]
 fn no_value_that_a_ledgers_own_leader_has_misread_fails_a_good_bundle() {
     let mut stage = Stage::start();
     stage.ledger(A).lie = Box::new(|_, response| {

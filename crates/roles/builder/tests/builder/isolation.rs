@@ -246,7 +246,9 @@ fn many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader() {
     // The lender is run too, so it must really have the money.
     let borrower = Money::balance(Wallet::derive(0, "backlog", 0).address());
     stage.ledger(LEDGERS[1]).lie = Box::new(move |request, response| {
-        if let (Request::Read { keys, .. }, Response::Base { views, .. }) = (request, response) {
+        if let (Request::Read { keys, .. }, Response::Base { views, .. })
+        | (Request::Look { keys, .. }, Response::Seen { views, .. }) = (request, response)
+        {
             let own = views.iter_mut().zip(keys).filter(|(_, key)| **key == borrower);
             own.for_each(|(view, _)| *view = View::Counter(Range::default()));
         }
@@ -265,7 +267,9 @@ fn bundles_that_wait_for_their_funds_outlast_many_changes_of_leader_and_one_with
     let saved = 1 + save_backlog(&mut stage, [down, hub], 6000);
     let empty = [&borrower, &pauper].map(|it| Money::balance(it.address()));
     stage.ledger(hub).lie = Box::new(move |request, response| {
-        if let (Request::Read { keys, .. }, Response::Base { views, .. }) = (request, response) {
+        if let (Request::Read { keys, .. }, Response::Base { views, .. })
+        | (Request::Look { keys, .. }, Response::Seen { views, .. }) = (request, response)
+        {
             let own = views.iter_mut().zip(keys).filter(|(_, key)| empty.contains(key));
             own.for_each(|(view, _)| *view = View::Counter(Range::default()));
         }

@@ -11,7 +11,7 @@
 //!
 //! A builder learns in one of two ways whether a part would succeed. It runs the part itself on [`Engine::views`] of its
 //! keys. Or, if the kind's rules [give verdicts](sb_execution::Rules::gives_verdicts), it asks: [`Engine::check`] and
-//! [`Engine::judge`]. Those, and [`Engine::query`], run only on the leader, and must change nothing that is replicated.
+//! [`Engine::judge`]. Those, and [`Engine::query`], run outside the log, and must change nothing that is replicated.
 
 pub(crate) mod built_in;
 mod workers;
@@ -105,6 +105,11 @@ pub trait Engine: Send {
     /// Answers a gateway's question, which may be any bytes. It gives up after about so much [work](Queried::work_us).
     fn query(&self, _store: &Store, _question: &[u8], _max_work_us: u64) -> Queried {
         Queried { reply: Reply::Rejected, work_us: 0 }
+    }
+
+    /// Whether that `answer` to a query tells of its state, so that a follower must give the same before it is sent.
+    fn tells_of_state(&self, _answer: &[u8]) -> bool {
+        true
     }
 
     /// The place of `single` among its sender's, if those can land only in order. Only the leader asks.

@@ -4,17 +4,20 @@ mod admission;
 mod nonces;
 mod queries;
 mod readers;
+mod rereads;
 mod slot;
 mod staging;
 mod verdicts;
 
 use sb_execution::{Reading, Rulebook};
 use sb_group::{
-    Admitted, Applicant, Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Rule, Trouble, Verdicts,
+    Admitted, Applicant, Call, Gauge, GroupMachine, Leader, LogLimit, Pulse, Request, Response, Rule,
+    Trouble, Verdicts,
 };
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, Hash, NodeId, Refusal, WaitingFor};
+use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, Hash, Name, NodeId, Refusal, WaitingFor};
 use sb_replica::ProposalId;
+use sb_store::Store;
 
 use self::{
     admission::Admission,
@@ -125,6 +128,15 @@ impl Leader for LedgerLeader {
             Request::OpenLinks => cx.answer(call, Response::OpenLinks(cx.core().shown.clone())),
             request => self.readers.serve(cx, call, request),
         }
+    }
+
+    fn reread(
+        machine: &GroupMachine<LedgerState>,
+        store: &Store,
+        caller: Name,
+        question: &Request,
+    ) -> Option<Response> {
+        rereads::reread(machine, store, caller, question)
     }
 
     fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {

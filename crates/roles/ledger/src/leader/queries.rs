@@ -112,6 +112,13 @@ impl Queries {
         let max_work_us = if query.is_slow { u64::MAX } else { FIRST_TRY_US };
         let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question, max_work_us);
         self.owed_us += work_us;
+        if let Reply::Now(answer) = &reply
+            && cx.core().engine().tells_of_state(answer)
+        {
+            let request = Request::Query { question: query.question.clone(), cost: query.cost };
+            let found = Response::Queried { as_of: cx.core().as_of(), answer: answer.clone() };
+            cx.cross_check(query.call, request.clone(), &found, Some(request));
+        }
         self.act_on(cx, query, reply);
     }
 

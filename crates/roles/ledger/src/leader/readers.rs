@@ -10,7 +10,7 @@ use sb_host::Point;
 use sb_protocol::{BundleId, PartStatus, Status, sabotage::Bug};
 
 use super::Context;
-use crate::state::{HistoryReader, Miss};
+use crate::state::{HistoryReader, LedgerState, Miss};
 
 /// A read waits for as long as a builder waits for votes, and this much more.
 const PATIENCE_MS: u64 = 100;
@@ -55,13 +55,17 @@ impl Readers {
     }
 }
 
+pub(super) fn is_part_in_doubt(chain: &LedgerState, id: &BundleId) -> bool {
+    chain.is_open(id) && !Bug::AbsentForOpenPart.is_planted() || chain.owes(id)
+}
+
 fn is_in_doubt(cx: &Context, request: &Request) -> bool {
     let chain = cx.core();
     match request {
         Request::Look { keys, patient } => {
             *patient && chain.keys_held() > 0 && !chain.views(keys).iter().all(View::is_certain)
         }
-        Request::Part(id) => chain.is_open(id) && !Bug::AbsentForOpenPart.is_planted() || chain.owes(id),
+        Request::Part(id) => is_part_in_doubt(chain, id),
         Request::PartProof(id) => match cx.statuses().in_memory(id) {
             Some(Status::Applied { at }) if id.single_on().is_some() => chain.is_unsealed(at),
             Some(Status::Applied { at }) => chain.is_unfinished(at),
@@ -84,13 +88,18 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
     let chain = cx.core();
     let no_proof = if cx.may_have_gone_back() { Trouble::Unavailable } else { Trouble::NotFound };
     match request {
-        Request::Look { keys, .. } => {
+        Request::Look { ref keys, .. } => {
             let summed = if call.from.is_gateway() { &[] } else { &keys[..] };
-            let Reading { mut views, checksums } = Reading::new(summed, chain.views(&keys));
-            if cx.may_have_gone_back() && call.from.is_gateway() {
-                doubt_unused_references(&keys, &mut views);
+            let Reading { views, checksums } = Reading::new(summed, chain.views(keys));
+            let mut seen = Response::Seen { as_of: chain.as_of(), views, checksums };
+            cx.cross_check(call, request.clone(), &seen, Some(request.clone()));
+            if let Response::Seen { views, .. } = &mut seen
+                && cx.may_have_gone_back()
+                && call.from.is_gateway()
+            {
+                doubt_unused_references(keys, views);
             }
-            cx.answer(call, Response::Seen { as_of: chain.as_of(), views, checksums })
+            cx.answer(call, seen)
         }
         _ if in_doubt => cx.answer(call, Response::Trouble(Trouble::InDoubt)),
         Request::Header(None) => {
@@ -117,7 +126,11 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
             })
         }
         Request::Part(id) => match cx.statuses().in_memory(&id) {
-            Some(status) => cx.answer(call, part_status(status)),
+            Some(status) => {
+                let part = part_status(status);
+                cx.cross_check(call, request.clone(), &part, Some(request));
+                cx.answer(call, part)
+            }
             None => with_status(cx, call, id, |_, status| Ok(part_status(status))),
         },
         Request::PartProof(id) => with_status(cx, call, id, move |history, status| match status {
@@ -146,7 +159,7 @@ fn doubt_unused_references(keys: &[Key], views: &mut [View]) {
     }
 }
 
-fn part_status(status: Status) -> Response {
+pub(super) fn part_status(status: Status) -> Response {
     Response::Part(match status {
         Status::Applied { at } => PartStatus::Included { height: at },
         Status::Pruned => PartStatus::Pruned,

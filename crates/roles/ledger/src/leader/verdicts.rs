@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use sb_group::{Call, PartVerdict, Response};
+use sb_group::{Call, PartVerdict, Request, Response};
 use sb_protocol::{BundleId, CheckedBundle, Name};
 
 use super::{Context, readers::patience_ms};
@@ -77,6 +77,7 @@ impl Trials {
         };
         for ToJudge { call, ids, .. } in Vec::from_iter(self.to_judge.extract_if(.., is_due)) {
             let verdicts = self.run(cx, call.from.group, &ids, |engine, parts| engine.judge(parts));
+            cross_check(cx, call, ids, &verdicts);
             cx.answer(call, Response::Judged(verdicts));
         }
         self.to_judge.iter().map(|it| it.until_ms).min().unwrap_or(u64::MAX)
@@ -126,5 +127,15 @@ impl Trials {
                 (weight as usize).max(MIN_WEIGHT).min(cx.core().engine().max_weight())
             }
         }
+    }
+}
+
+/// A bundle may fail on any verdict but *yes*. A follower tries all the same parts, since they share their fuel.
+fn cross_check(cx: &mut Context, call: Call, ids: Vec<BundleId>, verdicts: &[PartVerdict]) {
+    let tried = ids.iter().zip(verdicts).filter(|(_, verdict)| **verdict != PartVerdict::Untried);
+    let (tried, found): (Vec<BundleId>, Vec<PartVerdict>) = tried.unzip();
+    if found.iter().any(|verdict| *verdict != PartVerdict::Yes) {
+        let [question, retry] = [tried, ids].map(|ids| Request::Judge { ids, patient: false });
+        cx.cross_check(call, question, &Response::Judged(found), Some(retry));
     }
 }

@@ -1,17 +1,16 @@
 //! A ledger of three replicas, of which one runs another rule.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::collections::BTreeMap;
 
 use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
-use sb_group::{Message, Request, Response, SealCheck, WitnessMessage};
-use sb_host::{Channel, MemoryDisk, MemoryHost, Process, Sent};
-use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
-use sb_protocol::{
-    Bundle, BundleId, Genesis, Name, NodeId, Payment, Salt, SignedBundle, Status, Step, action::kind, wire,
-};
-use sb_replica::{ReplicaConfig, Standing};
+use sb_group::{Message, Request, Response};
+use sb_protocol::{Genesis, Name, NodeId, Payment, Status, Step, action::kind, format::Format};
+use sb_replica::Standing;
 
-use crate::cast::*;
+use crate::{
+    cast::*,
+    trio::{Trio, bundle_of, call},
+};
 
 /// Money whose transfers succeed, and move nothing.
 struct Lenient;
@@ -34,80 +33,17 @@ impl Rules for Lenient {
     }
 }
 
-fn replica(number: u16) -> NodeId {
-    NodeId { group: CASH, number }
-}
-
-fn start(number: u16, odd: u16) -> (Ledger, MemoryHost) {
-    let mut network = network();
-    network.ledgers[0].members = vec![0, 1, 2];
-    let standard = Rulebook::standard();
-    let config = LedgerConfig {
-        replica: ReplicaConfig::tiny(replica(number), vec![0, 1, 2], NETWORK),
-        file: Arc::new(network).into(),
-        seal_check: SealCheck::accept_all(),
-        key: key_of(CASH),
-        rulebook: if number == odd { standard.with(kind::PAYMENTS, Lenient) } else { standard },
-        engine: None,
-        policy: Box::new(StandardPolicy::default()),
-        genesis: Box::new(|| Ok(genesis())),
-    };
-    let (disk, mut machine) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
-    sb_replica::found(&*disk, &config.replica).unwrap();
-    (sb_ledger::start(config, disk, &mut machine).unwrap(), machine)
-}
-
-/// Runs the ledger for 5 s. Each millisecond, every replica gets what `speak` makes of the uptime and of all
-/// that has been heard from each so far. Returns that, and how the `odd` one stands.
+/// Returns all that has been heard, and how the `odd` one stands.
 fn run(
     odd: u16,
-    mut speak: impl FnMut(u64, &[(u16, Message)]) -> Vec<(NodeId, Message)>,
+    speak: impl FnMut(u64, &[(u16, Message)]) -> Vec<(NodeId, Message)>,
 ) -> (Vec<(u16, Message)>, Standing) {
-    let (mut nodes, mut heard) = ([0, 1, 2].map(|number| start(number, odd)), Vec::new());
-    for uptime_ms in 0..5000 {
-        let spoken = speak(uptime_ms, &heard);
-        for number in 0..3 {
-            let (ledger, machine) = &mut nodes[usize::from(number)];
-            machine.now_ms = uptime_ms;
-            for (from, message) in &spoken {
-                ledger.receive(machine, *from, Channel::Service, wire::encode(message).into());
-            }
-            mem::take(&mut machine.jobs)
-                .into_iter()
-                .for_each(|(_, job)| ledger.complete(machine, job()).unwrap());
-            ledger.advance(machine).unwrap();
-            for Sent { to, channel, bytes: message } in mem::take(&mut machine.sent) {
-                if to.group == CASH {
-                    let (ledger, machine) = &mut nodes[usize::from(to.number)];
-                    ledger.receive(machine, replica(number), channel, message);
-                    continue;
-                }
-                match wire::decode(&message).unwrap() {
-                    Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. }) => {
-                        let oath = wire::encode(&Message::WitnessMessage(WitnessMessage::Swear {
-                            nonce,
-                            held: None,
-                            has_been_led: true,
-                        }));
-                        let (ledger, machine) = &mut nodes[usize::from(number)];
-                        ledger.receive(machine, to, channel, oath.into());
-                    }
-                    message => heard.push((number, message)),
-                }
-            }
+    let mut trio = Trio::start(Format::FIRST, |number, config| {
+        if number == odd {
+            config.rulebook = Rulebook::standard().with(kind::PAYMENTS, Lenient);
         }
-    }
-    (heard, nodes[usize::from(odd)].0.status().replica.standing)
-}
-
-fn call(serial: u64, request: Request) -> Message {
-    Message::Call { serial, request: request.into(), mark: None, shown: Vec::new() }
-}
-
-fn bundle_of(steps: Vec<Step>) -> (BundleId, SignedBundle) {
-    let expires_at = (START_MS / 1000) as u32 + 20;
-    let bundle = Bundle { network: NETWORK, steps, expires_at, salt: Salt::default() };
-    (bundle.id(&network()).unwrap(), ALICE.sign(bundle))
+    });
+    (trio.run(speak, Some), trio.status(odd).replica.standing)
 }
 
 struct Heard {

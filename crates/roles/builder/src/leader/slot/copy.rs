@@ -195,7 +195,8 @@ impl LedgerCopy {
         if self.run_chained(bundle, part).is_some() {
             return None;
         }
-        self.evidence(keys).failure(&*self.rules, bundle, self.ledger).filter(|it| it.reason != Reason::Held)
+        let shown = self.state.share_of(self.first.as_ref().expect("it has answered"), keys);
+        shown.failure(&*self.rules, bundle, self.ledger).filter(|it| it.reason != Reason::Held)
     }
 
     /// Those of `waiting` that would not have been held up without the link's void parts. `linked` has its bundles on
@@ -236,10 +237,5 @@ impl LedgerCopy {
         }
         let is_held = |bundle, keys| matches!(state.run(rules, bundle, ledger, keys), Verdict::Depends(_));
         waiting.into_iter().filter_map(|(it, keys)| (!is_held(&it.bundle, keys)).then_some(it)).collect()
-    }
-
-    /// What the ledger has shown of a part of the first batch, by which the group can run that again.
-    pub(crate) fn evidence(&self, keys: PartKeys) -> Reading {
-        self.state.share_of(self.first.as_ref().expect("it has answered"), keys)
     }
 }

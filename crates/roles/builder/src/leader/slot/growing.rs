@@ -23,7 +23,7 @@ use super::{
     voting::{Origin, Voting},
 };
 use crate::{
-    BuilderCommand, FailedPart, Opening,
+    BuilderCommand, Opening,
     leader::{Asked, Context, staging::Staging},
 };
 
@@ -245,7 +245,7 @@ impl Slot {
         // Those that came after the cut wait for the next, since their senders may count on a single that it will run.
         let failed = lane.copy.verdicts.take_failed(*first_late_turn);
         if !failed.is_empty() {
-            self.fail_on_base(world, failed);
+            self.judge_failed(world, failed);
         }
     }
 
@@ -429,21 +429,18 @@ impl Slot {
             simulation.give_up_on_spent_credits(draft);
         }
         let failed = simulation.take_failed(draft, |id| self.deferrals.has(id));
-        self.fail_on_base(world, failed);
+        self.judge_failed(world, failed);
         for (ledger, ids) in world.staging.take_to_screen(world.cx.core()) {
             self.judge(world, ledger, ids, Moment::Settled);
         }
     }
 
-    /// Fails the bundles whose parts have `failed` on their ledgers' bases.
-    fn fail_on_base(&mut self, world: &mut World, failed: Vec<FailedPart>) {
-        if self.confirms_bases {
-            self.failures.fail(world.cx, world.ledgers, failed);
-        } else {
-            let mut by_ledger = BTreeMap::<_, Vec<_>>::new();
-            failed.into_iter().for_each(|part| by_ledger.entry(part.ledger).or_default().push(part.id));
-            by_ledger.into_iter().for_each(|(ledger, ids)| self.judge(world, ledger, ids, Moment::Now));
-        }
+    /// Judges the bundles that have `failed` on these ledgers' bases. Only a ledger's leader has read its base, so none
+    /// fails on that alone.
+    fn judge_failed(&mut self, world: &mut World, failed: Vec<(Name, BundleId)>) {
+        let mut by_ledger = BTreeMap::<_, Vec<_>>::new();
+        failed.into_iter().for_each(|(ledger, id)| by_ledger.entry(ledger).or_default().push(id));
+        by_ledger.into_iter().for_each(|(ledger, ids)| self.judge(world, ledger, ids, Moment::Now));
     }
 
     /// Once the last batch has been simulated: notes what is left waiting, and lets go of the ledgers that have no part.

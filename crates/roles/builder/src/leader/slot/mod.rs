@@ -102,7 +102,7 @@ pub(crate) struct Slot {
     /// The last slot that was begun, or passed, and its times.
     slot: u64,
     timing: Timing,
-    /// Whether its bases are confirmed, so that bundles may fail on them. The measured delay may change meanwhile.
+    /// Whether its bases are confirmed. The measured delay may change meanwhile.
     confirms_bases: bool,
     /// Its reads, passes and looks, which lose their point when the next begins.
     calls: Vec<CallId>,

@@ -18,7 +18,7 @@ pub(crate) enum Moment {
     Settled,
     /// While the link is open, and also for those that depend on an open part. They fail as `held`.
     Open,
-    /// At once, for those that surely fail on a base which no majority has confirmed. This answer waits for one.
+    /// At once, for those that surely fail on a base. This answer waits for a second replica to find the same.
     Now,
     /// At once, for those that came after the cut, and only if their seats are gone. For lack of anything else they wait
     /// for the next cut, since their senders may count on a single that it will run.

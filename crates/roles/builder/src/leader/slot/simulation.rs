@@ -17,7 +17,7 @@ use super::{
     draft::{Draft, Drafted, Lane},
     recheck::lacks_seats,
 };
-use crate::{FailedPart, leader::overload::held::Blocked};
+use crate::leader::overload::held::Blocked;
 
 /// Trying bundles again may take this many times the runs of a round's first pass.
 const RETRY_FACTOR: usize = 2;
@@ -257,21 +257,15 @@ impl Simulation {
         &mut self,
         Draft { bundles, lanes, .. }: &Draft,
         is_deferred: impl Fn(&BundleId) -> bool,
-    ) -> Vec<FailedPart> {
+    ) -> Vec<(Name, BundleId)> {
         assert!(self.is_bulk() && !self.is_in_round(), "only the bulk fails bundles");
         let mut failed = Vec::new();
         self.waiting.retain(|&Waiting { at, first_stop: (lane, part), first_try, .. }| {
-            let (Err(failure), Part::Run(part)) = (first_try, part) else { return true };
+            let (Err(_), Part::Run(_)) = (first_try, part) else { return true };
             if is_deferred(&bundles[at].id) {
                 return true;
             }
-            let copy = &lanes[usize::from(lane)].copy;
-            failed.push(FailedPart {
-                id: bundles[at].id,
-                ledger: copy.ledger,
-                reading: copy.evidence(part),
-                failure,
-            });
+            failed.push((lanes[usize::from(lane)].copy.ledger, bundles[at].id));
             false
         });
         failed

@@ -68,7 +68,7 @@ pub(crate) struct Verdicts {
     /// How many of the next question's have depended.
     asked_again: usize,
     /// Those that the last answer has failed, each with its bundle's turn.
-    failed: Vec<(u64, FailedPart)>,
+    failed: Vec<(u64, BundleId)>,
 }
 
 impl Verdicts {
@@ -144,9 +144,7 @@ impl Verdicts {
                     continue;
                 }
                 Some(Verdict::Yes(_)) => self.unused += 1,
-                Some(Verdict::No(failure)) => self
-                    .failed
-                    .push((entry.turn, FailedPart::by_verdict(entry.bundle.id, self.ledger, failure))),
+                Some(Verdict::No(_)) => self.failed.push((entry.turn, entry.bundle.id)),
                 Some(Verdict::Depends(_)) => {}
             }
             (entry.verdict, entry.was_run) = (verdict, true);
@@ -154,8 +152,12 @@ impl Verdicts {
     }
 
     /// The parts that the last answer has failed, of the bundles before this turn.
-    pub(crate) fn take_failed(&mut self, before_turn: u64) -> Vec<FailedPart> {
-        self.failed.drain(..).filter(|&(turn, _)| turn < before_turn).map(|(_, part)| part).collect()
+    pub(crate) fn take_failed(&mut self, before_turn: u64) -> Vec<(Name, BundleId)> {
+        self.failed
+            .drain(..)
+            .filter(|&(turn, _)| turn < before_turn)
+            .map(|(_, id)| (self.ledger, id))
+            .collect()
     }
 
     pub(crate) fn has_tried(&self, part: u32) -> bool {

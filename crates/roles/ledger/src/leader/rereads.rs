@@ -1,0 +1,33 @@
+//! What a follower finds when it repeats one of its leader's reads.
+
+use bytes::Bytes;
+use sb_group::{GroupMachine, Request, Response};
+use sb_protocol::Name;
+use sb_store::Store;
+
+use super::readers::{is_part_in_doubt, part_status};
+use crate::{LedgerState, engine::Reply};
+
+pub(super) fn reread(
+    machine: &GroupMachine<LedgerState>,
+    store: &Store,
+    caller: Name,
+    question: &Request,
+) -> Option<Response> {
+    let (chain, as_of) = (&machine.core, machine.core.as_of());
+    match question {
+        Request::Look { keys, .. } => {
+            Some(Response::Seen { as_of, views: chain.views(keys), checksums: Bytes::new() })
+        }
+        Request::Part(id) if !is_part_in_doubt(chain, id) => machine.statuses.in_memory(id).map(part_status),
+        Request::Query { question, .. } => match chain.engine().query(store, question, u64::MAX).reply {
+            Reply::Now(answer) => Some(Response::Queried { as_of, answer }),
+            _ => None,
+        },
+        Request::Judge { ids, .. } => {
+            let parts: Option<Vec<_>> = ids.iter().map(|id| Some(&**chain.staged(caller, id)?)).collect();
+            Some(Response::Judged(chain.engine().judge(&parts?)))
+        }
+        _ => None,
+    }
+}
