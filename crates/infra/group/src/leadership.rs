@@ -21,6 +21,7 @@ use crate::{
         reads::CALL_COST,
     },
     rpc::early_calls::callers,
+    second_check::{SECOND_CHECK_FORMAT, SecondCheckBudget},
     silences::Silences,
     time::unheard::UnheardTime,
 };
@@ -113,6 +114,7 @@ pub(crate) struct Leadership<L> {
     held: VecDeque<(Save, usize)>,
     held_space: Space<u16>,
     gathered: Gathered,
+    second_checks: SecondCheckBudget,
     /// The weight that has been taken in, and is not yet in the core, by gateway.
     saving: Space<u16>,
     flushed_ms: u64,
@@ -152,6 +154,7 @@ impl<L: Leader> Leadership<L> {
             held: VecDeque::new(),
             held_space: Space::new(MAX_SAVING_WEIGHT, 0),
             gathered: Gathered::default(),
+            second_checks: SecondCheckBudget::default(),
             saving: Space::new(MAX_SAVING_WEIGHT, 0),
             flushed_ms: 0,
             awaited: VecDeque::new(),
@@ -356,7 +359,13 @@ impl<L: Leader> Leadership<L> {
             // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
             let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
             bundles.retain(|it| u64::from(it.bundle.id.expiry_s()) <= latest_expiry_s);
-            let save = Command::Save(bundles.iter().map(|it| it.bundle.clone()).collect());
+            let checked = Vec::from_iter(bundles.iter().map(|it| it.bundle.clone()));
+            let save = if cx.saves_singles() && cx.machine().0.format.number >= SECOND_CHECK_FORMAT {
+                let count = self.second_checks.take(&checked, self.flushed_ms);
+                Command::VerifyAndSave(checked, count)
+            } else {
+                Command::Save(checked)
+            };
             let proposal_id = cx.propose_bundles(save);
             self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
         }
@@ -391,7 +400,13 @@ impl<L: Leader> Leadership<L> {
         }
         self.role.finished(&applied.outcomes);
         match self.awaited.pop_front_if(|(awaited, _)| Some(*awaited) == proposal_id) {
-            Some((_, Awaited::Save(calls))) => {
+            Some((_, Awaited::Save(mut calls))) => {
+                for id in &applied.unsigned {
+                    tracing::error!(%id, "a single has failed its second check, so some replica's memory is faulty");
+                    // It may have been good when it came.
+                    let verdicts = calls.iter_mut().flat_map(|it| &mut it.verdicts);
+                    verdicts.filter(|it| **it == Ok(*id)).for_each(|it| *it = Err(Rule::Delay.refusal()));
+                }
                 calls.into_iter().for_each(|saving| self.acknowledge(cx, saving));
                 cx.reach_once_answered(Point::AfterSave);
             }

@@ -46,6 +46,7 @@ mod migrate;
 mod overload;
 mod recovery;
 mod rpc;
+mod second_check;
 mod server;
 mod signed_mark;
 mod silences;

@@ -13,6 +13,7 @@ use crate::{
     Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Stored, Tidy, Unfinished, Witness,
     migrate,
     recovery::given_up::GivenUp,
+    second_check::take_unsigned,
     statuses::Late,
     time::running::{Horizon, RunningTime, TimeBounds},
 };
@@ -131,6 +132,9 @@ pub enum Command<C> {
     Pace(i64),
     /// From format 10: one of the role's own, from a leader that has heard of this time, which is ahead of the group's.
     OwnAfter(C, u64),
+    /// From format 10: a [`Command::Save`], of whose first so many bundles every replica checks the signatures and the id
+    /// again. One that fails is left out.
+    VerifyAndSave(Vec<Arc<CheckedBundle>>, u32),
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -145,7 +149,9 @@ impl<C: Serialize> Command<C> {
     /// The entry by which a leader gives it at `time_ms`. Six disks write each entry, so a long one is compressed.
     pub(crate) fn entry(&self, time_ms: u64) -> Vec<u8> {
         let plain = wire::encode(self);
-        if plain.len() >= MIN_COMPRESSED_BYTES && matches!(self, Self::Save(_) | Self::Own(_)) {
+        if plain.len() >= MIN_COMPRESSED_BYTES
+            && matches!(self, Self::Save(_) | Self::VerifyAndSave(..) | Self::Own(_))
+        {
             let compressed = lz4_flex::block::compress_prepend_size(&plain);
             if compressed.len() < plain.len() {
                 return wire::encode(&(time_ms, Self::Compressed(compressed.into())));
@@ -303,6 +309,8 @@ pub struct Applied<E> {
     pub tidied: bool,
     /// The time and the content of a [`Command::Pace`].
     pub pace: Option<(u64, i64)>,
+    /// The bundles that a [`Command::VerifyAndSave`] has left out.
+    pub unsigned: Vec<BundleId>,
 }
 
 /// A group's whole replicated state.
@@ -450,19 +458,16 @@ impl<C: RoleState> GroupMachine<C> {
             told,
         };
         let (mut event, mut tidied, mut pace) = (None, false, None);
+        let unsigned = match &mut command {
+            Command::VerifyAndSave(bundles, count) => {
+                take_unsigned(bundles, *count as usize, change.network())
+            }
+            _ => Vec::new(),
+        };
         match command {
             Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),
-            Command::Save(bundles) => {
-                let mut saved = Vec::with_capacity(bundles.len());
-                for bundle in bundles {
-                    let id = &bundle.id;
-                    if !id.is_expired_at(time_ms) && change.is_new(id) && core.pending(id).is_none() {
-                        self.latest_saved_s = self.latest_saved_s.max(id.expiry_s());
-                        saved.push(*id);
-                        core.save(bundle, &change);
-                    }
-                }
-                change.compare(&saved);
+            Command::Save(bundles) | Command::VerifyAndSave(bundles, _) => {
+                self.latest_saved_s = self.latest_saved_s.max(save(core, &mut change, bundles));
             }
             Command::Cancel(id) => core.withdraw(&id, Reason::Cancelled, &mut change),
             Command::Lost { singles, is_complete, has_forked } => {
@@ -520,8 +525,22 @@ impl<C: RoleState> GroupMachine<C> {
                 event = Some(core.apply(&mut change, command))
             }
         }
-        Applied { outcomes: change.outcomes, told: change.told, event, tidied, pace }
+        Applied { outcomes: change.outcomes, told: change.told, event, tidied, pace, unsigned }
     }
+}
+
+/// Saves those of `bundles` that are new and have not expired, and returns their latest expiry.
+fn save(core: &mut impl RoleState, change: &mut Change, bundles: Vec<Arc<CheckedBundle>>) -> u32 {
+    let mut saved = Vec::with_capacity(bundles.len());
+    for bundle in bundles {
+        let id = &bundle.id;
+        if !id.is_expired_at(change.time_ms) && change.is_new(id) && core.pending(id).is_none() {
+            saved.push(*id);
+            core.save(bundle, change);
+        }
+    }
+    change.compare(&saved);
+    saved.iter().map(BundleId::expiry_s).max().unwrap_or(0)
 }
 
 fn fail_as_lost(core: &mut impl RoleState, change: &mut Change, id: BundleId) {
@@ -591,7 +610,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
             let plain = lz4_flex::block::decompress_size_prepended(bytes).expect("a leader compressed it");
             command = wire::decode(&plain).expect("a command that a leader wrote");
         }
-        if matches!(command, Command::Save(_)) {
+        if matches!(command, Command::Save(_) | Command::VerifyAndSave(..)) {
             // Another leader's entry has taken their place.
             self.proposed.get_mut().clear();
         }

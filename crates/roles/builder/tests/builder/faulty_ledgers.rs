@@ -31,7 +31,7 @@ fn earning_by(programme: &Programme) -> (Stage, BundleId) {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     let cell = CellView { value: wire::encode(programme).into(), ..CellView::default() };
     stage.ledger(a).lie = Box::new(move |_, response| {
-        if let Response::Base { views, .. } = response {
+        if let Response::Base { views, .. } | Response::Seen { views, .. } = response {
             let cells = views.iter_mut().filter(|view| matches!(view, View::Cell(_)));
             cells.for_each(|view| *view = View::Cell(cell.clone().into()));
         }

@@ -3,7 +3,10 @@
 use sb_execution::{Key, Range, Rulebook, View, kinds::Money};
 use sb_group::{Change, Message, PartVerdict, Request, Response, Trouble};
 use sb_ledger::{BuiltIn, engine::*};
-use sb_protocol::{CheckedBundle, Genesis, Hash, LinkAt, Name, NodeId, Reason, SignedBundle, format::Format};
+use sb_protocol::{
+    BundleId, CheckedBundle, Genesis, Hash, Hint, LinkAt, Name, NodeId, Reason, SignedBundle, format::Format,
+    wire,
+};
 use sb_store::{Store, StoreError};
 
 use crate::{
@@ -221,4 +224,64 @@ fn a_leader_whose_followers_have_moved_on_reads_again_and_keeps_the_lead() {
     };
     assert_eq!(Vec::from_iter(heard.into_iter().filter_map(seen)), [[counter(99)]]);
     assert!(trio.status(0).replica.leading && trio.status(0).troubles.is_empty());
+}
+
+/// Sends so many well signed overdrafts, and then `forged`. The first check passes them all, that one as `id`.
+#[track_caller]
+fn assert_no_forgery_lands(good: u64, (id, forged): (BundleId, SignedBundle)) {
+    let mut trio = start(NOBODY);
+    trio.are_first_checks_stuck = true;
+    let mut singles = Vec::from_iter((0..good).map(|it| bundle_of(pay(&ALICE, 1000 + it)).1));
+    singles.push(forged.clone());
+    let speak = |uptime_ms: u64, _: &[_]| {
+        let turn = uptime_ms.checked_sub(2100).filter(|it| it % 70 == 0).map(|it| it as usize / 70);
+        let request = match turn.and_then(|it| singles.chunks(250).nth(it)) {
+            Some(bundles) => Request::Save {
+                bundles: bundles.into(),
+                watch: false,
+                within_ms: Vec::new(),
+                senders: Vec::new(),
+            },
+            None if uptime_ms == 4500 => look().2,
+            None => return Vec::new(),
+        };
+        vec![(gateway(), call(uptime_ms, request))]
+    };
+    let heard = trio.run(speak, |mut message| {
+        if let Message::Checked { verdicts, .. } = &mut message {
+            let passed = || wire::decode(&wire::encode(&(id, Vec::<Hint>::new()))).unwrap();
+            verdicts.iter_mut().filter(|it| it.is_err()).for_each(|it| *it = Ok(passed()));
+        }
+        Some(message)
+    });
+    let mut answers = heard.into_iter().rev().filter_map(|(_, message)| match message {
+        Message::Answer { response, .. } => Some(response),
+        _ => None,
+    });
+    assert!(is_her_balance(&answers.next().unwrap()), "she has paid what she never signed");
+    assert!(matches!(answers.next(), Some(Response::Saved(verdicts)) if verdicts.last().unwrap().is_err()));
+}
+
+fn badly_signed() -> (BundleId, SignedBundle) {
+    let (id, single) = bundle_of(pay(&ALICE, 50));
+    (id, SignedBundle { signatures: bundle_of(pay(&BOB, 50)).1.signatures, ..single })
+}
+
+#[test]
+fn no_single_lands_whose_bad_signature_one_replica_has_passed() {
+    assert_no_forgery_lands(499, badly_signed());
+}
+
+#[test]
+fn no_single_lands_whose_amount_has_changed_since_its_check() {
+    let (id, mut single) = bundle_of(pay(&ALICE, 1));
+    single.bundle.steps[0].amount ^= 64;
+    assert_no_forgery_lands(0, (id, single));
+}
+
+// Known issue 6: beyond 2,000 signatures a second, one replica alone checks the rest.
+#[test]
+#[should_panic(expected = "she has paid what she never signed")]
+fn no_single_lands_whose_bad_signature_one_replica_of_a_very_busy_ledger_has_passed() {
+    assert_no_forgery_lands(1999, badly_signed());
 }

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use sb_execution::Rulebook;
 use sb_group::{Configuration, Message, Request, SealCheck, ServerStatus, WitnessMessage};
-use sb_host::{Channel, MemoryDisk, MemoryHost, Process, Sent};
+use sb_host::{Channel, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Bundle, BundleId, NodeId, Salt, SignedBundle, Step, wire};
 use sb_replica::ReplicaConfig;
@@ -13,6 +13,8 @@ use crate::cast::*;
 
 pub(crate) struct Trio {
     nodes: [(Ledger, MemoryHost); 3],
+    /// Whether the checks of signatures on replica 0 never end, so that it goes by its followers'.
+    pub(crate) are_first_checks_stuck: bool,
 }
 
 fn replica(number: u16) -> NodeId {
@@ -42,7 +44,7 @@ impl Trio {
             sb_replica::found(&*disk, &config.replica).unwrap();
             (sb_ledger::start(config, disk, &mut machine).unwrap(), machine)
         });
-        Self { nodes }
+        Self { nodes, are_first_checks_stuck: false }
     }
 
     pub(crate) fn status(&self, number: u16) -> ServerStatus {
@@ -72,6 +74,9 @@ impl Trio {
                 }
                 mem::take(&mut machine.jobs)
                     .into_iter()
+                    .filter(|(lane, _)| {
+                        !(self.are_first_checks_stuck && number == 0 && *lane == Lane::Singles)
+                    })
                     .for_each(|(_, job)| ledger.complete(machine, job()).unwrap());
                 ledger.advance(machine).unwrap();
                 for Sent { to, channel, bytes } in mem::take(&mut machine.sent) {
