@@ -253,6 +253,35 @@ fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_t
     world.assert_holds(&ALL, &longer);
 }
 
+// Known issue 7: an archive that has the last copy of a frame from before the hashes can falsify it.
+#[test]
+#[should_panic(expected = "it has taken the lie")]
+fn no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes() {
+    const FRAME: u64 = 24;
+    let [(mut world, history), (mut invented, _)] = ['a', 'x'].map(|letter| {
+        let (mut world, mut history) =
+            (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with(letter, 20));
+        history.hashed_from = 25;
+        world.seed(&ALL, &history);
+        (world, history)
+    });
+    let frame_of = |world: &mut World, id| {
+        let ((file, _), mut frame) = (files(world, id, &segment_of(FRAME)).remove(0), [0; 128]);
+        world.machine(id).disk.read(&file, 0, &mut frame).unwrap();
+        (file, frame)
+    };
+    let (file, lie) = frame_of(&mut invented, A);
+    assert_ne!(frame_of(&mut world, A).1, lie);
+    world.machine(A).disk.write(&file, 0, &lie).unwrap();
+    world.offer(CASH, offer_without(&history, FRAME));
+    [B, C].into_iter().for_each(|id| damage_frame(&mut world, id, FRAME));
+    ALL.into_iter().for_each(|id| world.boot(id));
+    world.wait_ms(500);
+    world.ship(&ALL, &history.with('b', 1), history.index());
+    world.wait_ms(4000);
+    assert_ne!(frame_of(&mut world, B).1, lie, "it has taken the lie");
+}
+
 #[test]
 fn a_damaged_range_is_mended_once_its_lost_beginning_is_pruned() {
     let (mut world, mut start) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH));
