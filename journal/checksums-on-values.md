@@ -17,5 +17,4 @@ The key is in the checksum, since a leader that asks for a garbled key is truly 
 
 ## What is left
 
-A ledger's leader that misreads its own memory makes a good checksum of a bad value. Catching that needs its followers to repeat each read. Nothing is split, and the bundle can be signed again.
-`no_value_that_a_ledgers_own_leader_has_misread_fails_a_good_bundle` is the expected failure.
+A ledger's leader that misreads its own memory makes a good checksum of a bad value. So [a follower now repeats the read](bugs/06-one-replicas-word.md) on which a bundle fails.

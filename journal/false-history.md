@@ -36,3 +36,12 @@ By arithmetic it adds 0.5% to the store, and 120 KB to a manifest for each TB ev
 ## What is left
 
 A restore from one surviving archive cannot check history from before the archives were added. Nor can a replica whose every other copy of such a frame is lost.
+`no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes` shows it for an archive, and is expected to fail.
+
+There are two runs that no node can tell apart. In both, one archive has the last copy of a frame that no hash covers. In one that copy is true, and in the other the group's history was different and the archive has made the frame up.
+Every other disk is the same in both, as far as that frame goes. So a node must take both copies or neither.
+
+Taking neither [was tried](bugs/07-no-last-copies.patch). The lie is then refused. But `archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_the_hashes` fails: three honest archives with ordinary damage
+stay damaged for good, and the only true copy of released data is never copied again. The next bad disk then loses it. That trades a harm which takes a liar and five lost copies for one which takes only the lost copies, so the patch was not kept.
+
+Two designs were not tried. A group could log hashes of its old frames while several copies remain, which would avoid the two runs. Or an operator's new command could accept a last copy.

@@ -44,7 +44,7 @@ More builder groups or gateways do not help while they may all be one party's. T
 
 ## What could be had by giving something up
 
-Only the first was built.
+The first two were built.
 
 | give up | the design | what it costs |
 | --- | --- | --- |
@@ -84,6 +84,30 @@ So its hold, and the block that has the part, stay open for as long as the other
 
 The trial was not kept. It trades a harm that takes a builder group's key for one that follows from any outage of any ledger: one dead ticketing ledger would freeze its buyers' money everywhere.
 
+## The trial of countersignatures
+
+[This patch](07-countersignatures.patch) builds the table's second row. A builder group sends each certificate to every ledger. A ledger signs it unless it contradicts one that it has signed before.
+A certificate settles only with the signatures of most of all ledgers. Each leader remembers what it has signed in memory alone, which is enough to see the effects. A real version would log that.
+
+It cures the lie: `a_builder_that_tells_two_ledgers_different_decisions_splits_no_bundle` passes, once the liar ends the refused ledger's hold with the void. It also does better than the first trial, since the four stories above pass with one ledger of three dead.
+So did the stories of `failover`, `chains`, `held` and `partitions`.
+
+But `a_single_can_spend_what_was_held_though_all_other_ledgers_are_dead` fails. With two ledgers of three dead, no void gets enough signatures, and Alice's payment on the healthy ledger fails as `held`.
+The fifth promise names no limit on how many other ledgers are down, so the patch was not kept. Fewer signatures would not do, since two disjoint sets of ledgers could then sign both decisions.
+Each certificate also goes to every ledger and back, and so a slot's messages grow with the square of the ledgers. That was not measured.
+
+The stories of `false_commits` could not set themselves up with the patch, since they intercept the old request. So the thief's void was not run against it.
+
+## A void that a thief has signed
+
+`a_void_that_a_thief_has_signed_splits_no_bundle` is expected to fail, and is the same case. Take these two runs, as the ticketing ledger sees them after its vote.
+
+1. The payments ledger has died before it voted, and stays down. The honest builder group signs *void*. The ticketing ledger must drop its part, or the seat stays held for good.
+2. The payments ledger has voted, and the group has committed the bundle. A thief signs the same *void* with the group's key, and sends it from one of its machines. All other messages to the ticketing ledger are slow. It must not drop its part.
+
+It gets the same bytes from the same node in both. A key for each replica would tell them apart if only one replica is stolen, and only if a certificate needs three keys of three, or four of five.
+With two of three, the thief can lead one follower to *committed* and the other to *void*. With three of three, one dead replica of the builder group keeps every hold. Groups of five were not tried.
+
 ## Cheaper parts
 
 - **Refuse a void that comes with all the votes.** A liar leaves a vote out. And an honest group sends such a void when a lender on another ledger is void.
@@ -94,4 +118,4 @@ The trial was not kept. It trades a harm that takes a builder group's key for on
 ## What there is
 
 The lie cannot be hidden: each ledger keeps the signed certificate, and [the two together prove it](../../docs/operating/security.md#whom-each-party-must-trust).
-A ledger that does not apply what it voted for is beyond any protocol, since only that ledger writes its own chain. `a_ledger_that_does_not_apply_what_it_voted_for_splits_no_bundle` shows it, and is expected to fail.
+A ledger that does not apply what it voted for is beyond any protocol, since only that ledger writes its own chain. It sends the others the same messages in a run in which it applies its part and in one in which it does not. `a_ledger_that_does_not_apply_what_it_voted_for_splits_no_bundle` shows it, and is expected to fail.

@@ -250,8 +250,7 @@ The stories' liars mend the checksum, so that their lies still reach the other c
 
 ## What is left
 
-- **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. [A majority would have to serve each read.](#reads-through-the-log)
-  Expected failure: `no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle`.
+- **Reads.** [A follower now repeats them](06-one-replicas-word.md).
 - **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone shows its open parts, and vouches for them.
   The whole inquiry would have to move into the replicated state, with every answer in the log. [Moving only its conclusions](#the-inquiry-through-the-log) was not enough.
   [Searching twice](#searching-twice) does not catch an error that is repeated, or one in the conclusion. The search for a ledger's lost parts is made only once.

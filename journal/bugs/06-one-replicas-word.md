@@ -1,0 +1,43 @@
+# One replica's faulty memory gave wrong reads, failed good bundles and passed bad signatures
+
+Found by: a reading of what a leader does alone. It was known issue 6.
+
+**How it showed.** A ledger's leader whose engine misreads a balance told it to a gateway, and to a builder group, which failed a good bundle on it.
+And a single landed that its payer had never signed, once one replica's check had passed it.
+
+**Cause.** Replicas compare only what they write. Reads, and the check of a single's signature, happened on one machine.
+
+## The fix
+
+- **Cross-checks**, from format 10. A leader sends each read to the other voters, with the index of its state, and answers once one of them has found the same. That covers values, parts, final and unknown statuses,
+  an EVM ledger's state and calls, and its verdicts. A follower that is further on may differ for that reason, and then the leader reads again, four times at most.
+  A leader that two followers contradict at the same index passes the lead on, and reports a trouble.
+- **No bundle fails on a base.** The builder group looks again, and that read is cross-checked. Far networks did so already. Reads of bases stay as they were, so a bundle that lands waits for nothing new.
+- **A second check of singles**, from format 10. Every replica checks the signatures and the id as it applies the entry, so a body that has changed since the first check is caught too. Such a single is refused, with a time to retry.
+  Bundles were already checked by their builder group and by each ledger.
+
+| other designs | why not |
+| --- | --- |
+| Reads through the log. | [Tried earlier](a-leader-that-diverges.md#reads-through-the-log). Any stranger's read would be written to six disks. |
+| The gateway asks two replicas. | Only reasoned. A gateway that reaches one replica of a group could then read nothing. |
+| A follower's verdict on each single before it is logged. | Only reasoned. It adds a round trip before the cut, for which failovers leave no slack (known issue 38). It is the likeliest cure for the singles beyond the budget. |
+| No budget for the second check. | Only reasoned. The check takes the node's own thread, which about 20,000 singles a second would fill. |
+
+## Cost
+
+A read takes one more round trip within its group, and runs on every voter. A bundle that fails takes one more read of its ledger. An EVM ledger runs such a part again, on three replicas.
+State at an older EVM block is `unavailable` if both followers have restarted since, though the leader has it. Statuses and the notices behind them wait while cross-checks are lost, for 2 s at most.
+A single's signature is checked four times, within the budget. By arithmetic that is one more core for the whole network at 8,000 tx/s, at most a tenth of a replica's thread, and as much again whenever that log is replayed.
+None of this was timed on real machines.
+
+## Tests
+
+`faulty_memory.rs` of the ledger has three replicas, of which each in turn misreads. Its tests of wrong answers and forgeries fail with the fixes taken out.
+`no_value_that_a_ledgers_own_leader_has_misread_fails_a_good_bundle` was expected to fail. No test flips a bit in a real process.
+
+## What is left
+
+- **Beyond 2,000 signatures a second on one ledger, or 512 at once**, the rest are checked by one replica. `no_single_lands_whose_bad_signature_one_replica_of_a_very_busy_ledger_has_passed` is expected to fail.
+- **A bit that flips after the last check**, in the leader's outgoing message or in the gateway. In one run the ledger said 5, and in the other it said 7 and a bit flipped. Whatever checks last can err after its check.
+- By reading, these still rest on one replica, and no fix was tried: a refusal, the signature of a cancellation, an outcome that a follower tells in answer to a poll, what is read from the disk once its checksum has passed,
+  the newest header and the summaries of blocks, an EVM ledger's `pending` nonces and answers about blocks, and its verdict once a builder group's leader holds it.
