@@ -18,3 +18,5 @@ Those entries were never archived, since the first recovery had fenced two archi
 **What is left.** If the only gateways with that tail are lost too, its singles are lost as in known issue 1. By reading, the doubt then begins at the end of the longer log. If the old replicas had run on beside the new generation, a single that expired before that end reads as unknown.
 
 **Tests.** `an_override_whose_archives_stop_at_its_last_step_serves_singles_meanwhile` and `the_singles_of_a_generation_that_no_archive_has_outlast_its_disk`. The simulator's monitor no longer excuses that wait.
+It also timed no single of a generation from the first attempt to override it, since an override fenced the gateways and could then wait for its archives. That excuse is gone too.
+By reading, singles can still be late if a cut-off replica of a sound ledger is overridden, and waits after its fence. None of 260 seeds with 520 overrides showed that.

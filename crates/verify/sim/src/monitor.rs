@@ -5,8 +5,7 @@ use std::{
     mem,
 };
 
-use sb_group::RecoveryStatus;
-use sb_protocol::{BundleId, Name, NodeId, format::Format};
+use sb_protocol::{BundleId, Name, NodeId};
 use sb_replica::{Protection, ReplicaStatus, Standing};
 
 use crate::{
@@ -136,15 +135,7 @@ impl Monitor {
                 .applied
                 .get(&replica.id.group)
                 .is_some_and(|&applied| (replica.generation, replica.applied_index) >= applied);
-        // An override fences the gateways, so the others serve nobody, however long it then waits for its archives.
-        let is_overridden = |&(id, generation): &(NodeId, u64)| {
-            (id.group, generation) == (replica.id.group, replica.generation)
-        };
-        if replica.standing == Standing::Retired
-            || world.overridden.iter().any(is_overridden)
-            || is_still_recovering(world, replica)
-                && !self.has_had_archives(world, replica.id.group, world.now_ms)
-        {
+        if replica.standing == Standing::Retired {
             // The network file lists it until the operator has seen its removal, but it is part of no majority.
             self.caught_up_ms.remove(&replica.id);
         } else if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
@@ -221,15 +212,6 @@ impl Monitor {
             world.breach(Check::Isolation, detail);
         }
     }
-}
-
-/// Whether its override has yet to end. Where gateways keep tails, it tells nothing until most archives have that.
-fn is_still_recovering(world: &World, replica: &ReplicaStatus) -> bool {
-    let recovery = || world.node(replica.id).role()?.status()?.recovery;
-    replica.generation > 0
-        && replica.archived_index == 0
-        && world.plan.format > Format::FIRST
-        && matches!(recovery(), Some(RecoveryStatus::Working(_)))
 }
 
 /// Whether its ledger's time may be so far ahead that by its cut it can no longer land, and cannot yet fail: a known
