@@ -530,3 +530,16 @@ fn no_single_fails_as_expired_early_though_all_clocks_are_ahead() {
     let ends = send_to_a_full_block_while_ahead(&ALL, 3);
     assert!(!ends.into_iter().any(has_expired), "it has a second to live");
 }
+
+#[test]
+fn a_ledger_takes_bundles_30_s_after_clocks_that_were_7_s_ahead_are_corrected() {
+    let mut story = three_ledgers();
+    for by_ms in [7000, -7000] {
+        set_clocks(&mut story, &[CASH], by_ms);
+        story.wait_ms(30_000);
+    }
+    let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}

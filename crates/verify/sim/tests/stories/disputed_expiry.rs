@@ -114,3 +114,23 @@ fn a_ledger_that_comes_back_behind_together_with_the_gateways_takes_no_expired_s
     story.wait_ms(3000);
     assert!(story.send(&single).is_err(), "an expired single is taken");
 }
+
+#[test]
+fn witnesses_that_are_a_little_off_make_no_single_fail_that_is_in_time_for_its_cut() {
+    for by_ms in [0, -500, 1500] {
+        let mut story = three_ledgers();
+        nodes(&story, &[BUILDER, GATEWAYS]).into_iter().for_each(|id| story.move_clock(id, by_ms));
+        story.wait_ms(30_000);
+        story.wait_until_slot_age(600);
+        let single = pay_on(&mut story, &[CASH], 1);
+        let id = story.send(&single).unwrap();
+        story.wait_ms(2000);
+        assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "with witnesses {by_ms} ms off");
+    }
+}
+
+/// The archives may be on the builder group's hosts, so that one fault of those can do this.
+#[test]
+fn a_builder_group_that_was_founded_ahead_with_the_archives_costs_a_ledger_no_single() {
+    assert_good_singles_land(&mut founded_ahead(&[BUILDER, ARCHIVES]));
+}
