@@ -1,5 +1,7 @@
 # One group's wrong clocks gave wrong answers about expiry
 
+Some of what is left open here [was fixed later](expiry-where-clocks-disagree.md), and these refusals no longer say *expired*.
+
 Found by: a review of the documents against the code's history, in stories of the simulator. The answer of `sb_simulate`: a review of the gateway and the clients.
 Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
 
@@ -124,8 +126,8 @@ No rule keeps both promises. A ledger that is off for 90 s and boots a minute be
   said *never* of some ids, which closes their seconds. Nothing showed it that its time was wrong, and opening a second again would let such an id land, or an old one land twice.
   Expected failure: `a_network_that_was_founded_ahead_takes_good_singles_when_the_true_time_catches_up`. The simulator excuses only that refusal, of those seconds, by a group that was founded ahead with most gateways.
 - **While most gateways are behind, a ledger that has had an outage keeps an expired single pending**, past the 2 s. Seed 911400011 showed it. The ledger sees what it would if it had come back at once with its clocks
-  ahead, when `expired` would be false. Expected failure: `a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind`.
-  It needs no outage if the builder groups are behind too: `…though_all_its_witnesses_are_behind`. The simulator excuses only an expired single, in these two cases.
+  ahead, when `expired` would be false. Expected failure: `a_single_that_expires_before_its_cut_is_refused_while_the_gateways_are_behind`.
+  It needs no outage if the builder groups are behind too: `…while_all_its_witnesses_are_behind`. The simulator excuses only an expired single, in these two cases.
 - **A second reader** found both excuses too kind. One covered seconds that the group had not yet run through. The other covered any ledger, and so hid the case with no outage. Both are now as narrow as the known issues.
 - A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and [is not final](steps-back-and-what-was-saved.md#is-a-refusal-as-expired-a-wrong-answer).
 - A bundle from a wallet that is as far ahead as its home, by more than the longest lifetime, fails as `expired` when the life that the wallet meant is over.

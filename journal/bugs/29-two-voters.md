@@ -1,5 +1,7 @@
 # One wrong clock of two stopped a ledger's bundles
 
+Some of what is left open here [was fixed later](expiry-where-clocks-disagree.md), and these refusals no longer say *expired*.
+
 Found by: a review of the replicas and their storage, which tried an earlier fix again.
 Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
 

@@ -1,5 +1,7 @@
 # A single that expired only by its ledger's witnesses stayed pending
 
+Some of what is left open here [was fixed later](expiry-where-clocks-disagree.md), and these refusals no longer say *expired*.
+
 Found by: simulator seeds 996000041 and 996100015, in [the seventh independent check of the fixes](../runs/independent-check-of-the-fixes.md#the-seventh-check).
 
 It cost a wait, and no wrong answer was seen. It is fixed while the witnesses are heard and the cut comes on time.

@@ -21,3 +21,34 @@ and `a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired` failed.
 
 **The checks.** The check of the record no longer excuses a refusal as expired because witnesses were ahead, a liar told a wrong time, or a second was closed.
 In those cases the simulator's client now sends again, and the monitor does not time a single that got the new refusal. The old one ended its timing too.
+It also does not time one that got that refusal within two slots of its expiry by its ledger's time.
+
+## Three attempts that failed
+
+Each made expected failures pass, and broke a story that now stays in the tests.
+
+| attempt | what passed | what broke |
+| --- | --- | --- |
+| [Witness groups and archives count together, without the group's own past](expiry-where-clocks-disagree-any-two-sources.patch) | `a_ledger_that_comes_back_behind_together_with_the_gateways_…` (8) | `a_builder_group_that_was_founded_ahead_with_the_archives_costs_a_ledger_no_single`. Those can share hosts, and stopped a ledger that was right, like all its gateways. |
+| [A ledger that is up to 2 s off begins its slots by its witnesses' time, and judges expiry by its own too](expiry-where-clocks-disagree-slots-by-witnesses.patch) | `a_ledger_whose_clocks_are_600_ms_off_takes_bundles` and `right_ledgers_take_bundles_though_…_and_the_gateways` (17) | `witnesses_that_are_a_little_off_make_no_single_fail_…`. Witnesses that were 500 ms behind put a right ledger's cut off, and a good single failed. To refuse such singles beforehand was not tried. |
+| [A group's time runs a third slow to absorb a step back of up to 6 s](expiry-where-clocks-disagree-slower-time.patch) | `no_ledger_has_two_blocks_for_one_slot` (22) | `a_ledger_takes_bundles_30_s_after_clocks_that_were_6_s_ahead_are_corrected`. Larger steps would repeat slots all the same. |
+
+## Two runs that the home cannot tell apart
+
+| expected failures | one run | the other | what gives way |
+| --- | --- | --- | --- |
+| `nothing_lands_after_its_expiry_though_all_clocks_are_behind` (8) | All restart at once. | All are off for a minute, and boot a minute behind. | A single lands late. |
+| `no_single_fails_as_expired_early_though_all_clocks_are_ahead` (8) | All stand still for 2.5 s, and their clocks are then corrected. The single has expired, and must be final in 2 s. | All clocks go 2.5 s ahead. | It fails early. So does a bundle, by up to 10 s, or by the whole error if the network was founded ahead or has been so for a day. |
+| `a_ledger_that_boots_an_hour_ahead_takes_good_singles` (17) | It boots an hour ahead. | It was off for an hour, while its witnesses' machines stood still. The single has expired. | A refusal, to retry. |
+| The three `…_have_always_been_ahead`, and `…_lies_that_the_gateways_are_right` (18) | Its witnesses are an hour ahead. | Its machines and the archives' were founded an hour behind, or stood still for that long. | The same. |
+| `a_ledger_that_was_founded_ahead_with_the_gateways_…` (18) | It is put right. | It was right, and now goes as far behind as the builder group and archives always were. | The same. |
+| The two `…_when_the_true_time_catches_up` (18) | All were two minutes ahead, and are put right. | All were right, and go two minutes behind. An id of a closed second has then expired, and may have been called *never*. | The same. |
+| `…_are_first_heard_after_its_saving` (18) | The witnesses are ahead, and `expired` is false. | The ledger is behind, and landing is late. | The single waits. |
+| `one_fast_clock_of_two_…_builder_group_and_archives_are_as_fast` (19) | Those are a minute fast. | They were slow and are put right, and the other clock and the gateways are still slow. | A refusal, to retry. |
+| `what_expired_during_an_outage_of_the_whole_network_…` (20) | All are off for an hour. | All boot an hour ahead, and `expired` is false. | It stays pending. |
+
+## Not tried
+
+- `a_builder_group_can_be_added_once_clocks_that_were_far_ahead_are_corrected` (18) needs [shares with gaps](07-second-home.md).
+- A group that is behind still refuses a long life with 1011, *too far ahead*, though its witnesses know better.
+- A saved single that is kept from landing by witnesses can still land late if they fall silent before it has failed.

@@ -9,7 +9,7 @@ This is the fine print of [the protocol](../../docs/internals/protocol.md), as i
    forward or back, once that has been steady for 20 s. Corrections that add up to less than a tenth of the step, and less than 10 s, do not put it off. A ledger cuts when its time passes the start of a slot. After a step back that slot may have
    come before, and the ledger lets it go by if its last block is less than half a slot old. It also lets a slot go by that would take its leader's cuts past 105% of real time, with two to spare. Its deadlines go by uptime.
    What cannot be undone goes by **running time**, the leaders' uptime
-   summed in the log: history is pruned once it has been kept for that long, a pending bundle lives for as long as it had left when it was saved, and ids
+   summed in the log: history is pruned once it has been kept for that long, a pending bundle lives for as long as it had left when it was saved, not counting a doubted step of over 10 s unless that life is then too long, and ids
    stay in memory through a step forward, however small, until it has lasted a day, or a million ids agree with it. A builder begins its slots by the median of the
    ledgers' times and its own, up to 10 s from its own. Most gateways' time breaks a tie.
    Witnesses (rule 9) tell a group their time, which otherwise bears only on expiry. What most gateways say counts only with a second source:
@@ -17,8 +17,11 @@ This is the fine print of [the protocol](../../docs/internals/protocol.md), as i
      They do not agree on a step forward of over 10 s that most witness groups doubt too. Witnesses alone can make nothing fail over a second before its life is up.
    - Nor is anything saved, or lands, that has been expired for a second by most gateways and by most witness groups, less the steps that those doubt.
      On a group that has taken a step forward of over 10 s, such as an outage, what has expired by them and by its own time fails at once.
-   - While either of those two lines may be over a second ahead of a ledger, it refuses as overloaded a single that the line may pass by 200 ms after its cut. That could neither land nor fail. It refuses it as expired once it has also expired by most gateways and most witness groups. For both refusals, a silent witness group's last word still counts.
-   - Nothing new is saved that has been expired for a second by most gateways and by most of the group's archives.
+   - While either of those two lines may be over a second ahead of a ledger, it refuses as overloaded a single that the line may pass by 200 ms after its cut. That could neither land nor fail. For this a silent witness group's last word still counts.
+   - Nothing new is saved that has been expired for a second by most gateways and by most of the group's archives. Nor does it land, unless that replica saw the gateways step to that time.
+   - Nor is anything saved, or lands, that has been expired for a second by the group's own earlier time: carried forward by running time, if most witness groups and most archives bear that out, or by most gateways' uptime, if neither of those denies it.
+   - A refusal says *expired* only if the group's own time has passed the expiry, and neither most gateways nor most witness groups are over a second short of it. Otherwise it says *overloaded*.
+   - While witnesses keep a ledger from failing what has expired by its time, it refuses a single that expires before its second cut.
    - In the last 5 s before most of a group's clocks step, it saves nothing that has expired by most gateways and by the time that most of those clocks will then show.
    - Nothing fails as `expired`, and no id leaves memory, over a second before most gateways' time, if the group has taken such a step or most witness groups say so too.
 
@@ -26,14 +29,14 @@ This is the fine print of [the protocol](../../docs/internals/protocol.md), as i
 
 - After a step back of a ledger's time, slot numbers come again, so two blocks can name one slot. Blocks still come about a slot apart, and only heights name them.
 - A ledger whose time is off from the others' by more than about 400 ms takes no bundles until it is back. It goes on sealing, and its health says so.
-- A group with two voters, as while a replica is being replaced, needs most gateways and most witness groups to tell it which of its clocks is right. Without them it keeps to the clock that it had, or after a restart to the one nearer the time that most witness groups have reached. If it hears too few of those, it takes the earlier one that is not before its log.
-- While most of a group's clocks are ahead it refuses good transactions as *expired*, and a refusal, unlike a failure, is not final:
+- A group with two voters, as while a replica is being replaced, needs two of most gateways, most witness groups and most archives to tell it which of its clocks is right. Without them it keeps to the clock that it had, or after a restart to the one nearer the time that most witness groups have reached. If it hears too few of those, it takes the earlier one that is not before its log.
+- While most of a group's clocks are ahead it refuses good transactions, and a refusal, unlike a failure, is not final:
   the same transaction may land if it is sent again afterwards. What it does save waits for its true expiry, unless that is further off than the longest lifetime.
 - A group whose clocks are wrong cannot know it unless it hears most gateways, and their clocks are right. Without that, what it saves while it is ahead fails as `expired` once it has
   had, to within 10 s, the life that it seemed to have left; and while it is behind, a single can land that much after its expiry, and a bundle if all its groups are behind.
   A single can also land late on a ledger that was founded behind, or came back from an outage behind by less than the outage, while no builder group could show that.
   With its witnesses' help, it lands about 2 s late at most; but for a day after an outage that no builder group ran through, up to that outage's length more.
-- A ledger refuses good singles as *expired*, and vetoes good parts, while most gateways are ahead, if most builder groups lie or have been ahead since their founding or for a day.
+- A ledger refuses good singles, and vetoes good parts, while most gateways are ahead, if most builder groups lie or have been ahead since their founding or for a day.
   So does one that was ahead together with most gateways since its founding or for a day, until theirs are put right too. While most gateways are behind, a group that has had an outage fails what has expired, and says *never*, that much later.
 - An outage of the whole network looks like all its clocks going ahead, and failing at once would then break promise 8. So what expired during one stays pending for the life that it had
   left, up to 10 minutes, and so does what was pending when all clocks were corrected by a restart, or had been held up until they stepped forward. It does not land, takes no room from new transactions, and can be cancelled.

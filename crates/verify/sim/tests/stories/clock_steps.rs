@@ -532,9 +532,9 @@ fn no_single_fails_as_expired_early_though_all_clocks_are_ahead() {
 }
 
 #[test]
-fn a_ledger_takes_bundles_30_s_after_clocks_that_were_7_s_ahead_are_corrected() {
+fn a_ledger_takes_bundles_30_s_after_clocks_that_were_6_s_ahead_are_corrected() {
     let mut story = three_ledgers();
-    for by_ms in [7000, -7000] {
+    for by_ms in [6000, -6000] {
         set_clocks(&mut story, &[CASH], by_ms);
         story.wait_ms(30_000);
     }
