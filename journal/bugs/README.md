@@ -251,3 +251,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A restore made a folder in place of a mount, and backups then left out all old history](a-restore-made-a-false-store.md)
 - [A backup that had been mended could not be restored](a-restore-read-the-rotten-spelling.md)
 - [No backup succeeded over a slow line to the archives](backups-on-a-slow-line-to-the-archives.md)
+- [`status` was content with two replicas](content-with-two-replicas.md)

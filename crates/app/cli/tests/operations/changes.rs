@@ -222,6 +222,8 @@ async fn an_override_revives_a_group_that_has_lost_its_majority() {
     for host in [3, 4] {
         fleet.run_admin(&format!("add-host h{host} {}", fleet.address(host))).await.unwrap();
     }
+    fleet.change("grow payments-0 --replicas 2").await;
+    assert!(fleet.run("status").await.unwrap_err().contains("payments-0 has two replicas"));
     fleet.change("grow payments-0 --replicas 3").await;
     let hosts: BTreeSet<u8> = fleet.file().group(PAYMENTS).into_iter().map(|id| fleet.host_of(id)).collect();
     assert_eq!(hosts, [kept, 3, 4].into());

@@ -1,4 +1,4 @@
-//! Whether the network would outlast the loss of any one site.
+//! Whether the network would outlast the loss of any one site or replica.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -21,6 +21,8 @@ pub struct Sites {
     pub risks: Vec<SiteRisk>,
     /// What was spread well enough once, and no longer is.
     pub lapses: Vec<SiteRisk>,
+    /// The groups that have grown back to only two replicas after an override, and so need both.
+    pub half_grown: Vec<Name>,
 }
 
 /// A site that some groups cannot do without.
@@ -53,14 +55,20 @@ impl Sites {
         self.risks.iter().map(SiteRisk::to_string).collect()
     }
 
-    /// A line for each of the `lapses`, with what to do.
+    /// A line for each of the `lapses` and the `half_grown`, with what to do.
     pub fn troubles(&self) -> impl Iterator<Item = String> {
-        self.lapses.iter().map(|lapse| {
+        let grow = |group| {
+            format!(
+                "{group} has two replicas, and needs both: run `superbuilder admin grow {group} --replicas 3`"
+            )
+        };
+        let lapses = self.lapses.iter().map(|lapse| {
             format!(
                 "{lapse}, which was not so before: move nodes to another site with `superbuilder admin \
                  replace-replica` or `grow`. If it is meant, take the names out of `spread` in the operator's {ESTATE}"
             )
-        })
+        });
+        lapses.chain(self.half_grown.iter().map(grow))
     }
 }
 
@@ -115,7 +123,10 @@ impl Estate {
             };
             self.site_names().into_iter().map(risk).filter(|risk| !risk.groups.is_empty()).collect()
         };
-        Sites { names: self.site_names(), risks: risks(false), lapses: risks(true) }
+        let half_grown =
+            self.sizes.iter().filter(|&(&group, &size)| size > 2 && file.group(group).len() == 2);
+        let half_grown = half_grown.map(|(&group, _)| group).collect();
+        Sites { names: self.site_names(), risks: risks(false), lapses: risks(true), half_grown }
     }
 
     /// Remembers the groups that can now lose any site.
