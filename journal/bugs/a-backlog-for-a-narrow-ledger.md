@@ -7,7 +7,12 @@ Found by: an independent tester of the core, on real processes.
 **Cause.** The first ledger gave its 20 places to the head of the line, of which the narrow one put off 19. All that were put off went to the back in the order of the votes.
 Whenever the narrow ledger voted first, its backlog was ahead of the others again.
 
-**It is open**, as part of known issue 27. The test is expected to fail: `cargo test -p sb-sim --test stories narrow_ledger`.
+**Fix.** If a ledger's last vote put off most of its parts, it is likely to take no more next time. Its bundles beyond that number are run and offered last in the link, as those of a ledger that keeps missing are.
+All are still offered, so nothing is lost if it takes more. Only the leader's order within a link changes, and no format.
+
+**Cost.** Those bundles come behind the link's others for contested seats too. If the other ledger reverses its parts, the rest now get its room only in every other round of slots.
+
+**Tests.** `a_backlog_for_a_narrow_ledger_does_not_keep_the_room_of_another_from_the_rest` was expected to fail, as part of known issue 27, and passes. Another story has the ledger that reverses.
 
 ## A fix that was undone
 

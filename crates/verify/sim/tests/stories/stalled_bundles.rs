@@ -151,12 +151,9 @@ fn bundles_take_the_last_room_of_two_ledgers_that_differ_in_their_order() {
 }
 
 /// `CASH` takes 20 parts in a block and `TICKETS` one, and 100 purchases wait for both. Either may be the first to vote.
-// Known issue: a backlog for a narrow ledger holds up other bundles, on a ledger that limits its blocks too.
-#[test]
-#[should_panic(expected = "it waits behind the backlog")]
-fn a_backlog_for_a_narrow_ledger_does_not_keep_the_room_of_another_from_the_rest() {
+fn assert_others_pass_a_backlog_for_a_narrow_ledger(order: Order, within_rounds: u64) {
     for (groups, late_voter) in [(1, CASH), (1, TICKETS), (2, CASH), (2, TICKETS)] {
-        let policies = [(CASH, taking_parts(20)), (TICKETS, taking_parts(1))];
+        let policies = [(CASH, StandardPolicy { order, ..taking_parts(20) }), (TICKETS, taking_parts(1))];
         let mut network = Story::network(&THREE_LEDGERS);
         network.builders.extend((1..groups).map(|number| Story::builder(number, 0)));
         let mut story = Story::start_with_policies(0, network, genesis(3, 1000), policies);
@@ -168,15 +165,26 @@ fn a_backlog_for_a_narrow_ledger_does_not_keep_the_room_of_another_from_the_rest
             let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, bob.address(), SHOP, 1));
             let payments = story.sign(&bob, 60, steps.into());
             let id = story.send(&payments).unwrap();
-            story.wait_ms(800 + 1000 * groups as u64);
+            story.wait_ms(800 + 1000 * groups as u64 * within_rounds);
             assert_eq!(
                 story.tally(&[id]),
                 [("applied", 1)].into(),
                 "it waits behind the backlog: {groups} groups, and {late_voter} is late"
             );
         }
-        assert!(story.tally(&backlog)["applied"] >= 20);
+        assert!(story.tally(&backlog)["applied"] as u64 >= 20 / within_rounds);
     }
+}
+
+#[test]
+fn a_backlog_for_a_narrow_ledger_does_not_keep_the_room_of_another_from_the_rest() {
+    assert_others_pass_a_backlog_for_a_narrow_ledger(Order::Offered, 1);
+}
+
+/// The offered order says who gets its room only in every other round of slots.
+#[test]
+fn a_backlog_for_a_narrow_ledger_does_not_keep_the_room_of_one_that_reverses_its_parts() {
+    assert_others_pass_a_backlog_for_a_narrow_ledger(Order::Reversed, 2);
 }
 
 fn taking_parts(parts: u32) -> StandardPolicy {

@@ -156,8 +156,8 @@ impl Permits for Leave<'_, '_> {
         self.cx.core().may_chain(id)
     }
 
-    fn doubts(&self, lane: &Lane) -> bool {
-        lane.copy.is_live() && self.liveness.keeps_missing(self.cx, lane.copy.ledger)
+    fn likely_parts(&self, Lane { copy, .. }: &Lane) -> usize {
+        if copy.is_live() { self.liveness.likely_parts(self.cx, copy.ledger) } else { usize::MAX }
     }
 }
 

@@ -23,6 +23,8 @@ pub(crate) struct Liveness {
     lagging: BTreeSet<Name>,
     /// How many links in a row each ledger has missed, and when the last.
     misses: BTreeMap<Name, (u8, u64)>,
+    /// The ledgers whose last vote put off most of their parts, and how many it took.
+    narrow: BTreeMap<Name, usize>,
     /// The ledgers that have yet to be told that they were late.
     untold: BTreeSet<Name>,
 }
@@ -36,6 +38,7 @@ impl Liveness {
             met_ms: now_ms,
             lagging: BTreeSet::new(),
             misses: BTreeMap::new(),
+            narrow: BTreeMap::new(),
             untold: BTreeSet::new(),
         }
     }
@@ -70,8 +73,19 @@ impl Liveness {
             .for_each(|ledger| ledgers.complain_of_lateness(cx.host, ledger));
     }
 
-    pub(crate) fn voted(&mut self, ledger: Name) {
+    /// The ledger has voted. It has `taken` so many parts, and `put_off` so many.
+    pub(crate) fn voted(&mut self, ledger: Name, taken: usize, put_off: usize) {
         self.misses.remove(&ledger);
+        self.narrow.remove(&ledger);
+        self.narrow.extend((put_off > taken).then_some((ledger, taken)));
+    }
+
+    /// How many parts of the next link the ledger is likely to take.
+    pub(crate) fn likely_parts(&self, cx: &Context, ledger: Name) -> usize {
+        if self.keeps_missing(cx, ledger) {
+            return 0;
+        }
+        self.narrow.get(&ledger).map_or(usize::MAX, |&taken| taken.max(1))
     }
 
     /// One miss may be an election. And only a link can show that a ledger is well again, so it soon gets one more try.

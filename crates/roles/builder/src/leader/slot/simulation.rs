@@ -35,8 +35,8 @@ pub(crate) trait Permits {
     /// If not, the bundle stays as it is until the next round.
     fn may_link(&self, id: &BundleId) -> bool;
     fn may_chain(&self, id: &BundleId) -> bool;
-    /// Whether the ledger of this lane is likely to make its bundles void, so that they must not hold what others want.
-    fn doubts(&self, lane: &Lane) -> bool;
+    /// How many parts the ledger of this lane is likely to take. Its other bundles must not hold what others want.
+    fn likely_parts(&self, lane: &Lane) -> usize;
 }
 
 /// The turns of one batch's bundles.
@@ -105,10 +105,11 @@ impl Simulation {
             order.sort_unstable();
         }
         order.extend(mem::replace(&mut self.tried, end)..end);
-        let doubted: Vec<_> = lanes.iter().map(|lane| permits.doubts(lane)).collect();
-        if doubted.contains(&true) {
-            order.sort_by_key(|&at| bundles[at].parts.iter().any(|&(lane, _)| doubted[usize::from(lane)]));
-        }
+        run_likely_ones_first(
+            &mut order,
+            bundles,
+            lanes.iter().map(|lane| permits.likely_parts(lane)).collect(),
+        );
         let resting = self.waiting.split_off(self.waiting.len().min(order.len().max(MIN_RETRIED)));
         self.round = Round { is_bulk, order, done: 0, carried: self.waiting.len(), resting };
     }
@@ -315,6 +316,21 @@ impl Simulation {
         };
         self.waiting.iter().filter_map(blocked).collect()
     }
+}
+
+/// Moves those to the end of `order` for which one of their lanes has no `room` left.
+fn run_likely_ones_first(order: &mut Vec<usize>, bundles: &[Drafted], mut room: Vec<usize>) {
+    if room.iter().all(|&parts| parts >= order.len()) {
+        return;
+    }
+    let is_unlikely = |&mut at: &mut usize| {
+        let lanes = || bundles[at].parts.iter().map(|&(lane, _)| usize::from(lane));
+        let has_room = lanes().all(|lane| room[lane] > 0);
+        lanes().for_each(|lane| room[lane] -= usize::from(has_room));
+        !has_room
+    };
+    let unlikely = Vec::from_iter(order.extract_if(.., is_unlikely));
+    order.extend(unlikely);
 }
 
 /// Whether rule 2 admits all the parts of the bundle at the place `at`, and not only all that are known. Their effects

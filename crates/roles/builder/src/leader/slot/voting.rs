@@ -233,7 +233,6 @@ impl Slot {
         // A ledger that sealed before it had the last batch has used up its time.
         let percent = (busy_ms * 100 / cx.network.slot_ms).max(if is_short { 100 } else { 0 });
         self.size.ledger_worked(ledger, weight, percent);
-        self.liveness.voted(ledger);
         if is_short {
             cx.host.reach(Point::ShortVote);
         }
@@ -241,6 +240,7 @@ impl Slot {
         // Any other veto fails its bundle, which then takes no room from new ones.
         let put_off = vetoed.iter().filter(|it| it.1 == Veto::NotNow).count();
         self.admission.left_over(ledger, Load::ordinary(put_off));
+        self.liveness.voted(ledger, (vote.covers as usize).saturating_sub(vetoed.len()), put_off);
         for &(id, veto) in &vetoed {
             tracing::debug!(target: sb_group::BUNDLE_LOG, %id, %ledger, link = voting.offers.number, ?veto, "vetoed");
             if let Some(bundle) = cx.core().bundle(&id).filter(|_| veto == Veto::NotNow) {
