@@ -174,11 +174,14 @@ fn the_singles_of_a_generation_that_no_archive_has_outlast_its_disk() {
             let first = pay(&mut story, 0, 1);
             story.lose(move |_, from, to, _| {
                 from.group == CASH && to.group != CASH && !(is_one_ahead && to == ahead)
+                    || (from, to.group) == (ahead, ARCHIVES)
             });
             story.wait_ms(30_000);
             let (heir, old_disk) =
                 (NodeId { number: 1, ..CASH_0 }, story.back_up(NodeId { number: 1, ..CASH_0 }));
-            lose_every_disk(&mut story, CASH);
+            let old_end = story.replica(heir).unwrap().commit_index;
+            story.members(CASH).into_iter().for_each(|id| destroy(&mut story, id));
+            boot(&mut story, &[CASH]);
             story.lose(move |_, from, to, _| [from, to].contains(&ahead));
             story.wait_ms(3000);
             story.begin_recovery(CASH_0);
@@ -186,6 +189,7 @@ fn the_singles_of_a_generation_that_no_archive_has_outlast_its_disk() {
                 assert!(story.now_ms() < 120_000, "it does not recover");
                 story.wait_ms(1);
             }
+            assert!(story.replica(CASH_0).unwrap().commit_index < old_end);
             story.lose(|_, from, to, _| [from.group, to.group].contains(&ARCHIVES));
             story.wait_ms(3000);
             let told = [first, pay_within_2_s(&mut story, 0, 10)];
