@@ -41,3 +41,4 @@ None of this was timed on real machines.
 - **A bit that flips after the last check**, in the leader's outgoing message or in the gateway. In one run the ledger said 5, and in the other it said 7 and a bit flipped. Whatever checks last can err after its check.
 - By reading, these still rest on one replica, and no fix was tried: a refusal, the signature of a cancellation, an outcome that a follower tells in answer to a poll, what is read from the disk once its checksum has passed,
   the newest header and the summaries of blocks, an EVM ledger's `pending` nonces and answers about blocks, and its verdict once a builder group's leader holds it.
+- [The bookkeeping in a checkpoint's head](a-bad-checkpoint-spread.md) is one replica's word too.

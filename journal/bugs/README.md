@@ -69,6 +69,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [An id in doubt was said to have an unknown home](a-doubt-called-an-unknown-home.md)
 - [A landed bundle was told as failed, because its ledgers had pruned it](a-failure-from-what-was-pruned.md)
 - [After an override, a builder group believes its own false commit](a-false-commit-outlives-an-override.md)
+- [One follower's faulty memory spread through its checkpoint](a-bad-checkpoint-spread.md)
 - [One replica's faulty memory gave wrong reads, failed good bundles and passed bad signatures](06-one-replicas-word.md)
 - [A stale gateway repeated an old builder group's lie](32-a-stale-gateway-and-an-old-builder-group.md)
 - [A faulty builder group crowded the others out of a limited block](a-faulty-builder-group-and-the-others.md)

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Address, Data, Hash, Hint, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712,
-    sabotage::Bug, text,
+    intact, sabotage::Bug, text,
 };
 
 /// The most steps in a bundle.
@@ -299,6 +299,9 @@ pub struct CheckedBundle {
     /// What this node's own check found out. They are never logged.
     #[serde(skip)]
     hints: Box<[Hint]>,
+    /// Of what a log holds of it, when this was made.
+    #[serde(skip)]
+    checksum: u64,
 }
 
 impl CheckedBundle {
@@ -307,7 +310,15 @@ impl CheckedBundle {
         // A faulty group's block may hold any number of steps, and the search is quadratic.
         let ledgers = distinct(bundle.steps.iter().take(MAX_STEPS).map(|step| step.ledger));
         let ledgers = if ledgers.len() > 1 { ledgers.as_slice().into() } else { Box::default() };
-        Self { id, weight: bundle.weight(), ledgers, bundle, signatures, hints: Box::default() }
+        let checksum = intact::checksum((&id, &bundle, &signatures[..]));
+        Self { id, weight: bundle.weight(), ledgers, bundle, signatures, hints: Box::default(), checksum }
+    }
+
+    /// Encodes it for a checkpoint, and panics if it has changed since it was made, as an [`Intact`](crate::Intact) does.
+    pub fn serialize_intact<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = self.serialize(serializer);
+        intact::assert_intact(self.stored(), self.checksum);
+        encoded
     }
 
     /// The same, with hints to pass on.

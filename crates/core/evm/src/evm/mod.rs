@@ -11,7 +11,7 @@ use alloy_primitives::Address;
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
 use sb_eth::{BlockTime, Settings, StepSignature, authority};
-use sb_protocol::{BundleId, Name, sabotage::Bug};
+use sb_protocol::{BundleId, Intact, Name, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 pub use singles::Landed;
 
@@ -75,7 +75,7 @@ pub struct Held {
     /// What it has taken of the fuel that this block's parts share.
     pub shared_fuel: u64,
     /// What it needs of the state.
-    pub claims: Claims,
+    pub claims: Intact<Claims>,
     /// The contracts that log when it runs. What they log may vary.
     pub loggers: Vec<Address>,
 }
@@ -167,7 +167,7 @@ impl Evm {
 }
 
 fn holds_of(open: &BTreeMap<BundleId, Held>, state: &State) -> Holds {
-    Holds::of(open.values().map(|held| &held.claims), state)
+    Holds::of(open.values().map(|held| &*held.claims), state)
 }
 
 /// The verdict on a run that stopped after these `reads`. A failure is sure only if no open part may change any.

@@ -132,7 +132,10 @@ impl Evm {
                 Ok((fit, claims)) => {
                     self.holds.hold(fit);
                     let (shared_fuel, loggers) = (shared_before - room.fuel.budget.shared, machine.loggers());
-                    self.open.insert(part.id, Held { id: part.id, block, shared_fuel, claims, loggers });
+                    self.open.insert(
+                        part.id,
+                        Held { id: part.id, block, shared_fuel, claims: claims.into(), loggers },
+                    );
                     verdicts.push(Verdict::Yes);
                 }
                 Err(verdict) => {

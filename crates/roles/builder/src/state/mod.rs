@@ -62,6 +62,7 @@ pub enum BuilderEvent {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Pending {
+    #[serde(serialize_with = "CheckedBundle::serialize_intact")]
     bundle: Arc<CheckedBundle>,
     deadline: Deadline,
     /// Rule 4: while it is undecided or unbooked in a link, nothing else may happen to it.

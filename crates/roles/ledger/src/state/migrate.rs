@@ -79,7 +79,7 @@ impl Section8 {
                 shared.entry(peer).or_default().push(number);
             }
             parts.push(SealedPart { bundle, index, decision, lenders: Loan::lenders(&loans) });
-            held.push(HeldPart { decision, effects, loans });
+            held.push(HeldPart { decision, effects: effects.into(), loans: loans.into() });
         }
         (Section { link, parts, shared, settled_at_ms, evidence, disowned }, HeldLink { link, parts: held })
     }

@@ -97,6 +97,7 @@ pub enum LedgerEvent {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Waiting {
+    #[serde(serialize_with = "CheckedBundle::serialize_intact")]
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
     deadline: Deadline,
@@ -115,6 +116,7 @@ pub(crate) struct CastVote {
 /// A part that a block has accepted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SealedPart {
+    #[serde(serialize_with = "CheckedBundle::serialize_intact")]
     pub(crate) bundle: Arc<CheckedBundle>,
     /// Its place in the candidate.
     pub(crate) index: u32,

@@ -14,6 +14,7 @@ const FRESHLY_STAGED_MS: u64 = 5000;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Kept {
+    #[serde(serialize_with = "CheckedBundle::serialize_intact")]
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
 }

@@ -246,3 +246,17 @@ fn a_batch_that_is_garbled_or_out_of_turn_changes_nothing() {
     let held = replica.machine.core.held_candidates().map(|it| (it.link.group, it.covers, it.parts));
     assert_eq!(Vec::from_iter(held), [(BUILDER.group, 1, 1), (RIVAL.group, 2, 0)]);
 }
+
+#[test]
+fn no_checkpoint_is_made_of_a_bundle_that_has_changed_in_memory() {
+    let stage = |bundles| {
+        Command::Own(LedgerCommand::Stage([(BUILDER.group, Delivery { bundles, forget: Vec::new() })].into()))
+    };
+    let sale = Net::start().sign(&ALICE, checkout(&ALICE, 1));
+    for (command, flipped) in [Command::Save, stage].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut sale = sale.clone();
+        sale.bundle.steps[0].amount ^= flipped;
+        let checkpoint = std::panic::catch_unwind(|| Replica::found().log(command(vec![sale.into()])));
+        assert_eq!(checkpoint.is_ok(), flipped == 0);
+    }
+}

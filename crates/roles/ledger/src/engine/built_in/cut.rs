@@ -160,10 +160,14 @@ impl RulesEngine {
     /// Has the open parts write what singles have `overwritten` their cells with, so that settling undoes none of it.
     fn supersede(&mut self, overwritten: &BTreeMap<Key, Bytes>) {
         let parts = self.head.sealed.iter_mut().flat_map(|link| &mut link.parts);
-        for (key, effect) in parts.flat_map(|part| &mut part.effects) {
-            if let (Effect::Write(value), Some(later)) = (effect, overwritten.get(key)) {
-                *value = later.clone();
-            }
+        for part in parts.filter(|part| part.effects.iter().any(|(key, _)| overwritten.contains_key(key))) {
+            part.effects.change(|effects| {
+                for (key, effect) in effects {
+                    if let (Effect::Write(value), Some(later)) = (effect, overwritten.get(key)) {
+                        *value = later.clone();
+                    }
+                }
+            });
         }
     }
 

@@ -48,7 +48,11 @@ impl RulesEngine {
             Verdict::Depends(_) | Verdict::No(_) => return Holding::NotNow,
         };
         let lenders = Loan::lenders(&loans);
-        self.head.growing().0.push(HeldPart { decision: Decision::Open, effects, loans });
+        self.head.growing().0.push(HeldPart {
+            decision: Decision::Open,
+            effects: effects.into(),
+            loans: loans.into(),
+        });
         Holding::Held { lenders }
     }
 

@@ -14,7 +14,7 @@ use sb_execution::{
     size::{Room, SizedState, cap_bytes},
 };
 use sb_group::Change;
-use sb_protocol::{CheckedBundle, Decision, Genesis, Hash, LinkAt, Name, sabotage::Bug, wire};
+use sb_protocol::{CheckedBundle, Decision, Genesis, Hash, Intact, LinkAt, Name, sabotage::Bug, wire};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -75,9 +75,9 @@ impl EngineKind for BuiltIn {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HeldPart {
     pub(crate) decision: Decision,
-    pub(crate) effects: Effects,
+    pub(crate) effects: Intact<Effects>,
     /// The credits that it spends, if it is chained.
-    pub(crate) loans: Vec<Loan>,
+    pub(crate) loans: Intact<Vec<Loan>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -233,7 +233,8 @@ impl Engine for RulesEngine {
 
     fn compare_held(&self, change: &mut Change, link: LinkAt, first: usize) {
         let held = self.head.unsealed.iter().find(|it| it.link == link).expect("it has had a batch");
-        change.compare(&Vec::from_iter(held.parts[first..].iter().map(|part| (&part.effects, &part.loans))));
+        change
+            .compare(&Vec::from_iter(held.parts[first..].iter().map(|part| (&*part.effects, &*part.loans))));
     }
 
     fn seal(&mut self) {

@@ -22,7 +22,7 @@ impl RulesEngine {
         }
 
         for batch in decided.chunks(WARM_BATCH) {
-            let effects = batch.iter().flat_map(|it| &held.parts[it.number as usize].effects);
+            let effects = batch.iter().flat_map(|it| &*held.parts[it.number as usize].effects);
             self.state.values.warm(effects.map(|(key, _)| key));
             for &Settling { number, bundle, is_committed } in batch {
                 let part = &mut held.parts[number as usize];
