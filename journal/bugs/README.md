@@ -253,3 +253,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A backup that had been mended could not be restored](a-restore-read-the-rotten-spelling.md)
 - [No backup succeeded over a slow line to the archives](backups-on-a-slow-line-to-the-archives.md)
 - [`status` was content with two replicas](content-with-two-replicas.md)
+- [After a rebuild, sound replicas stopped as diverged](a-rebuild-condemned-sound-replicas.md)

@@ -57,12 +57,28 @@ struct Comparison {
     incarnation: Incarnation,
     agrees_up_to: u64,
     differs_at: Option<u64>,
-    /// The peer's own [`Digest::confirmed`].
+    /// The most that a digest which differs has called [confirmed](Digest::confirmed). Any other may be of a rebuilt state.
     confirmed: u64,
     waiting: VecDeque<Digest>,
 }
 
 impl Comparison {
+    fn hear(&mut self, digest: Digest, is_comparable: bool) {
+        if is_comparable {
+            return self.waiting.push_front(digest);
+        }
+        // The peer may have been rebuilt. If it still differs, it will name an entry at which it does.
+        self.differs_at.take_if(|index| self.confirmed < *index && *index <= digest.confirmed);
+        if self.waiting.back().is_none_or(|last| last.index < digest.index) {
+            self.waiting.truncate(MAX_WAITING - 1);
+            self.waiting.push_back(digest);
+        }
+    }
+
+    fn outvotes(&self) -> bool {
+        self.differs_at.is_some_and(|index| self.confirmed >= index)
+    }
+
     /// Compares the digests that wait with `own`, which ends at the index `applied`.
     fn catch_up(&mut self, own: &VecDeque<u64>, applied: u64) {
         while let Some(theirs) = self.waiting.pop_front_if(|theirs| theirs.index <= applied) {
@@ -71,7 +87,10 @@ impl Comparison {
                     self.agrees_up_to = self.agrees_up_to.max(theirs.index);
                     self.differs_at.take_if(|index| *index <= theirs.index);
                 }
-                Some(_) => self.differs_at = Some(self.differs_at.unwrap_or(u64::MAX).min(theirs.index)),
+                Some(_) => {
+                    self.differs_at = Some(self.differs_at.unwrap_or(u64::MAX).min(theirs.index));
+                    self.confirmed = self.confirmed.max(theirs.confirmed);
+                }
                 // The peer will compare when it has come as far as this replica.
                 None => {}
             }
@@ -144,13 +163,7 @@ impl Consensus {
             *comparison = Comparison { incarnation, ..Comparison::default() };
         }
         let Some(digest) = digest else { return };
-        comparison.confirmed = comparison.confirmed.max(digest.confirmed);
-        if digest.index <= self.comparisons.applied && !self.comparisons.own.is_empty() {
-            comparison.waiting.push_front(digest);
-        } else if comparison.waiting.back().is_none_or(|last| last.index < digest.index) {
-            comparison.waiting.truncate(MAX_WAITING - 1);
-            comparison.waiting.push_back(digest);
-        }
+        comparison.hear(digest, digest.index <= self.comparisons.applied && !self.comparisons.own.is_empty());
         self.hear_archived(number, digest.archived);
         self.compare(now_ms);
     }
@@ -195,7 +208,7 @@ impl Consensus {
 
     /// Whether a majority is known to have another state than this replica.
     pub(crate) fn is_outvoted(&self) -> bool {
-        self.differing().any(|(_, index, comparison)| comparison.confirmed >= index)
+        self.differing().any(|(.., comparison)| comparison.outvotes())
     }
 
     /// The members that differ from this replica where no majority has borne it out.
@@ -207,5 +220,28 @@ impl Consensus {
     /// The index up to which a majority has had the same state as this replica.
     pub(crate) fn confirmed_index(&self) -> u64 {
         self.comparisons.confirmed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a replica whose digest at its last entry, 5, is 1 makes of a peer's `[index, value, confirmed]`.
+    fn after(digests: [[u64; 3]; 2]) -> Comparison {
+        let mut comparison = Comparison::default();
+        for [index, value, confirmed] in digests {
+            let archived = Archived { index: 0, is_help_wanted: false };
+            comparison.hear(Digest { index, value, confirmed, archived }, index <= 5);
+            comparison.catch_up(&[1].into(), 5);
+        }
+        comparison
+    }
+
+    #[test]
+    fn a_peer_that_has_been_rebuilt_condemns_nobody_by_its_old_state() {
+        let rebuilt = after([[5, 2, 4], [90, 3, 89]]);
+        assert_eq!((rebuilt.outvotes(), rebuilt.differs_at), (false, None));
+        assert!(after([[5, 2, 4], [5, 2, 89]]).outvotes());
     }
 }
