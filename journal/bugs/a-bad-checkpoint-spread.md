@@ -18,7 +18,7 @@ The checksums are never stored or sent, so no format changes, and they work whil
 
 **Cost.** Eight bytes and one hash for each bundle in memory, and one encoding for each held part. That was not timed.
 
-**Tests.** `no_checkpoint_is_made_of_a_bundle_that_has_changed_in_memory`, and `it_is_encoded_as_its_value_until_a_bit_of_that_flips`. Only the tester's script flips a bit of a held part itself.
+**Tests.** `no_checkpoint_is_made_of_a_bundle_that_has_changed_in_memory`, and `it_is_encoded_as_its_value_until_a_bit_of_that_flips`. Only the tester's script flips a bit of a held part itself. Both of its cases showed the wrong balance before the fix, and the right one after it. The faulty follower now stops, so the first case has to start it again.
 
 **What is left.** The rest of a head has no checksum: the order and the decisions of open parts, a builder group's open link, the last votes and header, the group's time and network file, and an EVM ledger's newest blocks.
 By reading, a bit that flips there can spread in the same way. That is part of known issue 6.

@@ -86,7 +86,7 @@ The trial was not kept. It trades a harm that takes a builder group's key for on
 
 ## The trial of countersignatures
 
-[This patch](07-countersignatures.patch) builds the table's second row. A builder group sends each certificate to every ledger. A ledger signs it unless it contradicts one that it has signed before.
+[This patch](07-countersignatures.patch), which is against commit 5e3d12dd, builds the table's second row. A builder group sends each certificate to every ledger. A ledger signs it unless it contradicts one that it has signed before.
 A certificate settles only with the signatures of most of all ledgers. Each leader remembers what it has signed in memory alone, which is enough to see the effects. A real version would log that.
 
 It cures the lie: `a_builder_that_tells_two_ledgers_different_decisions_splits_no_bundle` passes, once the liar ends the refused ledger's hold with the void. It also does better than the first trial, since the four stories above pass with one ledger of three dead.
