@@ -70,14 +70,7 @@ The new entries redrew every seed. These failed in one draw or another, and kept
 - **Every trace is gone.** In one run a single was told, and then each disk that knew of it was put back. In the other it was never sent, and the power was cut when those copies were made. Every node has the same bytes in both, and `unknown` is right only in the second.
   Expected failure: `a_payment_is_not_called_unknown_though_every_trace_of_it_is_gone`. The same happens to what a gateway told in the last second before it died. That is not impossible to mend, but each answer would have to wait for the gateway's disk.
 - **Every group is put back.** Nothing that runs knows better. A replica that is down might, but waiting for it would stop all ledgers for one dead host.
-- **A ledger is put back with the builder groups and the archives, while those groups, or all ledgers that know better, are down or slow to start.** It sees just what it would after a power cut with those ledgers down, and promise 5 then demands its singles.
-  So it goes on without its part, and balances read as they were. It calls nothing unknown or absent, no bundle is decided, and the builder group stops when that ledger returns. The ledger's singles go on even then, until the restore.
-  A forgotten order that is signed again lands again. The `eth_` reads withhold nothing.
-  A forgotten single that is sent again after its expiry is refused as expired. Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
+- **All that knows better is down.** [A second fix](110-running-nodes-that-knew-better.md) mended the cases in which something that runs knows better, and has the arguments for the rest.
 - **The archives go on from snapshots of their memory, with clocks that are not set.** They keep their incarnations, and no process can tell that anything has happened.
 - **A ledger on such a snapshot hears no archive, no builder group and no gateway that remembers.** It has seen no restart, so it still says `unknown`.
-- **The copies are from before `add-ledger`.** The network file is put back too, so the builder group does not ask the new ledger, and turns its calls away. A bundle reads as `absent` on one ledger and `included` on the other.
-  By reading, `add-builder-group` is the same. Not tried: a caller with a valid certificate of an unknown group could keep the doubt open.
-- **The copies are from before `switch-format`.** A state that names no archives counts as unbroken, and the format comes from the same disks, so a bundle is split as before this fix. No fix was tried.
-- Archives that are restarted by hand, each the moment that the last is ready, can still count as restarted together.
 - A network that is still in format 9 behaves as before.

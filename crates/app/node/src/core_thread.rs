@@ -176,6 +176,10 @@ impl<P: Hosted> Core<P> {
                 self.host.note_format()?;
                 self.process.receive(&mut self.host, peer, channel, message);
             }
+            while let Some(Envelope { peer, message, .. }) = self.host.next_overheard() {
+                self.host.note_format()?;
+                self.process.hear_newcomer(&mut self.host, peer, message);
+            }
             while let Some(peer) = self.host.next_hang_up() {
                 self.process.hung_up(&mut self.host, peer);
             }

@@ -22,7 +22,7 @@ use crate::admin::{Admin, NodeStatus};
 use crate::files::{self, InFile, SetupError};
 use crate::restored::LAID_OUT;
 use crate::rpc::RpcConfig;
-use crate::tls::authority_digest;
+use crate::tls::{REVISION_SUFFIX, authority_digest};
 use crate::{Credentials, FormatSwitch, Identity, Listen, NetworkFile, NodeConfig};
 
 pub(crate) const NETWORK: &str = "network.toml";
@@ -72,7 +72,7 @@ impl OperatorFolder {
         let certificate = self.authority().self_signed(&key).in_file(path)?;
         files::write_secret(&path.join(AUTHORITY_KEY), &key.serialize_pem())?;
         files::write_public(&path.join(AUTHORITY), certificate.pem().as_bytes())?;
-        self.certify(Identity::Operator, &path.join(IDENTITY))
+        self.certify(Identity::Operator, 0, &path.join(IDENTITY))
     }
 
     /// Notes in each host's folder beside it that the network has begun, so that no copy of one founds it again.
@@ -179,7 +179,7 @@ impl OperatorFolder {
             let authority = self.path.join(AUTHORITY);
             files::write_public(&host.path.join(AUTHORITY), &fs::read(&authority).in_file(&authority)?)?;
         }
-        self.certify(Identity::Node(id), &folder.join(IDENTITY))?;
+        self.certify(Identity::Node(id), file.network.revision, &folder.join(IDENTITY))?;
         let is_replica = file.is_replica(id);
         if is_replica {
             files::write_secret(
@@ -227,11 +227,13 @@ impl OperatorFolder {
         KeyPair::from_pem(&files::read_secret(&path)?).in_file(&path)
     }
 
-    fn certify(&self, holder: Identity, file: &Path) -> Result<(), SetupError> {
+    fn certify(&self, holder: Identity, revision: u64, file: &Path) -> Result<(), SetupError> {
         let issuer = Issuer::new(self.authority(), self.authority_key()?);
         let name = holder.certified_name(self.network).in_file(file)?.to_str().into_owned();
         let mut claims = subject(format!("{holder} of {}", self.network));
-        claims.subject_alt_names = vec![rcgen::SanType::DnsName(name.try_into().in_file(file)?)];
+        for name in [name, format!("{revision}{REVISION_SUFFIX}")] {
+            claims.subject_alt_names.push(rcgen::SanType::DnsName(name.try_into().in_file(file)?));
+        }
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(file)?;
         let certificate = claims.signed_by(&key, &issuer).in_file(file)?;
         files::write_secret(file, &(certificate.pem() + &key.serialize_pem()))

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sb_builder::{BuilderConfig, BuilderLeader, BuilderState};
 use sb_execution::Rulebook;
-use sb_group::{Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
+use sb_group::{AWAITED_GAUGE, Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
 use sb_ledger::engine::{Authority, EngineKind};
 use sb_ledger::{BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
@@ -192,7 +192,7 @@ impl<L: Governed> Hosted for Server<L> {
 
 impl From<ServerStatus> for RoleStatus {
     fn from(ServerStatus { replica, gauges, mut troubles, recovery, .. }: ServerStatus) -> Self {
-        troubles.extend(troubles_of(&replica));
+        troubles.extend(troubles_of(&replica, gauges.iter().any(|it| it.name == AWAITED_GAUGE)));
         let health = match (&replica.stoppage, &replica.waiting_for) {
             (Some(stoppage), _) => Health::Down(stoppage.to_string()),
             (None, Some(awaited)) => Health::Down(format!("it waits for {awaited}")),
@@ -221,7 +221,8 @@ fn is_sound(member: &MemberStatus) -> bool {
     member.standing == Some(Standing::Good) && !member.is_disk_hung
 }
 
-fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
+/// While a builder group `awaits_ledger`, it counts nothing as archived, and its archives are not to blame.
+fn troubles_of(replica: &ReplicaStatus, awaits_ledger: bool) -> Vec<String> {
     // Followers need not hear from each other, so only the leader speaks for the group.
     let unwell = replica.members.iter().filter(|member| replica.leading && !is_sound(member));
     let mut troubles: Vec<String> = unwell
@@ -232,7 +233,7 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
             None => format!("replica {} does not answer", member.number),
         })
         .collect();
-    troubles.extend(lack_of_protection(replica).filter(|_| replica.leading));
+    troubles.extend(lack_of_protection(replica).filter(|_| replica.leading && !awaits_ledger));
     if replica.lacks_history {
         troubles.push("it is still fetching history, so it is not yet a full copy".into());
     } else if replica.bytes_to_fetch > 0 {

@@ -19,6 +19,9 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
 
 use crate::files::{self, InFile, SetupError};
 
+/// A certificate's second name is the revision of the network file for which it was issued, followed by this.
+pub(crate) const REVISION_SUFFIX: &str = ".revision.superbuilder";
+
 /// The holder of a certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Identity {
@@ -172,6 +175,12 @@ impl Credentials {
     fn caller(&self, session: &CommonState) -> Option<Identity> {
         Identity::of(session.peer_certificates()?.first()?, self.network)
     }
+}
+
+/// The revision for which the other side's certificate was issued. Those of release 0.2.0 name none.
+pub(crate) fn certified_revision(session: &CommonState) -> Option<u64> {
+    let certificate = webpki::EndEntityCert::try_from(session.peer_certificates()?.first()?).ok()?;
+    certificate.valid_dns_names().nth(1)?.strip_suffix(REVISION_SUFFIX)?.parse().ok()
 }
 
 /// The other side was reached, and is not one to talk to.

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use sb_group::{Configuration, HistoryMessage, Message, SealCheck};
+use sb_group::{Configuration, HistoryMessage, Message, SealCheck, WitnessMessage};
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
 use sb_protocol::{ArchiveSets, Name, NodeId, wire};
 use sb_replica::{
@@ -26,6 +26,7 @@ use crate::{
     message::{Exchange, Hello, PeerMessage},
     other_sets::OtherSets,
     peers::Peers,
+    witnessing::Witnessing,
 };
 
 /// Every group's timers are looked at this often.
@@ -54,6 +55,7 @@ pub struct Archive {
     /// The groups whose logs have had a mark of a ledger. As a rule those are the few builder groups.
     hearers_of_ledgers: BTreeSet<Name>,
     other_sets: OtherSets,
+    witnessing: Witnessing,
     /// The uptime and the wall clock at the last input.
     clocks_ms: [u64; 2],
     tick_at_ms: u64,
@@ -95,6 +97,7 @@ impl Archive {
             stirred: BTreeSet::new(),
             hearers_of_ledgers: BTreeSet::new(),
             other_sets: OtherSets::default(),
+            witnessing: Witnessing::default(),
             clocks_ms: [host.uptime_ms(), host.wall_ms()],
             tick_at_ms: 0,
             prune_at_ms: 0,
@@ -102,6 +105,7 @@ impl Archive {
             kept_bytes: 0,
             is_measuring: false,
         };
+        archive.witnessing.began_ms = archive.clocks_ms[0];
         archive.begin_turn(host);
         Ok(archive)
     }
@@ -193,12 +197,12 @@ impl Archive {
         self.shared.file.network.revision
     }
 
-    /// The furthest mark of `group` in any log.
+    /// The furthest mark of `group` in any log, or of which it has been reminded.
     fn heard_of(&self, group: Name) -> Option<Heard> {
         let progress = |heard: &Heard| heard.mark.progress;
         let mark = |hearer: &Group| hearer.kept.heard.furthest.get(&group).copied();
         if self.shared.file.network.builder(group).is_some() {
-            self.groups.values().filter_map(mark).max_by_key(progress)
+            self.groups.values().filter_map(mark).chain(self.witnessing.of(group)).max_by_key(progress)
         } else {
             self.hearers_of_ledgers.iter().filter_map(|it| mark(self.groups.get(it)?)).max_by_key(progress)
         }
@@ -220,6 +224,7 @@ impl Archive {
         if mem::take(&mut self.shared.must_renew) || has_paused {
             tracing::warn!(node = %self.shared.id, has_paused, "the archive compares its logs with the others' again");
             self.shared.peers.renew(host.random());
+            self.witnessing.began_ms = self.clocks_ms[0];
             (self.shared.is_vouched, self.tick_at_ms) = (false, 0);
             for (&name, group) in &mut self.groups {
                 group.renew(&Context::new(host, &mut self.shared, name));
@@ -233,6 +238,7 @@ impl Archive {
     fn follow_file(&mut self, host: &mut dyn Host) {
         let (id, network) = (self.shared.id, self.shared.file.network.clone());
         let set = self.sets.named(id.group).filter(|set| set.has_node(id));
+        self.witnessing.follow(&network);
         self.shared.peers.set_members(set.map_or(&[], |set| &set.members));
         let served = set.into_iter().flat_map(|set| &set.groups);
         let keys = BTreeMap::from_iter(served.filter_map(|&name| Some((name, network.key(name)?))));
@@ -268,10 +274,33 @@ impl Archive {
                 let answer = FromArchive::Configuration(wire::encode(&self.shared.file).into());
                 return host.send(from, Channel::Replication, wire::encode(&answer).into());
             }
+            ToArchive::WantSources => {
+                let answer = self.groups.get(&from.group).and_then(Group::sources).map(FromArchive::Sources);
+                return answer
+                    .iter()
+                    .for_each(|it| host.send(from, Channel::Replication, wire::encode(it).into()));
+            }
             ToArchive::WantEntries(wanted) => Exchange::WantEntries(wanted),
             ToArchive::Transfer(transfer) => Exchange::Transfer(transfer),
         };
         self.with_group(host, from.group, |group, context| group.receive(context, from, exchange));
+    }
+
+    /// Nothing here needs trust in the sender, since marks are signed.
+    fn hear_witness(&mut self, host: &mut dyn Host, from: NodeId, message: &Bytes) {
+        match Message::decode(message, from) {
+            Ok(Message::WitnessMessage(WitnessMessage::Remind { group, signed })) => {
+                if let Some(served) = self.groups.get(&group) {
+                    self.witnessing.remind(&self.shared.file.network, from, (group, served), signed);
+                }
+            }
+            Ok(Message::WitnessMessage(WitnessMessage::Ask { .. })) => {
+                if let Some(heard) = self.heard_of(from.group) {
+                    Message::WitnessMessage(WitnessMessage::Show(heard.into())).send(host, from);
+                }
+            }
+            _ => {}
+        }
     }
 
     fn hear_archive(&mut self, host: &mut dyn Host, from: NodeId, message: PeerMessage) {
@@ -362,7 +391,7 @@ impl Process for Archive {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         self.begin_turn(host);
         if channel != Channel::Replication {
-            return;
+            return self.hear_witness(host, from, &message);
         }
         let result = if self.sets.has_node(from) {
             wire::decode_within(&message, MAX_PIECES).map(|message| self.hear_archive(host, from, message))
@@ -374,6 +403,10 @@ impl Process for Archive {
         if let Err(error) = result {
             tracing::debug!(node = %self.shared.id, %from, %error, "a message is dropped");
         }
+    }
+
+    fn hear_newcomer(&mut self, host: &mut dyn Host, from: NodeId, message: Bytes) {
+        self.receive(host, from, Channel::Service, message);
     }
 
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
@@ -407,6 +440,7 @@ impl Process for Archive {
             self.tick_at_ms = now_ms + TICK_MS;
             self.stirred.extend(self.groups.keys());
             self.warn_of_full_disk(host, now_ms);
+            self.witnessing.tick(host, &self.shared, &self.groups);
         }
         if now_ms >= self.prune_at_ms {
             self.prune_at_ms = now_ms + PRUNE_EVERY_MS;

@@ -8,6 +8,7 @@
 //! | `group` | one group's log: appends and fences, catching up, checkpoints, repair and pruning |
 //! | `disk` | the journal that all groups share, the checkpoints' files, and the index of both |
 //! | `peers`, `other_sets`, [`message`] | what archives say to each other |
+//! | `witnessing` | warning the ledgers that the set has been put back |
 //! | [`cut`] | the greatest consistent cut |
 //! | [`export`], `exporting`, `laying_out` | how a backup reads an archive, and how a restore writes one |
 //!
@@ -50,6 +51,7 @@ mod peers;
 pub mod restore;
 mod status;
 mod turns;
+mod witnessing;
 
 pub use archive::Archive;
 pub use config::{ArchiveConfig, Sizes};

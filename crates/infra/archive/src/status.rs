@@ -22,7 +22,7 @@ pub struct ArchiveStatus {
     pub fsync_ms: u64,
     /// Each group that it is to serve.
     pub groups: BTreeMap<Name, GroupStatus>,
-    /// For any group, the highest index of it that a log in this archive has heard of.
+    /// For any group, the highest index of it that a log in this archive has heard of, or that a ledger has shown it.
     pub heard: BTreeMap<Name, u64>,
     /// What is amiss, in words.
     pub troubles: Vec<String>,

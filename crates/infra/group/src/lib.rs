@@ -45,6 +45,7 @@ mod member_hint;
 mod migrate;
 mod overload;
 mod recovery;
+mod reminders;
 mod rpc;
 mod second_check;
 mod server;
@@ -82,6 +83,7 @@ pub use recovery::{
     message::{Fence, Note, NotesPage, RecoveryMessage, TailPage},
     status::{ListedSingle, NotedSingle, RecoveryStatus},
 };
+pub use reminders::Reminders;
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},
     complaints::Complaint,
@@ -92,7 +94,7 @@ pub use rpc::{
     shipped::Shipped,
 };
 pub use sb_protocol::Pulse;
-pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig, UNTRUSTED_GAUGE};
+pub use server::{AWAITED_GAUGE, LATEST_EXPIRY_GAUGE, Server, ServerConfig, UNTRUSTED_GAUGE};
 pub use signed_mark::{SignedMark, Signer};
 pub use statuses::{StatusReader, Statuses};
 pub use sweeps::{Recount, Sweeps};

@@ -340,6 +340,8 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) given_up: GivenUp,
     /// The last that a [`Command::TrustArchives`] has named of each archive.
     pub(crate) trusted_archives: Incarnations,
+    /// The time of that command, at which the group had forgotten nothing.
+    pub(crate) trusted_ms: u64,
     /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
     pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
 }
@@ -369,7 +371,7 @@ impl<C: RoleState> GroupMachine<C> {
     fn open(
         (setup, seal_check): &(C::Setup, SealCheck),
         store: &mut Store,
-        ((head, given_up), trusted_archives): ((Head, GivenUp), Incarnations),
+        ((head, given_up), (trusted_archives, trusted_ms)): ((Head, GivenUp), (Incarnations, u64)),
     ) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers, head.late)?;
         let Head { time_ms, running, configuration, witness, latest_saved_s, digest, core, .. } = head;
@@ -388,6 +390,7 @@ impl<C: RoleState> GroupMachine<C> {
             digest,
             given_up,
             trusted_archives,
+            trusted_ms,
             proposed: RefCell::default(),
         })
     }
@@ -479,7 +482,10 @@ impl<C: RoleState> GroupMachine<C> {
             }
             Command::ForkedAt(at_ms) => self.given_up.begin(at_ms.saturating_sub(change.running.doubted_ms)),
             Command::Unfenced(gateways) => self.given_up.unfenced = gateways,
-            Command::TrustArchives(named) => self.trusted_archives.0.extend(named.0),
+            Command::TrustArchives(named) => {
+                self.trusted_archives.0.extend(named.0);
+                self.trusted_ms = time_ms.min(change.running.believed_ms());
+            }
             Command::Pace(wait_ms) => pace = Some((time_ms, wait_ms)),
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
@@ -592,7 +598,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
         let head = &Format::unpack(Medium::Stored, head).expect("a head that passed its checksum");
         let without_archives = || wire::decode(head).or_else(|_| migrate::head(head));
-        let head = wire::decode(head).or_else(|_| without_archives().map(|it| (it, Incarnations::default())));
+        let head = wire::decode(head).or_else(|_| without_archives().map(|it| (it, Default::default())));
         Self::open(setup, store, head.expect("a head that passed its checksum"))
     }
 
@@ -624,7 +630,8 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         let (ledgers, late, core) =
             (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
         let (given_up, format) = (self.given_up.clone(), self.format);
-        let trusted_archives = Some(self.trusted_archives.clone()).filter(|it| !it.0.is_empty());
+        let trusted_archives =
+            Some((self.trusted_archives.clone(), self.trusted_ms)).filter(|(it, _)| !it.0.is_empty());
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));

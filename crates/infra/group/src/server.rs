@@ -6,6 +6,7 @@ mod cross_checks;
 mod recovery;
 mod returning;
 mod revisions;
+mod warnings;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,13 +14,13 @@ use std::{
 };
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
-use sb_protocol::{BundleId, GroupKey, Name, Network, NodeId, Status, wire};
-use sb_replica::{Continuity, Event, Heard, Operation, OperationError, Replica, ReplicaConfig, Standing};
+use sb_protocol::{ArchiveSets, BundleId, GroupKey, Name, Network, NodeId, Status, wire};
+use sb_replica::{Continuity, Event, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
-    Message, Pulse, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, Signer, TimeReading,
-    TimeTeller, Trouble, Witness, WitnessMessage,
+    Message, Pulse, Reminders, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, Signer,
+    TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
     checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
     context::{ReadDone, Resources},
     cross_check::{CrossChecks, Rereads},
@@ -42,12 +43,17 @@ use crate::{
 pub const LATEST_EXPIRY_GAUGE: &str = "latest_expiry_s";
 /// A leader's gauge of [`Replica::archives_untrusted_ms`]. It shows whether the group can spare another archive.
 pub const UNTRUSTED_GAUGE: &str = "archives_untrusted_ms";
+/// A builder's leader has this gauge for each ledger that it must hear before it trusts its restarted archives.
+pub const AWAITED_GAUGE: &str = "awaited_witness";
 
 /// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
 const MAX_UNCONFIRMED_POLLS: usize = 64;
 
 /// A replica that has had no leader for this long asks its peers whether it has missed a revision.
 const ASK_FOR_NEWER_MS: u64 = 1000;
+
+/// A replica that has had no leader for this long speaks for its group as a witness.
+const ALONE_MS: u64 = 600;
 
 /// A ledger's saved singles gather for up to this long on their way to the archives. That delays their
 /// acknowledgements, and no outcome. It is shorter than a beat, so what comes on the beat leaves at once.
@@ -80,6 +86,8 @@ pub struct Server<L: Leader> {
     /// The node's own file, or the log's if that is newer. It says whom to talk to, which must work
     /// with no leader. Nothing is decided by it.
     newest: Arc<Configuration>,
+    /// The archives of that file.
+    archive_sets: ArchiveSets,
     /// The revisions of that and of the log's, when they were last compared.
     compared: (u64, Option<u64>),
     /// The last revision that this replica has proposed in its present lead.
@@ -104,7 +112,13 @@ pub struct Server<L: Leader> {
     /// Whether its followers have outvoted one of its reads since it started.
     has_misread: bool,
     marking: Marking,
+    reminders: Reminders,
+    /// The uptime at which it last had a leader.
+    followed_ms: Option<u64>,
+    /// The last witness to remind it of a mark that it had not applied, and that mark.
+    reminded: Option<(NodeId, SignedMark)>,
     doubt: continuity::Doubt,
+    warnings: warnings::Warnings,
     /// The uptime that the last [`Command::Pace`] stands for.
     pace_ms: Option<i64>,
     checked_marks: CheckedMarks,
@@ -146,13 +160,15 @@ impl<L: Leader> Server<L> {
         let config = ReplicaConfig { has_witnesses: true, serves_unprotected, shipping_period_ms, ..config };
         let mut replica = Replica::new(config, disk, Arc::new((setup, seal_check)), host)?;
         replica.promote_only(&[]);
-        file.archives().serving(group).into_iter().for_each(|set| replica.set_archives(set, &key));
+        let archive_sets = file.archives();
+        archive_sets.serving(group).into_iter().for_each(|set| replica.set_archives(set, &key));
         Ok(Self {
             group,
             key,
             distances: Distances::new(file.network.clone()),
             connections: Default::default(),
             newest: Arc::new(file),
+            archive_sets,
             compared: (0, None),
             proposed_revision: None,
             refused_revision: None,
@@ -170,7 +186,11 @@ impl<L: Leader> Server<L> {
             rereads: Rereads::default(),
             has_misread: false,
             marking: Marking::default(),
-            doubt: Default::default(),
+            reminders: Reminders::default(),
+            doubt: continuity::Doubt::new(host.uptime_ms()),
+            followed_ms: None,
+            reminded: None,
+            warnings: Default::default(),
             pace_ms: None,
             checked_marks: CheckedMarks::default(),
             witnessed: Witness::default(),
@@ -235,7 +255,8 @@ impl<L: Leader> Server<L> {
     fn adopt(&mut self, newest: Arc<Configuration>) {
         self.review_recovery(&newest);
         self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
-        if let Some(set) = newest.archives().serving(self.group) {
+        self.archive_sets = newest.archives();
+        if let Some(set) = self.archive_sets.serving(self.group) {
             self.replica.set_archives(set, &self.key);
         }
         (self.newest, self.member_hint) = (newest, None);
@@ -335,7 +356,10 @@ impl<L: Leader> Server<L> {
     /// Carries out an operator's command.
     pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
         let vouches = operation == Operation::Vouch;
-        self.replica.operate(host, operation).inspect(|()| self.doubt.is_vouched |= vouches)
+        self.replica.operate(host, operation).inspect(|()| {
+            self.doubt.is_vouched |= vouches;
+            self.warnings.is_vouched |= vouches;
+        })
     }
 
     /// The node's state.
@@ -360,6 +384,11 @@ impl<L: Leader> Server<L> {
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
         troubles.extend(self.continuity_trouble());
         troubles.extend(self.memory_trouble());
+        gauges.extend(
+            self.awaited()
+                .filter(|_| self.is_builder())
+                .map(|group| Gauge { ledger: Some(group), ..Gauge::new(AWAITED_GAUGE, 1) }),
+        );
         troubles.extend(self.mover.health(&self.replica, &mut gauges));
         if self.room.lack.is_some() {
             troubles
@@ -377,6 +406,7 @@ impl<L: Leader> Server<L> {
             troubles.extend(lead.role.trouble(core));
         }
         let mut replica = self.replica.status();
+        replica.waiting_for = self.awaited_after_warning().or(replica.waiting_for);
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);
         ServerStatus { replica, pulse, gauges, troubles, recovery: self.recovery_status() }
@@ -435,6 +465,7 @@ impl<L: Leader> Server<L> {
             reads: Default::default(),
             clock,
             may_have_gone_back: false,
+            may_be_on_old_disks: false,
         };
         let cx = &mut Context {
             host,
@@ -614,7 +645,7 @@ impl<L: Leader> Server<L> {
         {
             return witness::relay(host, &self.newest.network, leader, route, witness_message);
         }
-        let inquiry = self.doubt.nonce();
+        let (inquiry, is_warned) = (self.doubt.nonce(), self.warned_by(self.replica.turn_at_ms()).is_some());
         match (witness_message, &mut self.lead, self.replica.machine()) {
             (WitnessMessage::Keep { signed, .. }, ..)
                 if from.group == self.group
@@ -636,12 +667,26 @@ impl<L: Leader> Server<L> {
                     route.refer(host, leader, &show);
                 }
             }
+            (&WitnessMessage::Remind { group, signed }, ..) => {
+                let is_known =
+                    signed.is_in_the_past_of(&self.replica) && !signed.is_unjudged_by(&self.replica);
+                if group == self.group && !is_known {
+                    self.reminded = Some((from, signed));
+                    self.hear_witness(host, route, &WitnessMessage::Show(signed));
+                }
+            }
+            (&WitnessMessage::Warn { running_ms }, ..) => {
+                self.hear_warning(from, running_ms, host.uptime_ms())
+            }
             (&WitnessMessage::Swear { nonce, held, .. }, ..) if inquiry == Some(nonce) => {
                 self.hear_inquired(host, route, held)
             }
             (&WitnessMessage::Second { nonce } | &WitnessMessage::Object { nonce }, ..) => {
                 let objects = matches!(witness_message, WitnessMessage::Object { .. });
                 self.marking.hear_opinion(host, &self.newest.network, self.group, (from, nonce, objects))
+            }
+            (&WitnessMessage::Swear { held, .. }, ..) if is_warned => {
+                held.into_iter().for_each(|held| self.hear_witness(host, route, &WitnessMessage::Show(held)))
             }
             (&WitnessMessage::Swear { nonce, held, has_been_led }, ..) => {
                 let oath = (from, nonce, held, has_been_led);
@@ -702,6 +747,23 @@ impl<L: Leader> Server<L> {
                 false => WitnessMessage::Second { nonce }.send(host, asker),
             }
         }
+    }
+
+    /// Its leader does that, or else every replica, unless an election is all that they wait for.
+    fn remind_silent_groups(&mut self, host: &mut dyn Host) {
+        let (network, replica) = (&*self.newest.network, &self.replica);
+        self.followed_ms = replica.leader().map(|_| replica.turn_at_ms()).or(self.followed_ms);
+        let is_alone = self.followed_ms.is_none_or(|it| replica.turn_at_ms() >= it + ALONE_MS);
+        let latest = |group| match &self.lead {
+            Some((lead, _)) if self.marking.contacts.is_silent(group, replica.turn_at_ms()) => {
+                lead.witness.latest(group)
+            }
+            None if is_alone => Witness::logged(network, replica, [group]).latest(group),
+            _ => None,
+        };
+        let marks =
+            witness::witness_groups(network, self.group).filter_map(|(it, _)| Some((it, latest(it)?)));
+        self.reminders.advance(host, (network, &self.archive_sets), marks);
     }
 
     /// What this replica tells the groups that its own is a witness of.
@@ -769,9 +831,9 @@ impl<L: Leader> Server<L> {
     }
 
     /// Has the log show, before its next command, that this group may act on what `signed` covers.
-    fn note_heard(&mut self, group: Name, SignedMark { mark, signature, .. }: SignedMark) {
+    fn note_heard(&mut self, group: Name, signed: SignedMark) {
         if group != self.group && self.newest.network.members(group).is_some() {
-            self.replica.note_heard(Heard { group, mark, signature });
+            signed.heard_of(group).into_iter().for_each(|heard| self.replica.note_heard(heard));
         }
     }
 
@@ -801,12 +863,16 @@ impl<L: Leader> Server<L> {
             lead.witness.overhear(&self.newest.network, from.group, &message);
             self.note_heard(from.group, mark);
         }
+        let is_turned_away = from.is_gateway() && self.warned_by(self.replica.turn_at_ms()).is_some();
         self.as_leader(host, |lead, cx| match message {
             Message::Call { serial, request, .. } => {
                 if route.relays() > 0 {
                     cx.host.reach(Point::RelayedCall);
                 }
                 cx.resources.responder.accept(Call { from, serial }, route, &request);
+                if is_turned_away {
+                    return cx.answer(Call { from, serial }, Response::Trouble(Trouble::Unavailable));
+                }
                 lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
             }
             Message::Received { piece, is_wanted } => {
@@ -852,6 +918,12 @@ impl<L: Leader> Process for Server<L> {
                 }
                 Err(_) => {}
             },
+        }
+    }
+
+    fn hear_newcomer(&mut self, host: &mut dyn Host, from: NodeId, message: Bytes) {
+        if let Ok(Message::WitnessMessage(WitnessMessage::Remind { .. })) = Message::decode(&message, from) {
+            self.receive(host, from, Channel::Service, message);
         }
     }
 
@@ -906,7 +978,14 @@ impl<L: Leader> Process for Server<L> {
             });
             if !self.drain(host)? {
                 let logged = self.replica.machine().map(|(it, _)| &it.witness.marks);
-                self.marking.advance(host, &self.newest.network, &self.replica, &self.key, logged);
+                self.marking.advance(
+                    host,
+                    (&self.newest.network, &self.archive_sets),
+                    &self.replica,
+                    &self.key,
+                    logged,
+                );
+                self.remind_silent_groups(host);
                 self.tell_time(host);
                 if self.lead.as_ref().is_some_and(|(_, resources)| resources.responder.holds_urgent()) {
                     self.replica.hurry_archives();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId};
-use sb_replica::{Machine, Mark, Replica, probe::Position};
+use sb_replica::{Heard, Machine, Mark, Replica, probe::Position};
 use serde::{Deserialize, Serialize};
 
 /// See [`CheckedMarks`].
@@ -17,6 +17,12 @@ pub struct SignedMark {
     /// The ledger's generation, if the archives may lack what it marks. Only gateways are told such marks, and only
     /// such marks can be given up by a recovery.
     pub(crate) unprotected_in: Option<u64>,
+}
+
+impl From<Heard> for SignedMark {
+    fn from(Heard { mark, signature, .. }: Heard) -> Self {
+        Self { mark, signature, unprotected_in: None }
+    }
 }
 
 impl SignedMark {
@@ -33,6 +39,11 @@ impl SignedMark {
     /// The generation in which it was made, if it is unprotected.
     pub fn unprotected_in(&self) -> Option<u64> {
         self.unprotected_in
+    }
+
+    /// As a log holds it of `group`, unless it is unprotected.
+    pub fn heard_of(&self, group: Name) -> Option<Heard> {
+        self.unprotected_in.is_none().then_some(Heard { group, mark: self.mark, signature: self.signature })
     }
 
     /// The random number of its lead.

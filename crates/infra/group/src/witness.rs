@@ -13,6 +13,7 @@
 //!
 //! Its archives vouch too. If they have restarted, most of a builder group must [second](WitnessMessage::Second) them, or
 //! else no builder's replica may [object](WitnessMessage::Object) for a while: singles do not wait for a silent builder group.
+//! That group's archives [warn](WitnessMessage::Warn) in its place, if another ledger shows them what they have lost.
 //!
 //! A group that holds no mark of the asker may be newer than the asker's disk, and have seen nothing. It
 //! vouches only if the asker shows that it is not: see [`Acquaintance`].
@@ -29,7 +30,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Host;
-use sb_protocol::{GroupKey, Name, Network, NodeId};
+use sb_protocol::{ArchiveSet, ArchiveSets, GroupKey, Name, Network, NodeId};
 use sb_replica::{Continuity, Heard, Machine, Mark, Replica};
 use serde::{Deserialize, Serialize};
 
@@ -145,6 +146,18 @@ pub enum WitnessMessage {
         /// The question's.
         nonce: u64,
     },
+    /// From format 10, a witness to a group that has fallen silent, and to a builder group's archives.
+    Remind {
+        /// That group.
+        group: Name,
+        /// The latest mark that it holds of it.
+        signed: SignedMark,
+    },
+    /// From format 10, an archive to every ledger: its set lacks entries that a builder group had archived.
+    Warn {
+        /// For how long the archive has run.
+        running_ms: u64,
+    },
 }
 
 impl WitnessMessage {
@@ -177,8 +190,8 @@ impl Witness {
         groups: impl IntoIterator<Item = Name>,
     ) -> Self {
         let mut witness = replica.machine().map(|(it, _)| it.witness.clone()).unwrap_or_default();
-        for Heard { group, mark, signature } in groups.into_iter().filter_map(|it| replica.heard_of(it)) {
-            let heard = SignedMark { mark, signature, unprotected_in: None };
+        for heard @ Heard { group, mark, .. } in groups.into_iter().filter_map(|it| replica.heard_of(it)) {
+            let heard = SignedMark::from(heard);
             if witness.all(group).all(|it| it.mark.progress < mark.progress)
                 && heard.is_signed_by(network, group)
             {
@@ -266,7 +279,12 @@ impl Witness {
 
     /// The latest mark of `group`, if it holds one that it can vouch by.
     pub fn held(&self, group: Name) -> Option<SignedMark> {
-        self.all(group).reduce(SignedMark::later).filter(|_| self.marks.contains_key(&group))
+        self.latest(group).filter(|_| self.marks.contains_key(&group))
+    }
+
+    /// The latest mark of `group`, if it holds any.
+    pub fn latest(&self, group: Name) -> Option<SignedMark> {
+        self.all(group).reduce(SignedMark::later)
     }
 
     /// Keeps or shows a mark of the sender's group. A ledger that is not in `network` yet may still be
@@ -386,7 +404,7 @@ impl Marking {
     pub(crate) fn advance<M: Machine>(
         &mut self,
         host: &mut dyn Host,
-        network: &Network,
+        (network, archives): (&Network, &ArchiveSets),
         replica: &Replica<M>,
         key: &GroupKey,
         logged: Option<&Marks>,
@@ -405,7 +423,12 @@ impl Marking {
             let open = || Hearing::open(host);
             let nonce = replica.awaits_witness().then(|| self.hearing.get_or_insert_with(open).nonce);
             let logged = logged.filter(|_| replica.has_applied_its_log());
-            for witness in gateways.chain(replicas) {
+            // Its own archives show what the logs that they keep have heard, but a silent witness may have other archives.
+            let is_asked = |set: &&ArchiveSet| {
+                !set.groups.contains(&me.group) && replica.continuity() == Continuity::Broken
+            };
+            let other_archives = archives.0.iter().filter(is_asked).flat_map(ArchiveSet::nodes);
+            for witness in gateways.chain(replicas).chain(other_archives) {
                 let acquaintance = match Acquaintance::of(witness.group, logged) {
                     Acquaintance::Newborn if self.is_in_second_round => Acquaintance::Founder,
                     other => other,

@@ -143,6 +143,10 @@ pub trait Process {
     /// Takes a message. The host has made sure that it comes from `from`, in this network.
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes);
 
+    /// Takes what a node of a later network file has sent on [`Channel::Service`] before it was turned away. It cannot be
+    /// answered, and may have been revoked since, so only what proves itself may count.
+    fn hear_newcomer(&mut self, _host: &mut dyn Host, _from: NodeId, _message: Bytes) {}
+
     /// Learns that `peer` has closed its [`Channel::Replication`], as it does when its process ends. It is
     /// only a hint: the peer may dial again, and a machine that loses power or its network closes nothing.
     fn hung_up(&mut self, _host: &mut dyn Host, _peer: NodeId) {}

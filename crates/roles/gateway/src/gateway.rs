@@ -8,11 +8,11 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_group::{
-    CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, Response, Route, Rule, Sweeps,
-    TimeTeller, Trouble, Witness, WitnessMessage,
+    CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, Reminders, Response, Route,
+    Rule, Sweeps, TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
-use sb_protocol::{Name, Network, NodeId, Status, eip712};
+use sb_protocol::{ArchiveSets, Name, Network, NodeId, Status, eip712};
 
 use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed, Work,
@@ -89,6 +89,7 @@ pub struct Gateway {
     witness: Witness,
     stored_marks: StoredMarks,
     latest_marks: LatestMarks,
+    reminders: Reminders,
     teller: TimeTeller,
     kept_times: KeptTimes,
     outputs: Vec<Output>,
@@ -124,6 +125,7 @@ impl Gateway {
             wait_counts: WaitCounts::default(),
             witness,
             latest_marks: LatestMarks::default(),
+            reminders: Reminders::default(),
             teller: TimeTeller::default(),
             kept_times: KeptTimes::default(),
             outputs: Vec::new(),
@@ -353,6 +355,12 @@ impl Gateway {
         }
     }
 
+    fn remind_lost_groups(&mut self, host: &mut dyn Host) {
+        let lost = self.groups.names().iter().filter(|it| self.groups[it].reach.is_lost());
+        let marks = lost.filter_map(|&it| Some((it, self.witness.latest(it)?)));
+        self.reminders.advance(host, (&self.config.network, &ArchiveSets::default()), marks);
+    }
+
     /// Makes all that waits for the `lost` groups overdue, since another gateway may do better.
     fn let_go_of(&mut self, lost: &[Name], now_ms: u64) {
         let hasten = |Reverse((deadline_ms, group, call))| {
@@ -480,6 +488,7 @@ impl Process for Gateway {
         let tails_due_ms = self.notes.advance(host, &self.config.network, &self.witness);
         self.stored_marks.advance(host, &self.config.network, &self.witness);
         self.let_go_of_lost_groups(host);
+        self.remind_lost_groups(host);
         self.end_overdue_waits(host);
         self.waste.advance(self.advanced_ms);
         self.renew_watches(host);

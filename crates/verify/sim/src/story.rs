@@ -453,6 +453,12 @@ impl Story {
         self.roll_out(missed, |network, _| change(network));
     }
 
+    /// Switches the network to the newest format, in a new revision. A node that is put back still hears of that at once.
+    pub fn switch_format(&mut self) {
+        self.world.format = sb_protocol::format::Format::newest().number;
+        self.revise(|_| {});
+    }
+
     /// Names a history store in a new revision, so that each group keeps only so many bytes.
     pub fn keep_history(&mut self, keep_bytes: u64) {
         self.world.keep_bytes = Some(keep_bytes);

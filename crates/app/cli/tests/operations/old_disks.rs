@@ -8,7 +8,7 @@ use std::time::Duration;
 use sb_client::{Client, api};
 use sb_node::NetworkFile;
 use sb_node::admin::Standing;
-use sb_protocol::{BundleId, NodeId, Status};
+use sb_protocol::{BundleId, Name, NodeId, Status};
 
 use crate::fleet::Fleet;
 use crate::load::transaction;
@@ -172,6 +172,60 @@ async fn status_advises_a_restore_and_no_override_if_the_archives_have_gone_back
     assert_eq!(fleet.file(), before);
 }
 
+/// Adds a ledger on hosts 3 to 5, which run nothing else.
+async fn add_a_ledger_apart(fleet: &mut Fleet) {
+    for host in 3..6 {
+        fleet.run_admin(&format!("add-host h{host} {}", fleet.address(host))).await.unwrap();
+    }
+    fleet.change("add-ledger payments-1 --kind payments --on h3,h4,h5").await;
+    fleet.all_is_well().await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_newer_than_the_copies_of_all_other_machines_stops_their_builder_group() {
+    let mut fleet = Fleet::found(3).await;
+    fs::create_dir(fleet.path("vault")).unwrap();
+    copy_everything(&mut fleet, "", "vault/", &[]).await;
+    fleet.all_is_well().await;
+    add_a_ledger_apart(&mut fleet).await;
+    let purchase = transaction(fleet.file().network.name, Name::new("payments-1"), true);
+    fleet.client().send_and_wait(purchase).await.unwrap();
+
+    copy_everything(&mut fleet, "vault/", "", &[]).await;
+
+    eventually("the builder group has stopped, and the old ledgers are warned", async || {
+        let said = fleet.run("status").await.err()?;
+        let has_line = |group, words| said.lines().any(|it| it.starts_with(group) && it.contains(words));
+        let is_warned = |ledger| has_line(ledger, "archive-0 has been put back");
+        (has_line("builder-0", "its group has stopped")
+            && is_warned("payments-0")
+            && is_warned("ticketing-0"))
+        .then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_change_names_the_ledger_that_the_builder_group_awaits_after_a_power_cut() {
+    let mut fleet = Fleet::found(3).await;
+    add_a_ledger_apart(&mut fleet).await;
+    fleet.stop_all((0..6).rev()).await;
+    (0..3).for_each(|host| fleet.boot(host, ""));
+    let awaits =
+        async || fleet.run("status").await.err().filter(|it| it.contains("until payments-1 can show"));
+    eventually("the builder group awaits it", awaits).await;
+
+    edit(&fleet, |file| file.network.retention_s = Some(86_400));
+
+    eventually("the command names it", async || {
+        let said = fleet.run("admin finish --patience-s 2").await.unwrap_err();
+        said.contains("builder-0 to hear payments-1").then_some(())
+    })
+    .await;
+    fleet.run_admin("vouch builder-0 --no-disk-is-old").await.unwrap();
+    fleet.pay(true).await;
+}
+
 /// Copies the machines of hosts 0 to 2, and these other `folders`, while nothing runs.
 async fn copy_everything(fleet: &mut Fleet, from: &str, to: &str, folders: &[&str]) {
     fleet.stop_all(0..3).await;
@@ -195,6 +249,10 @@ async fn put_back_after(change: impl AsyncFnOnce(&mut Fleet)) -> Fleet {
     eventually("it serves", serves).await;
     change(&mut fleet).await;
     fleet.all_is_well().await;
+    // A later machine that ran on would keep them from serving.
+    if fleet.is_running(3) {
+        fleet.stop(3).await;
+    }
     copy_everything(&mut fleet, "vault/", "", &[]).await;
     eventually("it serves again", serves).await;
     fleet
@@ -262,7 +320,6 @@ async fn one_later_disk_does_not_hide_that_a_network_which_serves_was_put_back()
         fleet.all_is_well().await;
     })
     .await;
-    fleet.stop(3).await;
     fleet.boot(3, "");
     let is_alone = async || {
         let role = fleet.admin().status(later).await.ok()?.role;

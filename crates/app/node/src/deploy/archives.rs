@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use sb_group::UNTRUSTED_GAUGE;
+use sb_group::{AWAITED_GAUGE, UNTRUSTED_GAUGE};
 use sb_protocol::{ArchiveSet, Name, NodeId};
 
 use super::{Deployment, ROUND_PATIENCE, Shape, ask, persist, placement};
@@ -20,7 +20,7 @@ pub async fn seed(admin: &Admin, file: &NetworkFile, group: Name, patience: Dura
     persist(patience, async || {
         let statuses = admin.statuses(file.group(group)).await;
         Ok(match NodeStatus::leader(statuses.values().flatten()) {
-            Some(leader) => advance_seeding(admin, leader).await,
+            Some(leader) => advance_seeding(admin, file, leader).await,
             None => Some(format!("{group} to have a leader")),
         })
     })
@@ -28,13 +28,26 @@ pub async fn seed(admin: &Admin, file: &NetworkFile, group: Name, patience: Dura
 }
 
 /// Returns what there is still to wait for.
-async fn advance_seeding(admin: &Admin, leader: &NodeStatus) -> Option<String> {
+async fn advance_seeding(admin: &Admin, file: &NetworkFile, leader: &NodeStatus) -> Option<String> {
     let awaited = format!("the archives to have the log of {}", leader.id.group);
     match leader.role.replica.as_ref()?.protection {
         Protection::Protected => None,
         Protection::NeedsSeeding => Some(ask(admin, leader.id, Operation::Seed, awaited).await),
-        Protection::NoArchives | Protection::Unprotected => Some(awaited),
+        Protection::NoArchives | Protection::Unprotected => {
+            witness_awaited_by(file, leader).or(Some(awaited))
+        }
     }
+}
+
+/// A builder group's `leader` counts nothing as archived while it awaits a ledger, however well its archives are.
+fn witness_awaited_by(file: &NetworkFile, leader: &NodeStatus) -> Option<String> {
+    let is_awaited =
+        |it: &Name| leader.role.gauges.contains_key(&format!("{AWAITED_GAUGE}{{ledger=\"{it}\"}}"));
+    let (group, ledger) = (leader.id.group, file.network.ledgers.iter().map(|it| it.name).find(is_awaited)?);
+    Some(format!(
+        "{group} to hear {ledger}, as it must once its archives have restarted: start {ledger}, or if no disk is from a \
+         copy, run `superbuilder admin vouch {group} --no-disk-is-old`"
+    ))
 }
 
 impl Deployment {
@@ -165,7 +178,7 @@ impl Deployment {
         }
         let mut awaited = format!("{} to have the log of {group}", set.name);
         awaited.extend(self.dead_archive(set).map(|dead| format!(", but {dead}")));
-        Some(awaited)
+        self.leader(group).and_then(|it| witness_awaited_by(&self.file, it)).or(Some(awaited))
     }
 
     /// Why a new archive of `set` cannot come to serve unless the operator acts. It must hear all the others.
@@ -224,7 +237,7 @@ impl Deployment {
         });
         if self.has_majority(set.name, None) && new.is_empty() {
             for leader in set.groups.iter().filter_map(|&group| self.leader(group)) {
-                awaited = awaited.or(advance_seeding(admin, leader).await);
+                awaited = awaited.or(advance_seeding(admin, &self.file, leader).await);
                 // Or the next command could take away an archive that must attest to the new one.
                 if !lacks_one && leader.role.gauges.get(UNTRUSTED_GAUGE) == Some(&u32::MAX.into()) {
                     awaited = awaited.or(Some(format!("{} to trust all of {}", leader.id.group, set.name)));

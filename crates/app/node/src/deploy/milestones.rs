@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Deployment;
 use crate::NetworkFile;
+use crate::admin::{NodeStatus, Standing};
 
 /// Numbers of revisions, by group.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -55,8 +56,12 @@ impl Deployment {
     /// If only gateways answer, it goes by those.
     pub(super) fn check_not_put_back(&self) -> Result<()> {
         let Milestones { committed, changed } = &self.estate.milestones;
-        // A replica that is not ready may be alone with a later disk, beside the restored ones that serve.
-        let ready = |group| self.answers.iter().filter(move |it| it.id.group == group && it.role.ready);
+        // A replica that has no leader may be alone with a later disk, beside the restored ones. Those may have served
+        // until it had the archives warn them.
+        let is_led = |it: &NodeStatus| {
+            it.role.replica.as_ref().is_some_and(|it| it.leader.is_some() && it.standing == Standing::Good)
+        };
+        let ready = |group| self.answers.iter().filter(move |it| it.id.group == group && is_led(it));
         let logged = |group| ready(group).filter_map(|it| Some(it.role.committed?.number)).max();
         for (&group, &before) in committed {
             // A leader commits its host's file before it serves.

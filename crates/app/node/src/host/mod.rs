@@ -102,6 +102,11 @@ impl RealHost {
         arrived.find(|envelope| self.faults.as_ref().is_none_or(|faults| faults.hears(envelope.peer)))
     }
 
+    pub(crate) fn next_overheard(&mut self) -> Option<Envelope> {
+        let mut overheard = std::iter::from_fn(|| self.transport.next_overheard());
+        overheard.find(|envelope| self.faults.as_ref().is_none_or(|faults| faults.hears(envelope.peer)))
+    }
+
     pub(crate) fn next_hang_up(&mut self) -> Option<NodeId> {
         let mut hung_up = std::iter::from_fn(|| self.transport.next_hang_up());
         hung_up.find(|&peer| self.faults.as_ref().is_none_or(|faults| faults.hears(peer)))

@@ -9,17 +9,18 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
 use rustls::{ClientConnection, ServerConnection};
-use sb_host::Channel;
+use sb_host::{Bytes, Channel};
 use sb_protocol::NodeId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::inbound::Frames;
 use crate::dialer::{self, Dialer};
 use crate::listener::{self, within};
 use crate::mailbox::Mailbox;
-use crate::tls::{Purpose, refusal};
+use crate::tls::{Purpose, certified_revision, refusal};
 use crate::{Credentials, Identity, NetworkFile};
 
 /// Shorter than the second after which the kernel would try again.
@@ -29,8 +30,12 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
 /// off for minutes, and stay silent long after a partition had healed.
 const SILENCE: Duration = Duration::from_millis(1200);
 const KEEPALIVE_GAP: Duration = Duration::from_secs(2);
+/// A node of a later network file is heard for this long before it is turned away. It repeats its reminders sooner.
+const NEWCOMER_PATIENCE: Duration = Duration::from_millis(500);
 /// Each of the patiences above leaves room for this many of the network's one-way delays.
 const DELAYS_ALLOWED: u64 = 6;
+/// No more than this is read from such a node at one call.
+const MAX_NEWCOMER_BYTES: u64 = 64 << 10;
 
 /// The end of one handshake.
 pub(super) struct Shaken {
@@ -42,6 +47,8 @@ pub(super) struct Shaken {
 pub(super) enum Outcome {
     Dialed(io::Result<(mio::net::TcpStream, Box<ClientConnection>)>),
     Accepted(mio::net::TcpStream, Box<ServerConnection>),
+    /// One frame from a node of a later network file.
+    Overheard(Bytes),
 }
 
 #[derive(Clone)]
@@ -123,6 +130,18 @@ impl Handshakes {
                 Ok(())
             }
             Err(reason) => {
+                let is_later =
+                    certified_revision(stream.get_ref().1) > Some(self.file.borrow().network.revision);
+                if let (Identity::Node(peer), Purpose::Peer(Channel::Service), true) =
+                    (caller, purpose, is_later)
+                {
+                    let _ends_either_way =
+                        within(self.allowing_delay(NEWCOMER_PATIENCE), self.overhear(peer, &mut stream))
+                            .await;
+                    if self.knows(peer) {
+                        return Ok(());
+                    }
+                }
                 stream.write_all(reason.as_bytes()).await?;
                 stream.flush().await?;
                 // Hanging up first, with its messages unread, would reset the connection and lose the reason.
@@ -130,6 +149,23 @@ impl Handshakes {
                 Err(refusal(reason))
             }
         }
+    }
+
+    /// This node's file may be from a copy, and then the `newcomer` may hold the only proof of that.
+    async fn overhear(&self, newcomer: NodeId, stream: impl AsyncRead + Unpin) -> io::Result<()> {
+        let (mut stream, mut frames, mut buffer) =
+            (stream.take(MAX_NEWCOMER_BYTES), Frames::default(), [0; 1024]);
+        let mut post = |frame| {
+            self.shaken.post(Shaken {
+                peer: newcomer,
+                channel: Channel::Service,
+                outcome: Outcome::Overheard(frame),
+            })
+        };
+        while let length @ 1.. = stream.read(&mut buffer).await? {
+            frames.take(&buffer[..length], &mut post)?;
+        }
+        Ok(())
     }
 
     fn admit(&self, caller: Identity, purpose: Purpose) -> Result<(NodeId, Channel), String> {

@@ -87,6 +87,8 @@ pub(crate) struct Transport {
     readable: Vec<usize>,
     read_buffer: Box<[u8]>,
     arrived: VecDeque<Envelope>,
+    /// What nodes of a later network file have sent.
+    overheard: VecDeque<Envelope>,
     /// The peers that have closed their replication channels, after all that has arrived from them.
     hung_up: Vec<NodeId>,
 }
@@ -119,6 +121,7 @@ impl Transport {
             readable: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
             arrived: VecDeque::new(),
+            overheard: VecDeque::new(),
             hung_up: Vec::new(),
         })
     }
@@ -188,6 +191,11 @@ impl Transport {
         self.arrived.pop_front()
     }
 
+    /// The next that it has read from a node of a later network file, which is not let in.
+    pub(crate) fn next_overheard(&mut self) -> Option<Envelope> {
+        self.overheard.pop_front()
+    }
+
     /// The next peer that [`Self::wait`] has seen close its replication channel.
     pub(crate) fn next_hang_up(&mut self) -> Option<NodeId> {
         self.hung_up.pop()
@@ -240,6 +248,15 @@ impl Transport {
         match outcome {
             handshake::Outcome::Dialed(dialed) => {
                 self.sending.ask(move |sending| sending.adopt(peer, channel, dialed));
+            }
+            handshake::Outcome::Overheard(frame) => {
+                let format_before = self.dialect.number();
+                self.overheard.extend(self.dialect.read(frame).map(|message| Envelope {
+                    peer,
+                    channel,
+                    message,
+                }));
+                self.tell_any_switch(format_before);
             }
             handshake::Outcome::Accepted(mut socket, session) => {
                 let (place, registry) = (self.place(peer, channel), self.poll.registry());

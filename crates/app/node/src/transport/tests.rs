@@ -235,6 +235,28 @@ fn a_node_that_is_revoked_is_cut_off_at_once() {
 }
 
 #[test]
+fn a_node_of_a_later_network_file_is_overheard_and_a_revoked_one_is_not() {
+    for is_later in [true, false] {
+        let mut bench = Bench::new();
+        let (sender, host) = (id("payments-1/0"), HostFolder::at(&bench.issuer.0.path().join("host")));
+        bench.file.network.revision = 5;
+        bench.issuer.1.provision(&host, &bench.file, sender, |_| {}).unwrap();
+        let mut caller = bench.start_at("payments-1/0", host.node_folder(sender).join("identity.pem"));
+        bench.file.nodes.remove(&sender);
+        bench.file.network.revision = if is_later { 4 } else { 6 };
+        let mut receiver = bench.start("builder-0/0");
+
+        assert_refused(&mut caller, &mut receiver, letter("builder-0/0", Channel::Service, "a mark"));
+
+        receiver.wait(Duration::ZERO);
+        assert_eq!(
+            receiver.next_overheard(),
+            is_later.then(|| letter("payments-1/0", Channel::Service, "a mark"))
+        );
+    }
+}
+
+#[test]
 fn another_version_of_the_wire_format_is_refused_in_so_many_words() {
     let bench = Bench::new();
     let authority = bench.issuer.1.path().join("authority.pem");

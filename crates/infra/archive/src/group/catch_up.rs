@@ -9,7 +9,7 @@ use std::{
     task::{Poll, ready},
 };
 
-use sb_replica::archive::{Choice, End, Holding, Run, Wanted, choose};
+use sb_replica::archive::{Choice, End, Holding, Incarnations, Run, Wanted, choose};
 
 use super::{
     Group,
@@ -30,6 +30,8 @@ const PATIENCE_MS: u64 = 1_000;
 pub(super) struct CatchUp {
     /// Whether this incarnation has caught up.
     pub(super) is_done: bool,
+    /// The incarnations that took part in the round by which it has, if all did.
+    sources: Option<Incarnations>,
     /// When it serves even if it has not. It then still grants no fence.
     pub(super) serve_at_ms: Option<u64>,
     /// Whether the last round found branches of which no two archives share one.
@@ -52,6 +54,8 @@ pub(super) struct CatchUp {
 struct Round {
     /// Whether this incarnation has caught up if the round succeeds.
     is_deciding: bool,
+    /// The incarnations that take part, if all do.
+    sources: Option<Incarnations>,
     step: Step,
 }
 
@@ -102,13 +106,17 @@ impl Group {
         self.catch_up.is_welcomed = true;
     }
 
+    pub(crate) fn sources(&self) -> Option<Incarnations> {
+        self.catch_up.sources.clone()
+    }
+
     /// Whether the operator has let it go on without the archives that it cannot hear.
     fn is_vouched(&self, context: &Context) -> bool {
         context.shared.is_vouched || self.catch_up.is_welcomed
     }
 
     pub(super) fn advance_catch_up(&mut self, context: &mut Context) {
-        let Some(Round { is_deciding, mut step }) =
+        let Some(Round { is_deciding, sources, mut step }) =
             self.catch_up.round.take().or_else(|| self.begin_round(context))
         else {
             return;
@@ -133,7 +141,7 @@ impl Group {
                 Step::Done => break true,
             };
             let Poll::Ready(next) = next else {
-                self.catch_up.round = Some(Round { is_deciding, step });
+                self.catch_up.round = Some(Round { is_deciding, sources, step });
                 return;
             };
             step = next;
@@ -141,6 +149,7 @@ impl Group {
         self.catch_up.attempts += u64::from(is_deciding);
         if is_deciding && (has_succeeded || self.is_vouched(context)) && !context.shared.must_renew {
             (self.catch_up.is_done, self.catch_up.serve_at_ms) = (true, None);
+            self.catch_up.sources = sources.filter(|_| has_succeeded);
         }
         self.catch_up.rest_until_ms = context.now_ms + REST_MS;
     }
@@ -164,7 +173,7 @@ impl Group {
         others.retain(|(_, holding)| holding.is_signed(&self.key));
         let is_deciding = is_starting && may_decide(others.len());
         if !is_deciding && !self.is_serving(now_ms) {
-            return Some(Round { is_deciding, step: Step::Failed(None) });
+            return Some(Round { is_deciding, sources: None, step: Step::Failed(None) });
         }
         // A running archive takes another's fence only to copy its log. It could no longer grant that fence itself.
         let needs =
@@ -185,10 +194,13 @@ impl Group {
         if self.end.is_none() && !self.note_why_empty(context, &others) {
             return None;
         }
+        let peers = &context.shared.peers;
+        let sources = (others.len() == peers.count()).then(|| peers.incarnations());
         let own = (context.shared.id.number, Holding { end: self.end, ..self.kept.holding() });
         let (numbers, holdings) = [own].into_iter().chain(others).unzip();
         Some(Round {
             is_deciding,
+            sources,
             step: Step::Comparing(Comparison { numbers, holdings, asked: BTreeMap::new() }),
         })
     }

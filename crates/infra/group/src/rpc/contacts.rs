@@ -50,6 +50,11 @@ impl Contacts {
         (contact.doubted_until_ms..contact.heard_ms + IN_TOUCH_MS).contains(&now_ms).then_some(contact.node)
     }
 
+    /// Whether no leader of `group` has been heard lately, by any way.
+    pub(crate) fn is_silent(&self, group: Name, now_ms: u64) -> bool {
+        self.0.get(&NodeId { group, number: 0 }).is_none_or(|it| now_ms >= it.heard_ms + IN_TOUCH_MS)
+    }
+
     pub(crate) fn reaches_leader_of(&self, group: Name, now_ms: u64) -> bool {
         self.stands_for(NodeId { group, number: 0 }, now_ms).is_some()
     }

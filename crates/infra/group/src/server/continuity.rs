@@ -1,7 +1,7 @@
 //! Rule 17: once most of its archives have restarted, a group may have been put back with them, and silence is no evidence.
 //!
 //! The log names the incarnations of the archives that the group trusts. A leader names a new one only if a trusted
-//! majority has seen it start, or else once every witness group has sworn to a mark that the log bears out. So the doubt
+//! majority has seen it start or has given it its log, or else once every witness group has sworn to a mark that the log bears out. So the doubt
 //! outlasts failovers and restarts, and a snapshot of memory meets it just as an old disk does.
 //!
 //! Meanwhile a builder group counts nothing as archived, and so tells nothing. A ledger must go on with its singles, but
@@ -21,9 +21,14 @@ use crate::{
 
 /// The first format whose logs name the archives' incarnations.
 pub(super) const NAMES_ARCHIVES: u16 = 10;
+/// A builder group that has started gives the ledgers that its network file may lack this long to remind it.
+const NEWCOMERS_MS: u64 = 1500;
 
 #[derive(Default)]
 pub(super) struct Doubt {
+    started_ms: u64,
+    /// Whether trusted archives have borne its group out at any time since.
+    has_been_sure: bool,
     inquiry: Option<Inquiry>,
     ask_at_ms: u64,
     /// The last incarnations that this lead has proposed to trust.
@@ -33,6 +38,10 @@ pub(super) struct Doubt {
 }
 
 impl Doubt {
+    pub(super) fn new(started_ms: u64) -> Self {
+        Self { started_ms, ..Self::default() }
+    }
+
     /// That of the inquiry, if one is under way.
     pub(super) fn nonce(&self) -> Option<u64> {
         Some(self.inquiry.as_ref()?.nonce)
@@ -61,15 +70,15 @@ impl<L: Leader> Server<L> {
             named => named.filter(|_| self.lead.is_some() || self.replica.has_applied_its_log()),
         };
         self.replica.trust_archives(named.cloned(), is_strict);
-        if self.replica.awaits_witness() && host.format() >= NAMES_ARCHIVES {
-            let network = self.distances.network.applied_to(&self.newest.network);
-            self.replica.second_archives(self.marking.are_archives_seconded(
-                &network,
-                self.group,
-                host.uptime_ms(),
-            ));
+        if self.replica.awaits_witness() {
+            let (network, now_ms) =
+                (self.distances.network.applied_to(&self.newest.network), host.uptime_ms());
+            let is_seconded = self.marking.are_archives_seconded(&network, self.group, now_ms)
+                && self.warned_by(now_ms).is_none();
+            self.replica.second_archives(is_seconded || host.format() < NAMES_ARCHIVES);
         }
         let is_unbroken = self.replica.continuity() == Continuity::Unbroken;
+        self.doubt.has_been_sure |= self.replica.sure_since_ms().is_some();
         self.doubt.is_vouched &= !is_unbroken;
         if self.lead.is_none() || self.replica.machine().is_none_or(|it| it.0.format.number < NAMES_ARCHIVES)
         {
@@ -85,7 +94,10 @@ impl<L: Leader> Server<L> {
         } else if is_unbroken && restarted == none {
             self.doubt.inquiry = None;
         }
-        self.lead.iter_mut().for_each(|(_, resources)| resources.may_have_gone_back = !is_sure);
+        if let Some((_, resources)) = &mut self.lead {
+            resources.may_have_gone_back = !is_sure;
+            resources.may_be_on_old_disks = !is_sure && !self.doubt.has_been_sure;
+        }
         if cleared != none && cleared != self.doubt.proposed {
             self.doubt.proposed = cleared.clone();
             self.as_leader(host, |_, cx| cx.propose_any(&Command::TrustArchives(cleared)));
@@ -94,10 +106,16 @@ impl<L: Leader> Server<L> {
 
     /// Asks the witness groups that have yet to swear. If there are none, it asks all anew about the `restarted` archives.
     fn inquire(&mut self, host: &mut dyn Host, restarted: Incarnations) {
-        if host.uptime_ms() < self.doubt.ask_at_ms {
+        let now_ms = host.uptime_ms();
+        if now_ms < self.doubt.ask_at_ms {
             return;
         }
-        self.doubt.ask_at_ms = host.uptime_ms() + ASK_EVERY_MS;
+        self.doubt.ask_at_ms = now_ms + ASK_EVERY_MS;
+        self.replica.ask_for_sources(host);
+        let is_early = self.is_builder() && now_ms < self.doubt.started_ms + NEWCOMERS_MS;
+        if is_early && self.replica.continuity() != Continuity::Unbroken {
+            return;
+        }
         if self.unsworn().next().is_none() {
             self.doubt.inquiry = Some(Inquiry { nonce: host.random(), restarted, sworn: BTreeSet::new() });
         }
@@ -128,10 +146,15 @@ impl<L: Leader> Server<L> {
         }
     }
 
+    /// The witness groups whose silence keeps it in doubt.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = Name> {
+        self.unsworn().map(|(group, _)| group).filter(|_| self.replica.continuity() == Continuity::Broken)
+    }
+
     pub(super) fn continuity_trouble(&self) -> Option<String> {
-        let silent = Vec::from_iter(self.unsworn().map(|(group, _)| group.to_string())).join(", ");
+        let silent = Vec::from_iter(self.awaited().map(|group| group.to_string())).join(", ");
         let limit = if self.is_builder() { "bundles wait" } else { "it calls nothing unknown or absent" };
-        (!silent.is_empty() && self.replica.continuity() == Continuity::Broken).then(|| {
+        (!silent.is_empty()).then(|| {
             format!(
                 "its archives have restarted, so {limit} until {silent} can show that it has not been put back with \
                  them. Start what is down. If no disk is from a copy, `superbuilder admin vouch {} --no-disk-is-old` \

@@ -27,7 +27,13 @@ impl<L: Leader> Server<L> {
         let losses = survey.map(|it| (it.losses.count, it.losses.is_complete));
         let lacks_consent = !is_loss_accepted && survey.is_some_and(|it| it.losses.needs_consent());
         Some(match (step, losses) {
-            (RecoveryStep::Refused(reason), _) => RecoveryStatus::Refused(reason.clone()),
+            (RecoveryStep::Refused(reason), _) => {
+                let beyond = self.reminded.filter(|(_, it)| !self.replica.reaches(it.position().index));
+                let source = beyond.map(|(witness, it)| {
+                    format!(". {witness} has shown a mark of entry {}", it.position().index)
+                });
+                RecoveryStatus::Refused(reason.clone() + &source.unwrap_or_default())
+            }
             (RecoveryStep::Ready, Some((lost, is_complete))) if lacks_consent => {
                 RecoveryStatus::NeedsConsent { lost, is_complete }
             }

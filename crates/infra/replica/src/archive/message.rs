@@ -26,6 +26,8 @@ pub enum ToArchive {
     Transfer(Transfer),
     /// Asks for the archive's network file.
     WantConfiguration,
+    /// From format 10: asks for [`FromArchive::Sources`].
+    WantSources,
 }
 
 /// From an archive to a replica.
@@ -44,6 +46,8 @@ pub enum FromArchive {
     Transfer(Transfer),
     /// An encoded `sb_group::Configuration`. Only its seal shows that it is the operator's.
     Configuration(Bytes),
+    /// Its own incarnation, and those of the others with whose logs of this group it has caught up as that began.
+    Sources(Incarnations),
 }
 
 /// Which entries are wanted. The answer runs on to the next end that the group has signed, and stops short if it
@@ -163,7 +167,7 @@ pub struct Report {
     pub taken: u64,
     /// Whether its fence was granted to the asking incarnation.
     pub is_granted: bool,
-    /// The furthest mark of this group in the other logs that the archive keeps.
+    /// The furthest mark of this group in the other logs that the archive keeps, or that a ledger has shown it.
     pub heard: Option<Heard>,
     /// The revision of the archive's network file. Nobody has signed it.
     pub revision: u64,

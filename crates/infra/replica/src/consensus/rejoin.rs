@@ -79,6 +79,7 @@ impl Consensus {
             clocks_ms.into_iter().zip(before_ms).any(|(now_ms, then_ms)| now_ms > then_ms + LEAST_SLEEP_MS);
         if has_slept {
             tracing::warn!(node = %self.config.id, "it has slept, or its clock has leapt forward");
+            self.doubt_after_sleep();
         }
         has_slept
     }

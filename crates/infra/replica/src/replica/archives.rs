@@ -104,8 +104,17 @@ impl<M: Machine> Replica<M> {
 
     /// Asks the archives for their network files.
     pub fn ask_for_configuration(&self, host: &mut dyn Host) {
+        self.ask_every_archive(host, &ToArchive::WantConfiguration);
+    }
+
+    /// Asks the archives whose logs they began with, which may add to the [rejoined](Self::rejoined_archives) ones.
+    pub fn ask_for_sources(&self, host: &mut dyn Host) {
+        self.ask_every_archive(host, &ToArchive::WantSources);
+    }
+
+    fn ask_every_archive(&self, host: &mut dyn Host, question: &ToArchive) {
         for id in self.consensus.archives().into_iter().flat_map(|archives| archives.nodes()) {
-            host.send(id, Channel::Replication, wire::encode(&ToArchive::WantConfiguration).into());
+            host.send(id, Channel::Replication, wire::encode(question).into());
         }
     }
 

@@ -15,12 +15,17 @@ impl<M: Machine> Replica<M> {
         self.consensus.continuity()
     }
 
+    /// Since when it has known that it was not put back at its last start or sleep.
+    pub fn sure_since_ms(&self) -> Option<u64> {
+        self.consensus.sure_since_ms()
+    }
+
     /// The incarnations that have answered, and that its state does not name.
     pub fn restarted_archives(&self) -> Incarnations {
         self.consensus.restarted_archives()
     }
 
-    /// Those of them that a trusted majority has outlasted the start of. They have caught up with that majority.
+    /// Those of them that have caught up with a trusted majority, by that majority's word or by their own.
     pub fn rejoined_archives(&self) -> Incarnations {
         self.consensus.rejoined_archives()
     }

@@ -1,7 +1,8 @@
 //! Archives that lie to replicas and to each other. They have no group's key, nor the operator's.
 
 use sb_archive::message::PeerMessage;
-use sb_host::Bytes;
+use sb_group::Message;
+use sb_host::{Bytes, Channel};
 use sb_protocol::wire;
 use sb_replica::archive::FromArchive;
 
@@ -28,11 +29,18 @@ impl LyingArchives {
     }
 
     /// What is sent in the place of `honest`.
-    pub(crate) fn tell(&mut self, lying: Lying, is_to_archive: bool, honest: Bytes) -> Bytes {
+    pub(crate) fn tell(
+        &mut self,
+        lying: Lying,
+        (channel, is_to_archive): (Channel, bool),
+        honest: Bytes,
+    ) -> Bytes {
         if honest.len() > MAX_STUDIED_BYTES || !self.dice.percent(lying.percent) {
             return honest;
         }
-        let fields = if is_to_archive {
+        let fields = if channel == Channel::Service {
+            wire::decode(&honest).map(|message: Message| Field::of("", &message))
+        } else if is_to_archive {
             wire::decode(&honest).map(|message: PeerMessage| Field::of("", &message))
         } else {
             wire::decode(&honest).map(|message: FromArchive| Field::of("", &message))

@@ -74,6 +74,7 @@ impl World {
             conditions: Conditions::default(),
             undisturbed_since_ms: None,
             file: self.file_for(id),
+            certified_revision: self.network.revision,
             is_informed: true,
             predecessor,
             clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,

@@ -223,8 +223,11 @@ impl World {
 
     fn deliver(&mut self, Event { place, life, input }: Event) {
         let is_let_in = !matches!(input, Input::Message(from, ..) if !self.knows(place, from));
+        let is_newcomer = |from| self.node(from).certified_revision > self.nodes[place].routed_by().revision;
+        let is_heard =
+            is_let_in || matches!(input, Input::Message(from, Channel::Service, _) if is_newcomer(from));
         let node = &mut self.nodes[place];
-        let Some(running) = node.running.as_mut().filter(|_| life == node.life && is_let_in) else { return };
+        let Some(running) = node.running.as_mut().filter(|_| life == node.life && is_heard) else { return };
         match input {
             Input::Wake if running.wake_ms > self.now_ms => return,
             Input::Resume => return self.resume(place),
@@ -239,7 +242,10 @@ impl World {
                 self.trace.update(&(self.now_ms << 8 | place as u64).to_le_bytes());
                 self.trace.update(&message);
                 self.turn(place, |role, host| {
-                    role.process().receive(host, from, channel, message);
+                    match is_let_in {
+                        true => role.process().receive(host, from, channel, message),
+                        false => role.process().hear_newcomer(host, from, message),
+                    }
                     Ok(())
                 });
             }
@@ -390,7 +396,7 @@ impl World {
         }
         if let Some(lying) = self.nodes[place].conditions.lying {
             let is_to_archive = self.archives().named(to.group).is_some();
-            letter.bytes = self.lying_archives.tell(lying, is_to_archive, letter.bytes);
+            letter.bytes = self.lying_archives.tell(lying, (channel, is_to_archive), letter.bytes);
         }
         let letter = match &mut self.liar {
             Some(liar) => liar.intercept(self.now_ms, &self.network, letter),

@@ -48,6 +48,8 @@ pub(crate) struct Node {
     pub(crate) undisturbed_since_ms: Option<u64>,
     /// Its own copy of the network file.
     pub(crate) file: Configuration,
+    /// The revision for which its certificate was issued.
+    pub(super) certified_revision: u64,
     /// Whether the operator's revisions reach it.
     pub(crate) is_informed: bool,
     /// If an earlier machine had the same id: its place, and the first revision that names this one instead.

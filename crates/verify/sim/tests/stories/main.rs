@@ -34,6 +34,7 @@ mod messages;
 mod narrow_links;
 mod old_disks;
 mod old_history;
+mod old_machines;
 mod other_rules;
 mod outages;
 mod partitions;

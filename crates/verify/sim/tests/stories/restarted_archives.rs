@@ -16,9 +16,9 @@ use crate::{
     restarted_builder::has_part,
 };
 
-const ALL_BUT_CASH: [Name; 5] = [FEES, TICKETS, BUILDER, ARCHIVES, GATEWAYS];
+pub(crate) const ALL_BUT_CASH: [Name; 5] = [FEES, TICKETS, BUILDER, ARCHIVES, GATEWAYS];
 
-fn start() -> Story {
+pub(crate) fn start() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
     story.wait_ms(2000);
     story
@@ -26,7 +26,7 @@ fn start() -> Story {
 
 /// Has Alice's `steps` applied within 2 s.
 #[track_caller]
-fn land(story: &mut Story, steps: Vec<Step>) -> BundleId {
+pub(crate) fn land(story: &mut Story, steps: Vec<Step>) -> BundleId {
     let (signed, sent_ms) = (story.sign(&Story::user(1), 600, steps), story.now_ms());
     let id = story.send(&signed).unwrap();
     let status = story.ask(0, WaitForOutcome { id, timeout_ms: Some(2000) }).unwrap().status;
@@ -34,7 +34,7 @@ fn land(story: &mut Story, steps: Vec<Step>) -> BundleId {
     id
 }
 
-fn buy(story: &mut Story, money: Name) -> BundleId {
+pub(crate) fn buy(story: &mut Story, money: Name) -> BundleId {
     land(story, buy_seats(Story::user(1).address(), money, 1, 1))
 }
 
@@ -43,12 +43,14 @@ fn pay_a_fee(story: &mut Story) {
 }
 
 /// Everything but `CASH` is switched off, and put back to before what is `forgotten`.
-fn forget<T>(story: &mut Story, forgotten: impl FnOnce(&mut Story) -> T) -> T {
-    let backups = back_up(story, &ALL_BUT_CASH);
+pub(crate) fn forget<T>(story: &mut Story, forgotten: impl FnOnce(&mut Story) -> T) -> T {
+    let machines = nodes(story, &ALL_BUT_CASH).into_iter();
+    let backups = Vec::from_iter(machines.map(|id| (id, story.back_up_machine(id))));
     let result = forgotten(story);
     story.wait_ms(2000);
-    switch_off(story, &ALL_BUT_CASH);
-    put_back(story, &backups);
+    backups.iter().for_each(|(id, _)| story.kill(*id));
+    story.wait_ms(100);
+    backups.iter().for_each(|(id, backup)| story.restore_machine(*id, backup));
     result
 }
 
@@ -71,14 +73,11 @@ fn a_ledger_that_is_put_back_with_the_builder_and_the_archives_waits_if_another_
     tell_each([(0, 0), (150, 0), (0, 1000)], a_ledger_that_is_put_back_waits);
 }
 
-/// Known issue 2.
 #[test]
-#[should_panic(expected = "it goes on without her seat")]
 fn a_ledger_that_is_put_back_waits_for_a_builder_group_that_is_20_s_late() {
     a_ledger_that_is_put_back_waits((0, 20_000));
 }
 
-/// To that ledger this is a power cut after which the builder group stays down, so it cannot wait.
 #[test]
 fn a_ledger_that_is_put_back_denies_no_part_though_the_builder_group_comes_late() {
     let mut story = start();
@@ -131,9 +130,7 @@ fn ledgers_that_are_put_back_deny_nothing_though_the_one_that_knows_better_is_do
     }
 }
 
-// Known issue: a ledger that is put back with all that it can hear goes on with its singles, and so refuses those that have expired.
 #[test]
-#[should_panic(expected = "Refused(Expired)")]
 fn a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down() {
     let mut story = start();
     let signed = story.sign_payment(&Story::user(1), 10, &[FEES]);
@@ -202,6 +199,25 @@ fn bundles_wait_for_no_ledger_while_the_archives_restart_in_turn() {
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(3000);
     buy(&mut story, FEES);
+}
+
+#[test]
+fn bundles_wait_for_no_ledger_though_each_archive_is_restarted_the_moment_that_the_last_serves() {
+    tell_each([&[][..], &[BUILDER]], |absent| {
+        let mut story = start();
+        kill(&mut story, &[CASH]);
+        kill(&mut story, absent);
+        for id in story.archives() {
+            story.kill(id);
+            story.boot(id);
+            while !story.archive(id).unwrap().is_serving {
+                story.wait_ms(1);
+            }
+        }
+        boot(&mut story, absent);
+        story.wait_ms(3000);
+        buy(&mut story, FEES);
+    });
 }
 
 #[test]

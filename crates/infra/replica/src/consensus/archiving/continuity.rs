@@ -31,6 +31,10 @@ pub(super) struct Trust {
     is_strict: bool,
     /// Whether witnesses that cannot vouch have at least shown no loss.
     is_seconded: bool,
+    /// When trusted archives first bore its group out, since it started or last slept.
+    sure_since_ms: Option<u64>,
+    /// The round of its last question before that sleep.
+    slept_round: u64,
 }
 
 impl Consensus {
@@ -49,6 +53,28 @@ impl Consensus {
 
     pub(crate) fn second_archives(&mut self, is_seconded: bool) {
         self.archiving.trust.is_seconded = is_seconded;
+    }
+
+    /// It may have gone on from a snapshot, and so may all that it has heard from the archives.
+    pub(in crate::consensus) fn doubt_after_sleep(&mut self) {
+        self.archiving.trust.sure_since_ms = None;
+        self.archiving.trust.slept_round = self.archives().map_or(0, |it| it.round());
+    }
+
+    /// Call it after each report.
+    pub(super) fn note_sureness(&mut self, now_ms: u64) {
+        let trust = &self.archiving.trust;
+        if trust.sure_since_ms.is_none()
+            && !trust.incarnations.0.is_empty()
+            && self.leader().is_some()
+            && self.most_trusted(|report| report.round > trust.slept_round)
+        {
+            self.archiving.trust.sure_since_ms = Some(now_ms);
+        }
+    }
+
+    pub(crate) fn sure_since_ms(&self) -> Option<u64> {
+        self.archiving.trust.sure_since_ms
     }
 
     fn trusts(&self, id: NodeId, report: &Report) -> bool {
@@ -95,9 +121,35 @@ impl Consensus {
     }
 
     pub(crate) fn rejoined_archives(&self) -> Incarnations {
-        let is_known =
+        let was_seen =
             |(number, it): &(u16, u64)| self.most_trusted(|report| report.archives.0.get(number) == Some(it));
-        Incarnations(self.unnamed().filter(is_known).collect())
+        let mut rejoined = Incarnations(self.unnamed().filter(was_seen).collect());
+        while let Some((number, heir)) = self
+            .unnamed()
+            .find(|&it| !rejoined.0.contains_key(&it.0) && self.has_sound_sources(it, &rejoined))
+        {
+            rejoined.0.insert(number, heir);
+        }
+        rejoined
+    }
+
+    /// Whether this incarnation has caught up with a majority that had forgotten nothing, though they may have ended since.
+    fn has_sound_sources(&self, (number, incarnation): (u16, u64), rejoined: &Incarnations) -> bool {
+        let sound = [&self.archiving.trust.incarnations, rejoined];
+        let is_sound =
+            |&(number, it): &(&u16, &u64)| sound.iter().any(|known| known.0.get(number) == Some(it));
+        self.archives().is_some_and(|archives| {
+            let Incarnations(sources) = &archives.seats[&NodeId { group: archives.set.name, number }].sources;
+            let members = sources.iter().filter(|(number, _)| archives.set.members.contains(number));
+            sources.get(&number) == Some(&incarnation)
+                && members.filter(is_sound).count() >= archives.set.majority()
+        })
+    }
+
+    pub(super) fn hear_sources(&mut self, from: NodeId, sources: Incarnations) {
+        if let Some(seat) = self.archiving.archives.as_mut().and_then(|it| it.seats.get_mut(&from)) {
+            seat.sources = sources;
+        }
     }
 
     pub(crate) fn archives_untrusted_ms(&self) -> Option<u32> {
@@ -110,10 +162,13 @@ impl Consensus {
         oldest_ms.filter(|_| self.most_trusted(|_| true))
     }
 
-    /// Whether the archives' word is enough for a start. A strict group risks nothing by starting.
+    /// Whether the archives' word is enough for a start. A strict group risks nothing by starting. A state that names
+    /// no archive may be a copy from before the format that does.
     pub(super) fn may_start_on_archives(&self) -> bool {
         let trust = &self.archiving.trust;
-        trust.is_strict || trust.is_seconded || self.continuity() == Continuity::Unbroken
+        trust.is_strict
+            || trust.is_seconded
+            || !trust.incarnations.0.is_empty() && self.continuity() == Continuity::Unbroken
     }
 
     /// Whether it has been shown that its group had come further than its own log, or any archive's.

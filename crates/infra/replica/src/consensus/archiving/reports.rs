@@ -111,6 +111,7 @@ impl Consensus {
             FromArchive::Report(report) => return self.hear_report(host, from, *report),
             FromArchive::Entries { wanted, run } => self.hear_run(host, from, wanted, run.as_deref()),
             FromArchive::Configuration(file) => self.archiving.configuration = Some(file),
+            FromArchive::Sources(sources) => self.hear_sources(from, sources),
             FromArchive::Transfer(_) => unreachable!("the applier takes these"),
         }
         None
@@ -144,8 +145,9 @@ impl Consensus {
             return None;
         }
         self.count_archived();
+        self.note_sureness(now_ms);
         self.consider_vouching(host);
-        self.judge(&holding, relation).or(heard)
+        self.judge(&holding, relation).into_iter().chain(heard).max_by_key(|it| it.progress)
     }
 
     /// The mark that `report` shows another group to have heard, if this group made it and a log `lacks` it.

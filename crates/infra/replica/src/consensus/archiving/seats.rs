@@ -7,7 +7,7 @@ use sb_host::{Channel, Host};
 use sb_protocol::{ArchiveSet, GroupKey, NodeId, PublicKey, wire};
 
 use super::stream::Stream;
-use crate::archive::{Ask, Report, Request, SignedFence, ToArchive};
+use crate::archive::{Ask, Incarnations, Report, Request, SignedFence, ToArchive};
 
 /// An archive that has not answered for this long is taken to be away. It is asked more than twice meanwhile.
 const SILENCE_MS: u64 = 2_500;
@@ -33,6 +33,8 @@ pub(crate) struct Archives {
 pub(super) struct Seat {
     /// The newest. The group has signed its holding.
     pub(super) report: Option<Report>,
+    /// The last [`Sources`](crate::archive::FromArchive::Sources) that it has told.
+    pub(super) sources: Incarnations,
     heard_at_ms: u64,
     /// Whether it has restarted since [`Archives::have_restarted`] last said so.
     has_restarted: bool,

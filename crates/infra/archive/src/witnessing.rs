@@ -1,0 +1,72 @@
+//! From format 10, an archive stands in for a builder group that is silent, as the witness of the ledgers.
+//!
+//! A ledger that has settled a bundle holds a mark of the builder group which covers that decision, and such a mark is
+//! only ever made of what is archived. So archives that lack it have been put back, and they warn every ledger.
+
+use std::collections::BTreeMap;
+
+use sb_group::{Message, SignedMark, WitnessMessage};
+use sb_host::Host;
+use sb_protocol::{Name, Network, NodeId};
+use sb_replica::Heard;
+
+use crate::{context::Shared, group::Group};
+
+#[derive(Default)]
+pub(crate) struct Witnessing {
+    /// By builder group and witness, the last mark that was shown, while the log here does not reach it.
+    reminded: BTreeMap<(Name, NodeId), Heard>,
+    /// The uptime at which this incarnation began.
+    pub(crate) began_ms: u64,
+}
+
+impl Witnessing {
+    /// A witness may take its mark back, as it does once an override has given up the history that it had.
+    pub(crate) fn remind(
+        &mut self,
+        network: &Network,
+        witness: NodeId,
+        (name, group): (Name, &Group),
+        signed: SignedMark,
+    ) {
+        let is_beyond = Some(signed.position().index) > group.kept.holding().end().map(|end| end.index());
+        let known = self.reminded.remove(&(name, witness));
+        if let Some(heard) = signed.heard_of(name).filter(|_| is_beyond && network.builder(name).is_some())
+            && (known == Some(heard) || signed.is_signed_by(network, name))
+        {
+            self.reminded.insert((name, witness), heard);
+        }
+    }
+
+    /// Forgets the word of the nodes that a new network file lacks. Any that are newer still will repeat it.
+    pub(crate) fn follow(&mut self, network: &Network) {
+        self.reminded.retain(|&(_, witness), _| network.has_node(witness));
+    }
+
+    pub(crate) fn of(&self, group: Name) -> impl Iterator<Item = Heard> {
+        self.reminded.values().copied().filter(move |it| it.group == group)
+    }
+
+    /// Lets go of the marks that show nothing any more, and warns the ledgers if no archive has come as far as another.
+    pub(crate) fn tick(&mut self, host: &mut dyn Host, shared: &Shared, groups: &BTreeMap<Name, Group>) {
+        let (now_ms, mut has_lost) = (host.uptime_ms(), false);
+        self.reminded.retain(|&(name, _), Heard { mark, .. }| {
+            let Some(group) = groups.get(&name).filter(|it| !it.summary().forged.contains(&mark.lead)) else {
+                return false;
+            };
+            let own = group.kept.holding().end().map(|end| end.index());
+            let others = shared.peers.holdings(now_ms, name).map(|(_, it)| it.end().map(|end| end.index()));
+            // Archives that were emptied vouch for nobody, and so have misled nobody.
+            let is_short = others.fold(own, Option::max).is_some_and(|it| it < mark.progress.position.index);
+            has_lost |= is_short && group.has_caught_up();
+            own < Some(mark.progress.position.index)
+        });
+        let warning = Message::WitnessMessage(WitnessMessage::Warn { running_ms: now_ms - self.began_ms });
+        for ledger in shared.file.network.ledgers.iter().filter(|_| has_lost) {
+            ledger
+                .members
+                .iter()
+                .for_each(|&number| warning.send(host, NodeId { group: ledger.name, number }));
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Whole machines are put back, network files included, and whatever knows better is not what they ask.
+
+use sb_client::{ApiError, api::GetStatus};
+use sb_protocol::{
+    ArchiveSet, BundleId, Name, Reference, Step,
+    action::kind::{PAYMENTS, TICKETING},
+};
+use sb_sim::{ResumedClocks, Story};
+
+use crate::{
+    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, SHOP, THREE_LEDGERS, TICKETS,
+    chance::tell_each,
+    genesis,
+    machines::{
+        back_up, boot, follower, has_stopped, kill, kill_peers, nodes, put_back, switch_off, vouch_for,
+    },
+    restarted_archives::{ALL_BUT_CASH, buy, forget, land, start},
+    restarted_builder::has_part,
+};
+
+const WITHOUT_BUILDER: [Name; 4] = [FEES, TICKETS, ARCHIVES, GATEWAYS];
+
+fn fee() -> Step {
+    Step::transfer(FEES, Story::user(1).address(), SHOP, 1)
+}
+
+/// For 10 s, nothing denies the bundle, and `TICKETS` seals no block.
+#[track_caller]
+fn assert_tickets_wait(story: &mut Story, id: BundleId) {
+    let end_ms = story.now_ms() + 10_000;
+    while story.now_ms() < end_ms {
+        story.wait_ms(50);
+        let mut replicas = story.members(TICKETS).into_iter().filter_map(|id| story.replica(id));
+        assert!(replicas.all(|it| it.leader.is_none()), "it goes on without her seat");
+        assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
+    }
+}
+
+fn forget_a_new_ledger() -> (Story, BundleId) {
+    let mut story = Story::start(0, Story::network(&[(PAYMENTS, 1), (TICKETING, 0)]), genesis(2, 100));
+    story.wait_ms(2000);
+    let id = forget(&mut story, |story| {
+        story.revise(|network| network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers.remove(0)));
+        story.wait_ms(5000);
+        buy(story, CASH)
+    });
+    (story, id)
+}
+
+fn forget_the_switch() -> (Story, BundleId) {
+    let mut story = Story::start_unswitched(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
+    story.wait_ms(2000);
+    let id = forget(&mut story, |story| {
+        story.switch_format();
+        story.wait_ms(2000);
+        buy(story, CASH)
+    });
+    (story, id)
+}
+
+fn split_nothing_while_cash_runs(forget: fn() -> (Story, BundleId)) {
+    tell_each([&ALL_BUT_CASH[..], &WITHOUT_BUILDER], |groups| {
+        let (mut story, id) = forget();
+        boot(&mut story, groups);
+        assert_tickets_wait(&mut story, id);
+        // The archives pass on what it has shown them.
+        kill(&mut story, &[CASH]);
+        boot(&mut story, &[BUILDER]);
+        assert_tickets_wait(&mut story, id);
+        assert!(has_stopped(&story, BUILDER));
+    });
+}
+
+#[test]
+fn copies_from_before_a_ledger_was_added_split_nothing_while_it_runs() {
+    split_nothing_while_cash_runs(forget_a_new_ledger);
+}
+
+#[test]
+fn copies_from_before_the_switch_of_format_split_nothing_while_a_ledger_knows_better() {
+    split_nothing_while_cash_runs(forget_the_switch);
+}
+
+fn deny_nothing_while_cash_is_down((mut story, id): (Story, BundleId)) {
+    kill(&mut story, &[CASH]);
+    boot(&mut story, &ALL_BUT_CASH);
+    story.wait_ms(700_000);
+    assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "her seat is called absent");
+}
+
+/// Known issue 2.
+#[test]
+#[should_panic(expected = "her seat is called absent")]
+fn copies_from_before_a_ledger_was_added_deny_nothing_while_it_is_down() {
+    deny_nothing_while_cash_is_down(forget_a_new_ledger());
+}
+
+/// Known issue 2.
+#[test]
+#[should_panic(expected = "her seat is called absent")]
+fn copies_from_before_the_switch_of_format_deny_nothing_while_all_that_know_of_it_are_down() {
+    deny_nothing_while_cash_is_down(forget_the_switch());
+}
+
+#[test]
+fn copies_from_before_a_builder_group_or_a_gateway_was_added_are_stopped_by_it() {
+    tell_each([true, false], |is_builder| {
+        let mut story = start();
+        forget(&mut story, |story| {
+            let builder = Story::builder(1, story.latest_expiry_s() + 1000);
+            story.revise(|it| if is_builder { it.builders.push(builder) } else { it.gateways.push(2) });
+            story.wait_ms(5000);
+            buy(story, CASH)
+        });
+        kill(&mut story, &[CASH]);
+        boot(&mut story, &WITHOUT_BUILDER);
+        story.wait_ms(5000);
+        assert!(has_stopped(&story, TICKETS));
+    });
+}
+
+#[test]
+fn a_ledger_that_is_put_back_waits_though_only_one_replica_knows_better() {
+    tell_each([false, true], |restarts| {
+        let mut story = start();
+        let id = forget(&mut story, |story| buy(story, CASH));
+        let survivor = follower(&mut story, CASH);
+        kill_peers(&mut story, survivor);
+        if restarts {
+            story.kill(survivor);
+            story.boot(survivor);
+        }
+        boot(&mut story, &WITHOUT_BUILDER);
+        assert_tickets_wait(&mut story, id);
+    });
+}
+
+#[test]
+fn a_ledger_that_is_put_back_with_its_own_archives_is_stopped_by_those_of_a_builder_group_that_is_down() {
+    let (mut story, own) = (start(), Name::new("archive-1"));
+    story.revise_archives(|sets| {
+        sets.0[0].groups.retain(|&group| group != TICKETS);
+        sets.0.push(ArchiveSet { name: own, members: vec![0, 1, 2], groups: vec![TICKETS] });
+    });
+    let leader = story.leader(TICKETS);
+    story.wait_ms(2000);
+    story.operate(leader, sb_replica::Operation::Seed);
+    story.wait_ms(5000);
+    let groups = [TICKETS, own, GATEWAYS];
+    let backups = back_up(&story, &groups);
+    let id = buy(&mut story, CASH);
+    kill(&mut story, &[BUILDER, CASH]);
+    switch_off(&mut story, &groups);
+    put_back(&mut story, &backups);
+    boot(&mut story, &groups);
+    assert_tickets_wait(&mut story, id);
+    assert!(has_stopped(&story, TICKETS));
+}
+
+#[test]
+fn ledgers_that_have_gone_on_in_doubt_serve_nobody_once_one_that_knows_better_returns() {
+    let (mut story, alice) = (start(), Story::user(1).address());
+    forget(&mut story, |story| buy(story, CASH));
+    kill(&mut story, &[CASH]);
+    boot(&mut story, &WITHOUT_BUILDER);
+    story.wait_ms(5000);
+    assert!(story.balance(FEES, alice).is_ok());
+
+    boot(&mut story, &[CASH]);
+    story.wait_ms(1000);
+    assert_eq!(story.balance(FEES, alice), Err(ApiError::Unavailable));
+    let (single, leader) = (story.sign(&Story::user(1), 60, vec![fee()]), story.leader(FEES));
+    assert!(story.send(&single).is_err());
+    assert!(story.replica(leader).unwrap().waiting_for.unwrap().contains("archive-0 has been put back"));
+
+    vouch_for(&mut story, FEES);
+    land(&mut story, vec![fee()]);
+}
+
+#[test]
+fn ledgers_on_snapshots_serve_nobody_while_the_one_that_has_run_all_along_goes_on() {
+    let (mut story, mut snapshot, alice) = (start(), start(), Story::user(1).address());
+    buy(&mut story, CASH);
+    story.wait_ms(5000);
+    switch_off(&mut story, &ALL_BUT_CASH);
+    for id in nodes(&story, &WITHOUT_BUILDER) {
+        story.resume_machine(id, &mut snapshot, ResumedClocks::WallIsSet);
+    }
+    story.wait_ms(3000);
+    assert_eq!(story.balance(FEES, alice), Err(ApiError::Unavailable));
+    land(&mut story, vec![Step::transfer(CASH, alice, SHOP, 1)]);
+}
+
+/// Known issue 2. Every node that runs sees just what it does in `after_a_power_cut_singles_go_on_without_the_builder_group`.
+#[test]
+#[should_panic(expected = "it goes on without her seat")]
+fn a_ledger_that_is_put_back_waits_though_all_that_know_better_are_down() {
+    let mut story = start();
+    let id = forget(&mut story, |story| buy(story, CASH));
+    kill(&mut story, &[CASH]);
+    boot(&mut story, &WITHOUT_BUILDER);
+    assert_tickets_wait(&mut story, id);
+}
+
+fn order_again(down: &[Name]) {
+    let (mut story, alice) = (start(), Story::user(1));
+    let reference: Reference = format!("@{FEES}/1").parse().unwrap();
+    let steps = vec![Step::reference(FEES, alice.address(), &reference), fee()];
+    forget(&mut story, |story| land(story, steps.clone()));
+    kill(&mut story, down);
+    boot(&mut story, &WITHOUT_BUILDER);
+    story.wait_ms(5000);
+    let again = story.sign(&alice, 60, steps);
+    if let Ok(id) = story.send(&again) {
+        story.wait_ms(2000);
+        assert_ne!(story.tally(&[id]), [("applied", 1)].into(), "the order has landed twice");
+    }
+}
+
+#[test]
+fn a_forgotten_order_does_not_land_again_while_any_ledger_knows_better() {
+    order_again(&[]);
+}
+
+/// Known issue 2.
+#[test]
+#[should_panic(expected = "the order has landed twice")]
+fn a_forgotten_order_does_not_land_again_though_all_that_know_better_are_down() {
+    order_again(&[CASH]);
+}
+
+/// Known issue 2.
+#[test]
+#[should_panic(expected = "Refused(Expired)")]
+fn a_single_that_snapshots_have_forgotten_is_not_refused_as_expired() {
+    let (mut story, mut snapshot) = (start(), start());
+    let single = story.sign(&Story::user(1), 10, vec![fee()]);
+    story.send(&single).unwrap();
+    story.wait_ms(5000);
+    kill(&mut story, &[CASH]);
+    switch_off(&mut story, &ALL_BUT_CASH);
+    for id in nodes(&story, &ALL_BUT_CASH) {
+        story.resume_machine(id, &mut snapshot, ResumedClocks::WallIsSet);
+    }
+    story.wait_ms(60_000);
+    assert_eq!(story.send(&single), Err(ApiError::OutcomeUnknown));
+}
