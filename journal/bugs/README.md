@@ -164,6 +164,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [One lost answer hung a backup for 40 minutes](one-lost-answer-hung-a-backup.md)
 - [A plain backup forgot what `--verify` had found](what-verify-found-was-forgotten.md)
 - [Machines on old disks split a bundle, or denied one](110-old-machines.md)
+- [Machines on old disks split a bundle, although a running node knew better](110-running-nodes-that-knew-better.md)
 - [Two equal payments that overlapped got two receipts, and one arrived](204-overlapping-equal-payments.md)
 - [Clocks that were ahead for 26 s left block time a year ahead](207-block-time-stayed-ahead.md)
 - [Details in which an EVM ledger differed from Ethereum](209-details-of-ethereum.md)
