@@ -13,10 +13,12 @@ A call there that asks for a block's hash which is no longer in memory is in dou
 
 **Cost.** Up to 150 MB more on each replica, while a part is open for that long.
 
-**What is left.** The undo is in memory and has a bound. A leader that has restarted since that block, or that has seen over a million different values change, still says *in doubt* until the part is decided.
-`the_finalized_state_can_be_read_after_a_restart` is an expected failure.
+**After a restart** the undo was gone (known issue 87). From format 10, a checkpoint's head has the undo back to the finalized block. Its blocks are shared with the thread that encodes it,
+so only one that changes meanwhile is copied. A head grows by up to about 20 MB. Replicas do not compare heads, and no command reads the undo.
 
-**Test.** `the_finalized_state_can_be_read_however_long_parts_stay_open`.
+**What is left.** A leader says *in doubt* until the part is decided if over a million different values have changed, or over 250,000 before the checkpoint that it restarted from.
+
+**Tests.** `the_finalized_state_can_be_read_however_long_parts_stay_open`, `the_finalized_state_can_be_read_after_a_restart`.
 
 ## Long receipts
 

@@ -66,10 +66,11 @@ impl EngineKind for Setup {
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
-        let ((head, latest), new_signatures_from): ((Head, _), _) = wire::decode(head)
-            .or_else(|_| wire::decode(head).map(|of_format_9| (of_format_9, None)))
+        let ((head, latest), new_signatures_from, undo): ((Head, _), _, Option<Undo>) = wire::decode(head)
+            .or_else(|_| wire::decode(head).map(|of_format_9| (of_format_9, None, None)))
             .map_err(|_| StoreError::Malformed("EVM state"))?;
-        let state = State::open(store, Undo::new(head.tip.latest.number, !head.tip.settled.is_empty()))?;
+        let undo = undo.unwrap_or_else(|| Undo::new(head.tip.latest.number, !head.tip.settled.is_empty()));
+        let state = State::open(store, undo)?;
         let (trie, _) = state.build_trie();
         self.assemble(ledger, store, Opened { head, new_signatures_from, latest, state, trie })
     }
@@ -216,9 +217,14 @@ impl Engine for EvmEngine {
         };
         let latest = self.blocks.latest().clone();
         let new_signatures_from = self.evm.config().new_signatures_from;
+        // Before the first cut of format 10, a restart may have cost one replica what another still has.
+        let finalized = self.heads().finalized;
+        let undo = new_signatures_from
+            .filter(|&from| from <= finalized + 1)
+            .and_then(|_| self.state.undo.back_to(finalized));
         Box::new(move || match new_signatures_from {
             None => wire::encode(&(&head, latest.get())),
-            Some(_) => wire::encode(&(&head, latest.get(), new_signatures_from)),
+            Some(_) => wire::encode(&(&head, latest.get(), new_signatures_from, &undo)),
         })
     }
 

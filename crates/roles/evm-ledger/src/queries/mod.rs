@@ -50,7 +50,7 @@ impl EvmEngine {
     }
 
     /// A link comes after the block of its own height, since that closed at the cut.
-    fn heads(&self) -> Heads {
+    pub(crate) fn heads(&self) -> Heads {
         let tip = self.blocks.tip();
         let latest = tip.latest.number;
         Heads { latest, finalized: self.links.oldest_height().unwrap_or(latest), oldest: tip.oldest() }

@@ -1,12 +1,18 @@
 //! What recent blocks have overwritten, so that the state can be read as of one of them.
 //!
-//! Only queries use it, so it is not replicated, and a restart forgets it.
+//! Only queries use it, so it is not replicated. A checkpoint keeps only the way back to the finalized block.
 
-use std::{cell::Cell, collections::VecDeque, hash::Hash};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    hash::Hash,
+    sync::Arc,
+};
 
 use alloy_primitives::{Address, B256, U256, map::HashMap};
 use sb_eth::BlockTime;
 use sb_evm::{Account, Changes, Code, World};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::Present;
 
@@ -15,6 +21,8 @@ pub(crate) const MAX_BLOCKS: usize = 64;
 /// Fewer blocks are kept if they have overwritten more values than this, which take about 150 MB.
 /// The pinned blocks have as much again.
 const MAX_VALUES: usize = 1_000_000;
+/// A checkpoint keeps no more values than this, which take about 20 MB there.
+const MAX_SAVED_VALUES: usize = 250_000;
 
 /// What has made a change.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,19 +31,20 @@ pub(crate) enum Author {
     Parts,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Undo {
     /// The number of the first of `blocks`.
     first: u64,
     /// Oldest first. The last is of the block that the next cut will close.
-    blocks: VecDeque<BlockUndo>,
+    blocks: VecDeque<Arc<BlockUndo>>,
     /// Of this block and those before it, some changes were made before the restart.
     last_partial: u64,
     /// The older blocks that are the finalized one, or may become it, oldest first. Each comes with all that was
     /// overwritten between it and the next of them, or else the first of `blocks`.
-    pinned: VecDeque<(BlockTime, BlockUndo)>,
+    pinned: VecDeque<(BlockTime, Arc<BlockUndo>)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct BlockUndo {
     pub(super) accounts: Overwritten<Address, Option<Account>>,
     pub(super) slots: Overwritten<(Address, U256), U256>,
@@ -48,9 +57,17 @@ impl BlockUndo {
 }
 
 /// The values that keys had before a block.
-#[derive(Default)]
-pub(super) struct Overwritten<K, V>(HashMap<K, Before<V>>);
+#[derive(Clone, Default, Deserialize)]
+pub(super) struct Overwritten<K: Hash + Eq, V>(HashMap<K, Before<V>>);
 
+/// In the order of the keys, so that the same state gives the same checkpoint.
+impl<K: Hash + Ord + Serialize, V: Serialize> Serialize for Overwritten<K, V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        BTreeMap::from_iter(&self.0).serialize(serializer)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Before<V> {
     value: V,
     is_changed_by_part: bool,
@@ -73,12 +90,18 @@ impl Undo {
     /// One that begins after the block `latest`, unless the state `has_moved_on` since.
     pub(crate) fn new(latest: u64, has_moved_on: bool) -> Self {
         let last_partial = latest + u64::from(has_moved_on);
-        Self {
-            first: latest + 1,
-            blocks: [BlockUndo::default()].into(),
-            last_partial,
-            pinned: VecDeque::new(),
-        }
+        Self { first: latest + 1, blocks: [Arc::default()].into(), last_partial, pinned: VecDeque::new() }
+    }
+
+    /// A copy for a checkpoint, which goes no further back than the block `finalized`. `None` if it would be too large.
+    pub(crate) fn back_to(&self, finalized: u64) -> Option<Self> {
+        let first = self.first.max(finalized + 1);
+        let blocks = VecDeque::from_iter(self.blocks.range((first - self.first) as usize..).cloned());
+        let pinned = VecDeque::from_iter(self.pinned.iter().filter(|it| it.0.number >= finalized).cloned());
+        let values: usize =
+            pinned.iter().map(|(_, undo)| undo).chain(&blocks).map(|undo| undo.values()).sum();
+        let last_partial = self.last_partial.max(first - 1);
+        (values <= MAX_SAVED_VALUES).then_some(Self { first, blocks, last_partial, pinned })
     }
 
     /// The oldest block whose state can be read. It may be the next one.
@@ -89,13 +112,14 @@ impl Undo {
     /// Keeps the way back to each of the `open_heights`, at which parts are undecided, however old it is.
     pub(crate) fn close_block(&mut self, open_heights: &[u64], time_of: impl Fn(u64) -> Option<BlockTime>) {
         while self.blocks.len() > MAX_BLOCKS
-            || self.blocks.iter().map(BlockUndo::values).sum::<usize>() > MAX_VALUES
+            || self.blocks.iter().map(|undo| undo.values()).sum::<usize>() > MAX_VALUES
         {
             let (parent, undo) = (self.first - 1, self.blocks.pop_front().expect("there are too many"));
             let is_pinned = open_heights.contains(&parent) && parent >= self.last_partial;
             if let Some(block) = time_of(parent).filter(|_| is_pinned) {
                 self.pinned.push_back((block, undo));
             } else if let Some((_, since)) = self.pinned.back_mut() {
+                let (since, undo) = (Arc::make_mut(since), Arc::unwrap_or_clone(undo));
                 since.accounts.absorb(undo.accounts);
                 since.slots.absorb(undo.slots);
             }
@@ -106,12 +130,12 @@ impl Undo {
         {
             self.pinned.pop_front();
         }
-        self.blocks.push_back(BlockUndo::default());
+        self.blocks.push_back(Arc::default());
     }
 
     /// Where to note what `changes` overwrite.
     pub(super) fn of_next_block(&mut self, changes: &Changes) -> &mut BlockUndo {
-        let block = self.blocks.back_mut().expect("the next block is always there");
+        let block = Arc::make_mut(self.blocks.back_mut().expect("the next block is always there"));
         block.accounts.0.reserve(changes.accounts.len());
         block.slots.0.reserve(changes.slots.len());
         block

@@ -78,12 +78,22 @@ fn the_finalized_state_can_be_read_however_long_parts_stay_open() {
 }
 
 #[test]
-#[should_panic(expected = "no part touches this account")]
 fn the_finalized_state_can_be_read_after_a_restart() {
-    let mut ledger = Ledger::found();
+    let (mut ledger, landed) = (Ledger::found(), swap(4, 5, 5));
+    ledger.format = Some(10);
     ledger.cut(&[]);
-    ledger.link(&[&swap(0, 1, 5)]);
+    let earlier = ledger.link(&[&landed]);
     ledger.cut(&[]);
+    ledger.settle(earlier, &[committed(0, &landed)]);
     ledger.steady.restart();
-    assert_eq!(ledger.money(3, At::Finalized), Ok(OPENING_MONEY), "no part touches this account");
+    ledger.link(&[&swap(0, 1, 5)]);
+    for _ in 0..70 {
+        ledger.cut(&[&pay(2, 3, 1)]);
+        ledger.steady.restart();
+        assert_eq!(ledger.money(3, At::Finalized), Ok(OPENING_MONEY), "no part touches this account");
+        assert_eq!(
+            [0, 5].map(|user| ledger.money(user, At::Finalized)),
+            [Err(No::InDoubt), Err(No::InDoubt)]
+        );
+    }
 }
