@@ -39,7 +39,7 @@ A full block refuses some nonces. Their successors are saved, wait for them in v
 While blocks are crowded, a leader now gives a quarter of each at most to nonces whose predecessors it lacks (`leader/nonces.rs`). It costs nothing otherwise.
 
 **That was not enough.** It ends the stall in the simulator's story. But on real processes, 240,000 transfers of 1,000 senders with 40 open each had not landed after 32 s, in two runs with it and one without.
-With 20 each they run at 19,581 a second, as before. The next suspect is the rule of waste: once it throttles such a sender, it opens new gaps at random, whose failures keep that sender a suspect. That is untested.
+With 20 each they run at 19,581 a second, as before. [Three more causes were found later](many-open-nonces.md).
 
 ## A contract that has sold out
 

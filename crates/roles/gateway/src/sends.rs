@@ -3,7 +3,7 @@
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
 use sb_group::{Holding, NoStatus, Request, Response, Rule};
 use sb_host::{Host, Point};
-use sb_protocol::{BundleId, Name, Network, Refusal, SignedBundle, Status, sabotage::Bug};
+use sb_protocol::{BundleId, Name, Network, Refusal, SignedBundle, Status, action, sabotage::Bug};
 
 use crate::{
     CallId, FeedId, Gateway, Origin,
@@ -86,6 +86,7 @@ pub(crate) struct SendTag {
     queued_ms: u64,
     pub(crate) weight: usize,
     purchase: Option<Purchase>,
+    has_nonce: bool,
 }
 
 /// A batch that a leader has been sent.
@@ -149,6 +150,7 @@ impl Gateway {
                 queued_ms,
                 weight: 0,
                 purchase: None,
+                has_nonce: false,
                 led_ms: 0,
                 is_bypassing: false,
             };
@@ -191,6 +193,7 @@ impl Gateway {
         }
         (send_tag.weight, send_tag.led_ms) = (signed.bundle.weight(), group.intake.led_ms());
         send_tag.purchase = self.waste.purchase_in(&signed.bundle);
+        send_tag.has_nonce = signed.bundle.steps.iter().any(|step| step.action == action::RAW);
         let SendTag { origin, weight, .. } = send_tag;
         if !group.watches.pending.has_room(origin.address, origin.connection, weight) {
             return Err(self.overloaded(host, Rule::Space).into());
@@ -415,8 +418,8 @@ impl Gateway {
         self.counts.saved += 1;
         if let Status::Pending(_) = report.status {
             let watches = &mut self.groups.get_mut(&home).expect("a group of the network").watches;
-            let SendTag { origin, arrived_ms, weight, purchase, .. } = *send_tag;
-            let sent = Sent { origin, arrived_ms, weight, purchase };
+            let SendTag { origin, arrived_ms, weight, purchase, has_nonce, .. } = *send_tag;
+            let sent = Sent { origin, arrived_ms, weight, purchase, has_nonce };
             let is_new = watches.add_saved(report.id, sent, send_tag.feed.map(Watcher::Feed));
             send_tag.feed.filter(|_| is_new).inspect(|&feed| self.feeds.expect(feed));
         } else if let Some(feed) = send_tag.feed {

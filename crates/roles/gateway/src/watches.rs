@@ -50,6 +50,7 @@ pub(crate) struct Sent {
     pub(crate) arrived_ms: u64,
     pub(crate) weight: usize,
     pub(crate) purchase: Option<Purchase>,
+    pub(crate) has_nonce: bool,
 }
 
 #[derive(Default)]

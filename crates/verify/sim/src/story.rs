@@ -577,19 +577,20 @@ impl Story {
 impl Story {
     /// Makes a call, whose answer [`Story::answer`] waits for.
     pub fn begin(&mut self, gateway: u16, call: impl Method) -> CallId {
-        self.begin_request(gateway, call.into())
+        self.begin_request(gateway, None, call.into())
     }
 
-    fn begin_request(&mut self, gateway: u16, request: Request) -> CallId {
+    /// With no `connection`, it gets one of its own.
+    fn begin_request(&mut self, gateway: u16, connection: Option<u64>, request: Request) -> CallId {
         self.counter += 1;
-        let origin = Origin::new(self.counter, Ipv4Addr::LOCALHOST.into());
+        let origin = Origin::new(connection.unwrap_or(self.counter), Ipv4Addr::LOCALHOST.into());
         self.world.call(gateway, CallId(self.counter), origin, request);
         CallId(self.counter)
     }
 
     /// Waits for the answer to a call of the method `M`.
     pub fn answer<M: Method>(&mut self, call: CallId) -> Result<M::Output, ApiError> {
-        self.wait_for("an answer", |story| story.answers.contains_key(&call));
+        self.wait_for("an answer", |story| story.has_answer(call));
         self.answers.remove(&call).expect("it was waited for").map(M::output)
     }
 
@@ -606,12 +607,22 @@ impl Story {
 
     /// Calls one of Ethereum's methods on `ledger` through gateway 0. [`Story::eth_answer`] waits for the answer.
     pub fn begin_eth(&mut self, ledger: Name, method: EthMethod) -> CallId {
-        self.begin_request(0, Request::Eth(EthCall { ledger, method }))
+        self.begin_request(0, None, Request::Eth(EthCall { ledger, method }))
+    }
+
+    /// The same on a `connection` that stays open.
+    pub fn begin_eth_on(&mut self, gateway: u16, connection: u64, ledger: Name, method: EthMethod) -> CallId {
+        self.begin_request(gateway, Some(connection), Request::Eth(EthCall { ledger, method }))
+    }
+
+    /// Whether the answer to `call` has come, and has yet to be taken.
+    pub fn has_answer(&self, call: CallId) -> bool {
+        self.answers.contains_key(&call)
     }
 
     /// Waits for the answer to such a call.
     pub fn eth_answer(&mut self, call: CallId) -> Result<EthResult, ApiError> {
-        self.wait_for("an answer", |story| story.answers.contains_key(&call));
+        self.wait_for("an answer", |story| story.has_answer(call));
         self.answers.remove(&call).expect("it was waited for").map(|reply| match reply {
             Reply::Eth(result) => result,
             other => panic!("{other:?} answers one of Ethereum's methods"),

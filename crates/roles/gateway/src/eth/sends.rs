@@ -190,12 +190,17 @@ impl RawSend {
             }
             _ => None,
         };
-        let queries = [Query::HasLanded { hash }].into_iter().chain(details);
+        // Behind a gap, no wrapper had landed by the cut. Such failures come by the thousand, and a search for each would
+        // keep their senders from filling the gaps.
+        let may_have_landed = reason != Reason::NotFound;
+        let queries = may_have_landed.then_some(Query::HasLanded { hash }).into_iter().chain(details);
         let questions = queries.map(|query| (self.chain.ledger, self.chain.request(&query))).collect();
         let judge = move |heard: Vec<Heard>| {
             let bytes = heard.iter().map(encoded_bytes).sum();
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
-            match answers.next().flatten() {
+            let has_landed =
+                if may_have_landed { answers.next().flatten() } else { Some(Answer::Landed(false)) };
+            match has_landed {
                 Some(Answer::Landed(true)) => return Ok(self.landed()),
                 Some(Answer::Landed(false)) => {}
                 // It ran, so its nonce was still unused at the cut.

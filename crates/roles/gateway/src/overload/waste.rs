@@ -19,6 +19,9 @@ use crate::{Map, Origin, Seed, watches::Sent};
 const SUSPECTS_PER_S: usize = 4_000;
 /// A record with less waste than this is too short to judge.
 const LEAST_WASTE: usize = 64;
+/// So many failures for a gap in nonces count as one. One refusal for overload opens a gap, which fails all that follow it.
+/// If they counted in full, their sender would be throttled, and that would open more gaps.
+const GAPS_PER_WASTE: usize = 32;
 /// What a new connection may send, whatever its address has done.
 const OPENING_CREDIT: usize = 16;
 /// Enough for a few seconds of a busy client.
@@ -64,6 +67,8 @@ struct Record {
 struct Tally {
     useful: usize,
     wasted: usize,
+    /// What has failed behind a gap, and has not yet been counted as waste.
+    behind_gaps: usize,
 }
 
 impl Waste {
@@ -123,7 +128,8 @@ impl Waste {
     }
 
     /// Notes how a bundle ended.
-    pub(crate) fn note_outcome(&mut self, Sent { origin, weight, purchase, .. }: Sent, status: &Status) {
+    pub(crate) fn note_outcome(&mut self, sent: Sent, status: &Status) {
+        let Sent { origin, weight, purchase, has_nonce, .. } = sent;
         if let (Some(Purchase { seller, .. }), Status::Applied { .. }) = (purchase, status)
             && (self.sold_ms.len() < MAX_SELLERS || self.sold_ms.contains_key(&seller))
         {
@@ -136,6 +142,10 @@ impl Waste {
                 // Losing a race for a seat is what honest buyers do.
                 Reason::SoldOut | Reason::SeatTaken => true,
                 Reason::Reverted => is_at_a_seller(failure.step),
+                // Before format 10, a ledger gives `held` for a gap.
+                Reason::NotFound | Reason::Held if has_nonce => {
+                    return self.update(origin, |record| record.outcomes.add_behind_gap(weight));
+                }
                 // A ledger's outage, policy or cap says nothing of the sender, and nor does a change of mind.
                 Reason::Expired
                 | Reason::Vetoed
@@ -201,6 +211,12 @@ impl Record {
 impl Tally {
     fn add(&mut self, weight: usize, is_useful: bool) {
         *(if is_useful { &mut self.useful } else { &mut self.wasted }) += weight;
+    }
+
+    fn add_behind_gap(&mut self, weight: usize) {
+        self.behind_gaps += weight;
+        self.wasted += self.behind_gaps / GAPS_PER_WASTE;
+        self.behind_gaps %= GAPS_PER_WASTE;
     }
 
     fn total(self) -> usize {

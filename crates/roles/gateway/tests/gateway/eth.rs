@@ -138,9 +138,62 @@ fn a_wrapper_passes_the_check_of_signatures_only_if_it_names_the_true_parties() 
 
 #[test]
 fn a_transaction_that_has_landed_in_another_wrapper_gets_its_hash_whatever_became_of_this_one() {
-    for &reason in Reason::ALL {
+    // A nonce that is still to come has landed in none.
+    for &reason in Reason::ALL.iter().filter(|&&it| it != Reason::NotFound) {
         assert_eq!(Scene::of_failure(reason, Some(true), None), its_hash(), "{reason:?}");
     }
+}
+
+fn send_nonce(stage: &mut Stage, nonce: u64) -> CallId {
+    let method = EthMethod::Send(transaction_with(nonce).into());
+    stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }))
+}
+
+#[test]
+fn a_failure_behind_a_gap_is_told_without_a_search() {
+    let answer = Scene::of_failure(Reason::NotFound, None, Some(&Answer::Word(U256::ONE)));
+    assert_eq!(answer, failed(Reason::NotFound, "nonce too high: next nonce 1, tx nonce 5"));
+}
+
+#[test]
+fn failures_behind_gaps_are_waste_only_if_next_to_nothing_lands() {
+    for (lands_one_in, is_waste) in [(10, false), (1000, true)] {
+        let (Scene { mut stage, .. }, first) = Scene::sending();
+        stage.judge(&first, &Ok(APPLIED));
+        let (mut nonces, mut admitted) = (NONCE + 1.., 0);
+        for _ in 0..10 {
+            nonces.by_ref().take(500).for_each(|nonce| _ = send_nonce(&mut stage, nonce));
+            stage.pass(100);
+            for asked in stage.all_asked(MONEY) {
+                if matches!(asked.request, Request::Query { .. }) {
+                    stage.respond(&asked, said(&Answer::Word(U256::ZERO)));
+                    continue;
+                }
+                stage.judge(&asked, &Ok(PENDING));
+                let end = |bundle| {
+                    admitted += 1;
+                    let gap = Status::Failed(Failure::at(1, MONEY, Reason::NotFound));
+                    (id_of(bundle), if admitted % lands_one_in == 0 { APPLIED } else { gap })
+                };
+                stage.notify(MONEY, asked.bundles().iter().map(end).collect());
+            }
+        }
+        assert_eq!(admitted < 5000, is_waste, "{admitted} were admitted");
+    }
+}
+
+/// Known issue 45. Journal: journal/bugs/many-open-nonces.md.
+#[test]
+#[should_panic(expected = "the only nonce that can land was turned back")]
+fn a_full_queue_turns_back_a_senders_highest_nonces_first() {
+    let (Scene { mut stage, .. }, _) = Scene::sending();
+    let calls = Vec::from_iter((0..20_000).rev().map(|nonce| send_nonce(&mut stage, nonce)));
+    for _ in 0..4 {
+        stage.pass(300);
+        stage.all_asked(MONEY).iter().for_each(|save| stage.judge(save, &Ok(PENDING)));
+    }
+    assert!(stage.reply(calls[2100]).is_none(), "a higher nonce has queued and gone on");
+    assert!(stage.reply(calls[19_999]).is_none(), "the only nonce that can land was turned back");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A full block refuses some nonces, and their successors are then *early*: they wait for one that has not come. Sent again in
 //! any order, those would fill block after block. So they get only a share of each. Journal: journal/bugs/raw-sends.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_protocol::{Address, BundleId, CheckedBundle};
 
@@ -20,11 +20,14 @@ pub(super) struct Nonces {
     /// How many singles have each early one, and their sum.
     early: BTreeMap<(Address, u64), usize>,
     early_singles: usize,
+    /// Who has sent early ones, taken in or not.
+    early_senders: BTreeSet<Address>,
     pub(super) has_refused: bool,
 }
 
 impl Nonces {
-    /// Takes a single in, unless it is early and `max_early` others are.
+    /// Takes a single in, unless it is early and has no place among the `max_early`. Once half of those are taken,
+    /// senders have equal shares, each for the nonces just after its gap. Those are the likeliest to land.
     pub(super) fn take(&mut self, Turn { sender, nonce, next_nonce }: Turn, max_early: usize) -> bool {
         let mut gap = self.gaps.get(&sender).map_or(next_nonce, |&gap| gap.max(next_nonce));
         if nonce == gap {
@@ -34,7 +37,9 @@ impl Nonces {
             }
             self.gaps.insert(sender, gap);
         } else if nonce > gap {
-            if self.early_singles >= max_early {
+            self.early_senders.insert(sender);
+            let is_near = nonce - gap <= max_early.div_ceil(self.early_senders.len()) as u64;
+            if self.early_singles >= if is_near { max_early } else { max_early / 2 } {
                 self.has_refused = true;
                 return false;
             }

@@ -35,6 +35,7 @@ mod narrow_links;
 mod old_disks;
 mod old_history;
 mod old_machines;
+mod open_nonces;
 mod other_rules;
 mod outages;
 mod partitions;
