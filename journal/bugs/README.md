@@ -255,3 +255,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [No backup succeeded over a slow line to the archives](backups-on-a-slow-line-to-the-archives.md)
 - [`status` was content with two replicas](content-with-two-replicas.md)
 - [After a rebuild, sound replicas stopped as diverged](a-rebuild-condemned-sound-replicas.md)
+- [Senders with many open nonces stalled](many-open-nonces.md)
+- [The indexer lists an open part before the singles that ran ahead of it](history-order-on-evm-ledgers.md)
