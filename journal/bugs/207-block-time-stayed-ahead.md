@@ -14,6 +14,10 @@ leaves block time behind for a day after each restart of the whole network, whic
 
 **What remains.** Clocks that are an hour ahead for over a minute, or a year ahead for over a day, are followed. Block time then stands still until the true time arrives.
 
+**Why no rule is always right.** In one run all machines are suspended for an hour, and wake with right clocks. In another all their clocks step an hour ahead. The nodes see the same in both.
+In the first, block time must catch up after some time, or nothing that reads it ever lands. Let the second run's clocks be mended just after that time: block time is then ahead, and cannot fall.
+A slower leap only trades one run's wait for the other's. It is the same with witnesses that disagree, since those may be the ones that are behind.
+
 The leader raises an alarm while block time is 30 s or more ahead of its slot (`block_time_that_stands_still_raises_an_alarm_until_the_clocks_catch_up`).
 
 **The same elsewhere.** A genesis could have a `timestamp` in the future, which stopped block time from the first block. A new ledger now refuses that by name

@@ -15,3 +15,6 @@ So on a ledger that is founded in format 10, a call that reads it fails by name.
 `randomness_is_refused_by_name_unless_the_ledger_has_blocks_of_format_9` shows both.
 
 The script that showed EIP-2935's zero now stops as it sets up its network. That is right: its genesis has the contract, and is refused.
+
+**Old blocks cannot be mended** (known issue 95). A step's `s` of 0 is in its hash, and so in its block's roots and in every later block's hash. go-ethereum works a transaction's hash out from its fields.
+Served with any other signature, the step would decode to a hash that no receipt has, which is a wrong answer in place of an error. `go_ethereum_takes_the_steps_of_a_block_from_before_the_switch` is an expected failure.

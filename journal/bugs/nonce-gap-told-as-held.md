@@ -24,4 +24,8 @@ Always waiting was rejected: all payments of one slot would then get the same no
 
 **What remains.** A transaction can pass that trial and still fail, because another's runs before it in the cut. So can a fifth one, a heavy one, or one whose leader has no time for the trial. Its successor then fails, truly, as *nonce too high*.
 
+**Why no answer is always right.** Take two runs that are the same until the answer, with nonce 0 saved. In one, a bundle comes afterwards and spends the balance before the cut.
+The answer 1 is wrong there, and the answer 0 is wrong in the other run. Only the cut tells them apart, and waiting for it makes equal payments one, which is worse.
+`a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction_revert` is an expected failure. This does not cover a fifth or a heavy one, which only the budget keeps from being tried.
+
 **Test.** `a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert`.

@@ -16,6 +16,8 @@ pub(crate) struct Eth {
     bundle: Option<BundleId>,
     /// What blocks from 3 on have in its place. With it, the ledger's own block vanishes once block 2 is first asked for.
     later: Option<BundleId>,
+    /// What those blocks have, if the ledger's own is to stay.
+    settled_late: Option<BundleId>,
     minted: U256,
     has_too_many_logs: bool,
     /// Whether the first connection never gets the block.
@@ -47,7 +49,7 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
             }
             let is_behind = *eth.first_connection.get_or_insert(connection) == connection && eth.lags;
             let is_later = parameters.sequence().next::<U256>().is_ok_and(|number| number > 2);
-            let bundle = eth.later.filter(|_| is_later).or(eth.bundle);
+            let bundle = eth.later.or(eth.settled_late).filter(|_| is_later).or(eth.bundle);
             let transaction = json!({ "hash": B256::ZERO, "bundleId": bundle });
             match method {
                 "eth_getBlockByNumber" if is_behind => Ok(Value::Null),
@@ -128,4 +130,22 @@ async fn a_read_that_fails_between_two_eth_blocks_is_repeated_whole() {
 
     stage.caught_up(0).await;
     assert_eq!(stage.ask(GetHoldings { account: ALICE }).await.value.tokens[0].amount, "2");
+}
+
+/// Known issue 145. Journal: journal/bugs/history-order-on-evm-ledgers.md.
+#[tokio::test]
+#[should_panic(expected = "the part ran last")]
+async fn a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it() {
+    let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
+    let single = Bundle { steps: vec![Step::call(ledger, ALICE, SELLER, &[1][..])], ..payment(ALICE, 1) };
+    let mut bought = payment(ALICE, 1);
+    bought.steps.extend(single.steps.clone());
+    stage.gateway.chains().add_ledger(ledger, kind::EVM);
+    let [bundle, settled_late] = [&single, &bought].map(|it| Some(stage.id(it)));
+    stage.gateway.chains().eth = Eth { bundle, settled_late, ..Eth::default() };
+    stage.gateway.chains().land(&[&bought]);
+    stage.gateway.chains().land(&[&single]);
+    stage.gateway.chains().land(&[]);
+    stage.caught_up(0).await;
+    assert_eq!(stage.history(ALICE).await, [&bought, &single].map(|it| stage.id(it)), "the part ran last");
 }

@@ -129,6 +129,24 @@ fn a_committed_part_that_fails_raises_an_alarm_and_lands_when_it_can() {
     assert_eq!(ledger.money(1, At::Finalized), Ok(OPENING_MONEY + 5));
 }
 
+/// Known issue 95. Journal: journal/bugs/209-details-of-ethereum.md.
+#[test]
+#[should_panic(expected = "go-ethereum refuses an s of 0")]
+fn go_ethereum_takes_the_steps_of_a_block_from_before_the_switch() {
+    let (mut ledger, old) = (Ledger::found(), checkout(0));
+    ledger.cut(&[]);
+    let link = ledger.link(&[&old]);
+    ledger.settle(link, &[committed(0, &old)]);
+    ledger.cut(&[]);
+    ledger.format = Some(10);
+    ledger.cut(&[]);
+    let (_, steps) = ledger.block(At::Number(2)).unwrap();
+    assert!(
+        !steps[0].executed.envelope().unwrap().signature().s().is_zero(),
+        "go-ethereum refuses an s of 0"
+    );
+}
+
 #[test]
 fn steps_get_an_s_that_go_ethereum_takes_but_a_part_that_is_open_at_the_switch_keeps_its_hashes() {
     let (mut ledger, old, new) = (Ledger::found(), checkout(0), checkout(1));

@@ -463,3 +463,21 @@ fn a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert() {
         assert_eq!(story.eth_answer(send).unwrap().is_ok(), next == 1);
     }
 }
+
+/// Known issue 98. Journal: journal/bugs/nonce-gap-told-as-held.md.
+#[test]
+#[should_panic(expected = "nonce too high: next nonce 0, tx nonce 1")]
+fn a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction_revert() {
+    let mut story = Story::start_with_close(0, network(), genesis(2, 1), CLOSE_MS);
+    let pay = |nonce, amount: u64| {
+        let input = Money::transferCall { to: to_eth(SHOP), value: U256::from(amount) }.abi_encode();
+        raw(1, CASH, RawCall { nonce, to: Some(from_eth(MONEY)), input })
+    };
+    story.wait_until_slot_age(20);
+    story.begin_eth(CASH, pay(0, BALANCE));
+    story.wait_ms(150);
+    let nonce = story.ask_eth(CASH, EthMethod::PendingNonce(to_eth(address(1))));
+    let Ok(Ok(EthReply::Quantity(nonce))) = nonce else { panic!("{nonce:?} is no nonce") };
+    send_checkouts(&mut story, 1..2, CASH);
+    story.ask_eth(CASH, pay(nonce.to(), 1)).unwrap().unwrap();
+}
