@@ -6,7 +6,7 @@ import { sendThroughFailover } from './eth/failover.mjs'
 import { foundry } from './eth/foundry.mjs'
 import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
-import { payAtOnce, payThroughOutage, payTwice, payWhilePaying } from './eth/payments.mjs'
+import { payAtOnce, payThroughOutage, payTwice, payWhilePaying, readReceiptThroughFreeze } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
 import { knownIssue } from './known-issue.mjs'
@@ -24,6 +24,8 @@ describe('an EVM ledger', { concurrency: true }, () => {
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)
+
+test('a receipt that is asked for while its ledger is frozen comes as it wakes', readReceiptThroughFreeze)
 
 test('subscriptions outlast an outage of their ledger, and can be made during it', listenThroughOutage)
 

@@ -69,3 +69,18 @@ export async function payThroughOutage(t) {
   assert.match(receipt.error.message, /may have landed/)
   assert.equal(await call('eth_sendRawTransaction', raw), ethers.keccak256(raw))
 }
+
+export async function readReceiptThroughFreeze() {
+  const hash = await call('eth_sendRawTransaction', await sign(freshAccount(), { nonce: 0 }))
+  const untilLost = async () => {
+    while ((await post(DIRECT_URL, request('eth_gasPrice', []))).error?.code !== -32002);
+  }
+  const { receipt } = await network.struck('SIGSTOP', replicasOf(LEDGER), async () => {
+    await untilLost()
+    const receipt = post(DIRECT_URL, request('eth_getTransactionReceipt', [hash]))
+    await untilLost()
+    return { receipt }
+  })
+  const { result, error } = await receipt
+  assert.equal(result?.transactionHash, hash, error?.message)
+}

@@ -14,7 +14,19 @@
 
 **Rejected.** Reserving every single's whole fuel would have cut payments to a quarter too. Trying each single before it is saved proves nothing, since a contract can loop only at the cut.
 
-**What remains.** Loops in dozens of contracts, each deployed with a grant, still leave little shared fuel. A single that meets an open part is run several times, each with its own fuel, and that is not reserved.
+**Measured.** `scenarios/evm-flood.toml`, with a tenth of its accounts, and the whole network and the driver on three cores. Each cell is one run of a release build. None had a violation.
+
+| share of its rates | | 0.2.0 | with the fixes |
+| --- | --- | --- | --- |
+| 0.1 | longest checkout; bounds missed | 1.2 s; none | 1.2 s; none |
+| 0.4 | the same | 1.4 s; none | 1.5 s; none |
+| 1 | longest checkout and transfer | 62 s and 63 s | 22 s and 26 s |
+| 1 | checkouts and transfers refused | 52% and 69% | 31% and 52% |
+| 1 | checkouts that failed; elections | 543; 14 | 0; 1 |
+
+The full rates were not run without the flood, so three cores' own share in that is unknown. In the independent check's `flood:heavy`, `loops_delay_no_single` had 32 breaches on 0.2.0, and none with the fixes.
+
+**What remains.** Loops in dozens of contracts, each deployed with a grant, still leave little shared fuel (`endless_loops_in_a_hundred_contracts_leave_fuel_for_a_heavy_part`). A single that meets an open part is run several times, each with its own fuel, and that is not reserved.
 The ledger's money is trusted not to loop. Looping parts still take the time of checks, so checkouts can wait.
 
 **A lead that was not a bug any more.** 24,000 raw sends that revert with 60 kB each had taken a gateway to 973 MB. Their answers now count against its memory for fetched and unread answers, and the same script reaches 264 MB.

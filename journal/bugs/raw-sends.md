@@ -33,6 +33,18 @@ So more are refused at the moment of waking than in the best runs before. Gatewa
 
 Refusing a used nonce before it is saved would also keep copies out of the block. That needs a new refusal in the API, and was not built.
 
+## Reads of receipts that failed
+
+A gateway that takes a ledger for lost failed every read of it at once, and the table above shows it doing so again just after the waking.
+A read of a receipt now waits for a leader (`read_patiently` in `rpc/eth_calls.rs`), which was added for stock tools' payments.
+
+To check that, a ledger was frozen three times for 3 s, each followed by a silence of 0.8 s like a long cut's. Of 200 reads spread over 20 s, 112 failed with -32002 on 0.2.0, and none since.
+"a receipt that is asked for while its ledger is frozen comes as it wakes" in `e2e/eth.test.mjs` fails on 0.2.0 too. The full `evm-checkout` was not run again.
+On three cores, at 2,000 and 5,000 transfers a second, the driver's own reads failed on neither build.
+
+The refusals remain (known issue 44). On those three cores most came from the gateways' rule of delay, and not from a full block: up to half of all transfers, and the longest wait was 20 s.
+`a_ledger_that_wakes_takes_all_that_it_has_missed` is an expected failure.
+
 ## Many open nonces
 
 A full block refuses some nonces. Their successors are saved, wait for them in vain, and fail as `held`, which counts as waste. Sent again, they take the next block's room.

@@ -62,3 +62,13 @@ fn an_access_list_costs_fuel() {
     });
     assert_eq!((before, now), (2, 706));
 }
+
+/// Known issue 40. Journal: journal/bugs/endless-loops.md.
+#[test]
+#[should_panic(expected = "the loops have left too little fuel")]
+fn endless_loops_in_a_hundred_contracts_leave_fuel_for_a_heavy_part() {
+    let (ledger, mut calls) = flooded(10, 100);
+    calls.push(ledger.poke(0, &[]));
+    let parts = Vec::from_iter(calls.into_iter().map(|call| ledger.part([call])));
+    assert_eq!(ledger.check(&parts).last(), Some(&Yes), "the loops have left too little fuel");
+}

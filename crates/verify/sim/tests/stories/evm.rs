@@ -481,3 +481,21 @@ fn a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction
     send_checkouts(&mut story, 1..2, CASH);
     story.ask_eth(CASH, pay(nonce.to(), 1)).unwrap().unwrap();
 }
+
+/// Known issue 44. Journal: journal/bugs/raw-sends.md.
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn a_ledger_that_wakes_takes_all_that_it_has_missed() {
+    let block_size = BlockSize { singles: 24, ..BlockSize::default() };
+    let policy = StandardPolicy { block_size, ..StandardPolicy::default() };
+    let mut story = Story::start_with_policy(0, network(), genesis(60, 1), (CASH, policy));
+    story.members(CASH).into_iter().for_each(|id| story.freeze(id, true));
+    story.wait_ms(3000);
+    let send = |user| raw(user, CASH, RawCall { nonce: 0, to: Some(SHOP), input: Vec::new() });
+    (0..60).for_each(|user| assert!(story.ask_eth(CASH, send(user)) == Err(ApiError::Unavailable)));
+    story.members(CASH).into_iter().for_each(|id| story.freeze(id, false));
+    story.wait_ms(500);
+    for call in Vec::from_iter((0..60).map(|user| story.begin_eth(CASH, send(user)))) {
+        story.eth_answer(call).unwrap().unwrap();
+    }
+}
