@@ -157,7 +157,7 @@ fn a_failure_behind_a_gap_is_told_without_a_search() {
 
 #[test]
 fn failures_behind_gaps_are_waste_only_if_next_to_nothing_lands() {
-    for (lands_one_in, is_waste) in [(10, false), (1000, true)] {
+    for (lands_one_in, is_waste) in [(50, false), (1000, true)] {
         let (Scene { mut stage, .. }, first) = Scene::sending();
         stage.judge(&first, &Ok(APPLIED));
         let (mut nonces, mut admitted) = (NONCE + 1.., 0);
