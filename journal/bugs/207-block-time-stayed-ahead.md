@@ -12,7 +12,10 @@ leaves block time behind for a day after each restart of the whole network, whic
 
 **Cost.** After the whole network was down for a day, block time is a day behind for 24 minutes, and [nothing that reads it can land](calls-beat-their-deadlines.md).
 
-**What remains.** Clocks that are an hour ahead for over a minute, or a year ahead for over a day, are followed. Block time then stands still until the true time arrives.
+**A step that witnesses deny** was followed all the same. It now does not begin to last while most gateways and most builder groups deny it
+(`block_time_does_not_follow_a_step_for_as_long_as_its_witnesses_deny_it`). If both are behind after an outage, block time is held back until they are corrected.
+
+**What remains.** Without such witnesses, clocks that are an hour ahead for over a minute, or a year ahead for over a day, are followed. Block time then stands still until the true time arrives.
 
 **Why no rule is always right.** In one run all machines are suspended for an hour, and wake with right clocks. In another all their clocks step an hour ahead. The nodes see the same in both.
 In the first, block time must catch up after some time, or nothing that reads it ever lands. Let the second run's clocks be mended just after that time: block time is then ahead, and cannot fall.

@@ -14,7 +14,7 @@ Found by: a review of known issues 8 and 17 to 20, whose expected failures showe
 | Two voters kept to the wrong clock while gateways and witness groups disagreed or were silent. | The archives' clocks went unused. | Any two of the three kinds choose between the two clocks, or the archives if nobody else has been heard. | four in `two_voters.rs` |
 
 **Cost.** While clocks disagree, a transaction that has truly expired is told to come again too, and a gateway does not count it as waste.
-With right clocks: for a day after the whole network was down for 10 s to 10 minutes, a bundle that cannot land fails as `expired` that much late.
+With right clocks: for a day after a builder group was down for 10 s to 10 minutes, unless most ledgers that ran through that have been heard since, a bundle that cannot land fails as `expired` that much late.
 
 **A first version** went by the gateways' time as it was first heard. Gateways that had stepped back and were then corrected held up saved singles,
 and `a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired` failed. Their step back is now followed.
@@ -22,6 +22,15 @@ and `a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired` failed.
 **The checks.** The check of the record no longer excuses a refusal as expired because witnesses were ahead, a liar told a wrong time, or a second was closed.
 In those cases the simulator's client now sends again, and the monitor does not time a single that got the new refusal. The old one ended its timing too.
 It also does not time one that got that refusal within two slots of its expiry by its ledger's time.
+
+## What the fixes first missed
+
+| found by | how it showed | fix | test |
+| --- | --- | --- | --- |
+| An independent test of the fixes | After an outage of the builder group alone, a bundle for a down ledger expired 29 s late. | A step that witnesses have once borne out lengthens no life. | `a_bundle_expires_on_time_after_a_builder_outage_…` |
+| Seed 153 of `failing_leaders_leave_slack_…` | With right clocks, a single was told to come again. A follower woke from a pause, and passed on old readings. | A reading that is passed on does not replace a recent one that is well ahead of it. | that seed |
+| Seed 54 | A builder group that was ahead was first heard between a single's saving and its cut, and the single stayed pending. | A leader that has just cut without its witnesses does so once more, as if their word had come a slot later. | `a_single_is_final_…_first_heard_after_its_saving` |
+| Reading, for that seed | The same with a gateway that was silent at the saving. | Its last word counts for refusals. | `no_single_is_saved_that_a_gateway_…` |
 
 ## Three attempts that failed
 
@@ -43,7 +52,6 @@ Each made expected failures pass, and broke a story that now stays in the tests.
 | The three `…_have_always_been_ahead`, and `…_lies_that_the_gateways_are_right` (18) | Its witnesses are an hour ahead. | Its machines and the archives' were founded an hour behind, or stood still for that long. | The same. |
 | `a_ledger_that_was_founded_ahead_with_the_gateways_…` (18) | It is put right. | It was right, and now goes as far behind as the builder group and archives always were. | The same. |
 | The two `…_when_the_true_time_catches_up` (18) | All were two minutes ahead, and are put right. | All were right, and go two minutes behind. An id of a closed second has then expired, and may have been called *never*. | The same. |
-| `…_are_first_heard_after_its_saving` (18) | The witnesses are ahead, and `expired` is false. | The ledger is behind, and landing is late. | The single waits. |
 | `one_fast_clock_of_two_…_builder_group_and_archives_are_as_fast` (19) | Those are a minute fast. | They were slow and are put right, and the other clock and the gateways are still slow. | A refusal, to retry. |
 | `what_expired_during_an_outage_of_the_whole_network_…` (20) | All are off for an hour. | All boot an hour ahead, and `expired` is false. | It stays pending. |
 

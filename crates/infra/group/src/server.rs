@@ -586,6 +586,11 @@ impl<L: Leader> Server<L> {
                 return newer.into_iter().for_each(|it| Message::Newer(it.clone()).send(host, from));
             }
             Message::Newer(told) if route.relays() == 0 => return self.hear_newer(from, &told),
+            Message::Time { reading, .. }
+                if route.relays() > 0 && self.readings.is_outdated(from, reading, host.uptime_ms()) =>
+            {
+                return;
+            }
             Message::Time { reading, pass_on } => {
                 self.readings.hear(&self.newest.network, from, reading, host.uptime_ms());
                 self.review_outside_time(host);

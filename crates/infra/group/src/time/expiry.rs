@@ -3,10 +3,12 @@
 //! A group cannot tell whether its own clocks are wrong, or its witnesses'. So it takes nothing that may have expired,
 //! and says *expired* only where they agree. In between, the sender is told to send again.
 
+use std::mem;
+
 use sb_protocol::{BundleId, Refusal, Status};
 
 use crate::{
-    Command, Context, Leader, RoleState,
+    Command, Context, Leader, OutsideTime, RoleState,
     time::running::{AGREEMENT_MS, CUT_SLACK_MS, TimeBounds},
 };
 
@@ -45,6 +47,17 @@ impl<L: Leader> Context<'_, L> {
         self.bounds().earliest_ms.max(self.passed_ms())
     }
 
+    /// The outside time to log with a cut. If the last cut `was_unwitnessed`, witness groups that are ahead count only from
+    /// the next, as if they had been heard a slot later. What was saved before they were heard could neither land nor fail.
+    pub fn outside_time_for_cut(&self, was_unwitnessed: &mut bool) -> OutsideTime {
+        let mut outside_time = self.outside_time();
+        // A witness group that has logged no time yet tells 0, to which the age of its word is added.
+        if mem::replace(was_unwitnessed, self.witnessed_ms() <= self.host.uptime_ms()) {
+            outside_time.groups_from_ms.take_if(|it| *it > self.time_ms() + AGREEMENT_MS);
+        }
+        outside_time
+    }
+
     /// Like [`Context::propose`], for a command that lands transactions. It lands none that has expired by
     /// [`Self::earliest_ms`], provided that it carries the [`Self::outside_time`].
     pub fn propose_landing(&mut self, command: <L::RoleState as RoleState>::Command) {
@@ -57,7 +70,7 @@ impl<L: Leader> Context<'_, L> {
         });
     }
 
-    /// A second before the latest time that is shown by sources which [`crate::OutsideTime`] lacks, or 0.
+    /// A second before the latest time that is shown by sources which [`OutsideTime`] lacks, or 0.
     /// It ignores a step forward of the gateways' clocks, which would hold up singles that are saved already.
     fn passed_ms(&self) -> u64 {
         let (now_ms, outside_time) = (self.host.uptime_ms(), self.outside_time());

@@ -155,6 +155,14 @@ impl Readings {
         }
     }
 
+    /// Whether `reading` is well behind a recent one of the same witness. If another replica has passed it on, it was held up there.
+    pub(crate) fn is_outdated(&self, from: NodeId, reading: TimeReading, now_ms: u64) -> bool {
+        let held =
+            if from.is_gateway() { self.gateways.get(&from.number) } else { self.groups.get(&from.group) };
+        reached_by_most(&[held], now_ms, |it| it.time_ms)
+            .is_some_and(|it| it > reading.time_ms.saturating_add(TELL_EVERY_MS))
+    }
+
     /// Says whether it is worth working out anew what most witnesses say. The archives' time comes with no reading.
     pub(crate) fn is_review_due(&mut self, now_ms: u64) -> bool {
         let is_due = now_ms >= self.review_ms;
@@ -223,10 +231,12 @@ impl Readings {
         network.gateways.iter().map(|number| self.gateways.get(number)).collect()
     }
 
-    /// What all would say if the witness groups that have fallen silent were heard again, and had not changed.
+    /// What all would say if the witnesses that have fallen silent were heard again, and had not changed.
     pub(crate) fn by_last_words(&self, network: &Network, group: Name, now_ms: u64) -> OutsideTime {
         let groups_from_ms = self.groups_word(network, group, now_ms).last_believed_ms;
-        OutsideTime { groups_from_ms, ..self.outside_time(network, group, now_ms) }
+        let heard = self.of_gateways(network).into_iter().flatten();
+        let gateways_from_ms = reached_by(heard, network.gateways.len(), now_ms, |reading| reading.time_ms);
+        OutsideTime { gateways_from_ms, groups_from_ms, ..self.outside_time(network, group, now_ms) }
     }
 
     /// The time that most witness groups of `group` have reached. It can take `group` ahead, so half are too few.

@@ -36,7 +36,7 @@ const LEAP_PER_LASTED: u64 = 60;
 const DRAINED_AFTER_MS: u64 = 60_000;
 /// How far history has come is noted this many times in one retention, at most.
 const NOTES_PER_RETENTION: u64 = 256;
-/// From this format on, a step forward does not shorten a bundle's life, and witness groups can deny a step back.
+/// From this format on, a step forward does not shorten a bundle's life, and witnesses can deny a step.
 const DOUBTS_MORE_FROM_FORMAT: u16 = 10;
 
 /// A leader's housekeeping, about once a second.
@@ -130,11 +130,14 @@ impl RunningTime {
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize, format: u16) -> u64 {
         self.now_ms += tidy.ran_ms;
         self.note_time(time_ms);
+        let doubts_more = format >= DOUBTS_MORE_FROM_FORMAT;
+        if doubts_more && ids_in_memory < CONVINCING_IDS {
+            self.doubt_anew(&tidy.outside_time);
+        }
         // Gateways share machines with replicas, so their word alone does not bear out a step, either way.
         let groups_ms = tidy.outside_time.groups_from_ms.unwrap_or(0);
         let undoubted_ms = self.believed_ms().max(groups_ms);
-        let has_gone_behind =
-            format >= DOUBTS_MORE_FROM_FORMAT && self.carried_ms().min(groups_ms) > time_ms + AGREEMENT_MS;
+        let has_gone_behind = doubts_more && self.carried_ms().min(groups_ms) > time_ms + AGREEMENT_MS;
         if let Some(agreed_ms) = tidy.outside_time.gateways_from_ms
             && agreed_ms.abs_diff(time_ms) < AGREEMENT_MS
             && time_ms.saturating_sub(undoubted_ms) <= BELIEVED_STEP_MS
@@ -152,6 +155,20 @@ impl RunningTime {
 
         self.doubted_ms = time_ms - self.believed_ms();
         self.believed_ms()
+    }
+
+    /// A step has not begun to last while most gateways and most witness groups deny it.
+    fn doubt_anew(&mut self, outside_time: &OutsideTime) {
+        let Some((one_ms, other_ms)) = outside_time.gateways_until_ms.zip(outside_time.groups_until_ms)
+        else {
+            return;
+        };
+        let denied_ms = one_ms.max(other_ms).saturating_add(BELIEVED_STEP_MS);
+        for step in self.steps.iter_mut().skip(1) {
+            if self.now_ms.saturating_add_signed(step.ahead_ms) > denied_ms {
+                step.since_ms = self.now_ms;
+            }
+        }
     }
 
     /// The last time that most gateways agreed with, plus the running time since, or 0. The running time never
@@ -259,10 +276,12 @@ impl RunningTime {
     /// A single cannot wait for that long.
     pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64, format: u16) -> Deadline {
         let life_ms = |from_ms| (u64::from(id.expiry_s()) * 1000).saturating_sub(from_ms);
-        let unstepped_life_ms = life_ms(self.believed_ms());
+        // The carried time has the steps that witnesses have borne out.
+        let unstepped_ms = self.believed_ms().max(self.carried_ms());
+        let unstepped_life_ms = life_ms(unstepped_ms);
         let may_be_ahead = format >= DOUBTS_MORE_FROM_FORMAT
             && id.single_on().is_none()
-            && self.has_stepped(time_ms)
+            && time_ms > unstepped_ms + BELIEVED_STEP_MS
             && unstepped_life_ms <= self.max_lifetime_ms + BELIEVED_STEP_MS;
         Deadline(self.now_ms + if may_be_ahead { unstepped_life_ms } else { life_ms(time_ms) })
     }

@@ -180,3 +180,22 @@ fn clocks_that_were_an_hour_ahead_for_two_minutes_leave_block_time_right() {
     chain.time_ms -= 3_600_000;
     assert_eq!(chain.lead_s_after(60), 0, "block time stays ahead of the mended clocks");
 }
+
+#[test]
+fn block_time_does_not_follow_a_step_for_as_long_as_its_witnesses_deny_it() {
+    for is_taken_back in [true, false] {
+        let mut chain = Chain::found(10);
+        chain.lead_s_after(3);
+        chain.time_ms += 3_600_000;
+        for _ in 0..120 {
+            let told = Some(chain.time_ms - 3_600_000);
+            (chain.outside_time.gateways_until_ms, chain.outside_time.groups_until_ms) = (told, told);
+            assert_eq!(chain.lead_s_after(1), -3600);
+        }
+        // As after a restart, before they are heard again.
+        chain.outside_time = OutsideTime::default();
+        assert_eq!(chain.lead_s_after(5), -3600);
+        chain.time_ms -= if is_taken_back { 3_600_000 } else { 0 };
+        assert_eq!(chain.lead_s_after(60), 0);
+    }
+}

@@ -772,10 +772,7 @@ fn no_single_is_left_pending_by_witnesses_that_are_ahead_and_were_silent_at_its_
     }
 }
 
-// Known issue: a single that was saved before such witnesses were heard can stay pending.
-// The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
 #[test]
-#[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
 fn a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving() {
     for by_ms in [0, 14_000] {
         assert!(

@@ -134,3 +134,25 @@ fn witnesses_that_are_a_little_off_make_no_single_fail_that_is_in_time_for_its_c
 fn a_builder_group_that_was_founded_ahead_with_the_archives_costs_a_ledger_no_single() {
     assert_good_singles_land(&mut founded_ahead(&[BUILDER, ARCHIVES]));
 }
+
+#[test]
+fn a_bundle_expires_on_time_after_a_builder_outage_that_the_ledgers_bore_out_before_they_fell_silent() {
+    let mut story = three_ledgers();
+    let builders = story.members(BUILDER);
+    reboot(&mut story, &builders, 35_000, 0);
+    story.wait_ms(5000);
+    nodes(&story, &[FEES, TICKETS]).into_iter().for_each(|id| story.kill(id));
+    let bundle = pay_on(&mut story, &[CASH, FEES], 6);
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(8000);
+    assert_eq!(story.tally(&[id]), [("expired", 1)].into());
+}
+
+#[test]
+fn no_single_is_saved_that_a_gateway_which_is_ahead_and_silent_would_hold_up_on_its_return() {
+    let mut story = founded_ahead(&[BUILDER, GATEWAYS]);
+    story.lose(|_, from, _, _| from.is_gateway() && from.number > 0);
+    story.wait_ms(4000);
+    let single = pay_on(&mut story, &[CASH], 60);
+    assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()));
+}

@@ -29,6 +29,8 @@ pub(super) struct Cadence {
     start_ms: i64,
     /// The uptime before which there is no next cut, however the time has stepped.
     may_cut_ms: i64,
+    /// Whether this leader's last cut came before it had heard its witnesses' time.
+    was_unwitnessed: bool,
 }
 
 impl Cadence {
@@ -40,6 +42,7 @@ impl Cadence {
             slot,
             start_ms: start_ms(cx, slot),
             may_cut_ms: cx.inherited_pace_ms().unwrap_or(i64::MIN),
+            was_unwitnessed: false,
         }
     }
 
@@ -85,7 +88,7 @@ impl Cadence {
             slot,
             max_singles: cx.settings.policy.block_size().singles,
             patient_from_ms: in_time_from_ms.max(resent_until_ms),
-            outside_time: cx.outside_time(),
+            outside_time: cx.outside_time_for_cut(&mut self.was_unwitnessed),
         });
         // Otherwise each new leader would have spare cuts of its own.
         if uses_spare {
