@@ -459,6 +459,11 @@ impl Story {
         self.revise(|_| {});
     }
 
+    /// No node that runs has heard of that switch any more.
+    pub fn forget_switch(&mut self) {
+        self.world.format = sb_protocol::format::Format::FIRST;
+    }
+
     /// Names a history store in a new revision, so that each group keeps only so many bytes.
     pub fn keep_history(&mut self, keep_bytes: u64) {
         self.world.keep_bytes = Some(keep_bytes);
