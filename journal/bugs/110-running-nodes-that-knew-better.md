@@ -37,11 +37,10 @@ A ledger that merely restarted while the archives were put back waits too, until
 **Tests.** The stories in `old_machines.rs`, and `a_ledger_that_is_put_back_waits_for_a_builder_group_that_is_20_s_late`, which was an expected failure.
 On real processes, `a_ledger_that_is_newer_than_the_copies_of_all_other_machines_stops_their_builder_group` and `a_node_of_a_later_network_file_is_overheard_and_a_revoked_one_is_not`.
 
-## Three smaller ones
+## Two smaller ones
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| A forgotten single that was sent again was refused as expired. | That refusal is a denial too. | A ledger in doubt answers *outcome unknown*, if its leader has been in doubt ever since it started, and the single had not expired when the archives were last trusted. | `a_forgotten_single_is_not_refused_as_expired_…`, which was an expected failure |
 | Archives that were restarted by hand, each as soon as the last served, stopped bundles while a ledger was down. | Both others had to report a new incarnation, and one had already ended. | An archive says with which incarnations it has caught up. A group trusts it if it trusts those, by the same rule if need be. | `bundles_wait_for_no_ledger_though_each_archive_is_restarted_…` |
 | While a builder group awaited a ledger, commands and `status` blamed the archives. | It counts nothing as archived then. | Its leader names that ledger in a gauge, and so do they. | `a_change_names_the_ledger_that_the_builder_group_awaits_after_a_power_cut` |
 
@@ -57,9 +56,11 @@ In each of these, every node that knows better is down or cut off. When one retu
 - **The copies are from before X was added.** In run B there has never been an X, and the whole network is back, so it must end every saved bundle. In run A that denies one, or decides it again.
   Expected failure: `copies_from_before_a_ledger_was_added_deny_nothing_while_it_is_down`.
 - **The copies are from before the switch to format 10.** What runs is then a network of format 9, with known issue 78.
+  [A fix](110-doubt-in-format-9.patch) has a group doubt after each start of all its replicas. It mends the story, and the seeds of format 9 pass. It is not applied: it has not run beside 0.2.0, and followers never learn that the doubt is over.
   Expected failure: `copies_from_before_the_switch_of_format_deny_nothing_while_all_that_know_of_it_are_down`.
-- **A ledger on a snapshot of its memory refuses a forgotten single as expired.** Tried: also withhold that after a leap of the clocks, by `replica.sure_since_ms().is_none()` in place of `!has_been_sure`.
-  A step of all clocks looks the same, and in seed 64 a healthy ledger's single then had no final answer within 2 s. Expected failure: `a_single_that_snapshots_have_forgotten_is_not_refused_as_expired`.
+- **A forgotten single that is sent again is refused as expired.** [A second attempt](110-forgotten-single-as-expired.patch) answered *outcome unknown* only if the leader had been in doubt since it started.
+  That is so after ordinary restarts too, and in several seeds a healthy ledger's single then had no final answer within 2 s. Its bound on the expiry let some through that it should not have. A final answer of *in doubt* is untried.
+  Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
 
 By reading: archives keep reminders only in memory, and a warning lapses after 3 s. So a ledger that has gone on serves again if most archives stop, or restart while X is down again.
 A node whose certificate was issued by 0.2.0 is not heard by one that does not know it.

@@ -192,7 +192,8 @@ impl<L: Governed> Hosted for Server<L> {
 
 impl From<ServerStatus> for RoleStatus {
     fn from(ServerStatus { replica, gauges, mut troubles, recovery, .. }: ServerStatus) -> Self {
-        troubles.extend(troubles_of(&replica, gauges.iter().any(|it| it.name == AWAITED_GAUGE)));
+        troubles
+            .extend(troubles_of(&replica, gauges.iter().any(|it| it.name == AWAITED_GAUGE && it.value > 0)));
         let health = match (&replica.stoppage, &replica.waiting_for) {
             (Some(stoppage), _) => Health::Down(stoppage.to_string()),
             (None, Some(awaited)) => Health::Down(format!("it waits for {awaited}")),

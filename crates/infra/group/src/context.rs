@@ -143,8 +143,6 @@ pub(crate) struct Resources {
     pub(crate) clock: LeaderClock,
     /// Whether the group may have been put back with its archives, and so must deny nothing.
     pub(crate) may_have_gone_back: bool,
-    /// Whether that has been so ever since this process started.
-    pub(crate) may_be_on_old_disks: bool,
 }
 
 /// A leader's world.

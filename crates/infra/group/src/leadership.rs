@@ -421,7 +421,6 @@ impl<L: Leader> Leadership<L> {
         self.saving.give_back(call.from.number.into(), taken);
         let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
-        let forgotten_from_ms = cx.resources.may_be_on_old_disks.then_some(cx.machine().0.trusted_ms);
         self.tell(cx, (call, None), ids, watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
             let unless_moved =
@@ -432,13 +431,7 @@ impl<L: Leader> Leadership<L> {
                     (id, None) => Ok((id, Status::Pruned)),
                     (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
                     (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
-                        match limits.refusal(&id, status) {
-                            // The gateway then asks for its status, which is withheld.
-                            Refusal::Expired if forgotten_from_ms.is_some_and(|it| !id.is_expired_at(it)) => {
-                                Ok((id, Status::Pruned))
-                            }
-                            refusal => Err(refusal),
-                        }
+                        Err(limits.refusal(&id, status))
                     }
                     (id, Some(status)) => {
                         tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");

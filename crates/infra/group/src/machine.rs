@@ -340,8 +340,6 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) given_up: GivenUp,
     /// The last that a [`Command::TrustArchives`] has named of each archive.
     pub(crate) trusted_archives: Incarnations,
-    /// The time of that command, at which the group had forgotten nothing.
-    pub(crate) trusted_ms: u64,
     /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
     pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
 }
@@ -371,7 +369,7 @@ impl<C: RoleState> GroupMachine<C> {
     fn open(
         (setup, seal_check): &(C::Setup, SealCheck),
         store: &mut Store,
-        ((head, given_up), (trusted_archives, trusted_ms)): ((Head, GivenUp), (Incarnations, u64)),
+        ((head, given_up), trusted_archives): ((Head, GivenUp), Incarnations),
     ) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers, head.late)?;
         let Head { time_ms, running, configuration, witness, latest_saved_s, digest, core, .. } = head;
@@ -390,7 +388,6 @@ impl<C: RoleState> GroupMachine<C> {
             digest,
             given_up,
             trusted_archives,
-            trusted_ms,
             proposed: RefCell::default(),
         })
     }
@@ -482,10 +479,7 @@ impl<C: RoleState> GroupMachine<C> {
             }
             Command::ForkedAt(at_ms) => self.given_up.begin(at_ms.saturating_sub(change.running.doubted_ms)),
             Command::Unfenced(gateways) => self.given_up.unfenced = gateways,
-            Command::TrustArchives(named) => {
-                self.trusted_archives.0.extend(named.0);
-                self.trusted_ms = time_ms.min(change.running.believed_ms());
-            }
+            Command::TrustArchives(named) => self.trusted_archives.0.extend(named.0),
             Command::Pace(wait_ms) => pace = Some((time_ms, wait_ms)),
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
@@ -598,7 +592,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
         let head = &Format::unpack(Medium::Stored, head).expect("a head that passed its checksum");
         let without_archives = || wire::decode(head).or_else(|_| migrate::head(head));
-        let head = wire::decode(head).or_else(|_| without_archives().map(|it| (it, Default::default())));
+        let head = wire::decode(head).or_else(|_| without_archives().map(|it| (it, Incarnations::default())));
         Self::open(setup, store, head.expect("a head that passed its checksum"))
     }
 
@@ -630,8 +624,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         let (ledgers, late, core) =
             (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
         let (given_up, format) = (self.given_up.clone(), self.format);
-        let trusted_archives =
-            Some((self.trusted_archives.clone(), self.trusted_ms)).filter(|(it, _)| !it.0.is_empty());
+        let trusted_archives = Some(self.trusted_archives.clone()).filter(|it| !it.0.is_empty());
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));

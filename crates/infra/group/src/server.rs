@@ -43,7 +43,7 @@ use crate::{
 pub const LATEST_EXPIRY_GAUGE: &str = "latest_expiry_s";
 /// A leader's gauge of [`Replica::archives_untrusted_ms`]. It shows whether the group can spare another archive.
 pub const UNTRUSTED_GAUGE: &str = "archives_untrusted_ms";
-/// A builder's leader has this gauge for each ledger that it must hear before it trusts its restarted archives.
+/// A builder's leader's gauge, which is 1 for each ledger that it must hear before it trusts its restarted archives.
 pub const AWAITED_GAUGE: &str = "awaited_witness";
 
 /// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
@@ -384,11 +384,7 @@ impl<L: Leader> Server<L> {
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
         troubles.extend(self.continuity_trouble());
         troubles.extend(self.memory_trouble());
-        gauges.extend(
-            self.awaited()
-                .filter(|_| self.is_builder())
-                .map(|group| Gauge { ledger: Some(group), ..Gauge::new(AWAITED_GAUGE, 1) }),
-        );
+        gauges.extend(self.awaited_gauges());
         troubles.extend(self.mover.health(&self.replica, &mut gauges));
         if self.room.lack.is_some() {
             troubles
@@ -465,7 +461,6 @@ impl<L: Leader> Server<L> {
             reads: Default::default(),
             clock,
             may_have_gone_back: false,
-            may_be_on_old_disks: false,
         };
         let cx = &mut Context {
             host,

@@ -15,7 +15,7 @@ use sb_replica::{Continuity, archive::Incarnations};
 
 use super::Server;
 use crate::{
-    Acquaintance, Command, Leader, Route, SignedMark, WitnessMessage,
+    AWAITED_GAUGE, Acquaintance, Command, Gauge, Leader, Route, SignedMark, WitnessMessage,
     witness::{ASK_EVERY_MS, witness_groups},
 };
 
@@ -27,8 +27,6 @@ const NEWCOMERS_MS: u64 = 1500;
 #[derive(Default)]
 pub(super) struct Doubt {
     started_ms: u64,
-    /// Whether trusted archives have borne its group out at any time since.
-    has_been_sure: bool,
     inquiry: Option<Inquiry>,
     ask_at_ms: u64,
     /// The last incarnations that this lead has proposed to trust.
@@ -70,15 +68,14 @@ impl<L: Leader> Server<L> {
             named => named.filter(|_| self.lead.is_some() || self.replica.has_applied_its_log()),
         };
         self.replica.trust_archives(named.cloned(), is_strict);
-        if self.replica.awaits_witness() {
+        if self.replica.awaits_witness() && host.format() >= NAMES_ARCHIVES {
             let (network, now_ms) =
                 (self.distances.network.applied_to(&self.newest.network), host.uptime_ms());
             let is_seconded = self.marking.are_archives_seconded(&network, self.group, now_ms)
                 && self.warned_by(now_ms).is_none();
-            self.replica.second_archives(is_seconded || host.format() < NAMES_ARCHIVES);
+            self.replica.second_archives(is_seconded);
         }
         let is_unbroken = self.replica.continuity() == Continuity::Unbroken;
-        self.doubt.has_been_sure |= self.replica.sure_since_ms().is_some();
         self.doubt.is_vouched &= !is_unbroken;
         if self.lead.is_none() || self.replica.machine().is_none_or(|it| it.0.format.number < NAMES_ARCHIVES)
         {
@@ -96,7 +93,6 @@ impl<L: Leader> Server<L> {
         }
         if let Some((_, resources)) = &mut self.lead {
             resources.may_have_gone_back = !is_sure;
-            resources.may_be_on_old_disks = !is_sure && !self.doubt.has_been_sure;
         }
         if cleared != none && cleared != self.doubt.proposed {
             self.doubt.proposed = cleared.clone();
@@ -147,8 +143,17 @@ impl<L: Leader> Server<L> {
     }
 
     /// The witness groups whose silence keeps it in doubt.
-    pub(super) fn awaited(&self) -> impl Iterator<Item = Name> {
+    fn awaited(&self) -> impl Iterator<Item = Name> {
         self.unsworn().map(|(group, _)| group).filter(|_| self.replica.continuity() == Continuity::Broken)
+    }
+
+    pub(super) fn awaited_gauges(&self) -> impl Iterator<Item = Gauge> {
+        let awaited = BTreeSet::from_iter(self.awaited());
+        let ledgers = self.newest.network.ledgers.iter().filter(|_| self.is_builder() && self.is_leading());
+        ledgers.map(move |it| Gauge {
+            ledger: Some(it.name),
+            ..Gauge::new(AWAITED_GAUGE, awaited.contains(&it.name).into())
+        })
     }
 
     pub(super) fn continuity_trouble(&self) -> Option<String> {

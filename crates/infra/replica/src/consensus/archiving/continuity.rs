@@ -29,8 +29,8 @@ pub(super) struct Trust {
     is_unloaded: bool,
     /// Whether only those count for what is archived. The group can then tell nothing while its continuity is broken.
     is_strict: bool,
-    /// Whether witnesses that cannot vouch have at least shown no loss.
-    is_seconded: bool,
+    /// Whether witnesses that cannot vouch have at least shown no loss. `None` in a format that has no such word.
+    is_seconded: Option<bool>,
     /// When trusted archives first bore its group out, since it started or last slept.
     sure_since_ms: Option<u64>,
     /// The round of its last question before that sleep.
@@ -52,7 +52,7 @@ impl Consensus {
     }
 
     pub(crate) fn second_archives(&mut self, is_seconded: bool) {
-        self.archiving.trust.is_seconded = is_seconded;
+        self.archiving.trust.is_seconded = Some(is_seconded);
     }
 
     /// It may have gone on from a snapshot, and so may all that it has heard from the archives.
@@ -167,8 +167,9 @@ impl Consensus {
     pub(super) fn may_start_on_archives(&self) -> bool {
         let trust = &self.archiving.trust;
         trust.is_strict
-            || trust.is_seconded
-            || !trust.incarnations.0.is_empty() && self.continuity() == Continuity::Unbroken
+            || trust.is_seconded == Some(true)
+            || (trust.is_seconded.is_none() || !trust.incarnations.0.is_empty())
+                && self.continuity() == Continuity::Unbroken
     }
 
     /// Whether it has been shown that its group had come further than its own log, or any archive's.
