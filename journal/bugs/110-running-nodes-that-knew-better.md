@@ -64,3 +64,7 @@ In each of these, every node that knows better is down or cut off. When one retu
 
 By reading: archives keep reminders only in memory, and a warning lapses after 3 s. So a ledger that has gone on serves again if most archives stop, or restart while X is down again.
 A node whose certificate was issued by 0.2.0 is not heard by one that does not know it.
+
+## A redrawn seed
+
+In seed 47 of `a_group_that_loses_most_of_its_disks_…`, the only replica with a state was elected, and part of that state was damaged. The others waited for it for ever, and named no remedy since they had a leader. They now name it until that leader has committed something.

@@ -228,7 +228,7 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
         Standing::Good => "a leader, which takes a majority in good standing".into(),
         Standing::Retired => "nothing: it has been removed from its group".into(),
         Standing::Loading => "its state to load".into(),
-        Standing::Fetching if bytes_to_fetch > 0 && consensus.leader().is_none() => format!(
+        Standing::Fetching if bytes_to_fetch > 0 && !consensus.has_leader_committed() => format!(
             "{bytes_to_fetch} bytes of state from its peers. If none has them, start one on a sound disk, or \
              else {ADVICE}"
         ),

@@ -231,6 +231,11 @@ impl Consensus {
         }
     }
 
+    /// Whether it has a leader that has committed anything. One whose damaged state most replicas need never will.
+    pub(crate) fn has_leader_committed(&self) -> bool {
+        self.leader().is_some() && self.reports().any(|report| report.commit.term >= self.raft.term)
+    }
+
     /// The members whose answer to the probe is still missing.
     pub(crate) fn unanswered(&self) -> Vec<u16> {
         let is_missing = |number: &u16| self.peers.get(number).and_then(|peer| peer.fresh_report()).is_none();
