@@ -27,3 +27,5 @@ The stopped ledger's own block is still there, since its outage does not count t
 **Cost.** Disk for the outage's blocks, and those that are not yet pruned are read twice.
 
 **Test.** `the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention`, with and without a restart.
+
+**What is left.** An independent test kept an EVM part open for 60 s, with a retention of 20 s and the indexer 80 ms away. The search for that part's logs went through every block of the outage, and they were pruned meanwhile. No fix was tried.

@@ -65,7 +65,7 @@ impl<'a> OldHistory<'a> {
         }
         let setup = Setup::read(self.operator)?;
         let stores = self.stores(&setup)?;
-        let are_mounted = stores.check_folders();
+        let are_in_use = stores.check_in_use();
         let Filled { bytes, lacking } = stores.fill(&self.own, self.own.lacking(given_up, Depth::Whole)?)?;
         let lost = hashes(&lacking.0);
         let found = &hashes(given_up) - &lost;
@@ -73,7 +73,7 @@ impl<'a> OldHistory<'a> {
             Setup::note_lost_history(self.operator.path(), &setup.lost_history()? - &found)?;
         }
         if !lost.is_empty() {
-            are_mounted?;
+            are_in_use?;
         }
         Ok(Brought { written_bytes: bytes, spared: self.holders(&lost)?, lost })
     }

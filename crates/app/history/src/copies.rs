@@ -63,6 +63,21 @@ impl Copies {
         self.0.iter().try_for_each(|place| place.check_folder())
     }
 
+    /// Fails unless replicas have written to each. A folder that only stands in for a mount proves nothing by what it lacks.
+    pub fn check_in_use(&self) -> Result<()> {
+        self.check_folders()?;
+        let mark = crate::path(crate::mark_of_a_store()?);
+        for place in &self.0 {
+            let is_marked = place.has(mark.as_ref()) == Some(true);
+            ensure!(
+                is_marked,
+                "no replica has written to {} yet: is it the store that the hosts have?",
+                place.location
+            );
+        }
+        Ok(())
+    }
+
     /// Those of the `needed` objects that cannot be shown to be intact in any of them, and whether all have answered.
     pub fn lost(&self, needed: Vec<HistoryObject>) -> (Lacking, bool) {
         self.0.iter().fold((Lacking(needed), true), |(left, is_certain), place| {

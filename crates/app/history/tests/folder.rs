@@ -146,3 +146,13 @@ fn an_object_that_cannot_be_read_keeps_no_other_from_being_copied() {
 
     assert_eq!(lacking().0, objects[..1]);
 }
+
+#[test]
+fn a_folder_that_was_only_filled_does_not_pass_for_the_replicas_store() {
+    let [real, local] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [store, stand_in] = [&real, &local].map(|folder| open(folder.path()));
+    store.visit(HistoryUse::Probe).put(sb_host::HISTORY_PROBE).unwrap();
+    stand_in.fill_from(&store, sb_history::Lacking(vec![put(&store).0])).unwrap();
+
+    assert_eq!([store, stand_in].map(|it| Copies(vec![it]).check_in_use().is_ok()), [true, false]);
+}

@@ -198,6 +198,10 @@ async fn a_restore_fills_a_store_that_gives_errors_for_what_it_lacks() {
     assert!(backed_up.into_iter().all(|(file, bytes)| fs::read(in_store(&file)).ok() == Some(bytes)));
 }
 
+fn mark_of_the_store(fleet: &Fleet) -> PathBuf {
+    fleet.path("store").join(sb_history::path(sb_history::mark_of_a_store().unwrap()).as_ref())
+}
+
 /// Alters the last byte of every file in `folder`.
 fn rot(folder: &std::path::Path) {
     for (file, mut bytes) in files_in(folder) {
@@ -256,6 +260,8 @@ async fn history_that_a_restore_has_given_up_fails_no_later_backup_or_restore() 
     fleet.pay(true).await;
     assert_refused(fleet.run("backup later").await, "mount it, or make it once");
     fs::create_dir(fleet.path("store/history")).unwrap();
+    eventually("a replica has written there", async || mark_of_the_store(&fleet).exists().then_some(()))
+        .await;
 
     fleet.run("backup later").await.unwrap();
 
@@ -298,8 +304,9 @@ async fn a_restore_gives_up_only_what_is_gone_and_the_backup_with_its_last_copy_
     lose_everything(&mut fleet, 0..3).await;
     fs::remove_dir_all(fleet.path("safe/history")).unwrap();
     // No node can write an object again through a link that leads nowhere. One that leads to itself fails reads too.
-    let parts =
+    let mut parts =
         Vec::from_iter(fs::read_dir(fleet.path("store/history")).unwrap().map(|it| it.unwrap().path()));
+    parts.retain(|part| !mark_of_the_store(&fleet).starts_with(part));
     for (out, is_gone) in [("unsure", false), ("restored", true)] {
         for part in &parts {
             fs::remove_dir_all(part).unwrap();
