@@ -19,3 +19,5 @@
 A replica or a command of 0.2.0 behaves as before, so the first refusal stays.
 
 **Tests.** The stories in `prepared_overrides.rs`, and `an_override_whose_command_is_gone_lapses` on real processes. The simulator's random operator still gives the older order, which needs no confirmation.
+
+An independent test of this fix found that 0.2.0 could not read a folder with a confirmation in it. That is now noted only from format 10.

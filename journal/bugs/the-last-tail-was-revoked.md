@@ -16,3 +16,5 @@ While a ledger does not serve, a silent gateway now stays in the network file, a
 The cost: `replace-host` then exits with 2, or is refused if it has no `--address`. A stolen gateway's certificate stays valid for that long.
 
 `replace_host_keeps_a_silent_gateway_until_every_ledger_serves` shows it.
+
+An independent test of this found that an override which had been tried on a dead machine kept that from being replaced. For a silent gateway, only a confirmed override now counts, and only from format 10: `an_override_that_was_tried_on_a_dead_machine_does_not_keep_that_from_being_replaced`.

@@ -141,10 +141,15 @@ impl Deployment {
     fn check_gateway_spared(&self, old: NodeId) -> Result<()> {
         let has_notes = |it: &NodeStatus| it.role.gauges.get("notes_bytes").is_some_and(|&bytes| bytes > 0.0);
         let ledgers = self.file.network.ledgers.iter().map(|ledger| ledger.name);
+        let answer = self.answers.iter().find(|it| it.id == old);
+        // An override that was tried on a dead machine must not keep that from being replaced.
+        let is_overridden =
+            |it| self.estate.overriding.get(&it).is_some_and(|it| it.is_confirmed || answer.is_some());
         let stopped = ledgers
             .filter(|it| !self.file.founding.contains(it))
-            .find(|&it| !self.has_majority(it, None) || self.estate.overriding.contains_key(&it));
-        match stopped.filter(|_| self.answers.iter().find(|it| it.id == old).is_none_or(has_notes)) {
+            .find(|&it| !self.has_majority(it, None) || is_overridden(it));
+        // Gateways keep no tails until the switch of format.
+        match stopped.filter(|_| answer.map_or(!self.may_go_back(), has_notes)) {
             Some(ledger) => bail!(
                 "{old} may have the last copy of singles of {ledger}, which does not serve: first {}",
                 self.way_on(ledger)

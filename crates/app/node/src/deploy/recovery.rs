@@ -14,7 +14,7 @@ use crate::admin::{Admin, NodeStatus, Operation, Standing};
 use crate::files;
 
 /// Programs that have this format can prepare a recovery. Older ones go on by themselves once they have begun.
-const PREPARES_FROM_FORMAT: u16 = 10;
+pub(super) const PREPARES_FROM_FORMAT: u16 = 10;
 /// A prepared recovery lapses after ten times this.
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 
@@ -49,7 +49,9 @@ impl Deployment {
     ) -> Result<bool> {
         let (admin, group) = (self.admin()?, chosen.group);
         let (mut asked_run, mut has_recovered, mut has_met_rival) = (None, true, false);
-        let recovering = persist(patience, async || {
+        // Its task ends with it.
+        let mut renewals = JoinSet::new();
+        persist(patience, async || {
             let Ok(own) = admin.status(chosen).await else {
                 return Ok(Some(self.how_to_start(chosen).unwrap_or(format!("{chosen} to answer"))));
             };
@@ -97,14 +99,14 @@ impl Deployment {
                         has_recovered = false;
                         return Ok(None);
                     }
-                    let (operation, is_informed) = if own.newest_format >= PREPARES_FROM_FORMAT {
-                        (Operation::PrepareOverride, self.inform_chosen(request, own.file).await?)
-                    } else {
-                        (Operation::Override, self.allow_recovery(request, own.file).await?)
-                    };
-                    if !is_informed {
+                    if !self.inform_chosen(request, own.file).await? {
                         return Ok(Some(format!("{chosen} to take the newest network file")));
                     }
+                    let prepares = own.newest_format >= PREPARES_FROM_FORMAT;
+                    if prepares && renewals.is_empty() {
+                        renewals.spawn(keep_renewing(self.operator.admin()?, chosen));
+                    }
+                    let operation = if prepares { Operation::PrepareOverride } else { Operation::Override };
                     let begin = async {
                         for &lead in forged {
                             admin.operate(chosen, Operation::CallForged(lead)).await?;
@@ -121,11 +123,7 @@ impl Deployment {
                 }
             };
             Ok(Some(awaited))
-        });
-        // The task ends with its set.
-        let mut renewals = JoinSet::new();
-        renewals.spawn(keep_renewing(self.operator.admin()?, chosen));
-        recovering.await?;
+        }).await?;
         Ok(has_recovered)
     }
 

@@ -115,13 +115,9 @@ impl Survey {
         Ok(())
     }
 
-    /// Whether every gateway has been heard, and nobody knows more than the log. That is more than a restart asks for.
-    pub(crate) fn shows_no_loss(&self, network: &Network) -> bool {
-        let is_whole = |it| self.heard.contains(&it) && !self.readings[&it].has_gap;
-        self.is_over
-            && !self.lacks_a_mark
-            && self.losses.count + self.losses.unread == 0
-            && network.gateways.iter().copied().map(NodeId::gateway).all(is_whole)
+    /// Whether an override would need no consent, and nobody knows more than the log.
+    pub(crate) fn shows_no_loss(&self) -> bool {
+        self.is_over && !self.lacks_a_mark && !self.losses.needs_consent()
     }
 
     /// Those that have started since the log's end.

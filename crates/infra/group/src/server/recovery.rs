@@ -124,7 +124,7 @@ impl<L: Leader> Server<L> {
         {
             self.replica.refuse_recovery(reason);
         } else if self.replica.is_resuming() {
-            if survey.shows_no_loss(signer.network) {
+            if survey.shows_no_loss() {
                 self.survey = None;
                 self.replica.finish_recovery(Vec::new());
             }

@@ -70,16 +70,15 @@ fn a_prepared_override_waits_for_its_command_and_cannot_be_confirmed_once_there_
 
 #[test]
 fn a_ledger_whose_override_was_declined_goes_on_once_its_disks_and_gateways_are_back() {
-    tell_each([false, true], |is_emptied| {
+    tell_each([(false, false), (true, false), (false, true)], |(is_emptied, has_restarted)| {
         let (mut story, gateway) = (start(2), NodeId::gateway(1));
         cut_off_from_archives(&mut story, CASH);
         let told = pay(&mut story, 1, 1);
         switch_off(&mut story, &[CASH]);
-        story.kill(gateway);
         if is_emptied {
             story.wipe(CASH_0);
         }
-        story.heal();
+        story.lose(move |_, from, to, _| [from, to].contains(&gateway));
         story.boot(CASH_0);
         story.wait_ms(1000);
         assert_eq!(prepare(&mut story, CASH_0), RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
@@ -90,9 +89,21 @@ fn a_ledger_whose_override_was_declined_goes_on_once_its_disks_and_gateways_are_
             Vec::from_iter(story.members(CASH).into_iter().map(|id| story.replica(id).unwrap().generation))
         };
         assert_eq!(generations(&story), [0; 3], "only that gateway could show that these disks are old");
-        story.boot(gateway);
+        if has_restarted {
+            story.kill(gateway);
+            story.wait_ms(100);
+            story.boot(gateway);
+        }
+        story.heal();
         story.wait_ms(5000);
 
+        if has_restarted {
+            return assert_eq!(
+                generations(&story),
+                [0; 3],
+                "its disk could be old, and the operator has declined"
+            );
+        }
         assert_eq!(generations(&story), [2; 3]);
         assert_eq!(story.status(told.id), told.status);
         let leader = story.leader(CASH);
