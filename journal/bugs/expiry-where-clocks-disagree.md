@@ -29,7 +29,8 @@ It also does not time one that got that refusal within two slots of its expiry b
 | --- | --- | --- | --- |
 | An independent test of the fixes | After an outage of the builder group alone, a bundle for a down ledger expired 29 s late. | A step that witnesses have once borne out lengthens no life. | `a_bundle_expires_on_time_after_a_builder_outage_…` |
 | Seed 153 of `failing_leaders_leave_slack_…` | With right clocks, a single was told to come again. A follower woke from a pause, and passed on old readings. | A reading that is passed on does not replace a recent one that is well ahead of it. | that seed |
-| Seed 54 | A builder group that was ahead was first heard between a single's saving and its cut, and the single stayed pending. | A leader that has just cut without its witnesses does so once more, as if their word had come a slot later. | `a_single_is_final_…_first_heard_after_its_saving` |
+| Seed 54 | Archives that were ahead with the gateways were silent at a single's saving, and back for its cut. The single stayed pending. | They count only after that cut. | that seed |
+| Reading, for that seed | A builder group that was ahead was first heard between a single's saving and its cut, and the single stayed pending. | A leader that has just cut without its witnesses does so once more, as if their word had come a slot later. | `a_single_is_final_…_first_heard_after_its_saving` |
 | Reading, for that seed | The same with a gateway that was silent at the saving. | Its last word counts for refusals. | `no_single_is_saved_that_a_gateway_…` |
 
 ## Three attempts that failed

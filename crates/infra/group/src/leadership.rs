@@ -345,6 +345,9 @@ impl<L: Leader> Leadership<L> {
             Ok(id)
         };
         let verdicts = terms.into_iter().map(&mut judge).collect();
+        if !self.gathered.bundles.is_empty() {
+            cx.note_saving();
+        }
         self.gathered.by_ms.get_or_insert(next_cut_ms);
         self.gathered.calls.push(Saving { call, watch, taken, verdicts });
         if self.gathered.is_full() {

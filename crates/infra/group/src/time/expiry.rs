@@ -61,13 +61,21 @@ impl<L: Leader> Context<'_, L> {
     /// Like [`Context::propose`], for a command that lands transactions. It lands none that has expired by
     /// [`Self::earliest_ms`], provided that it carries the [`Self::outside_time`].
     pub fn propose_landing(&mut self, command: <L::RoleState as RoleState>::Command) {
-        let passed_ms = self.passed_ms();
+        let passed_ms =
+            if mem::take(&mut self.resources.clock.has_saved_by_own_time) { 0 } else { self.passed_ms() };
         let is_behind = passed_ms > self.time_ms() && self.machine().0.format.number >= LOGS_PASSED_TIME;
         self.propose_any(&if is_behind {
             Command::OwnAfter(command, passed_ms)
         } else {
             Command::Own(command)
         });
+    }
+
+    /// Notes that new transactions are being saved. A source of [`Self::passed_ms`] that is silent now counts only after
+    /// the next cut, as if it had been heard that much later. Otherwise they could neither land nor fail.
+    pub(crate) fn note_saving(&mut self) {
+        self.resources.clock.has_saved_by_own_time |=
+            self.saves_singles() && self.passed_ms() <= self.time_ms();
     }
 
     /// A second before the latest time that is shown by sources which [`OutsideTime`] lacks, or 0.

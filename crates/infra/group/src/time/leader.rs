@@ -21,12 +21,19 @@ pub(crate) struct LeaderClock {
     shift_ms: i64,
     /// See [`Context::inherited_pace_ms`].
     inherited_pace_ms: Option<i64>,
+    /// See [`Context::note_saving`].
+    pub(super) has_saved_by_own_time: bool,
 }
 
 impl LeaderClock {
     /// Goes on from the time in the log.
     pub(crate) fn new(time_ms: u64, uptime_ms: u64, inherited_pace_ms: Option<i64>) -> Self {
-        Self { taken: Cell::new((time_ms, uptime_ms)), shift_ms: 0, inherited_pace_ms }
+        Self {
+            taken: Cell::new((time_ms, uptime_ms)),
+            shift_ms: 0,
+            inherited_pace_ms,
+            has_saved_by_own_time: false,
+        }
     }
 }
 
