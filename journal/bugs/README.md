@@ -257,3 +257,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [After a rebuild, sound replicas stopped as diverged](a-rebuild-condemned-sound-replicas.md)
 - [Senders with many open nonces stalled](many-open-nonces.md)
 - [The indexer lists an open part before the singles that ran ahead of it](history-order-on-evm-ledgers.md)
+- [The loss of a city could cost bundles one more slot](a-lost-city-cost-a-slot.md)

@@ -7,7 +7,7 @@
 | cause | fix | test, in `stories/failover.rs` |
 | --- | --- | --- |
 | A gateway drops a new lead's notices until that lead has checked the old lead's mark. The gateway's calls had shown that mark already, but the leader answered only a later `Show`. So the first notice was dropped, and the gateway asked again. | A leader also answers an earlier lead's mark that comes with a call. If it has no mark of its own yet, it answers as soon as it has one. | `a_new_leaders_first_cut_is_told_within_four_and_a_half_round_trips`: 191 to 242 ms after the election before, and now under 180 |
-| Nothing is told until the entry that names the lead is archived. `raft` sent its own blank entry alone, and that one a round trip later. | Both go in the first message. | `a_cut_that_a_new_leader_finds_is_told_within_three_round_trips`: 145 to 148 ms before, and now under 120 |
+| Nothing is told until the entry that names the lead is archived. `raft` sent its own blank entry alone, and that one a round trip later. | Both go in the first message. | `a_cut_that_a_new_leader_finds_is_told_within_three_round_trips_and_its_cross_check`: 145 to 148 ms before, and now under 120 |
 | A single could wait on a hold for 1,300 ms from its saving, at any distance. Its way to the leader and back then came out of the time that is kept for an election. | Eight delays between nodes are kept back too. | the seeds |
 
 | seeds 0 to 400 of that test | singles | from 1,400 ms | from 1,500 ms | the test allows | longest, ms |

@@ -306,7 +306,9 @@ impl Slot {
         }
         let has_hope =
             || awaited.is_empty() || awaited.iter().any(|&it| self.liveness.has_hope_for(cx, ledgers, it));
-        Some(cx.uptime_at(*slot, timing.reads_end_ms(cx.since_ms(*slot) >= timing.read_ms && has_hope())))
+        let is_patient = cx.since_ms(*slot) >= timing.read_ms && has_hope();
+        let extra_ms = if is_patient { self.liveness.catching_up_ms(cx) } else { 0 };
+        Some(cx.uptime_at(*slot, timing.reads_end_ms(is_patient) + extra_ms))
     }
 
     /// Notes which ledgers were too `late` for the bulk.

@@ -112,6 +112,13 @@ impl Liveness {
         !self.lagging.contains(&ledger) && self.expects(cx, ledgers, ledger)
     }
 
+    /// How much longer a new leader waits for reads. A ledger's leader that has fallen with its predecessor may first have
+    /// to bring a follower up to date. It comes out of the link's time to spare, which is a tenth of a slot.
+    pub(crate) fn catching_up_ms(&self, cx: &Context) -> u64 {
+        let is_new = cx.host.uptime_ms() < self.since_ms + cx.network.timing().new_leader_ms;
+        if is_new { cx.network.delay_ms.min(cx.network.slot_ms / 50) } else { 0 }
+    }
+
     /// Whether this leader, or some ledger's, is new.
     pub(crate) fn has_just_met(&self, cx: &Context) -> bool {
         cx.host.uptime_ms() < self.met_ms + cx.network.timing().new_leader_ms
