@@ -510,7 +510,9 @@ fn send_to_a_full_block_while_ahead(groups: &[Name], lifetime_s: u32) -> Vec<Sta
     let leader = story.leader(CASH);
     story.wait_until_slot_age(100);
     let singles = [(); 2].map(|()| pay_on(&mut story, &[CASH], lifetime_s));
-    let ids = Vec::from_iter(singles.iter().filter_map(|single| story.send(single).ok()));
+    let ids = Vec::from_iter(singles.iter().filter_map(|single| {
+        story.send(single).inspect_err(|it| assert_eq!(*it, CLOCKS_DISAGREE.into())).ok()
+    }));
     story.change_policy(leader, sb_ledger::StandardPolicy { block_size, ..Default::default() });
     story.wait_ms(1950);
     assert!(ids.iter().all(|&id| story.status(id).is_final()), "it is pending after its second cut");
