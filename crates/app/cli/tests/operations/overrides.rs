@@ -347,8 +347,6 @@ async fn begin_an_override() -> (Fleet, BundleId) {
     fleet.boot(0, "");
     fleet.until_loaded(BEHIND).await;
     kill_override(&mut fleet).await;
-    // As if the command had been that of 0.2.0, whose recovery goes on by itself.
-    fleet.admin().operate(BEHIND, Operation::Override).await.unwrap();
     (fleet, single)
 }
 
@@ -360,9 +358,16 @@ async fn cut_an_override_short() -> (Fleet, BundleId) {
     (fleet, single)
 }
 
+/// As [`begin_an_override`] with the command of 0.2.0, whose recovery goes on by itself.
+async fn begin_a_lasting_override() -> (Fleet, BundleId) {
+    let (fleet, single) = begin_an_override().await;
+    fleet.admin().operate(BEHIND, Operation::Override).await.unwrap();
+    (fleet, single)
+}
+
 /// The same, but the replica fences the archives, and dies of a full disk. Its host is then stopped.
 async fn override_on_a_failing_disk() -> (Fleet, BundleId) {
-    let (mut fleet, single) = begin_an_override().await;
+    let (mut fleet, single) = begin_a_lasting_override().await;
     let (admin, full) = (fleet.admin(), Switches { full_disk: true, ..Switches::default() });
     let run = admin.status(BEHIND).await.unwrap().run;
     admin.switch(BEHIND, full).await.unwrap();
@@ -377,7 +382,7 @@ async fn override_on_a_failing_disk() -> (Fleet, BundleId) {
 
 /// The same, but the replica goes on alone, with no command left to revoke the others.
 async fn carry_an_override_out() -> (Fleet, BundleId) {
-    let (mut fleet, single) = begin_an_override().await;
+    let (mut fleet, single) = begin_a_lasting_override().await;
     boot(&mut fleet, ARCHIVE_HOSTS);
     fleet.leader(PAYMENTS).await;
     (fleet, single)
