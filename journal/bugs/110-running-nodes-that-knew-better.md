@@ -18,7 +18,8 @@ Found by: an independent test of [the first fix](110-old-machines.md), on real p
 - A certificate names the revision for which it was issued. A node listens for half a second to a caller of a later revision than its own, takes its reminders, and only then turns it away.
   A revoked node's certificate is of an earlier revision. That matters, since a stolen host has its group's key, and could sign a mark that stops the group.
 - A builder group makes marks only of what is archived. So archives that lack one have been put back, and they *warn* every ledger. They also show the mark to that group, and refuse its override.
-- While most of a set warn, a ledger neither starts nor answers its gateways, unless it was free of doubt before those archives started and has not slept since.
+- While most of a set warn, a ledger neither starts nor answers its gateways, if it has been in doubt since it started or slept. If the witness is newer than their file, a doubt that has ended since they started counts too.
+  At first that held for any witness, and in seeds 402 and 2227 a false warning stopped ledgers that were in no doubt.
   The ledger that knows better therefore keeps its singles, and so does every ledger after a power cut, whatever is down. A lying ledger cannot cause a warning, since it cannot sign a builder group's mark.
 - A ledger whose archives have restarted also asks the other sets, which may keep the log of a builder group that is down.
 - A state that names no archives waits to be seconded, as one whose archives have restarted does.
@@ -48,7 +49,7 @@ An archive that restarts twice before a group's leader has asked it still breaks
 
 ## What is left
 
-In each of these, every node that knows better is down or cut off. When one returns, the builder group stops, and the ledgers that went on serve nobody.
+In each of these, every node that knows better is down or cut off. When one returns, the builder group stops, and the ledgers that went on serve nobody if they are warned.
 
 - **A ledger goes on without its part, and a forgotten order lands again.** In run A, machines are copied, a bundle and an order land, and all but ledger X are put back while X is down. In run B, the power fails at the moment of that copy, nothing has landed, and X stays down.
   Every node that runs has the same bytes and gets the same messages in both. In B the order is new, and promise 5 demands that it land within 2 s. In A it must not. Balances read as they were for the same reason.
@@ -62,7 +63,7 @@ In each of these, every node that knows better is down or cut off. When one retu
   That is so after ordinary restarts too, and in several seeds a healthy ledger's single then had no final answer within 2 s. Its bound on the expiry let some through that it should not have. A final answer of *in doubt* is untried.
   Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
 
-By reading: archives keep reminders only in memory, and a warning lapses after 3 s. So a ledger that has gone on serves again if most archives stop, or restart while X is down again.
+By reading: archives compare only indexes, so a builder group that has outgrown the mark stops, and no ledger is warned. They keep reminders only in memory, and a warning lapses after 3 s. So a ledger that has gone on serves again if most archives stop, or restart while X is down again.
 A node whose certificate was issued by 0.2.0 is not heard by one that does not know it.
 
 ## A redrawn seed

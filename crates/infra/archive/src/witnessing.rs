@@ -49,8 +49,8 @@ impl Witnessing {
 
     /// Lets go of the marks that show nothing any more, and warns the ledgers if no archive has come as far as another.
     pub(crate) fn tick(&mut self, host: &mut dyn Host, shared: &Shared, groups: &BTreeMap<Name, Group>) {
-        let (now_ms, mut has_lost) = (host.uptime_ms(), false);
-        self.reminded.retain(|&(name, _), Heard { mark, .. }| {
+        let (now_ms, mut has_lost, mut lacks_witness) = (host.uptime_ms(), false, false);
+        self.reminded.retain(|&(name, witness), Heard { mark, .. }| {
             let Some(group) = groups.get(&name).filter(|it| !it.summary().forged.contains(&mark.lead)) else {
                 return false;
             };
@@ -59,9 +59,12 @@ impl Witnessing {
             // Archives that were emptied vouch for nobody, and so have misled nobody.
             let is_short = others.fold(own, Option::max).is_some_and(|it| it < mark.progress.position.index);
             has_lost |= is_short && group.has_caught_up();
+            lacks_witness |= is_short && !shared.file.network.has_node(witness);
             own < Some(mark.progress.position.index)
         });
-        let warning = Message::WitnessMessage(WitnessMessage::Warn { running_ms: now_ms - self.began_ms });
+        // A doubt ends wrongly only if a witness was not asked. Otherwise a lying builder group could stop every ledger.
+        let misled_ms = if lacks_witness { now_ms - self.began_ms } else { 0 };
+        let warning = Message::WitnessMessage(WitnessMessage::Warn { misled_ms });
         for ledger in shared.file.network.ledgers.iter().filter(|_| has_lost) {
             ledger
                 .members

@@ -155,8 +155,8 @@ pub enum WitnessMessage {
     },
     /// From format 10, an archive to every ledger: its set lacks entries that a builder group had archived.
     Warn {
-        /// For how long the archive has run.
-        running_ms: u64,
+        /// A ledger that has been free of doubt for no longer than this may have been misled.
+        misled_ms: u64,
     },
 }
 

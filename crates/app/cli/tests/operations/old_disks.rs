@@ -188,8 +188,11 @@ async fn a_ledger_that_is_newer_than_the_copies_of_all_other_machines_stops_thei
     copy_everything(&mut fleet, "", "vault/", &[]).await;
     fleet.all_is_well().await;
     add_a_ledger_apart(&mut fleet).await;
-    let purchase = transaction(fleet.file().network.name, Name::new("payments-1"), true);
-    fleet.client().send_and_wait(purchase).await.unwrap();
+    // The builder group's log must not outgrow what it has lost before it is reminded.
+    for _ in 0..10 {
+        let purchase = transaction(fleet.file().network.name, Name::new("payments-1"), true);
+        fleet.client().send_and_wait(purchase).await.unwrap();
+    }
 
     copy_everything(&mut fleet, "vault/", "", &[]).await;
 

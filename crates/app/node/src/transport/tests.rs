@@ -248,7 +248,10 @@ fn a_node_of_a_later_network_file_is_overheard_and_a_revoked_one_is_not() {
 
         assert_refused(&mut caller, &mut receiver, letter("builder-0/0", Channel::Service, "a mark"));
 
-        receiver.wait(Duration::ZERO);
+        pump_until(&mut caller, &mut receiver, |caller, receiver| {
+            caller.send(letter("builder-0/0", Channel::Service, "a mark"));
+            if is_later { !receiver.overheard.is_empty() } else { caller.traffic().refusals > 1 }
+        });
         assert_eq!(
             receiver.next_overheard(),
             is_later.then(|| letter("payments-1/0", Channel::Service, "a mark"))

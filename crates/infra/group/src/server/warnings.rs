@@ -23,11 +23,13 @@ pub(super) struct Warnings {
 }
 
 impl<L: Leader> Server<L> {
-    /// Takes the warning of an `archive` that has run for `running_ms`.
-    pub(super) fn hear_warning(&mut self, archive: NodeId, running_ms: u64, now_ms: u64) {
-        let has_run_all_along = self.replica.sure_since_ms().is_some_and(|it| now_ms - it > running_ms);
+    /// Takes a [`Warn`](crate::WitnessMessage::Warn).
+    pub(super) fn hear_warning(&mut self, archive: NodeId, misled_ms: u64, now_ms: u64) {
+        let has_run_all_along = self.replica.sure_since_ms().is_some_and(|it| now_ms - it > misled_ms);
         if self.archive_sets.has_node(archive) && !self.is_builder() && !has_run_all_along {
             self.warnings.until_ms.insert(archive, now_ms + LASTS_MS);
+        } else {
+            self.warnings.until_ms.remove(&archive);
         }
     }
 
