@@ -117,7 +117,9 @@ async fn a_store_and_its_mirror_fill_each_other_and_either_can_be_lost() {
         let files = entries(place.join("history")).flat_map(entries).filter(is_object);
         BTreeSet::from_iter(files.map(|file| file.strip_prefix(place).unwrap().to_owned()))
     };
-    let moved = objects_in(&store);
+    // A backup has only objects that were logged.
+    back_up_old_history(&fleet).await;
+    let moved = objects_in(&fleet.path("safe"));
     let is_filled = async |place| {
         eventually("it is filled", async || objects_in(place).is_superset(&moved).then_some(())).await
     };
@@ -367,6 +369,7 @@ async fn history_that_a_retention_has_pruned_leaves_with_the_last_backup_that_ne
 async fn a_backup_removes_no_history_from_a_former_store() {
     let (fleet, _) = moved_to_a_folder().await;
     back_up_old_history(&fleet).await;
+    let stored = files_in(&fleet.path("safe/history"));
     let mirror = Some(fleet.path("safe").to_str().unwrap().into());
     revise(&fleet, |file| file.history.as_mut().unwrap().mirror = mirror).await;
     fleet.all_is_well().await;
@@ -376,16 +379,12 @@ async fn a_backup_removes_no_history_from_a_former_store() {
     })
     .await;
     revise(&fleet, |file| file.history = None).await;
-    let stored = files_in(&fleet.path("safe/history"));
 
     for _ in 0..3 {
         fleet.run("backup safe --keep 2").await.unwrap();
     }
 
-    // The name of a draft has a `#`.
-    let objects =
-        Vec::from_iter(stored.into_iter().filter(|(file, _)| !file.to_string_lossy().contains('#')));
-    assert!(objects.len() > 1 && objects.iter().all(|(file, _)| file.exists()));
+    assert!(!stored.is_empty() && stored.keys().all(|file| file.exists()));
 }
 
 #[tokio::test]
