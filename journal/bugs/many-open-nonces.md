@@ -6,7 +6,7 @@
 
 | cause | fix | test |
 | --- | --- | --- |
-| The gateway searched the chain for each transaction that had failed behind a gap. They failed faster than it could search, so the one that would fill a gap waited over a second to be sent again. | It does not search: the cut has shown that the nonce was still to come. | `a_failure_behind_a_gap_is_told_without_a_search` |
+| The gateway searched the chain for each transaction that had failed behind a gap. They failed faster than it could search, so the one that would fill a gap waited over a second to be sent again. | It does not search while the sender's nonce shows that it has not landed. | `a_failure_behind_a_gap_is_told_without_a_search` |
 | A crowded block's room for early nonces went to the first that came, most of them far from landing. | Half of that room is kept for those just after each sender's gap. | `senders_with_a_whole_block_of_open_nonces_do_not_stall` |
 | Such failures made their sender a suspect, whose throttling opens more gaps. | 32 of them count as one. A flood of gaps is still throttled. | `failures_behind_gaps_are_waste_only_if_next_to_nothing_lands` |
 

@@ -149,7 +149,13 @@ impl RawSend {
     fn conclude(self, answer: Result<Reply, ApiError>) -> Result<Plan, ApiError> {
         match answer {
             Ok(Reply::SendAndWait(Report { status: Status::Applied { .. }, .. })) => Ok(self.landed()),
-            Ok(Reply::SendAndWait(Report { status: Status::Failed(it), .. })) => Ok(self.inquire(it.reason)),
+            Ok(Reply::SendAndWait(Report { status: Status::Failed(it), .. })) => {
+                Ok(if it.reason == Reason::NotFound {
+                    self.inquire_behind_gap()
+                } else {
+                    self.inquire(it.reason)
+                })
+            }
             Ok(_) | Err(ApiError::InDoubt) => Err(ApiError::OutcomeUnknown),
             // The expiry was this gateway's choice, and says nothing of the transaction.
             Err(ApiError::Refused(Refusal::Expired | Refusal::LivesTooLong)) => Err(ApiError::Unavailable),
@@ -178,6 +184,18 @@ impl RawSend {
         }
     }
 
+    /// Failures behind a gap come by the thousand, and a search for each would keep their senders from filling the gaps.
+    /// None is needed while the nonce is known to be unused.
+    fn inquire_behind_gap(self) -> Plan {
+        let question = request(&Query::Nonce { account: self.transaction.decoded.from, at: At::Latest });
+        Plan::ask(self.chain.ledger, question, move |heard| match answer_in(heard) {
+            Ok(unused @ Answer::Word(next)) if next <= self.transaction.decoded.envelope.nonce() => {
+                Ok(done(Err(self.explain(Reason::NotFound, Some(unused)))))
+            }
+            _ => Ok(self.inquire(Reason::NotFound)),
+        })
+    }
+
     /// Asks whether the transaction has landed in another wrapper, and for the details that a status has no room for.
     fn inquire(self, reason: Reason) -> Plan {
         let RawTransaction { hash, from, .. } = self.transaction.decoded;
@@ -190,17 +208,12 @@ impl RawSend {
             }
             _ => None,
         };
-        // Behind a gap, no wrapper had landed by the cut. Such failures come by the thousand, and a search for each would
-        // keep their senders from filling the gaps.
-        let may_have_landed = reason != Reason::NotFound;
-        let queries = may_have_landed.then_some(Query::HasLanded { hash }).into_iter().chain(details);
+        let queries = [Query::HasLanded { hash }].into_iter().chain(details);
         let questions = queries.map(|query| (self.chain.ledger, self.chain.request(&query))).collect();
         let judge = move |heard: Vec<Heard>| {
             let bytes = heard.iter().map(encoded_bytes).sum();
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
-            let has_landed =
-                if may_have_landed { answers.next().flatten() } else { Some(Answer::Landed(false)) };
-            match has_landed {
+            match answers.next().flatten() {
                 Some(Answer::Landed(true)) => return Ok(self.landed()),
                 Some(Answer::Landed(false)) => {}
                 // It ran, so its nonce was still unused at the cut.

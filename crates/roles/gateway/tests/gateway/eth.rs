@@ -85,10 +85,14 @@ impl Scene {
     ) -> Result<EthResult, ApiError> {
         let status = Status::Failed(Failure::at(1, MONEY, reason));
         let mut scene = Self::after_cut(EthMethod::Send(transaction().into()), status);
-        scene.respond(|query| match query {
+        let response = |query| match query {
             Query::HasLanded { .. } => has_landed.map(|it| said(&Answer::Landed(it))),
             _ => details.map(said),
-        });
+        };
+        scene.respond(response);
+        if reason == Reason::NotFound {
+            scene.respond(response);
+        }
         scene.stage.pass(2_100);
         scene.answer().unwrap()
     }
@@ -138,9 +142,9 @@ fn a_wrapper_passes_the_check_of_signatures_only_if_it_names_the_true_parties() 
 
 #[test]
 fn a_transaction_that_has_landed_in_another_wrapper_gets_its_hash_whatever_became_of_this_one() {
-    // A nonce that is still to come has landed in none.
-    for &reason in Reason::ALL.iter().filter(|&&it| it != Reason::NotFound) {
-        assert_eq!(Scene::of_failure(reason, Some(true), None), its_hash(), "{reason:?}");
+    for &reason in Reason::ALL {
+        let next_nonce = (reason == Reason::NotFound).then(|| Answer::Word(U256::from(NONCE + 1)));
+        assert_eq!(Scene::of_failure(reason, Some(true), next_nonce.as_ref()), its_hash(), "{reason:?}");
     }
 }
 
