@@ -19,7 +19,7 @@ Found by: an independent test of [the first fix](110-old-machines.md), on real p
   A revoked node's certificate is of an earlier revision. That matters, since a stolen host has its group's key, and could sign a mark that stops the group.
 - A builder group makes marks only of what is archived. So archives that lack one have been put back, and they *warn* every ledger. They also show the mark to that group, and refuse its override.
 - While most of a set warn, a ledger neither starts nor answers its gateways, if it has been in doubt since it started or slept. If the witness is newer than their file, a doubt that has ended since they started counts too.
-  At first that held for any witness, and in seeds 402 and 2227 a false warning stopped ledgers that were in no doubt.
+  At first that held for any witness, and in seed 402 a warning stopped a ledger that was in no doubt. In seed 2227 one outlasted the builder group's return by 3 s, so archives now take it back.
   The ledger that knows better therefore keeps its singles, and so does every ledger after a power cut, whatever is down. A lying ledger cannot cause a warning, since it cannot sign a builder group's mark.
 - A ledger whose archives have restarted also asks the other sets, which may keep the log of a builder group that is down.
 - A state that names no archives waits to be seconded, as one whose archives have restarted does.

@@ -16,6 +16,8 @@ use crate::{context::Shared, group::Group};
 pub(crate) struct Witnessing {
     /// By builder group and witness, the last mark that was shown, while the log here does not reach it.
     reminded: BTreeMap<(Name, NodeId), Heard>,
+    /// Whether it has warned, and not yet taken that back.
+    has_warned: bool,
     /// The uptime at which this incarnation began.
     pub(crate) began_ms: u64,
 }
@@ -50,6 +52,7 @@ impl Witnessing {
     /// Lets go of the marks that show nothing any more, and warns the ledgers if no archive has come as far as another.
     pub(crate) fn tick(&mut self, host: &mut dyn Host, shared: &Shared, groups: &BTreeMap<Name, Group>) {
         let (now_ms, mut has_lost, mut lacks_witness) = (host.uptime_ms(), false, false);
+        let mut is_clear = self.has_warned;
         self.reminded.retain(|&(name, witness), Heard { mark, .. }| {
             let Some(group) = groups.get(&name).filter(|it| !it.summary().forged.contains(&mark.lead)) else {
                 return false;
@@ -58,18 +61,21 @@ impl Witnessing {
             let others = shared.peers.holdings(now_ms, name).map(|(_, it)| it.end().map(|end| end.index()));
             // Archives that were emptied vouch for nobody, and so have misled nobody.
             let is_short = others.fold(own, Option::max).is_some_and(|it| it < mark.progress.position.index);
+            is_clear &= !is_short;
             has_lost |= is_short && group.has_caught_up();
             lacks_witness |= is_short && !shared.file.network.has_node(witness);
             own < Some(mark.progress.position.index)
         });
         // A doubt ends wrongly only if a witness was not asked. Otherwise a lying builder group could stop every ledger.
         let misled_ms = if lacks_witness { now_ms - self.began_ms } else { 0 };
-        let warning = Message::WitnessMessage(WitnessMessage::Warn { misled_ms });
-        for ledger in shared.file.network.ledgers.iter().filter(|_| has_lost) {
-            ledger
-                .members
-                .iter()
-                .for_each(|&number| warning.send(host, NodeId { group: ledger.name, number }));
+        self.has_warned = (self.has_warned || has_lost) && !is_clear;
+        let news = Message::WitnessMessage(if is_clear {
+            WitnessMessage::AllClear
+        } else {
+            WitnessMessage::Warn { misled_ms }
+        });
+        for ledger in shared.file.network.ledgers.iter().filter(|_| has_lost || is_clear) {
+            ledger.members.iter().for_each(|&number| news.send(host, NodeId { group: ledger.name, number }));
         }
     }
 }

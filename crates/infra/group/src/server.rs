@@ -675,6 +675,7 @@ impl<L: Leader> Server<L> {
                     self.hear_witness(host, route, &WitnessMessage::Show(signed));
                 }
             }
+            (WitnessMessage::AllClear, ..) => self.warnings.take_back(from),
             (&WitnessMessage::Warn { misled_ms }, ..) => self.hear_warning(from, misled_ms, host.uptime_ms()),
             (&WitnessMessage::Swear { nonce, held, .. }, ..) if inquiry == Some(nonce) => {
                 self.hear_inquired(host, route, held)

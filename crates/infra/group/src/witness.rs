@@ -158,6 +158,8 @@ pub enum WitnessMessage {
         /// A ledger that has been free of doubt for no longer than this may have been misled.
         misled_ms: u64,
     },
+    /// That archive again, once its set has those entries back.
+    AllClear,
 }
 
 impl WitnessMessage {

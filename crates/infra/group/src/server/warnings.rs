@@ -22,6 +22,12 @@ pub(super) struct Warnings {
     pub(super) is_vouched: bool,
 }
 
+impl Warnings {
+    pub(super) fn take_back(&mut self, archive: NodeId) {
+        self.until_ms.remove(&archive);
+    }
+}
+
 impl<L: Leader> Server<L> {
     /// Takes a [`Warn`](crate::WitnessMessage::Warn).
     pub(super) fn hear_warning(&mut self, archive: NodeId, misled_ms: u64, now_ms: u64) {
@@ -29,7 +35,7 @@ impl<L: Leader> Server<L> {
         if self.archive_sets.has_node(archive) && !self.is_builder() && !has_run_all_along {
             self.warnings.until_ms.insert(archive, now_ms + LASTS_MS);
         } else {
-            self.warnings.until_ms.remove(&archive);
+            self.warnings.take_back(archive);
         }
     }
 
