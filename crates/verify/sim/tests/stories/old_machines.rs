@@ -230,3 +230,20 @@ fn a_forgotten_order_does_not_land_again_while_any_ledger_knows_better() {
 fn a_forgotten_order_does_not_land_again_though_all_that_know_better_are_down() {
     order_again(&[CASH]);
 }
+
+/// Known issue 2.
+#[test]
+#[should_panic(expected = "Refused(Expired)")]
+fn a_single_that_snapshots_have_forgotten_is_not_refused_as_expired() {
+    let (mut story, mut snapshot) = (start(), start());
+    let single = story.sign(&Story::user(1), 10, vec![fee()]);
+    story.send(&single).unwrap();
+    story.wait_ms(5000);
+    kill(&mut story, &[CASH]);
+    switch_off(&mut story, &ALL_BUT_CASH);
+    for id in nodes(&story, &ALL_BUT_CASH) {
+        story.resume_machine(id, &mut snapshot, ResumedClocks::WallIsSet);
+    }
+    story.wait_ms(60_000);
+    assert_eq!(story.send(&single), Err(ApiError::OutcomeUnknown));
+}
