@@ -6,7 +6,7 @@ An independent reader read each change to an existing test, harness or excuse fr
 
 | check | what it would now miss | the smallest way to be as strict |
 | --- | --- | --- |
-| `a_transaction_that_has_landed_in_another_wrapper_…` leaves out `not_found`. | A payment that has landed is told as failed. The gateway now does that, and the test was not wrong. | Have the gateway search unless the nonce is still unused, and put the case back. |
+| `a_transaction_that_has_landed_in_another_wrapper_…` leaves out `not_found`. | A payment that has landed is told as failed. The gateway now does that, and the test was not wrong. | Have the gateway search unless the nonce is still unused, and put the case back. That is done. |
 | The monitor's `disagree_on` applies once any clock has moved in a seed, or any group lies. | A single near its expiry is told to come again without end, though most clocks are right. | Ask that its ledger or its witnesses were wrong during that call. |
 | The audit takes every *overloaded* as true, and that now also means that clocks disagree. | A false refusal of a transaction that is not timed. As *expired*, it was caught. | Give that refusal a wait of its own, and judge each one. |
 | Three expected failures of expiring singles pass on a refusal, where they asked for an outcome in 2 s. | Nothing that was acknowledged. The sender has no final answer, though. | None: the refusal is the fix. |
