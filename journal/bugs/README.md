@@ -258,3 +258,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Senders with many open nonces stalled](many-open-nonces.md)
 - [The indexer lists an open part before the singles that ran ahead of it](history-order-on-evm-ledgers.md)
 - [The loss of a city could cost bundles one more slot](a-lost-city-cost-a-slot.md)
+- [A follower's restart hides recent EVM state (open)](a-restarted-follower-hides-state.md)
+- [The archives' warning ends too soon, or never comes (open)](warnings-that-end-too-soon.md)
