@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, mem};
 
 use sb_execution::{Key, Reading, References, View};
-use sb_group::{Call, Request, Response, Trouble};
+use sb_group::{Call, Request, Response, RoleState, Trouble};
 use sb_host::Point;
 use sb_protocol::{BundleId, PartStatus, Status, sabotage::Bug};
 
@@ -86,7 +86,13 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
         cx.host.reach(Point::InDoubtRead);
     }
     let chain = cx.core();
-    let no_proof = if cx.may_have_gone_back() { Trouble::Unavailable } else { Trouble::NotFound };
+    let no_proof = match &request {
+        Request::PartProof(id) if cx.is_home(id) && cx.doubts(id) && chain.pending(id).is_none() => {
+            Trouble::InDoubt
+        }
+        _ if cx.may_have_gone_back() => Trouble::Unavailable,
+        _ => Trouble::NotFound,
+    };
     match request {
         Request::Look { ref keys, .. } => {
             let summed = if call.from.is_gateway() { &[] } else { &keys[..] };

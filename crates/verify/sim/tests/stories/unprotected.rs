@@ -6,7 +6,7 @@ use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetBlock, GetHead, GetPart, GetStatus, SendBundle, WaitForOutcome},
+    api::{Cancel, GetBlock, GetHead, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
 };
 use sb_group::{NotedSingle, RecoveryStatus};
 use sb_host::MemoryDisk;
@@ -323,6 +323,7 @@ fn recover_without_a_gateways_notes(start: fn(u64) -> Story) {
         restart(&mut story, &[CASH]);
         let cancellation = Story::user(1).cancel(Name::new("simulated"), left.id);
         assert_eq!(story.ask(0, GetStatus { id: left.id }), Err(ApiError::InDoubt));
+        assert_eq!(story.ask(0, GetReceipt { id: left.id }), Err(ApiError::InDoubt));
         assert_eq!(story.ask(0, Cancel { cancellation }), Err(ApiError::InDoubt));
         assert_eq!(story.send(&left.body.unwrap()), Err(ApiError::InDoubt));
         assert_eq!(story.balance(CASH, SHOP), Ok(1));
