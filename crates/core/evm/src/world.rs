@@ -26,7 +26,7 @@ pub trait World {
 }
 
 /// An account without its storage.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Account {
     /// How many raw transactions it has sent, or contracts it has created.
     pub nonce: u64,

@@ -14,11 +14,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::wire;
 
 /// It is never stored or sent, so it may differ between releases.
-pub(crate) fn checksum(value: impl Hash) -> u64 {
+pub fn checksum(value: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(value)
 }
 
-pub(crate) fn assert_intact(value: impl Hash, made_with: u64) {
+/// Panics unless `value` still has the checksum that it was `made_with`.
+pub fn assert_intact(value: impl Hash, made_with: u64) {
     assert!(checksum(value) == made_with, "a value has changed in memory: check this machine's memory");
 }
 

@@ -19,7 +19,7 @@ mod genesis;
 mod group_key;
 mod hash;
 mod history;
-mod intact;
+pub mod intact;
 mod link;
 mod name;
 mod network;

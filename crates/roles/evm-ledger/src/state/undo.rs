@@ -12,7 +12,8 @@ use std::{
 use alloy_primitives::{Address, B256, U256, map::HashMap};
 use sb_eth::BlockTime;
 use sb_evm::{Account, Changes, Code, World};
-use serde::{Deserialize, Serialize, Serializer};
+use sb_protocol::intact::{assert_intact, checksum};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Present;
 
@@ -52,35 +53,61 @@ pub(super) struct BlockUndo {
 
 impl BlockUndo {
     fn values(&self) -> usize {
-        self.accounts.0.len() + self.slots.0.len()
+        self.accounts.values.len() + self.slots.values.len()
     }
 }
 
 /// The values that keys had before a block.
-#[derive(Clone, Default, Deserialize)]
-pub(super) struct Overwritten<K: Hash + Eq, V>(HashMap<K, Before<V>>);
+#[derive(Clone, Default)]
+pub(super) struct Overwritten<K, V> {
+    values: HashMap<K, Before<V>>,
+    /// The XOR of the entries' [checksums](sb_protocol::intact), so that each change costs only its own.
+    sum: u64,
+}
 
 /// In the order of the keys, so that the same state gives the same checkpoint.
-impl<K: Hash + Ord + Serialize, V: Serialize> Serialize for Overwritten<K, V> {
+impl<K: Hash + Ord + Serialize, V: Hash + Serialize> Serialize for Overwritten<K, V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        BTreeMap::from_iter(&self.0).serialize(serializer)
+        let encoded = BTreeMap::from_iter(&self.values).serialize(serializer);
+        self.assert_intact();
+        encoded
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+impl<'de, K: Hash + Eq + Deserialize<'de>, V: Hash + Deserialize<'de>> Deserialize<'de>
+    for Overwritten<K, V>
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        HashMap::deserialize(deserializer).map(|values| Self { sum: Self::sum_of(&values), values })
+    }
+}
+
+#[derive(Clone, Hash, Serialize, Deserialize)]
 struct Before<V> {
     value: V,
     is_changed_by_part: bool,
 }
 
-impl<K: Hash + Eq, V> Overwritten<K, V> {
+impl<K: Hash + Eq, V: Hash> Overwritten<K, V> {
+    fn sum_of(values: &HashMap<K, Before<V>>) -> u64 {
+        values.iter().fold(0, |sum, (key, before)| sum ^ checksum((checksum(key), before)))
+    }
+
+    fn assert_intact(&self) {
+        assert_intact(Self::sum_of(&self.values), checksum(self.sum));
+    }
+
     pub(super) fn note(&mut self, key: K, value: V, author: Author) {
-        let before = self.0.entry(key).or_insert(Before { value, is_changed_by_part: false });
+        let of_key = checksum(&key);
+        let entry = self.values.entry(key).and_modify(|before| self.sum ^= checksum((of_key, before)));
+        let before = entry.or_insert(Before { value, is_changed_by_part: false });
         before.is_changed_by_part |= author == Author::Parts;
+        self.sum ^= checksum((of_key, before));
     }
 
     fn absorb(&mut self, later: Self) {
-        for (key, Before { value, is_changed_by_part }) in later.0 {
+        later.assert_intact();
+        for (key, Before { value, is_changed_by_part }) in later.values {
             self.note(key, value, if is_changed_by_part { Author::Parts } else { Author::Singles });
         }
     }
@@ -136,8 +163,8 @@ impl Undo {
     /// Where to note what `changes` overwrite.
     pub(super) fn of_next_block(&mut self, changes: &Changes) -> &mut BlockUndo {
         let block = Arc::make_mut(self.blocks.back_mut().expect("the next block is always there"));
-        block.accounts.0.reserve(changes.accounts.len());
-        block.slots.0.reserve(changes.slots.len());
+        block.accounts.values.reserve(changes.accounts.len());
+        block.slots.values.reserve(changes.slots.len());
         block
     }
 }
@@ -180,7 +207,7 @@ impl<'a> Past<'a> {
     fn before<K: Hash + Eq, V: Copy>(&self, key: K, kind: fn(&BlockUndo) -> &Overwritten<K, V>) -> Option<V> {
         let (Undo { blocks, pinned, .. }, mut oldest) = (&self.present.state.undo, None);
         for block in pinned.iter().map(|(_, undo)| undo).chain(blocks).rev().take(self.undone) {
-            if let Some(before) = kind(block).0.get(&key) {
+            if let Some(before) = kind(block).values.get(&key) {
                 self.is_in_doubt.set(self.is_in_doubt() || before.is_changed_by_part);
                 oldest = Some(before.value);
             }
@@ -212,3 +239,7 @@ impl World for Past<'_> {
         self.present.state_bytes()
     }
 }
+
+#[cfg(test)]
+#[path = "undo_tests.rs"]
+mod tests;
