@@ -26,7 +26,7 @@ And a single landed that its payer had never signed, once one replica's check ha
 ## Cost
 
 A read takes one more round trip within its group, and runs on every voter. A bundle that fails takes one more read of its ledger. An EVM ledger runs such a part again, on three replicas.
-State at an older EVM block is `unavailable` if both followers have restarted since, though the leader has it. Statuses and the notices behind them wait while cross-checks are lost, for 2 s at most.
+Statuses and the notices behind them wait while cross-checks are lost, for 2 s at most.
 A single's signature is checked four times, within the budget. By arithmetic that is one more core for the whole network at 8,000 tx/s, at most a tenth of a replica's thread, and as much again whenever that log is replayed.
 None of this was timed on real machines.
 
@@ -42,3 +42,4 @@ None of this was timed on real machines.
 - By reading, these still rest on one replica, and no fix was tried: a refusal, the signature of a cancellation, an outcome that a follower tells in answer to a poll, what is read from the disk once its checksum has passed,
   the newest header and the summaries of blocks, an EVM ledger's `pending` nonces and answers about blocks, and its verdict once a builder group's leader holds it.
 - [The bookkeeping in a checkpoint's head](a-bad-checkpoint-spread.md) is one replica's word too.
+- So is [old EVM state that all healthy followers have forgotten](a-restarted-follower-hides-state.md).

@@ -6,9 +6,12 @@
 //!
 //! A follower reads once it has applied as much as the leader had. It may be further on by then, and find something else
 //! for that reason. The leader then reads again.
+//!
+//! Some old state is kept only in memory, so a follower that has restarted may have forgotten it. The leader's word alone
+//! is enough for that if no follower contradicts it, and all that are healthy say that they have forgotten.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -16,7 +19,7 @@ use sb_host::Host;
 use sb_protocol::{Hash, Hasher, Name, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::{Call, Message, Request, Response};
+use crate::{Call, Message, Request, Response, Trouble};
 
 /// The first format that has these messages.
 pub(crate) const CROSS_CHECKS_FORMAT: u16 = 10;
@@ -49,6 +52,9 @@ pub struct Finding {
 }
 
 impl Response {
+    /// What a follower finds in a cross-check, if it no longer has old state that its leader may still have.
+    pub const FORGOTTEN: Self = Self::Trouble(Trouble::Pruned);
+
     /// Leaves out the height, so that a follower which is further on can still bear out the values.
     fn digest(&self) -> Hash {
         let bytes = match self {
@@ -67,6 +73,8 @@ struct Unchecked {
     retry: Option<Request>,
     /// What each follower that disagrees has found.
     dissent: BTreeMap<u16, Finding>,
+    /// The followers that have forgotten the state.
+    excused: BTreeSet<u16>,
     since_ms: u64,
     due_ms: u64,
 }
@@ -83,7 +91,18 @@ impl Unchecked {
         self.since_ms + PATIENCE_MS + 4 * delay_ms
     }
 
-    fn fail(self) -> Outcome {
+    /// Whether the `followers` that could answer have all forgotten the state.
+    fn is_excused(&self, followers: &[u16]) -> bool {
+        self.dissent.is_empty()
+            && !self.excused.is_empty()
+            && followers.iter().all(|it| self.excused.contains(it))
+    }
+
+    /// Ends one that no follower has borne out.
+    fn end(self, followers: &[u16]) -> Outcome {
+        if self.is_excused(followers) {
+            return Outcome::Passed(self.call);
+        }
         let index = self.question.index;
         let at_index = || self.dissent.values().filter(|it| it.index == index && it.digest.is_some());
         let is_outvoted = at_index().any(|one| at_index().filter(|&other| other == one).count() > 1);
@@ -135,8 +154,9 @@ impl CrossChecks {
         let (number, since_ms) = (self.next_number, host.uptime_ms());
         self.next_number += 1;
         let question = Arc::new(CrossCheck { number, index, caller: call.from.group, request });
-        let (digest, dissent) = (response.digest(), BTreeMap::new());
-        let mut unchecked = Unchecked { call, question, digest, retry, dissent, since_ms, due_ms: 0 };
+        let (digest, dissent, excused) = (response.digest(), BTreeMap::new(), BTreeSet::new());
+        let mut unchecked =
+            Unchecked { call, question, digest, retry, dissent, excused, since_ms, due_ms: 0 };
         unchecked.ask(host, followers, delay_ms);
         self.due_ms = self.due_ms.min(unchecked.due_ms);
         self.unchecked.insert(number, unchecked);
@@ -147,31 +167,40 @@ impl CrossChecks {
         if finding.digest == Some(unchecked.digest) {
             return self.unchecked.remove(&finding.number).map(|it| Outcome::Passed(it.call));
         }
-        unchecked.dissent.insert(from.number, finding);
-        (unchecked.dissent.len() >= followers.len()).then_some(())?;
-        self.unchecked.remove(&finding.number).map(Unchecked::fail)
+        if finding.digest == Some(Response::FORGOTTEN.digest()) {
+            unchecked.excused.insert(from.number);
+        } else {
+            unchecked.dissent.insert(from.number, finding);
+        }
+        let all = Vec::from_iter(followers.iter().map(|it| it.number));
+        all.iter()
+            .all(|it| unchecked.excused.contains(it) || unchecked.dissent.contains_key(it))
+            .then_some(())?;
+        self.unchecked.remove(&finding.number).map(|it| it.end(&all))
     }
 
     pub(crate) fn due_ms(&self) -> u64 {
         self.due_ms
     }
 
-    /// Asks again where no follower has answered. Fails those that are overdue, or have met only dissent.
+    /// Asks again where no follower has answered. Ends those that are overdue, have met dissent, or that no
+    /// `healthy` follower can check.
     pub(crate) fn advance(
         &mut self,
         host: &mut dyn Host,
-        followers: &[NodeId],
+        (followers, healthy): (&[NodeId], &[u16]),
         delay_ms: u64,
     ) -> Vec<Outcome> {
         let now_ms = host.uptime_ms();
-        let has_failed = |_: &u64, it: &mut Unchecked| {
-            it.due_ms <= now_ms && (!it.dissent.is_empty() || now_ms >= it.deadline_ms(delay_ms))
+        let is_over = |_: &u64, it: &mut Unchecked| {
+            it.due_ms <= now_ms
+                && (!it.dissent.is_empty() || it.is_excused(healthy) || now_ms >= it.deadline_ms(delay_ms))
         };
-        let failed = self.unchecked.extract_if(.., has_failed).map(|(_, it)| it.fail()).collect();
+        let ended = self.unchecked.extract_if(.., is_over).map(|(_, it)| it.end(healthy)).collect();
         let due = self.unchecked.values_mut().filter(|it| it.due_ms <= now_ms);
         due.for_each(|it| it.ask(host, followers, delay_ms));
         self.due_ms = self.unchecked.values().map(|it| it.due_ms).min().unwrap_or(u64::MAX);
-        failed
+        ended
     }
 }
 

@@ -254,6 +254,15 @@ impl Engine for EvmEngine {
         matches!(wire::decode(answer), Ok(Word(_) | Code(_) | Ran(_) | Simulated(_)))
     }
 
+    fn has_forgotten(&self, question: &[u8]) -> bool {
+        use sb_eth::Query::{self, Balance, Call, Code, Nonce, Storage};
+        matches!(
+            Query::decode(question),
+            Some(Balance { at, .. } | Nonce { at, .. } | Code { at, .. } | Storage { at, .. } | Call { at, .. })
+                if self.lacks_recent_state(at)
+        )
+    }
+
     fn turn_of(&self, single: &CheckedBundle) -> Option<Turn> {
         let raw = single.bundle.steps.first().filter(|step| step.action == action::RAW)?;
         let nonce = RawTransaction::check_form(&raw.data, self.evm.config().chain_id).ok()?.nonce();

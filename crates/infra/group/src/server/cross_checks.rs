@@ -33,12 +33,14 @@ impl<L: Leader> Server<L> {
     }
 
     pub(super) fn advance_cross_checks(&mut self, host: &mut dyn Host) {
-        let failed = self.as_leader(host, |_, cx| {
+        let ended = self.as_leader(host, |_, cx| {
             let checks = &mut cx.resources.cross_checks;
-            (checks.due_ms() <= cx.replica.turn_at_ms())
-                .then(|| checks.advance(cx.host, &cx.replica.other_voters(), cx.network.delay_ms))
+            (checks.due_ms() <= cx.replica.turn_at_ms()).then(|| {
+                let (followers, healthy) = (cx.replica.other_voters(), cx.replica.healthy_peers());
+                checks.advance(cx.host, (&followers, &healthy), cx.network.delay_ms)
+            })
         });
-        failed.flatten().into_iter().flatten().for_each(|outcome| self.end_cross_check(host, outcome));
+        ended.flatten().into_iter().flatten().for_each(|outcome| self.end_cross_check(host, outcome));
     }
 
     fn end_cross_check(&mut self, host: &mut dyn Host, outcome: Outcome) {

@@ -8,7 +8,10 @@ use sb_protocol::Bundle;
 use sb_store::Store;
 
 use super::{now, refuse};
-use crate::{engine::EvmEngine, state::undo::Past};
+use crate::{
+    engine::EvmEngine,
+    state::undo::{MAX_BLOCKS, Past},
+};
 
 /// The selector of `balanceOf(address)`.
 const BALANCE_OF: [u8; 4] = hex!("70a08231");
@@ -98,13 +101,26 @@ impl EvmEngine {
     fn read_finalized(&self, read: impl FnOnce(Scene) -> Queried) -> Queried {
         let heads = self.heads();
         let wait = if heads.finalized < heads.latest { Reply::InDoubt } else { Reply::NotYet };
-        let Some((past, block)) =
-            self.past(heads.finalized).or_else(|| Past::pinned(self.present(), heads.finalized))
-        else {
+        let Some((past, block)) = self.finalized_past() else {
             return Queried { reply: wait, work_us: 0 };
         };
         let queried = read_past(&self.evm, &past, block, read);
         if past.is_in_doubt() { Queried { reply: wait, ..queried } } else { queried }
+    }
+
+    fn finalized_past(&self) -> Option<(Past<'_>, BlockTime)> {
+        let number = self.heads().finalized;
+        self.past(number).or_else(|| Past::pinned(self.present(), number))
+    }
+
+    pub(crate) fn lacks_recent_state(&self, at: At) -> bool {
+        let lacking = self.heads().latest.saturating_sub(MAX_BLOCKS as u64)..self.state.undo.oldest();
+        match at {
+            At::Latest => false,
+            At::Finalized => self.finalized_past().is_none(),
+            At::Number(number) => lacking.contains(&number),
+            At::Hash(hash) => self.blocks.recent_number(hash).is_some_and(|it| lacking.contains(&it)),
+        }
     }
 
     fn past(&self, number: u64) -> Option<(Past<'_>, BlockTime)> {

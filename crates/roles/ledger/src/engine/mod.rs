@@ -112,6 +112,11 @@ pub trait Engine: Send {
         true
     }
 
+    /// Whether `question` reads old state that it lacks, though a replica that has run for longer may have it.
+    fn has_forgotten(&self, _question: &[u8]) -> bool {
+        false
+    }
+
     /// The place of `single` among its sender's, if those can land only in order. Only the leader asks.
     fn turn_of(&self, _single: &CheckedBundle) -> Option<Turn> {
         None

@@ -15,9 +15,11 @@ use crate::{
 };
 
 /// An engine, or its kind, that applies the log rightly. If it `is_faulty`, it gets every read wrong.
+/// A query that is a list of replicas' numbers is about state that those have forgotten.
 struct Reader<T> {
     sound: T,
     is_faulty: bool,
+    number: u8,
 }
 
 impl EngineKind for Reader<Box<dyn EngineKind>> {
@@ -27,11 +29,19 @@ impl EngineKind for Reader<Box<dyn EngineKind>> {
         store: &mut Store,
         genesis: &Genesis,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        Ok(Box::new(Reader { sound: self.sound.found(ledger, store, genesis)?, is_faulty: self.is_faulty }))
+        Ok(Box::new(Reader {
+            sound: self.sound.found(ledger, store, genesis)?,
+            is_faulty: self.is_faulty,
+            number: self.number,
+        }))
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
-        Ok(Box::new(Reader { sound: self.sound.restore(ledger, store, head)?, is_faulty: self.is_faulty }))
+        Ok(Box::new(Reader {
+            sound: self.sound.restore(ledger, store, head)?,
+            is_faulty: self.is_faulty,
+            number: self.number,
+        }))
     }
 }
 
@@ -40,7 +50,14 @@ impl Engine for Reader<Box<dyn Engine>> {
         if self.is_faulty { vec![counter(0); keys.len()] } else { self.sound.views(keys, holds) }
     }
 
-    fn query(&self, _: &Store, _: &[u8], _: u64) -> Queried {
+    fn has_forgotten(&self, question: &[u8]) -> bool {
+        question.contains(&self.number)
+    }
+
+    fn query(&self, _: &Store, question: &[u8], _: u64) -> Queried {
+        if self.has_forgotten(question) {
+            return Queried { reply: Reply::Rejected, work_us: 0 };
+        }
         Queried { reply: Reply::Now(if self.is_faulty { "wrong" } else { "right" }.into()), work_us: 0 }
     }
 
@@ -104,8 +121,11 @@ const NOBODY: u16 = 9;
 fn start(faulty: u16) -> Trio {
     let rules = Rulebook::standard().of(&network(), CASH).unwrap().clone();
     Trio::start(Format::newest().number, |number, config| {
-        config.engine =
-            Some(Box::new(Reader { sound: BuiltIn::kind(rules.clone()), is_faulty: number == faulty }));
+        config.engine = Some(Box::new(Reader {
+            sound: BuiltIn::kind(rules.clone()),
+            is_faulty: number == faulty,
+            number: number as u8,
+        }));
     })
 }
 
@@ -164,6 +184,35 @@ fn no_answer_that_one_replicas_engine_has_got_wrong_is_told() {
         &(gateway(), None, query),
         |it| matches!(it, Response::Queried { answer, .. } if answer == "right"),
     );
+}
+
+fn forgotten_by(replicas: &'static [u8]) -> (NodeId, Option<Request>, Request) {
+    (gateway(), None, Request::Query { question: replicas.into(), cost: Request::LOOK_UP_COST })
+}
+
+fn count_queried(told: &[Response]) -> usize {
+    told.iter().filter(|it| matches!(it, Response::Queried { .. })).count()
+}
+
+#[test]
+fn state_that_followers_have_forgotten_is_told() {
+    for replicas in [&[1][..], &[1, 2]] {
+        assert_eq!(count_queried(&answers(&mut start(NOBODY), forgotten_by(replicas), Some)), 10);
+    }
+}
+
+#[test]
+fn no_misread_state_is_told_while_one_healthy_follower_has_not_forgotten_it() {
+    for is_heard in [true, false] {
+        // Each question gets the finding of follower 1, and then that of follower 2.
+        let mut findings = 0;
+        let told = answers(&mut start(0), forgotten_by(&[1]), |message| {
+            let is_finding = matches!(message, Message::Found(_));
+            findings += usize::from(is_finding);
+            (is_heard || !is_finding || findings % 2 == 1).then_some(message)
+        });
+        assert!(!told.is_empty() && count_queried(&told) == 0, "{told:?}");
+    }
 }
 
 #[test]

@@ -499,3 +499,31 @@ fn a_ledger_that_wakes_takes_all_that_it_has_missed() {
         story.eth_answer(call).unwrap().unwrap();
     }
 }
+
+#[test]
+fn recent_state_is_read_though_no_follower_that_runs_still_has_it() {
+    for is_other_down in [true, false] {
+        let mut story = Story::found_with_tiny_files(0, network(), genesis(2, 1));
+        story.wait_ms(5000);
+        let leader = story.leader(CASH);
+        let followers = Vec::from_iter(story.members(CASH).into_iter().filter(|&id| id != leader));
+        let Ok(Ok(EthReply::Quantity(early))) = story.ask_eth(CASH, EthMethod::BlockNumber) else { panic!() };
+        for nonce in 0..20 {
+            let call = RawCall { nonce, to: Some(SHOP), input: vec![0; 1000] };
+            story.ask_eth(CASH, raw(0, CASH, call)).unwrap().unwrap();
+        }
+        for &id in &followers {
+            story.kill(id);
+            if !(is_other_down && id == followers[1]) {
+                story.boot(id);
+                story.wait_ms(3000);
+            }
+        }
+        let nonce = EthMethod::Nonce { account: to_eth(address(0)), at: At::Number(early.to()) };
+        assert_eq!(story.ask_eth(CASH, nonce), Ok(Ok(EthReply::Quantity(U256::ZERO))));
+        assert_eq!(
+            (story.leader(CASH), story.troubles(leader).iter().any(|it| it.contains("memory"))),
+            (leader, false)
+        );
+    }
+}
