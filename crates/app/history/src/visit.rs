@@ -1,9 +1,9 @@
-//! One job's use of a history store, which ends at a deadline whatever the store does.
+//! One job's use of a history store, each request of which ends at a deadline whatever the store does.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -26,12 +26,15 @@ const SHUNNED_FOR: Duration = Duration::from_secs(3);
 const SLOW_AFTER: Duration = Duration::from_millis(400);
 /// The most requests that one job has under way.
 const MAX_TOGETHER: usize = 32;
+/// A request of a move gets its patience once more for so many bytes. So about 1 Mbit/s is enough.
+const BYTES_PER_PATIENCE: u64 = 16 << 20;
 
 pub(crate) struct Visit {
     pub(crate) history: Arc<History>,
     purpose: HistoryUse,
     is_hasty: bool,
     deadline: Instant,
+    has_timed_out: AtomicBool,
     answered_at: Mutex<Option<Instant>>,
     turns: Mutex<BTreeMap<Hash, Arc<Mutex<()>>>>,
 }
@@ -44,6 +47,7 @@ impl Visit {
             purpose,
             is_hasty: false,
             deadline: Instant::now() + patience,
+            has_timed_out: false.into(),
             answered_at: Mutex::default(),
             turns: Mutex::default(),
         }
@@ -56,6 +60,15 @@ impl Visit {
 
     fn is_for_client(&self) -> bool {
         self.purpose == HistoryUse::Answer
+    }
+
+    /// That of a request for so many `bytes`. A move's time begins again with each, unless its store has fallen silent.
+    fn deadline_for(&self, bytes: u64) -> Instant {
+        if self.purpose != HistoryUse::Move || self.has_timed_out.load(Relaxed) {
+            return self.deadline;
+        }
+        let patience_ms = self.purpose.patience_ms();
+        Instant::now() + Duration::from_millis(patience_ms + patience_ms * bytes / BYTES_PER_PATIENCE)
     }
 
     fn ask<T>(
@@ -85,6 +98,7 @@ impl Visit {
         ensure!(began < deadline && !is_shunned, "it does not answer in time");
         let in_time = async { tokio::time::timeout_at(deadline.into(), work).await };
         let Ok(result) = self.history.runtime()?.block_on(in_time) else {
+            self.has_timed_out.store(true, Relaxed);
             if began.elapsed() >= HUNG_AFTER && !self.has_asked_too_much() {
                 *lock(silent_since) = Some(Instant::now());
             }
@@ -95,15 +109,17 @@ impl Visit {
 
     /// Whether its time has run out while the store was answering.
     fn has_asked_too_much(&self) -> bool {
-        Instant::now() >= self.deadline
+        self.purpose != HistoryUse::Move
+            && Instant::now() >= self.deadline
             && lock(&self.answered_at).is_some_and(|it| it + HUNG_AFTER > self.deadline)
     }
 
     fn fetch(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Bytes> {
+        let bytes = offsets.end.saturating_sub(offsets.start);
         let get =
             async |objects: &dyn ObjectStore| objects.get_range(&object::path(object.hash), offsets).await;
         if self.purpose == HistoryUse::Move {
-            return self.ask(self.deadline, get);
+            return self.ask(self.deadline_for(bytes), get);
         }
         let (began, is_slow) = (Instant::now(), &self.history.is_slow);
         ensure!(!(self.is_hasty && is_slow.load(Relaxed)), "it does not answer in time");
@@ -174,9 +190,10 @@ impl HistoryStore for Visit {
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
         let written = object::encode(contents).and_then(|(object, parts)| {
             // A write would make the folder again, if its mount has gone since it was opened.
-            self.on_another_thread(self.deadline, History::check_folder)?;
+            self.on_another_thread(self.deadline_for(0), History::check_folder)?;
             let (path, payload) = (object::path(object.hash), PutPayload::from_iter(parts));
-            self.ask(self.deadline, async |objects| objects.put(&path, payload).await).map(|_| object)
+            let deadline = self.deadline_for(payload.content_length() as u64);
+            self.ask(deadline, async |objects| objects.put(&path, payload).await).map(|_| object)
         });
         written.map_err(|error| io::Error::other(format!("cannot write: {error:#}")))
     }
@@ -197,5 +214,25 @@ impl HistoryStore for Visit {
             }
             worker();
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Credentials, Location};
+
+    #[test]
+    fn a_move_goes_on_past_its_first_deadline_unless_its_store_has_fallen_silent() {
+        let folder = tempfile::tempdir().unwrap();
+        let history = History::new(Location::Folder(folder.path().into()), Credentials::Environment);
+        history.create().unwrap();
+        let visit = Visit { deadline: Instant::now(), ..Visit::new(history, HistoryUse::Move) };
+
+        let object = visit.put(b"block").unwrap();
+        assert_eq!(visit.read(object, 0..5).unwrap(), b"block");
+
+        visit.has_timed_out.store(true, Relaxed);
+        assert!(visit.read(object, 0..5).is_err());
     }
 }

@@ -62,7 +62,7 @@ pub enum HistoryUse {
 }
 
 impl HistoryUse {
-    /// How long such a job may wait for the store.
+    /// How long such a job may wait for the store. A move may wait at least so long for each of its requests.
     pub fn patience_ms(self) -> u64 {
         match self {
             // A gateway waits for 2 s.

@@ -29,7 +29,7 @@ const PROBE_MS: u64 = 10_000;
 const RETRY_MS: u64 = 2_000;
 /// An object that no majority has verified after this long is written again.
 const VERIFY_PATIENCE_MS: u64 = 60_000;
-/// A job that takes this much longer than [it may](HistoryUse::patience_ms) hangs where no deadline reaches.
+/// A job that takes this much longer than [it may](HistoryUse::patience_ms) is reported. It may hang where no deadline reaches.
 const HUNG_AFTER_MS: u64 = 5_000;
 
 /// One replica's part in it.
@@ -132,7 +132,7 @@ impl Mover {
         }
         if let Some(due_ms) = self.job_due_ms {
             if now_ms >= due_ms + HUNG_AFTER_MS {
-                note_failure(&mut self.read_failure, &io::Error::other("it hangs"));
+                note_failure(&mut self.read_failure, &io::Error::other("it hangs, or is very slow"));
             }
         } else if now_ms >= self.probe_at_ms {
             let last = || self.probed.filter(|&it| !objects.is_pruned(it));
