@@ -1,13 +1,13 @@
 //! Keeps the blocks that the index cannot store yet, so that a retention does not take them away first.
 //!
 //! One is used only once its ledger has pruned it, and is then checked like any other. They are in a file of their own, so
-//! that they never wait for the index's writer.
+//! that they never wait for the index's writer. A damaged file is set aside, and a new one is begun.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::Result;
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, ErrorCode, params};
 use sb_protocol::{Block, Name, wire};
 use tokio::task::block_in_place;
 
@@ -17,13 +17,16 @@ use crate::transfers::Transfer;
 const SCHEMA: &str = "PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS blocks (ledger TEXT, height INTEGER, bytes BLOB, PRIMARY KEY (ledger, height));";
 
-pub(crate) struct Reserve(Mutex<Connection>);
+pub(crate) struct Reserve {
+    path: PathBuf,
+    connection: Mutex<Option<Connection>>,
+}
 
 impl Reserve {
     pub(crate) fn open(path: &Path) -> Result<Self> {
-        let connection = Connection::open(path)?;
-        connection.execute_batch(SCHEMA)?;
-        Ok(Self(connection.into()))
+        let reserve = Self { path: path.into(), connection: Mutex::default() };
+        reserve.with_blocking(|_| Ok(()))?;
+        Ok(reserve)
     }
 
     pub(crate) fn put(&self, block: &Block, transfers: &[Transfer]) -> Result<()> {
@@ -54,7 +57,35 @@ impl Reserve {
         self.with(|it| execute(it, sql, params![ledger.as_str(), height]))
     }
 
-    fn with<T>(&self, work: impl FnOnce(&Connection) -> T) -> T {
-        block_in_place(|| work(&self.0.lock().expect("nothing panics while it is held")))
+    fn with<T>(&self, work: impl Fn(&Connection) -> Result<T>) -> Result<T> {
+        block_in_place(|| self.with_blocking(work))
     }
+
+    fn with_blocking<T>(&self, work: impl Fn(&Connection) -> Result<T>) -> Result<T> {
+        let attempt = |connection: &mut Option<Connection>| match connection {
+            Some(open) => work(open),
+            None => {
+                let new = Connection::open(&self.path)?;
+                new.execute_batch(SCHEMA)?;
+                work(connection.insert(new))
+            }
+        };
+        let mut connection = self.connection.lock().expect("nothing panics while it is held");
+        match attempt(&mut connection) {
+            Err(error) if is_damage(&error) => {
+                *connection = None;
+                let aside = self.path.with_extension("damaged");
+                // SQLite discards a log that it finds beside an empty file.
+                std::fs::rename(&self.path, &aside)?;
+                tracing::warn!("the reserve is damaged, and is now {}: {error:#}", aside.display());
+                attempt(&mut connection)
+            }
+            result => result,
+        }
+    }
+}
+
+fn is_damage(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    matches!(code, Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
 }

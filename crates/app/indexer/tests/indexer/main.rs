@@ -448,3 +448,26 @@ async fn the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention()
         assert_eq!([stage.owns(ALICE).await, stage.owns(BOB).await], [[90, 1], [93, 0]]);
     }
 }
+
+#[tokio::test]
+async fn a_damaged_reserve_is_set_aside_and_the_index_goes_on() {
+    // With its first page intact it opens, and fails when it is used.
+    for intact_bytes in [0, 4096] {
+        let mut stage = Stage::new().await;
+        stage.indexer = None;
+        stage.folder = TempDir::new().unwrap();
+        let path = stage.folder.path().join("reserve.sqlite");
+        let schema = "PRAGMA journal_mode = WAL; CREATE TABLE blocks (ledger, height, bytes)";
+        rusqlite::Connection::open(&path).unwrap().execute_batch(schema).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[intact_bytes..].fill(0xab);
+        std::fs::write(&path, &bytes).unwrap();
+
+        stage.indexer = Some(stage.start(genesis()).unwrap());
+        stage.gateway.chains().land(&[&purchase(ALICE)]);
+
+        stage.caught_up(0).await;
+        assert_eq!(stage.owns(ALICE).await, [90, 1]);
+        assert!(std::fs::read(path.with_extension("damaged")).unwrap().ends_with(&bytes[intact_bytes..]));
+    }
+}
