@@ -244,7 +244,11 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [One failed read stopped the indexer for good](one-failed-read-stopped-the-indexer.md)
 - [A stale gateway repeated an old builder group's lie](32-a-stale-gateway-and-an-old-builder-group.md)
 - [After an outage, calls landed minutes after their contract's deadline](calls-beat-their-deadlines.md)
-- [Over HTTP, ethers hears an event up to four times (open)](ethers-hears-events-twice.md)
+- [Over HTTP, ethers heard an event up to four times](ethers-hears-events-twice.md)
+- [A damaged reserve stopped the indexer](a-damaged-reserve.md)
+- [An EVM ledger's old values reached checkpoints unchecked](old-values-had-no-checksum.md)
+- [A single that was in doubt had its receipt denied](a-doubted-singles-receipt.md)
+- [No large object of history could move over a slow line](one-deadline-for-a-move.md)
 - [`PREVRANDAO` gave zero in a call at a block's number](prevrandao-at-an-earlier-block.md)
 - [Four tests of overload had been loosened](four-loosened-tests-of-overload.md)
 - [A bundle failed as `held` by one that never landed](issue-25-held-by-a-void-part.md)
@@ -258,5 +262,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Senders with many open nonces stalled](many-open-nonces.md)
 - [The indexer lists an open part before the singles that ran ahead of it](history-order-on-evm-ledgers.md)
 - [The loss of a city could cost bundles one more slot](a-lost-city-cost-a-slot.md)
-- [A follower's restart hides recent EVM state (open)](a-restarted-follower-hides-state.md)
+- [A follower's restart hid recent EVM state](a-restarted-follower-hides-state.md)
 - [The archives' warning ends too soon, or never comes (open)](warnings-that-end-too-soon.md)

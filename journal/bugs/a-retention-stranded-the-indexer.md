@@ -29,3 +29,5 @@ The stopped ledger's own block is still there, since its outage does not count t
 **Test.** `the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention`, with and without a restart.
 
 **What is left.** An independent test kept an EVM part open for 60 s, with a retention of 20 s and the indexer 80 ms away. The search for that part's logs went through every block of the outage, and they were pruned meanwhile. No fix was tried.
+A block that needs over 40 s never comes either. That is the Rust client's timeout for any call, which also ends those that a proxy has lost. Its connection cannot tell which call's answer is arriving, so no fix was tried.
+`a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_are_pruned` and `an_answer_comes_though_it_keeps_arriving_for_over_40_s` are expected to fail.

@@ -105,8 +105,11 @@ async fn a_call_gets_past_a_gateway_behind_a_proxy_that_is_cut_off_or_has_missed
     }
 }
 
-#[tokio::test]
-async fn an_answer_that_is_arriving_is_not_asked_for_again() {
+/// The line passes on a thousand bytes of the answer after each `pause`.
+async fn assert_long_answer_comes_once<F: Future<Output = ()> + Send + 'static>(
+    patience: Duration,
+    pause: fn() -> F,
+) {
     let asked = Arc::new(AtomicUsize::new(0));
     let mut module = RpcModule::from_arc(asked.clone());
     let long_answer = |asked: &AtomicUsize| {
@@ -115,7 +118,7 @@ async fn an_answer_that_is_arriving_is_not_asked_for_again() {
     };
     module.register_method(GetStatuses::NAME, move |_, asked, _| long_answer(asked)).unwrap();
     let (far, line) = (serve(module).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let client = Client::new([line.local_addr().unwrap().to_string()]);
+    let client = Client::new([line.local_addr().unwrap().to_string()]).with_patience(patience);
     tokio::spawn(async move {
         while let Ok((near, _)) = line.accept().await {
             let (mut from_client, mut to_client) = near.into_split();
@@ -126,12 +129,30 @@ async fn an_answer_that_is_arriving_is_not_asked_for_again() {
                 while let Ok(length @ 1..) = from_gateway.read(&mut piece).await
                     && to_client.write_all(&piece[..length]).await.is_ok()
                 {
-                    sleep(Duration::from_millis(50)).await;
+                    pause().await;
                 }
             });
         }
     });
-    assert_eq!((status(&client).await, asked.load(Relaxed)), (Ok(APPLIED), 1));
+    assert_eq!((status(&client).await, asked.load(Relaxed)), (Ok(APPLIED), 1), "it was cut short");
+}
+
+#[tokio::test]
+async fn an_answer_that_is_arriving_is_not_asked_for_again() {
+    assert_long_answer_comes_once(Duration::from_secs(30), || sleep(Duration::from_millis(50))).await;
+}
+
+/// Known issue 123, with the indexer's longest patience. Journal: journal/bugs/a-retention-stranded-the-indexer.md.
+#[tokio::test]
+#[should_panic(expected = "it was cut short")]
+async fn an_answer_comes_though_it_keeps_arriving_for_over_40_s() {
+    let skip_time = || async {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_millis(700)).await;
+        tokio::time::resume();
+        sleep(Duration::from_millis(2)).await;
+    };
+    assert_long_answer_comes_once(Duration::from_secs(40), skip_time).await;
 }
 
 #[tokio::test]

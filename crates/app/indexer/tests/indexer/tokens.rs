@@ -18,6 +18,8 @@ pub(crate) struct Eth {
     later: Option<BundleId>,
     /// What those blocks have, if the ledger's own is to stay.
     settled_late: Option<BundleId>,
+    /// Whether the blocks before those are pruned.
+    are_first_pruned: bool,
     minted: U256,
     has_too_many_logs: bool,
     /// Whether the first connection never gets the block.
@@ -53,6 +55,9 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
             let transaction = json!({ "hash": B256::ZERO, "bundleId": bundle });
             match method {
                 "eth_getBlockByNumber" if is_behind => Ok(Value::Null),
+                "eth_getBlockByNumber" if eth.are_first_pruned && !is_later => {
+                    Err(ErrorObjectOwned::owned(4444, "pruned", None::<()>))
+                }
                 "eth_getBlockByNumber" => Ok(json!({ "hash": B256::ZERO, "transactions": [transaction] })),
                 "eth_getLogs" if eth.has_too_many_logs => {
                     Err(ErrorObjectOwned::owned(-32602, "too large", None::<()>))
@@ -148,4 +153,22 @@ async fn a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it
     stage.gateway.chains().land(&[]);
     stage.caught_up(0).await;
     assert_eq!(stage.history(ALICE).await, [&bought, &single].map(|it| stage.id(it)), "the part ran last");
+}
+
+/// Known issue 123. Journal: journal/bugs/a-retention-stranded-the-indexer.md.
+#[tokio::test]
+#[should_panic(expected = "pruned")]
+async fn a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_are_pruned() {
+    let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
+    let mut bought = payment(ALICE, 1);
+    bought.steps.push(Step::call(ledger, ALICE, SELLER, &[1][..]));
+    stage.gateway.chains().add_ledger(ledger, kind::EVM);
+    let settled_late = Some(stage.id(&bought));
+    stage.gateway.chains().eth = Eth { settled_late, are_first_pruned: true, ..Eth::default() };
+    stage.gateway.chains().land(&[&bought]);
+    until("it is listed", async || {
+        assert_eq!(stage.ask(GetAlarms::default()).await.troubles.get(&ledger), None);
+        stage.history(ALICE).await == [stage.id(&bought)]
+    })
+    .await;
 }

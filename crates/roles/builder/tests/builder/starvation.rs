@@ -95,6 +95,17 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
     assert!(stage.is_pending(short_line[7]), "the last of a short line still waits for its turn");
 }
 
+/// Known issue 25. Journal: journal/bugs/issue-25-held-by-a-void-part.md.
+#[test]
+#[should_panic(expected = "saved rivals have failed")]
+fn every_rival_that_was_saved_waits_for_its_turn() {
+    let mut stage = Stage::start();
+    let saved: usize = (0..10).map(|sender| rivals(&mut stage, sender, 4_500).len()).sum();
+    stage.wait_ms(3000);
+    // Only one of each sender's lands in a slot.
+    assert!(saved - stage.pending() <= 100, "saved rivals have failed");
+}
+
 #[test]
 fn a_flood_of_them_is_cut_down_beside_another_bundle_that_is_void_in_every_link() {
     let ([a, _, late], mut stage) = (LEDGERS, Stage::start());
