@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     bridge::Arrival,
-    eth_calls, eth_filters,
+    eth_calls,
     faults::Cause,
     json_rpc::{self, Action, Answer, Entry, Json, Parsed, Parser, json},
     overload::{memory::LEAST_CALL_BYTES, turns::off_the_workers},
@@ -116,7 +116,6 @@ async fn run(
             call(client, request, arrival, patience).await.map_err(Into::into)
         }
         Ok(Action::Eth(call)) => Box::pin(eth_calls::carry_out(client, call, arrival)).await,
-        Ok(Action::Filter(call)) => Box::pin(eth_filters::carry_out(client, *call, arrival)).await,
         Ok(Action::Discover) => {
             client.session.until_flowing().await;
             client.check_room_for(&DISCOVERY).map(|()| DISCOVERY.clone()).map_err(Into::into)
@@ -164,7 +163,6 @@ async fn run_batch(
             if let Err(refusal) = &charge {
                 entry.action = Err(match &entry.action {
                     Ok(Action::Eth(call)) => eth::error_object(refusal.clone(), call.method.is_write()),
-                    Ok(Action::Filter(_)) => eth::error_object(refusal.clone(), false),
                     _ => refusal.clone().into(),
                 });
             }

@@ -9,7 +9,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use sb_client::{
     ApiError,
     api::{Reply, Request},
-    eth::{self, EthCall, EthError, EthMethod},
+    eth::{self, EthCall, EthMethod},
 };
 
 use super::{
@@ -27,24 +27,9 @@ const OUTAGE_PATIENCE: Duration = Duration::from_millis(7500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Why a call has no result.
-pub(super) enum CallError {
+enum CallError {
     Api(ApiError),
-    Eth(EthError),
-}
-
-impl CallError {
-    pub(super) fn into_object(self, is_write: bool) -> ErrorObjectOwned {
-        match self {
-            Self::Api(error) => eth::error_object(error, is_write),
-            Self::Eth(error) => error.into(),
-        }
-    }
-}
-
-impl From<EthError> for CallError {
-    fn from(error: EthError) -> Self {
-        Self::Eth(error)
-    }
+    Eth(ErrorObjectOwned),
 }
 
 impl From<ApiError> for CallError {
@@ -67,7 +52,10 @@ pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arri
     } else {
         read(client, *call, arrival, Patience::Clients).await
     };
-    answer.map_err(|error| error.into_object(is_write))
+    answer.map_err(|error| match error {
+        CallError::Api(error) => eth::error_object(error, is_write),
+        CallError::Eth(error) => error,
+    })
 }
 
 async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
@@ -79,11 +67,7 @@ async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, 
 }
 
 /// For the reads that stock tools make beside a send or just after it, and whose failure they report as the send's.
-pub(super) async fn read_patiently(
-    client: &Client,
-    call: EthCall,
-    arrival: Arrival,
-) -> Result<Json, CallError> {
+async fn read_patiently(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
     let arrived_at = arrival.at;
     let is_final = |answer: &Result<Json, CallError>| {
         !matches!(answer, Err(CallError::Api(ApiError::Unavailable)))
@@ -115,9 +99,7 @@ async fn read(
     match result(client, call.clone(), arrival, patience).await {
         Ok(result) => Ok(client.check_room_for(&result).map(|()| result)?),
         Err(CallError::Eth(error)) => {
-            ErrorObjectOwned::from(error.clone())
-                .data()
-                .map_or(Ok(()), |data| client.check_room_for(data))?;
+            error.data().map_or(Ok(()), |data| client.check_room_for(data))?;
             Err(CallError::Eth(error))
         }
         Err(CallError::Api(ApiError::OverLimit(why))) if why != NO_ROOM => {
@@ -128,7 +110,7 @@ async fn read(
     }
 }
 
-pub(super) async fn result(
+async fn result(
     client: &Client,
     call: EthCall,
     arrival: Arrival,
@@ -138,5 +120,5 @@ pub(super) async fn result(
 }
 
 fn result_in(reply: Reply) -> Result<Reply, CallError> {
-    if let Reply::Eth(Err(error)) = reply { Err(error.into()) } else { Ok(reply) }
+    if let Reply::Eth(Err(error)) = reply { Err(CallError::Eth(error.into())) } else { Ok(reply) }
 }

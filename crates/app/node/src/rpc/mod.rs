@@ -17,7 +17,6 @@ mod certificate;
 mod chains;
 mod config;
 mod eth_calls;
-mod eth_filters;
 mod eth_subscriptions;
 mod faults;
 mod http;

@@ -20,7 +20,6 @@ use super::{
     Limits, Pages, RpcConfig,
     bridge::BridgeHandle,
     certificate::CurrentCertificate,
-    eth_filters::Filters,
     faults::{Cause, Fault, Faults},
     http1, http2,
     json_rpc::Parser,
@@ -67,7 +66,6 @@ pub(super) struct Port {
     /// For asking the gateway's thread how it is.
     pub(super) probes: Arc<Turns>,
     pub(super) lanes: Lanes,
-    pub(super) filters: Filters,
     pub(super) faults: Faults,
 }
 
@@ -90,7 +88,6 @@ impl Port {
             writers: Turns::new((cores.get() / 4).max(2), usize::MAX),
             probes: Turns::new(PROBES_AT_A_TIME, MAX_QUEUED_PROBES),
             lanes: Lanes::default(),
-            filters: Filters::default(),
             faults: Faults::default(),
         }
     }

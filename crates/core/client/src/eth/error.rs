@@ -56,18 +56,6 @@ pub enum EthError {
     /// The call was not made at a ledger's path.
     #[error("Method not found: Ethereum's methods are served at /eth/LEDGER")]
     NoLedgerInPath,
-    /// The filter has another form than ethers' listeners give it. On the words of [`Self::LeftOut`], ethers would
-    /// search by itself, and repeat events.
-    #[error(
-        "eth_newFilter takes only `topics` and then a list `address`: name a contract, or use eth_getLogs or eth_subscribe"
-    )]
-    FilterNotInstalled,
-    /// The first words are geth's.
-    #[error(
-        "filter not found: another gateway has it, or this one has restarted or dropped it. If this lasts, listen \
-         anew, and fetch what you missed with eth_getLogs"
-    )]
-    NoSuchFilter,
     /// There is no such method here.
     #[error("the method {method} does not exist/is not available: {why}")]
     LeftOut {
@@ -96,12 +84,9 @@ impl From<EthError> for ErrorObjectOwned {
             | EthError::Unanswerable(Unanswerable::BadRange | Unanswerable::TooLarge) => {
                 (ErrorCode::InvalidParams.code(), None)
             }
-            EthError::LeftOut { .. } | EthError::NoLedgerInPath | EthError::FilterNotInstalled => {
-                (ErrorCode::MethodNotFound.code(), None)
-            }
+            EthError::LeftOut { .. } | EthError::NoLedgerInPath => (ErrorCode::MethodNotFound.code(), None),
             EthError::Halted(_)
             | EthError::NoSuchBlock
-            | EthError::NoSuchFilter
             | EthError::BadTransaction(_)
             | EthError::Unanswerable(_) => (INVALID_INPUT, None),
         };

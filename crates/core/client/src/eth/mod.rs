@@ -8,7 +8,7 @@ mod replies;
 
 use alloy_primitives::{Address, B256, U256};
 pub use error::{EthError, error_object};
-pub use parameters::{EthSubscription, FilterCall};
+pub use parameters::EthSubscription;
 pub use replies::{EthBlock, EthReply, EthTransaction, StepInfo};
 use sb_eth::{At, Call, Detail, LogFilter};
 use sb_protocol::{Data, Name};

@@ -1,6 +1,6 @@
 //! From a method's name and its parameters in JSON to an [`EthMethod`].
 
-use alloy_primitives::{Bytes, U32, U64, U128, U256};
+use alloy_primitives::{Bytes, U32, U64, U256};
 use alloy_rpc_types_eth::{BlockId, BlockNumberOrTag, Filter, FilterBlockOption, TransactionRequest};
 use sb_eth::{At, Call, Detail, LogFilter};
 use sb_protocol::MAX_DATA_BYTES;
@@ -34,7 +34,7 @@ const LEFT_OUT: &[(&[&str], &str)] = &[
         "a gateway has no keys, so sign in the client and use eth_sendRawTransaction",
     ),
     (&["txpool_", "endingTransaction"], "there is no mempool, since a send is answered with its outcome"),
-    (&["Filter"], "use eth_getLogs or eth_subscribe"),
+    (&["Filter"], "a gateway keeps no filters, so use eth_getLogs or eth_subscribe"),
     (&["debug_", "trace_"], "there are no traces"),
     (&["eth_getProof"], "there are no proofs of state"),
     (&["Uncle"], "there are no uncles"),
@@ -119,46 +119,6 @@ impl EthSubscription {
             }
         }
     }
-}
-
-/// A call about an installed filter.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum FilterCall {
-    /// `eth_newFilter`, for the logs of later blocks that pass this.
-    Install(Box<LogFilter>),
-    /// `eth_getFilterChanges`, with the filter's id.
-    Changes(U128),
-    /// `eth_uninstallFilter`, likewise.
-    Uninstall(U128),
-}
-
-impl FilterCall {
-    /// The call of `method` with these parameters in JSON, if it is one of these.
-    pub fn parse(method: &str, parameters: &str) -> Option<Result<Self, EthError>> {
-        let read: fn(Parameters<'_>) -> Result<Self, EthError> = match method {
-            "eth_newFilter" => |it| match is_in_ethers_form(it.json(0)) {
-                true => it.filter(0).map(Self::Install),
-                false => Err(EthError::FilterNotInstalled),
-            },
-            "eth_getFilterChanges" => |it| it.get(0).map(Self::Changes),
-            "eth_uninstallFilter" => |it| it.get(0).map(Self::Uninstall),
-            _ => return None,
-        };
-        Some(Parameters::split(parameters).and_then(read))
-    }
-}
-
-/// Whether a filter has `topics`, then a list `address`, and no more. viem never writes that, and is safer with no filter.
-fn is_in_ethers_form(filter: &str) -> bool {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Form {
-        #[serde(rename = "topics")]
-        _topics: IgnoredAny,
-        #[serde(rename = "address")]
-        _addresses: Vec<IgnoredAny>,
-    }
-    filter.split('"').nth(1) == Some("topics") && serde_json::from_str::<Form>(filter).is_ok()
 }
 
 /// No method has more than four. One that is left off reads as `null`.
