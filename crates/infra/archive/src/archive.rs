@@ -440,7 +440,7 @@ impl Process for Archive {
             self.tick_at_ms = now_ms + TICK_MS;
             self.stirred.extend(self.groups.keys());
             self.warn_of_full_disk(host, now_ms);
-            self.witnessing.tick(host, &self.shared, &self.groups);
+            self.witnessing.tick(host, &self.shared, &mut self.groups);
         }
         if now_ms >= self.prune_at_ms {
             self.prune_at_ms = now_ms + PRUNE_EVERY_MS;

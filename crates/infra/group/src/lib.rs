@@ -104,7 +104,7 @@ pub use time::{
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},
 };
-pub use witness::{Acquaintance, LatestMarks, Marks, Witness, WitnessMessage};
+pub use witness::{Acquaintance, LatestMarks, Marks, Oversight, Witness, WitnessMessage};
 
 /// The target under which leaders log each bundle's steps, at the level `debug`.
 pub const BUNDLE_LOG: &str = "bundle";

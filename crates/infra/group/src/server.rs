@@ -676,7 +676,7 @@ impl<L: Leader> Server<L> {
                 }
             }
             (WitnessMessage::AllClear, ..) => self.warnings.take_back(from),
-            (&WitnessMessage::Warn { misled_ms }, ..) => self.hear_warning(from, misled_ms, host.uptime_ms()),
+            (&WitnessMessage::Warn(oversight), ..) => self.hear_warning(from, oversight, host.uptime_ms()),
             (&WitnessMessage::Swear { nonce, held, .. }, ..) if inquiry == Some(nonce) => {
                 self.hear_inquired(host, route, held)
             }

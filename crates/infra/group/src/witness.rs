@@ -154,12 +154,19 @@ pub enum WitnessMessage {
         signed: SignedMark,
     },
     /// From format 10, an archive to every ledger: its set lacks entries that a builder group had archived.
-    Warn {
-        /// A ledger that has been free of doubt for no longer than this may have been misled.
-        misled_ms: u64,
-    },
+    Warn(Option<Oversight>),
     /// That archive again, once its set has those entries back.
     AllClear,
+}
+
+/// The witness that has shown an archive its loss is newer than its network file. So that builder group may not have
+/// asked it either, and may have ended the ledgers' doubt wrongly.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Oversight {
+    /// That of the archive's file.
+    pub revision: u64,
+    /// How long ago the archive's incarnation began.
+    pub age_ms: u64,
 }
 
 impl WitnessMessage {

@@ -1,6 +1,7 @@
 //! One group's log in a running archive.
 
 mod catch_up;
+mod comparison;
 mod fetch;
 mod graft;
 mod health;
@@ -10,6 +11,7 @@ mod queries;
 mod repair;
 mod serve;
 
+pub(crate) use comparison::Comparison;
 use sb_protocol::{NodeId, PublicKey};
 use sb_replica::{
     Heard, Transfer,

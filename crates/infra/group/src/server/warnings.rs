@@ -9,39 +9,57 @@ use std::collections::BTreeMap;
 use sb_protocol::{ArchiveSet, Name, NodeId};
 
 use super::Server;
-use crate::Leader;
+use crate::{Leader, Oversight};
 
 /// A warning that is not repeated lasts this long, which is more than a restart of its archive takes.
 const LASTS_MS: u64 = 3000;
 
 #[derive(Default)]
 pub(super) struct Warnings {
-    /// By archive, when its last warning lapses.
-    until_ms: BTreeMap<NodeId, u64>,
+    /// By archive, what it has said since its last all-clear.
+    heard: BTreeMap<NodeId, Warning>,
     /// Whether the operator has vouched for this process's disk.
     pub(super) is_vouched: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Warning {
+    /// When it lapses.
+    until_ms: u64,
+    /// Whether this ledger's doubt ended while that archive lacked a witness. After a restart, the archive cannot tell.
+    was_misled: bool,
+    /// The newest network file that is known to lack that witness. A ledger that has no later one has missed as much as
+    /// the archive has, so for that ledger the warning counts and never lapses.
+    old_revision: Option<u64>,
+}
+
 impl Warnings {
     pub(super) fn take_back(&mut self, archive: NodeId) {
-        self.until_ms.remove(&archive);
+        self.heard.remove(&archive);
     }
 }
 
 impl<L: Leader> Server<L> {
     /// Takes a [`Warn`](crate::WitnessMessage::Warn).
-    pub(super) fn hear_warning(&mut self, archive: NodeId, misled_ms: u64, now_ms: u64) {
-        let has_run_all_along = self.replica.sure_since_ms().is_some_and(|it| now_ms - it > misled_ms);
-        if self.archive_sets.has_node(archive) && !self.is_builder() && !has_run_all_along {
-            self.warnings.until_ms.insert(archive, now_ms + LASTS_MS);
-        } else {
-            self.warnings.take_back(archive);
+    pub(super) fn hear_warning(&mut self, archive: NodeId, oversight: Option<Oversight>, now_ms: u64) {
+        let (last, sure_since_ms) = (self.warnings.heard.remove(&archive), self.replica.sure_since_ms());
+        let was_misled = last.is_some_and(|it| it.was_misled)
+            || oversight.zip(sure_since_ms).is_some_and(|(it, since_ms)| now_ms - since_ms <= it.age_ms);
+        let warning = Warning {
+            until_ms: if was_misled || sure_since_ms.is_none() { now_ms + LASTS_MS } else { 0 },
+            was_misled,
+            old_revision: oversight.map(|it| it.revision).max(last.and_then(|it| it.old_revision)),
+        };
+        if self.archive_sets.has_node(archive) && !self.is_builder() {
+            self.warnings.heard.insert(archive, warning);
         }
     }
 
     /// A set of archives whose warning holds this ledger up.
     pub(super) fn warned_by(&self, now_ms: u64) -> Option<Name> {
-        let warns = |id: &NodeId| self.warnings.until_ms.get(id).is_some_and(|&it| now_ms < it);
+        let counts =
+            |it: &Warning| now_ms < it.until_ms || Some(self.newest.network.revision) <= it.old_revision;
+        let warns = |id: &NodeId| self.warnings.heard.get(id).is_some_and(counts);
         let most_warn = |set: &&ArchiveSet| set.nodes().filter(warns).count() >= set.majority();
         self.archive_sets.0.iter().find(most_warn).map(|set| set.name).filter(|_| !self.warnings.is_vouched)
     }

@@ -5,7 +5,7 @@ use sb_protocol::wire;
 use sb_store::{Manifest, StoreError};
 
 use super::signing::Signature;
-use crate::{Heard, archive::End, log::SnapshotMeta, migrate};
+use crate::{Heard, Mark, archive::End, log::SnapshotMeta, migrate};
 
 /// A manifest whose metadata has been read.
 #[derive(Debug, Clone)]
@@ -52,6 +52,12 @@ impl Checkpoint {
     /// The leads of its group whose marks the operator has called forged.
     pub fn forged(&self) -> &[u64] {
         &self.snapshot_meta.archival.forged
+    }
+
+    /// Whether the log that it replaces is known to have had other entries than `mark` marks.
+    pub fn rules_out(&self, mark: &Mark) -> bool {
+        let SnapshotMeta { members, lineage, archival, .. } = &self.snapshot_meta;
+        lineage.rules_out(mark, members.epoch) || archival.tails.at(mark).contradicts(mark.fingerprint)
     }
 
     /// Whether the log of `earlier` is the beginning of this one's, or is too old to tell. Then they share frames.

@@ -1,8 +1,9 @@
 //! Whole machines are put back, network files included, and whatever knows better is not what they ask.
 
 use sb_client::{ApiError, api::GetStatus};
+use sb_group::{Message, WitnessMessage};
 use sb_protocol::{
-    ArchiveSet, BundleId, Name, Reference, Step,
+    ArchiveSet, BundleId, Name, NodeId, Reference, Step,
     action::kind::{PAYMENTS, TICKETING},
 };
 use sb_sim::{ResumedClocks, Story};
@@ -36,14 +37,21 @@ fn assert_tickets_wait(story: &mut Story, id: BundleId) {
     }
 }
 
-fn forget_a_new_ledger() -> (Story, BundleId) {
+fn start_without_cash() -> Story {
     let mut story = Story::start(0, Story::network(&[(PAYMENTS, 1), (TICKETING, 0)]), genesis(2, 100));
     story.wait_ms(2000);
-    let id = forget(&mut story, |story| {
-        story.revise(|network| network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers.remove(0)));
-        story.wait_ms(5000);
-        buy(story, CASH)
-    });
+    story
+}
+
+fn add_cash_and_buy(story: &mut Story) -> BundleId {
+    story.revise(|network| network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers.remove(0)));
+    story.wait_ms(5000);
+    buy(story, CASH)
+}
+
+fn forget_a_new_ledger() -> (Story, BundleId) {
+    let mut story = start_without_cash();
+    let id = forget(&mut story, add_cash_and_buy);
     (story, id)
 }
 
@@ -102,6 +110,120 @@ fn copies_from_before_the_switch_of_format_deny_nothing_while_all_that_know_of_i
     let (mut story, id) = forget_the_switch();
     story.forget_switch();
     deny_nothing_while_cash_is_down((story, id));
+}
+
+/// The copies go on for `late_ms`, and so lose their doubt, before the ledger that they lack returns.
+fn return_a_new_ledger(late_ms: u64, meanwhile: fn(&mut Story)) -> (Story, BundleId) {
+    let (mut story, id) = forget_a_new_ledger();
+    kill(&mut story, &[CASH]);
+    boot(&mut story, &ALL_BUT_CASH);
+    story.wait_ms(late_ms);
+    meanwhile(&mut story);
+    land(&mut story, vec![fee()]);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(2000);
+    (story, id)
+}
+
+fn restart_archives(story: &mut Story) {
+    kill(story, &[ARCHIVES]);
+    boot(story, &[ARCHIVES]);
+}
+
+/// For 10 s, the ledgers that were put back answer nothing.
+#[track_caller]
+fn assert_warned(story: &mut Story, id: BundleId) {
+    for _ in 0..100 {
+        assert_eq!(story.balance(FEES, Story::user(1).address()), Err(ApiError::Unavailable));
+        assert_eq!(has_part(story, TICKETS, id), Err(ApiError::Unavailable));
+        story.wait_ms(100);
+    }
+}
+
+#[test]
+fn a_warning_outlasts_the_archives_that_gave_it() {
+    tell_each([&[][..], &[CASH]], |down| {
+        let (mut story, id) = return_a_new_ledger(4000, |_| {});
+        assert_warned(&mut story, id);
+        kill(&mut story, down);
+        restart_archives(&mut story);
+        assert_warned(&mut story, id);
+        kill(&mut story, &[ARCHIVES]);
+        assert_warned(&mut story, id);
+        vouch_for(&mut story, FEES);
+        land(&mut story, vec![fee()]);
+    });
+}
+
+#[test]
+fn archives_warn_though_they_have_restarted_since_the_copies_went_on() {
+    let (mut story, id) = return_a_new_ledger(4000, restart_archives);
+    assert_warned(&mut story, id);
+}
+
+#[test]
+fn archives_warn_though_their_log_has_outgrown_the_mark_of_a_ledger_that_is_late() {
+    // By the later time, a checkpoint has replaced the entry at the mark's index.
+    tell_each([45_000, 700_000], |late_ms| {
+        let (mut story, id) = return_a_new_ledger(late_ms, |_| {});
+        assert_warned(&mut story, id);
+    });
+}
+
+/// The builder group is down, and one replica of `FEES` is put back with the archives. Returns that replica.
+fn put_back_a_follower() -> (Story, NodeId) {
+    let mut story = start_without_cash();
+    let old = follower(&mut story, FEES);
+    let machines = nodes(&story, &[TICKETS, ARCHIVES]).into_iter().chain([old]);
+    let backups = Vec::from_iter(machines.map(|id| (id, story.back_up_machine(id))));
+    add_cash_and_buy(&mut story);
+    kill(&mut story, &[BUILDER]);
+    for (id, backup) in &backups {
+        story.kill(*id);
+        story.restore_machine(*id, backup);
+        story.boot(*id);
+    }
+    story.wait_ms(5000);
+    assert!(story.replica(old).unwrap().waiting_for.unwrap().contains("archive-0 has been put back"));
+    land(&mut story, vec![fee()]);
+    (story, old)
+}
+
+#[test]
+fn a_new_ledgers_warning_lapses_for_a_replica_that_was_put_back_and_has_caught_up() {
+    let (mut story, old) = put_back_a_follower();
+    // Nobody reminds the archives after their restart, so they neither warn nor give an all-clear.
+    story.lose(|_, _, _, it| matches!(it, Some(Message::WitnessMessage(WitnessMessage::Remind { .. }))));
+    switch_off(&mut story, &[CASH]);
+    restart_archives(&mut story);
+    story.wait_ms(4000);
+    story.make_leader(old);
+    land(&mut story, vec![fee()]);
+}
+
+/// Known issue 10.
+#[test]
+#[should_panic(expected = "OutcomeUnknown")]
+fn a_warned_ledger_that_has_run_on_serves_though_a_replica_that_has_restarted_comes_to_lead() {
+    let (mut story, old) = put_back_a_follower();
+    story.make_leader(old);
+    land(&mut story, vec![fee()]);
+}
+
+#[test]
+fn archives_that_have_only_missed_a_new_ledger_warn_nobody() {
+    tell_each([0, 700_000], |late_ms| {
+        let mut story = start_without_cash();
+        let cash = Story::network(&THREE_LEDGERS).ledgers.remove(0);
+        story.revise_without(&story.archives(), |network| network.ledgers.push(cash));
+        story.wait_ms(5000);
+        story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
+        story.wait_ms(late_ms + 5000);
+        assert!(
+            story.archives().into_iter().all(|id| !story.archive(id).unwrap().groups.contains_key(&CASH))
+        );
+        land(&mut story, vec![fee()]);
+    });
 }
 
 #[test]
