@@ -27,4 +27,5 @@ No node can tell that run from one in which the true disks return, and only the 
 
 **What is left.** The ledger still needs its operator if a gateway has restarted, which is the usual reason for the question. `a_ledger_whose_disks_return_after_a_declined_override_goes_on_by_itself` is expected to fail.
 The same test found that a former leader commits its own last entries before the question. If its peers had committed others, all then stop as forked. A second override mended that, and lost nothing.
+`a_declined_override_of_a_former_leader_leaves_one_history` shows it, and is expected to fail. No fix was tried: the list of losses is made from a state that has applied those entries, and the disk does not record that only an override committed them.
 The operator is also needed while a replica or a gateway stays away, and in format 9. So is one for a builder group whose override was abandoned after its fence.

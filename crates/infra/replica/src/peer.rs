@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// A peer that has not answered for this long is taken to be away.
-const SILENCE_MS: u64 = 500;
+pub(crate) const SILENCE_MS: u64 = 500;
 /// Loss is measured over this many pings.
 const LOSS_WINDOW: u32 = 20;
 /// So long without an answer is an outage, which says nothing about the link after it.

@@ -2,14 +2,14 @@
 
 use sb_group::RecoveryStatus;
 use sb_protocol::NodeId;
-use sb_replica::Operation;
+use sb_replica::{Operation, probe::Loss};
 use sb_sim::Story;
 
 use crate::{
     ARCHIVES, CASH,
     chance::tell_each,
-    machines::{follower, kill_peers, switch_off},
-    unprotected::{CASH_0, cut_off_from_archives, lose_every_disk, pay, start},
+    machines::{back_up, boot, follower, has_stopped, kill_peers, put_back, switch_off},
+    unprotected::{CASH_0, cut_off_from_archives, lose_every_disk, pay, recover_whole, start},
 };
 
 /// Does what the command does, until the recovery on `id` needs its word.
@@ -111,4 +111,63 @@ fn a_ledger_whose_override_was_declined_goes_on_once_its_disks_and_gateways_are_
         story.wait_ms(1000);
         pay(&mut story, 0, 10);
     });
+}
+
+/// Its peers hear of the fence while its last answer to them is still recent.
+#[test]
+fn no_peer_takes_an_override_that_has_just_begun_for_a_declined_one() {
+    tell_each(
+        (0..3).flat_map(|number| [0, 25, 50, 75].map(|late_ms| (number, late_ms))),
+        |(number, late_ms)| {
+            let (mut story, chosen) = (start(3), NodeId { number, ..CASH_0 });
+            cut_off_from_archives(&mut story, CASH);
+            story.wait_ms(1000);
+            let backups = back_up(&story, &[CASH]);
+            let told = pay(&mut story, 0, 1);
+            switch_off(&mut story, &[CASH]);
+            put_back(&mut story, &backups);
+            story.heal();
+            boot(&mut story, &[CASH]);
+            story.wait_ms(3000 + late_ms);
+            assert!(has_stopped(&story, CASH));
+
+            assert_eq!(prepare(&mut story, chosen), RecoveryStatus::Prepared);
+            assert!(story.operate(chosen, Operation::ConfirmOverride));
+            story.finish_recovery(chosen);
+            story.wait_ms(1000);
+            assert_eq!(story.status(told.id), told.status);
+        },
+    );
+}
+
+/// Known issue 85. The chosen replica commits its own last entries before the operator is asked.
+#[test]
+#[should_panic(expected = "it has two histories")]
+fn a_declined_override_of_a_former_leader_leaves_one_history() {
+    let (mut story, gateway) = (start(5), NodeId::gateway(1));
+    let chosen = story.leader(CASH);
+    story.wait_until_slot_age(990);
+    story.lose(move |_, from, to, _| {
+        [from, to].contains(&chosen)
+            || from.group == CASH && (to.group == ARCHIVES || to == NodeId::gateway(0))
+    });
+    story.wait_ms(2000);
+    let (told, successor) = (pay(&mut story, 1, 1), story.leader(CASH));
+    kill_peers(&mut story, chosen);
+    story.wait_ms(100);
+    story.lose(move |_, from, to, _| [from, to].contains(&gateway));
+    story.wait_ms(1000);
+    assert_eq!(prepare(&mut story, chosen), RecoveryStatus::NeedsConsent { lost: 0, is_complete: false });
+
+    story.members(CASH).into_iter().filter(|&id| id != chosen).for_each(|id| story.boot(id));
+    story.wait_ms(10_000);
+    story.heal();
+    story.wait_ms(10_000);
+
+    let loss = story.replica(successor).unwrap().stoppage.map(|it| it.loss);
+    if loss.is_some() {
+        recover_whole(&mut story, successor);
+    }
+    assert_eq!(story.status(told.id), told.status);
+    assert_ne!(loss, Some(Loss::Forked), "it has two histories");
 }

@@ -50,6 +50,8 @@ pub(super) struct Archiving {
     /// What the last recovery of this process shows, and its workings while it is under way.
     recovery: Option<Recovery>,
     attempt: Option<Attempt>,
+    /// Since when it could have resumed its group.
+    resumable_since_ms: Option<u64>,
     /// The leads that the operator has called forged, for the next recovery to log.
     forged: Vec<u64>,
     /// The last network file that an archive has sent.

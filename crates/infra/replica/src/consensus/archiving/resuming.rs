@@ -9,8 +9,12 @@ use sb_host::Host;
 use crate::{
     RecoveryStep, Stoppage,
     consensus::Consensus,
+    peer::SILENCE_MS,
     probe::{Loss, Verdict},
 };
+
+/// By then, what a replica had answered before its override fenced the archives no longer counts.
+const RESUME_AFTER_MS: u64 = 2 * SILENCE_MS;
 
 impl Consensus {
     /// Whether the recovery that is under way is one that no operator has asked for.
@@ -20,11 +24,15 @@ impl Consensus {
 
     pub(super) fn consider_resuming(&mut self, host: &dyn Host) {
         let (now_ms, generation) = (host.uptime_ms(), self.generation());
+        let may_resume = self.archiving.attempt.is_none() && self.has_tail(host) && self.may_resume(now_ms);
+        let since_ms = self.archiving.resumable_since_ms.or(Some(now_ms)).filter(|_| may_resume);
+        self.archiving.resumable_since_ms = since_ms;
         if let Some(attempt) = &self.archiving.attempt {
             if attempt.resumed.is_some_and(|it| it < generation) {
                 self.refuse_recovery("an override has gone on without these replicas".into());
             }
-        } else if self.has_tail(host) && self.may_resume(now_ms) && self.order_recovery(None, now_ms).is_ok()
+        } else if since_ms.is_some_and(|it| now_ms >= it + RESUME_AFTER_MS)
+            && self.order_recovery(None, now_ms).is_ok()
         {
             self.archiving.forged.clear();
             self.attempt().resumed = Some(generation);
