@@ -147,15 +147,16 @@ async def the_ledger_is_put_back_and_the_gateways_restart(scene: Scene) -> Fault
 
 
 async def the_ledger_is_put_back_and_starts_before_the_gateways(scene: Scene) -> Faults:
-    """The archives vouch for it, so it seals other blocks before it learns of the loss."""
+    """The archives vouch for it and the builders have forgotten its marks, so it seals other blocks before it learns of the loss."""
     fault = await go_unprotected_and_die(scene, ledger := scene.ledger(), is_copied=True)
     await kill(scene.nodes("gateway"))
+    await disks.restart(scene.nodes(*(builders := scene.nemesis.builders())))
     await empty(scene, ledger)
     await asyncio.sleep(2 * UNPROTECTED_S)
     start(scene.nodes("gateway"))
     await asyncio.sleep(UNPROTECTED_S)
     fault |= {"through": ids(scene.nodes("gateway")), "may_ask": True, "may_list": True}
-    return await consent(scene, await advised(scene, ledger), fault, "--grow") | {"gateway": {}}
+    return await consent(scene, await advised(scene, ledger), fault, "--grow") | {group: {} for group in ("gateway", *builders)}
 
 
 async def advised(scene: Scene, ledger: str) -> str:

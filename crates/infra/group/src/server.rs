@@ -124,7 +124,7 @@ pub struct Server<L: Leader> {
     checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
-    /// The last unprotected mark of each ledger. It can show a recovery that the ledger has had another history.
+    /// The last unprotected mark of each ledger. It can show a start or a recovery that the ledger has had another history.
     unprotected: BTreeMap<Name, SignedMark>,
     /// Those of its last recovery.
     tails: Option<Tails>,
@@ -713,6 +713,9 @@ impl<L: Leader> Server<L> {
                         .into_iter()
                         .for_each(|reading| Message::Time { reading, pass_on: true }.send(host, from));
                 }
+                if let Some(held) = held.filter(|_| nonce.is_some()) {
+                    self.show_unprotected(host, from, held);
+                }
                 witness::answer(host, held, from, sworn, self.replica.has_been_led());
                 if sworn.is_none() && self.replica.has_applied_its_log() {
                     self.second(host, from, nonce, acquaintance);
@@ -731,6 +734,19 @@ impl<L: Leader> Server<L> {
                 self.note_heard(from.group, signed);
             }
             _ => {}
+        }
+    }
+
+    /// Shows a ledger's replica how far its group had come beyond the archived mark that is `held`. The gateways know that
+    /// too, but may be down, or may have been put back with it.
+    fn show_unprotected(&self, host: &mut dyn Host, asker: NodeId, held: SignedMark) {
+        if let Some(&signed) = self.unprotected.get(&asker.group)
+            && sb_replica::are_tails_kept(host)
+            && signed.unprotected_in() == Some(held.mark.generation())
+            && signed.mark.progress > held.mark.progress
+            && signed.is_signed_by(&self.newest.network, asker.group)
+        {
+            WitnessMessage::Show(signed).send(host, asker);
         }
     }
 

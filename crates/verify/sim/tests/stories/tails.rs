@@ -16,8 +16,8 @@ use crate::{
     genesis,
     machines::{back_up, boot, follower, has_stopped, kill_peers, put_back, switch_off},
     unprotected::{
-        CASH_0, consent, cut_off_from_archives, land, lose_every_disk, outcome, pay, payment,
-        recover_in_doubt, recover_whole, restart, start, try_recovery,
+        CASH_0, consent, cut_off_from_archives, forget_unprotected_marks, land, lose_every_disk, outcome,
+        pay, payment, recover_in_doubt, recover_whole, restart, start, try_recovery,
     },
 };
 
@@ -113,6 +113,43 @@ fn a_single_that_only_a_destroyed_gateway_had_is_in_doubt() {
     story.boot(SECOND);
     recover_in_doubt(&mut story, CASH_0);
     assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+}
+
+/// A single is told while its ledger reaches only the groups that `hear` it. The ledger and the gateways are then put back.
+fn put_back_with_the_gateways(hear: &'static [Name]) -> (Story, NotedSingle) {
+    let mut story = start(3);
+    story.wait_ms(2000);
+    story.lose(|_, from, to, _| from.group == CASH && !hear.contains(&to.group));
+    story.wait_ms(1000);
+    let backups = back_up(&story, &[CASH, GATEWAYS]);
+    let told = pay(&mut story, 0, 1);
+    story.wait_ms(1000);
+    switch_off(&mut story, &[CASH, GATEWAYS]);
+    put_back(&mut story, &backups);
+    story.heal();
+    boot(&mut story, &[CASH, GATEWAYS]);
+    story.wait_ms(5000);
+    (story, told)
+}
+
+#[test]
+fn a_single_that_old_copies_have_lost_is_in_doubt_if_a_builder_group_has_heard_its_mark() {
+    let (mut story, told) = put_back_with_the_gateways(&[CASH, GATEWAYS, BUILDER]);
+    assert_eq!(story.ask(0, GetStatus { id: told.id }), Err(ApiError::Unavailable));
+    assert!(has_stopped(&story, CASH));
+
+    recover_in_doubt(&mut story, CASH_0);
+    assert_eq!(story.ask(0, GetStatus { id: told.id }), Err(ApiError::InDoubt));
+    restart(&mut story, &[CASH]);
+    pay_within_2_s(&mut story, 0, 10);
+}
+
+/// Known issue 1. Every node sees what it would if the ledger and the gateways had died when the copies were made.
+#[test]
+#[should_panic(expected = "status: Unknown")]
+fn a_single_that_old_copies_have_lost_is_not_unknown_though_nobody_else_has_heard_its_mark() {
+    let (mut story, told) = put_back_with_the_gateways(&[CASH, GATEWAYS]);
+    story.ask(0, GetStatus { id: told.id }).unwrap_err();
 }
 
 #[test]
@@ -465,6 +502,7 @@ fn fork_and_doubt(start: fn(u64, Network, Genesis) -> Story) {
     switch_off(&mut story, &[CASH, GATEWAYS]);
     story.heal();
     put_back(&mut story, &backups);
+    forget_unprotected_marks(&mut story);
     boot(&mut story, &[CASH]);
     story.wait_ms(60_000);
     restart(&mut story, &[GATEWAYS]);

@@ -87,6 +87,12 @@ pub(crate) fn restart(story: &mut Story, groups: &[Name]) {
     story.wait_ms(3000);
 }
 
+/// The builder group keeps them in memory, and would show them to a ledger that is put back.
+pub(crate) fn forget_unprotected_marks(story: &mut Story) {
+    kill(story, &[BUILDER]);
+    boot(story, &[BUILDER]);
+}
+
 /// Begins a recovery, and waits until it has ended or needs the operator.
 pub(crate) fn try_recovery(story: &mut Story, id: NodeId) -> RecoveryStatus {
     story.begin_recovery(id);
@@ -210,6 +216,7 @@ fn go_on_until_a_lost_single_has_expired(is_sent_again: bool) -> (Story, NotedSi
 
     switch_off(&mut story, &[CASH]);
     hide_from(&mut story, 1);
+    forget_unprotected_marks(&mut story);
     put_back(&mut story, &backups);
     boot(&mut story, &[CASH, ARCHIVES]);
     story.wait_ms(5000);
@@ -377,6 +384,7 @@ fn decide_again(after_ms: u64, later_ms: u64) -> (Story, NotedSingle) {
     switch_off(&mut story, &[CASH, GATEWAYS]);
     story.heal();
     put_back(&mut story, &backups);
+    forget_unprotected_marks(&mut story);
     story.wait_ms(after_ms);
     boot(&mut story, &[CASH]);
     story.wait_ms(later_ms);
