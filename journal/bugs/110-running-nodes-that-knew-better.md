@@ -63,7 +63,7 @@ In each of these, every node that knows better is down or cut off. When one retu
   That is so after ordinary restarts too, and in several seeds a healthy ledger's single then had no final answer within 2 s. Its bound on the expiry let some through that it should not have. A final answer of *in doubt* is untried.
   Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
 
-By reading: archives compare only indexes, so a builder group that has outgrown the mark stops, and no ledger is warned. They keep reminders only in memory, and a warning lapses after 3 s. So a ledger that has gone on serves again if most archives stop, or restart while X is down again.
+By reading: archives keep reminders only in memory, and a warning lapses after 3 s, [unless the ledger lacks the witness too](warnings-that-end-too-soon.md). So a ledger that has gone on in doubt serves again if most archives stop, or restart while X is down again.
 A node whose certificate was issued by 0.2.0 is not heard by one that does not know it.
 
 ## A redrawn seed

@@ -264,3 +264,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The loss of a city could cost bundles one more slot](a-lost-city-cost-a-slot.md)
 - [A follower's restart hid recent EVM state](a-restarted-follower-hides-state.md)
 - [The archives' warning ends too soon, or never comes (open)](warnings-that-end-too-soon.md)
+- [A follower's restart hides recent EVM state (open)](a-restarted-follower-hides-state.md)
+- [The archives' warning ended too soon, or never came](warnings-that-end-too-soon.md)
+- [Lost singles read as unknown, although a builder group knew better](a-builder-group-kept-a-loss-to-itself.md)
+- [A peer outbid an override that had just begun](a-peer-outbid-an-override.md)
