@@ -245,6 +245,8 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A stale gateway repeated an old builder group's lie](32-a-stale-gateway-and-an-old-builder-group.md)
 - [After an outage, calls landed minutes after their contract's deadline](calls-beat-their-deadlines.md)
 - [Over HTTP, ethers hears an event up to four times (open)](ethers-hears-events-twice.md)
+- [Over HTTP, ethers heard an event up to four times](ethers-hears-events-twice.md)
+- [A ledger that was late with its revision made every home unknown](a-late-ledger-made-homes-unknown.md)
 - [A damaged reserve stopped the indexer](a-damaged-reserve.md)
 - [An EVM ledger's old values reached checkpoints unchecked](old-values-had-no-checksum.md)
 - [A single that was in doubt had its receipt denied](a-doubted-singles-receipt.md)

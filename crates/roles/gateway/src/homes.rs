@@ -36,8 +36,11 @@ impl LedgersWord {
     }
 
     fn disputes(&self, id: &BundleId, home: Name, now_ms: u64) -> bool {
-        self.overdue_ms.is_some_and(|it| it <= now_ms)
-            || self.shown.as_ref().is_some_and(|it| it.home(id) != Some(home))
+        self.overdue_ms.is_some_and(|it| it <= now_ms) || self.names_another_home(id, home)
+    }
+
+    fn names_another_home(&self, id: &BundleId, home: Name) -> bool {
+        self.shown.as_ref().is_some_and(|it| it.home(id) != Some(home))
     }
 }
 
@@ -81,11 +84,16 @@ impl Homes {
         // The last word of a ledger that has fallen silent may be from before the change.
         let voters = self.0.iter().filter(|&(&it, word)| is_ahead(word) || caller.leader(host, it).is_some());
         let (voters, now_ms) = (voters.count(), host.uptime_ms());
-        let is_disputed = |id: &BundleId| {
-            2 * self.0.values().filter(|it| is_ahead(it) && it.disputes(id, group, now_ms)).count() > voters
+        let ahead = || self.0.values().filter(|it| is_ahead(it));
+        let is_disputed =
+            |id: &BundleId| 2 * ahead().filter(|it| it.disputes(id, group, now_ms)).count() > voters;
+        // A ledger that is only late with its revision is no sign of a new builder group.
+        let reason = |id: &BundleId| match ahead().any(|it| it.names_another_home(id, group)) {
+            true => NoStatus::NotItsHome,
+            false => NoStatus::Unavailable,
         };
         match event {
-            CallEvent::Answer { request, response, .. } => withhold(request, response, is_disputed),
+            CallEvent::Answer { request, response, .. } => withhold(request, response, is_disputed, reason),
             CallEvent::Outcomes { outcomes, .. } if outcomes.iter().any(|(id, _)| is_disputed(id)) => {
                 outcomes.retain(|(id, _)| !is_disputed(id));
                 caller.lose_watches(group);
@@ -95,11 +103,16 @@ impl Homes {
     }
 }
 
-fn withhold(request: &Request, response: &mut Response, is_disputed: impl Fn(&BundleId) -> bool) {
+fn withhold(
+    request: &Request,
+    response: &mut Response,
+    is_disputed: impl Fn(&BundleId) -> bool,
+    reason: impl Fn(&BundleId) -> NoStatus,
+) {
     match (request, response) {
         (Request::Status { ids, .. }, Response::Statuses(statuses)) => {
             let disputed = ids.iter().zip(statuses).filter(|(id, _)| is_disputed(id));
-            disputed.for_each(|(_, status)| *status = Err(NoStatus::NotItsHome));
+            disputed.for_each(|(id, status)| *status = Err(reason(id)));
         }
         // This has the gateway ask for the status, and tell the client that it does not know unless it gets one.
         (_, Response::Saved(verdicts)) => {

@@ -103,6 +103,23 @@ fn a_stale_gateway_believes_an_old_builder_groups_notice_only_about_its_own_bund
 }
 
 #[test]
+fn a_home_is_called_unknown_only_once_a_ledger_has_shown_another() {
+    let (mut stage, revised) = (Stage::new(), network(2));
+    let id = (0..).map(|salt| id_of(&purchase(salt))).find(|id| revised.home(id) != Some(BUILDER)).unwrap();
+    let status = |stage: &mut Stage| {
+        let (call, asked) = (stage.call(GetStatus { id }), stage.asked(BUILDER));
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
+        stage.answer(&call)
+    };
+    [MONEY, TICKETS].into_iter().for_each(|ledger| stage.revise(ledger, 2));
+    stage.pass(400);
+    assert_eq!(status(&mut stage), Some(Err(ApiError::Unavailable)));
+
+    show_second_builder_group(&mut stage, &[MONEY, TICKETS]);
+    assert_eq!(status(&mut stage), Some(Err(ApiError::UnknownHome)));
+}
+
+#[test]
 fn one_ledger_that_makes_up_a_builder_group_hides_no_status() {
     let mut stage = Stage::new();
     let id = id_of(&show_second_builder_group(&mut stage, &[TICKETS])[1]);
