@@ -13,7 +13,7 @@ That left a ticket bought in another money to be refunded in `payments` (known i
 Counting each holder's tickets by money would keep unsigned refunds there. It was designed and not built: a gift declares its keys without seeing the event, so it would need 16 more, and
 tickets that exist already would still have no record. They need this rule in any case.
 
-**Cost.** The organizer of such an event cannot take a ticket back from a holder who does not agree. `sb_simulate` does not foresee a veto.
+**Cost.** The organizer of such an event cannot take a ticket back from a holder who does not agree.
 The audit now accepts `vetoed` for just such a refund.
 
 **Tests.** `a_refund_is_in_the_very_money_that_was_paid`, and the two before it.

@@ -2,22 +2,19 @@
 
 use std::sync::{Arc, LazyLock};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use jsonrpsee::types::error::reject_too_big_batch_response;
 use sb_client::{
     ApiError,
-    api::{self, MAX_REQUEST_BYTES, Request},
-    eth,
+    api::{self, Request},
 };
-use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
+    batches,
     bridge::Arrival,
     eth_calls,
     faults::Cause,
     json_rpc::{self, Action, Answer, Entry, Json, Parsed, Parser, json},
-    overload::{memory::LEAST_CALL_BYTES, turns::off_the_workers},
+    overload::turns::off_the_workers,
     session::{Charge, Client, Patience},
     subscriptions::{Opening, Subscriptions},
 };
@@ -69,7 +66,9 @@ pub(super) async fn handle(
     }
     let Entry { id, action } = match *parsed {
         Parsed::One(entry) => entry,
-        Parsed::Batch(entries) => return Box::pin(run_batch(client, entries, arrival, subscriptions)).await,
+        Parsed::Batch(entries) => {
+            return Box::pin(batches::run(client, entries, arrival, subscriptions)).await;
+        }
     };
     match (id, action) {
         (Some(id), Ok(Action::Subscribe(call))) if subscriptions.is_some() => {
@@ -104,7 +103,7 @@ async fn admit(client: &Client, text: Vec<u8>) -> (Box<Parsed>, Option<Charge<'_
 }
 
 /// Returns the response, unless the call is a notification.
-async fn run(
+pub(super) async fn run(
     client: &Client,
     entry: Entry,
     arrival: Arrival,
@@ -147,43 +146,4 @@ async fn call(
         client.check_room_for(&result)?;
     }
     Ok(result)
-}
-
-/// A batch keeps its answers until it has them all, so together they may be no longer than a request.
-async fn run_batch(
-    client: &Client,
-    entries: Vec<Entry>,
-    arrival: Arrival,
-    subscriptions: Option<&Subscriptions>,
-) -> Handled {
-    let mut responses = vec![None; entries.len()];
-    let mut running: FuturesUnordered<_> = (entries.into_iter().enumerate())
-        .map(|(place, mut entry)| {
-            let (charge, arrival) = (client.charge(LEAST_CALL_BYTES), arrival.clone());
-            if let Err(refusal) = &charge {
-                entry.action = Err(match &entry.action {
-                    Ok(Action::Eth(call)) => eth::error_object(refusal.clone(), call.method.is_write()),
-                    _ => refusal.clone().into(),
-                });
-            }
-            async move {
-                let _charge = charge;
-                (place, run(client, entry, arrival, subscriptions).await)
-            }
-        })
-        .collect();
-    drop(arrival);
-    let (mut kept, mut bytes) = (client.session.port.memory.unread.claim(client.origin), 0);
-    while let Some((place, response)) = running.next().await {
-        bytes += response.as_ref().map_or(0, String::len);
-        if bytes > MAX_REQUEST_BYTES as usize || !kept.grow_to(bytes) {
-            let error = reject_too_big_batch_response(MAX_REQUEST_BYTES as usize);
-            return Handled::Answer(json_rpc::response(RawValue::NULL, Err(error)));
-        }
-        responses[place] = response;
-    }
-    match Vec::from_iter(responses.into_iter().flatten()) {
-        responses if responses.is_empty() => Handled::Silence,
-        responses => Handled::Answer(format!("[{}]", responses.join(","))),
-    }
 }

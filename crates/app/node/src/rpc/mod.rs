@@ -11,6 +11,7 @@
 //!                            └─ subscriptions ────┘
 //! ```
 
+mod batches;
 mod bridge;
 mod calls;
 mod certificate;

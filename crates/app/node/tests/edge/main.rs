@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use port::{LEDGER, Port, UPGRADE, at_last, call, frame, http};
 use sb_client::{
     ApiError, CallError, Connection,
-    api::{self, GetTraffic, WaitForOutcome},
+    api::{self, GetTraffic, MAX_REQUEST_BYTES, WaitForOutcome},
 };
 use sb_node::rpc::{Limits, RpcConfig};
 use sb_protocol::BundleId;
@@ -192,11 +192,22 @@ async fn a_client_with_a_long_line_of_calls_is_not_read() {
 }
 
 #[tokio::test]
-async fn the_answer_to_a_batch_is_no_longer_than_a_request() {
+async fn a_batch_with_too_long_answers_fails_only_the_long_ones_that_find_no_room() {
     let port = Port::with_limits(Limits { batch_calls: 1_000, ..Limits::default() }).await;
-    let batch = |count| format!("[{}]", vec![call("rpc.discover", json!([])); count].join(","));
-    assert_eq!(port.post(&batch(2)).await.as_array().unwrap().len(), 2);
-    assert_eq!(port.post(&batch(200)).await["error"]["code"], -32011);
+    let methods = ["rpc.discover"; 200].into_iter().chain(["sb_getNetwork"]);
+    let batch: Vec<_> = methods
+        .enumerate()
+        .map(|(id, method)| json!({ "jsonrpc": "2.0", "id": id, "method": method }))
+        .collect();
+    let answers = port.post(&json!(batch).to_string()).await;
+    let answers = answers.as_array().expect("each call has an answer");
+    assert!(answers.iter().map(|it| &it["id"]).eq(batch.iter().map(|it| &it["id"])));
+    let (short, long) = answers.split_last().unwrap();
+    assert!(short["result"].is_object(), "{short}");
+    let (kept, failed): (Vec<_>, Vec<_>) = long.iter().partition(|it| it["result"].is_object());
+    assert!(failed.iter().all(|it| it["error"]["code"] == 2006));
+    // The one that crosses the bound is kept, so a lone long answer is, however long.
+    assert_eq!(kept.len(), (MAX_REQUEST_BYTES as usize).div_ceil(kept[0].to_string().len()));
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod event;
 mod evm;
 mod marketplace;
 mod money;
+mod refunds;
 mod ticketing;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ pub use event::{Event, Sale};
 pub use evm::Evm;
 pub use marketplace::Marketplace;
 pub use money::{Money, Programme};
+pub use refunds::review_refunds;
 use sb_protocol::{Address, Genesis, Name, Payment, Reason, Step, action::kind, wire};
 use serde::{Deserialize, Serialize};
 pub use ticketing::Ticketing;

@@ -6,9 +6,9 @@ use sb_client::{
     ApiError,
     api::{Reply, Simulation},
 };
-use sb_execution::{Footprint, PartKeys, Rules, Verdict};
+use sb_execution::{Footprint, PartKeys, Rules, Verdict, kinds::review_refunds};
 use sb_group::{Request, Response};
-use sb_protocol::{AsOf, Bundle, Failure, Name, Reason};
+use sb_protocol::{AsOf, Bundle, Failure, Name, Network, Reason, Veto};
 
 use super::{Heard, MISFIT, Plan, encoded_bytes, evm};
 use crate::GatewayConfig;
@@ -39,10 +39,13 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
     let parts: Vec<_> =
         bundle.ledgers().into_iter().map(|ledger| Part::new(config, &bundle, ledger)).collect();
     let questions = parts.iter().map(|part| (part.ledger, part.request(&bundle))).collect();
+    let network = config.network.clone();
     let sequel = move |heard: Vec<Heard>| {
         Ok(Plan::Time(Box::new(move |time_ms| {
             let parts = parts.into_iter().map(|part| (time_ms(part.ledger), part)).collect();
-            Plan::compute(heard.iter().map(encoded_bytes).sum(), move || judge(&bundle, parts, heard))
+            Plan::compute(heard.iter().map(encoded_bytes).sum(), move || {
+                judge(&network, &bundle, parts, heard)
+            })
         })))
     };
     Ok(Plan::Ask(questions, Box::new(sequel)))
@@ -50,12 +53,17 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
 
 /// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
 /// Each part comes with its ledger's time, if that is known.
-fn judge(bundle: &Bundle, parts: Vec<(Option<u64>, Part)>, heard: Vec<Heard>) -> Result<Reply, ApiError> {
+fn judge(
+    network: &Network,
+    bundle: &Bundle,
+    parts: Vec<(Option<u64>, Part)>,
+    heard: Vec<Heard>,
+) -> Result<Reply, ApiError> {
     let (mut whole, mut trouble) = (Simulation::default(), None);
     for ((time_ms, part), heard) in parts.into_iter().zip(heard) {
         let ledger = part.ledger;
         let result = heard.and_then(|response| {
-            let Ran { as_of, result } = part.run(bundle, response)?;
+            let Ran { as_of, result } = part.run(network, bundle, response)?;
             whole.as_of.insert(ledger, as_of);
             if time_ms.ok_or(ApiError::Unavailable)? > u64::from(bundle.expires_at) * 1000 {
                 return Ok(failing(Failure::whole(Reason::Expired)));
@@ -109,13 +117,19 @@ impl Part {
         }
     }
 
-    fn run(self, bundle: &Bundle, response: Response) -> Result<Ran, ApiError> {
+    fn run(self, network: &Network, bundle: &Bundle, response: Response) -> Result<Ran, ApiError> {
         let Runner::Gateway { rules, footprint, keys } = self.runner else {
             let (as_of, result) = evm::simulation(bundle, self.ledger, response)?;
             return Ok(Ran { as_of, result: Some(result) });
         };
         let Response::Seen { as_of, views, .. } = response else { return Err(MISFIT) };
+        let view = |key| views.get(footprint.keys().iter().position(|&it| it == key)?).cloned();
+        let is_vetoed = review_refunds(network, self.ledger, bundle, view) == Some(Veto::Never);
         let result = match footprint.fill(views).ok_or(MISFIT)?.run(&*rules, bundle, self.ledger, keys) {
+            Verdict::Yes(_) if is_vetoed => {
+                let (step, _) = bundle.part(self.ledger).next().expect("the ledger has a part");
+                Some(failing(Failure::at(step, self.ledger, Reason::Vetoed)))
+            }
             Verdict::Yes(_) => Some(sb_eth::Simulation::default()),
             Verdict::No(failure) => Some(failing(failure)),
             Verdict::Depends(_) => None,

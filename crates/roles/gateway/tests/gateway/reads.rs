@@ -2,9 +2,16 @@ use sb_client::{
     ApiError, Item, Report,
     api::{Cancel, GetBalance, GetBlock, GetHealth, GetStatuses, Reading, Simulate},
 };
-use sb_execution::{Range, View};
+use sb_execution::{
+    CellView, Range, View,
+    kinds::{Event, Sale, Terms},
+};
 use sb_group::{Request, Response, Trouble};
-use sb_protocol::{AsOf, BundleId, Cancellation, Failure, Name, Reason, Signature};
+use sb_protocol::{
+    Address, AsOf, BundleId, Cancellation, Failure, Name, Reason, Signature, Step,
+    action::{REFUND_TICKET, kind},
+    wire,
+};
 
 use crate::stage::*;
 
@@ -12,10 +19,13 @@ const AS_OF: AsOf = AsOf { height: 4, sealed: true };
 
 /// Answers a look with this range for every counter, and with every cell empty.
 fn show(stage: &mut Stage, ledger: Name, low: u64, high: u64) {
+    show_with_cell(stage, ledger, Range { low, high }, &CellView::default());
+}
+
+fn show_with_cell(stage: &mut Stage, ledger: Name, range: Range, cell: &CellView) {
     let asked = stage.asked(ledger);
     let Request::Look { keys, .. } = &asked.request else { panic!("not a look") };
-    let view =
-        |is_cell| if is_cell { View::Cell(Box::default()) } else { View::Counter(Range { low, high }) };
+    let view = |is_cell| if is_cell { View::Cell(cell.clone().into()) } else { View::Counter(range) };
     let views = keys.iter().map(|key| view(key.is_cell())).collect();
     stage.respond(&asked, Response::Seen { as_of: AS_OF, views, checksums: Default::default() });
 }
@@ -105,4 +115,24 @@ fn a_simulation_fails_only_if_the_bundle_would_whichever_way_the_open_parts_go()
         stage.answer(&call).unwrap().unwrap().failure,
         Some(Failure::at(2, TICKETS, Reason::NotFound))
     );
+}
+
+#[test]
+fn a_simulation_foresees_the_veto_of_a_refund_that_needs_its_holder() {
+    let (mut stage, holder) = (Stage::new(), Address([2; 20]));
+    let refund = Step::new(TICKETS, REFUND_TICKET, ALICE);
+    let refund = Step { to: holder, asset: Name::new("final"), amount: 1, payment: 1, ..refund };
+    let bundle = signed(1, vec![Step::transfer(MONEY, ALICE, holder, 10), refund]).bundle;
+    let vetoed = Failure::at(2, TICKETS, Reason::Vetoed);
+    for (accepts, expected) in
+        [(vec![kind::PAYMENTS], None), (vec![kind::PAYMENTS, kind::LOYALTY], Some(vetoed))]
+    {
+        let terms = Terms { payee: ALICE, price: 10, accepts };
+        let event = Event { terms, seats: 100, numbered: false, sale: Sale::default() };
+        let cell = CellView { value: wire::encode(&event).into(), ..CellView::default() };
+        let call = stage.call(Simulate { bundle: bundle.clone() });
+        show(&mut stage, MONEY, 10, 10);
+        show_with_cell(&mut stage, TICKETS, Range { low: 1, high: 1 }, &cell);
+        assert_eq!(stage.answer(&call).unwrap().unwrap().failure, expected);
+    }
 }

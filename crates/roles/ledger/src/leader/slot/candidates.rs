@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use sb_execution::kinds::review_refunds;
 use sb_protocol::{Base, BundleId, LinkAt, Name, Veto};
 
 use crate::{
@@ -254,7 +255,9 @@ impl Candidates {
             let bundle = chain.staged(group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
             let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
                 let veto = settings.policy.review(ledger, link, bundle);
-                veto.or_else(|| super::refunds::review(network, chain, ledger, &bundle.bundle))
+                veto.or_else(|| {
+                    review_refunds(network, ledger, &bundle.bundle, |key| chain.views(&[key]).pop())
+                })
             });
             match veto {
                 Some(veto) => vetoes.push((index, veto)),

@@ -9,7 +9,6 @@
 mod cadence;
 mod candidates;
 mod grace;
-mod refunds;
 mod rivalry;
 
 use std::{

@@ -3,21 +3,23 @@
 //! A ledger does not record which money paid for a ticket. The leader decides and logs a veto, as for its policy, so old
 //! blocks replay as they ran.
 
-use sb_execution::{
-    View,
-    kinds::{Event, Ticketing},
-};
 use sb_protocol::{
     Bundle, Name, Network, Veto,
     action::{REFUND_TICKET, kind},
     wire,
 };
 
-use crate::LedgerState;
+use super::{Event, Ticketing};
+use crate::{Key, View};
 
 /// A refund that the holder has not signed must be in the family of ledgers that paid. So it needs an event that accepts
-/// only one.
-pub(super) fn review(network: &Network, chain: &LedgerState, ledger: Name, bundle: &Bundle) -> Option<Veto> {
+/// only one. `view` shows a key of `ledger`.
+pub fn review_refunds(
+    network: &Network,
+    ledger: Name,
+    bundle: &Bundle,
+    view: impl Fn(Key) -> Option<View>,
+) -> Option<Veto> {
     let is_ticketing = || network.ledger(ledger).is_some_and(|it| it.kind == kind::TICKETING);
     // A ledger that is not in the network may have been, before a restore.
     let may_have_paid = |family| {
@@ -28,15 +30,17 @@ pub(super) fn review(network: &Network, chain: &LedgerState, ledger: Name, bundl
     let refunds = steps.filter(|step| step.action == REFUND_TICKET && is_ticketing());
     refunds.filter(|refund| bundle.steps.iter().all(|step| step.from != refund.to)).find_map(|refund| {
         let paid_on = bundle.payment_of(refund)?.ledger;
-        let Some(event) = event(chain, refund.asset) else { return Some(Veto::NotNow) };
+        let Some(event) = view(Ticketing::event(refund.asset)).and_then(event) else {
+            return Some(Veto::NotNow);
+        };
         let mut others = event.terms.accepts.iter().filter(|it| first_word(it) != first_word(&paid_on));
         others.any(|&other| may_have_paid(other)).then_some(Veto::Never)
     })
 }
 
 /// What an event accepts never changes, so the open parts do not matter once it exists.
-fn event(chain: &LedgerState, name: Name) -> Option<Event> {
-    let View::Cell(cell) = chain.views(&[Ticketing::event(name)]).pop()? else { return None };
+fn event(view: View) -> Option<Event> {
+    let View::Cell(cell) = view else { return None };
     wire::decode(&cell.value).ok()
 }
 

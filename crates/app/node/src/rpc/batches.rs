@@ -1,0 +1,103 @@
+//! Carries out a JSON-RPC batch, whose calls all start together.
+//!
+//! Stock tools put unrelated calls in one batch, so each gets an answer under its own id, whatever becomes of the others.
+//! Journal: journal/bugs/a-long-answer-spoiled-its-batch.md.
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use jsonrpsee::types::ErrorObjectOwned;
+use sb_client::{ApiError, api::MAX_REQUEST_BYTES, eth};
+use tokio::sync::watch;
+
+use super::{
+    bridge::Arrival,
+    calls::{self, Handled},
+    json_rpc::{self, Action, Entry},
+    overload::memory::LEAST_CALL_BYTES,
+    session::Client,
+    subscriptions::Subscriptions,
+};
+
+/// What a batch must know of a call that it may have to answer itself.
+#[derive(Clone, Copy, Default)]
+struct Nature {
+    is_eth: bool,
+    is_write: bool,
+    is_long_read: bool,
+}
+
+impl Nature {
+    fn of(entry: &Entry) -> Self {
+        match &entry.action {
+            Ok(Action::Call(it)) => {
+                Self { is_eth: false, is_write: it.is_write(), is_long_read: it.long_read_of().is_some() }
+            }
+            Ok(Action::Eth(it)) => {
+                Self { is_eth: true, is_write: it.method.is_write(), is_long_read: it.method.is_long_read() }
+            }
+            _ => Self::default(),
+        }
+    }
+
+    fn error(self, error: ApiError) -> ErrorObjectOwned {
+        if self.is_eth { eth::error_object(error, self.is_write) } else { error.into() }
+    }
+
+    /// A write hears no refusal, which would say that it had done nothing.
+    fn no_room(self) -> ErrorObjectOwned {
+        self.error(match self.is_write {
+            true => ApiError::OutcomeUnknown,
+            false => {
+                ApiError::OverLimit("the answers of its batch are too long, so make this call alone".into())
+            }
+        })
+    }
+}
+
+/// A batch keeps its answers until it has them all. Each call's charge pays for a short one, and the batch takes no
+/// more long ones once those are as long as a request.
+pub(super) async fn run(
+    client: &Client,
+    entries: Vec<Entry>,
+    arrival: Arrival,
+    subscriptions: Option<&Subscriptions>,
+) -> Handled {
+    let (mut responses, mut charges) = (vec![None; entries.len()], Vec::new());
+    let is_full = watch::Sender::new(false);
+    let mut running: FuturesUnordered<_> = (entries.into_iter().enumerate())
+        .map(|(place, mut entry)| {
+            let (id, nature) = (entry.id.clone(), Nature::of(&entry));
+            match client.charge(LEAST_CALL_BYTES) {
+                Ok(charge) => charges.push(charge),
+                Err(refusal) => entry.action = Err(nature.error(refusal)),
+            }
+            let (arrival, mut is_full) = (arrival.clone(), is_full.subscribe());
+            async move {
+                let response = tokio::select! {
+                    response = calls::run(client, entry, arrival, subscriptions) => response,
+                    _ = is_full.changed(), if nature.is_long_read => None,
+                };
+                (place, id, nature, response)
+            }
+        })
+        .collect();
+    drop(arrival);
+    let (mut kept, mut long_bytes) = (client.session.port.memory.unread.claim(client.origin), 0);
+    let mut take_room = |bytes| {
+        long_bytes += bytes;
+        let has_room = !*is_full.borrow() && kept.grow_to(long_bytes);
+        if !has_room || long_bytes >= MAX_REQUEST_BYTES as usize {
+            is_full.send_replace(true);
+        }
+        has_room
+    };
+    while let Some((place, id, nature, response)) = running.next().await {
+        let Some(id) = id else { continue };
+        let response =
+            response.filter(|it| it.len() - id.get().len() <= LEAST_CALL_BYTES || take_room(it.len()));
+        responses[place] = Some(response.unwrap_or_else(|| json_rpc::response(&id, Err(nature.no_room()))));
+    }
+    match Vec::from_iter(responses.into_iter().flatten()) {
+        responses if responses.is_empty() => Handled::Silence,
+        responses => Handled::Answer(format!("[{}]", responses.join(","))),
+    }
+}
