@@ -158,6 +158,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Three faults that needed their operator](85-needed-their-operator.md)
 - [Backups that could not be restored pruned those that could](backups-of-a-damaged-folder.md)
 - [`earn` drained a denied account, and a seller could accept an empty name](earn-and-empty-accepts.md)
+- [After an upgrade, an applied bundle was refused as invalid](an-applied-bundle-called-invalid.md)
 - [Three ways in which the indexer stopped for good](indexer-stalls.md)
 - [Old history had one copy](issue-46-one-copy-of-old-history.md)
 - [By default the disks filled, and archives stopped](issue-47-disks-filled-by-default.md)

@@ -4,8 +4,8 @@
 
 **Cause.** A policy looked only at a step's `from` and `to`, but `earn` takes its points from the payee of another step. Nothing checked the names in `accepts`, so `[""]` made an event that nobody could buy from.
 
-**Fix.** The policy also looks at that payee. Gateways and builders refuse an empty name; old blocks that have one still replay.
+**Fix.** The policy also looks at that payee. Refusing an empty name [was undone](an-applied-bundle-called-invalid.md), and that is known issue 171.
 
 **No bug.** `earn` fails as `overflow` if the points due are above 2^53 - 1. That reason is true, since no account could hold them, and the audit's model gives it too.
 
-**Tests.** `nobody_earns_points_out_of_a_denied_account` and `a_seller_cannot_accept_an_empty_name`.
+**Tests.** `nobody_earns_points_out_of_a_denied_account`. `a_seller_cannot_accept_an_empty_name` is expected to fail.

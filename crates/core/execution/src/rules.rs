@@ -162,14 +162,7 @@ impl Rulebook {
 
     /// Checks every step against its ledger's rules, without any state.
     pub fn check(&self, network: &Network, bundle: &Bundle) -> Result<(), Refusal> {
-        bundle.ledgers().into_iter().try_for_each(|ledger| self.check_part(network, bundle, ledger))?;
-        // Only new bundles are held to this, since old blocks may have such a step.
-        match (1..).zip(&bundle.steps).find(|(_, step)| step.accepts.iter().any(|name| name.is_empty())) {
-            Some((step, _)) => {
-                Err(Refusal::InvalidStep { step, detail: "`accepts` has an empty name".into() })
-            }
-            None => Ok(()),
-        }
+        bundle.ledgers().into_iter().try_for_each(|ledger| self.check_part(network, bundle, ledger))
     }
 
     /// Checks the steps on `ledger` alone.
