@@ -74,7 +74,8 @@ knock, stays_open = on_a_thread(connect), on_a_thread(is_silent)
 
 
 async def wire_version(network):
-    for version in range(1, 100):
+    """The newest. A release also speaks the one before it, so that nodes can be upgraded one at a time."""
+    for version in range(99, 0, -1):
         if await gets_in(network.nodes[0], "admin", network.operator / "identity.pem", f"{version}/admin"):
             return version
     raise SystemExit("the operator does not get into the admin port")
@@ -88,7 +89,8 @@ async def try_all(node, version, callers):
         tries += [(f"{who} at the {port} port, for {purpose}", (port, who, purpose) in allowed, (port, certificate, f"{version}/{purpose}"))
                   for who, certificate in callers.items() for purpose in ("service", "replication", "admin")]
         certificate, purpose = (operator, "admin") if port == "admin" else (callers["a colleague"], "service")
-        tries += [(f"version {other} at the {port} port", False, (port, certificate, f"{other}/{purpose}")) for other in (version - 1, version + 1)]
+        tries += [(f"version {other} at the {port} port", other == version - 1, (port, certificate, f"{other}/{purpose}"))
+                  for other in (version - 2, version - 1, version + 1)]
         tries.append((f"TLS 1.2 at the {port} port", False, (port, certificate, f"{version}/{purpose}", ssl.TLSVersion.TLSv1_2)))
     got_in = [await gets_in(node, *arguments) for *_, arguments in tries]
     await asyncio.sleep(2)  # A port logs one refusal a second, so another version comes again, as a real peer would.
@@ -96,7 +98,7 @@ async def try_all(node, version, callers):
     await asyncio.sleep(1)
     return {"node": node.id, "tries": [{"who": who, "may": may, "got_in": got} for (who, may, _), got in zip(tries, got_in)],
             "lab": [await ask(node, operator, version, request) for request in LAB_REQUESTS],
-            "names_the_version": f"version {version} of the wire format" in node.config.with_name("node.log").read_text()}
+            "names_the_version": f"version {version - 1} or {version} of the wire format" in node.config.with_name("node.log").read_text()}
 
 
 def only_the_listed_get_in(history):

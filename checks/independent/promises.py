@@ -479,12 +479,16 @@ def overload_saves_nothing(history):
 
 
 def steady_time(history):
-    """Unless it booted on wrong clocks, a ledger's time never goes back, and is never further ahead than rule 8 allows."""
+    """Unless it booted on wrong clocks, a ledger's time never goes back, and is never further ahead than rule 8 allows.
+
+    A block that was open at a boot on slow clocks is sealed by those, and so is dated to the very start of its slot."""
     for ledger, chain in history.chains.items():
         headers = [block["seal"]["header"] for block in chain]
         times = [history.true_time(ledger, header["sealedAtMs"] / 1000) for header in headers]
+        open_at_boot = {one["slot"] for one, other in zip(headers, headers[1:])
+                        if other["slot"] < one["slot"] and history.booted_wrong(ledger, history.began(other))}
         yield from (f"{ledger}'s time went from {one} to {other}" for one, other in zip(times, times[1:])
-                    if other < one and not history.booted_wrong(ledger, one))
+                    if other < one and other not in open_at_boot and not history.booted_wrong(ledger, one))
     for call in history.answered["sb_block"]:
         header = call["result"]["seal"]["header"]
         if history.true_time(header["ledger"], header["sealedAtMs"] / 1000) > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
