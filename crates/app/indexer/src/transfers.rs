@@ -47,8 +47,8 @@ pub(crate) struct TransferReader {
     connection: Option<WsClient>,
     /// For how long a call on that connection may take.
     patience: Duration,
-    /// Each new connection goes to the next gateway.
-    connections_made: usize,
+    /// Each failure of a gateway leads to the next.
+    gateways_left: usize,
     /// The last `eth_` block that was read, which has this number.
     last: Option<(u64, ByBundle)>,
 }
@@ -83,13 +83,13 @@ struct Log {
 
 impl TransferReader {
     pub(crate) fn new(shared: Arc<Shared>, ledger: Name) -> Self {
-        Self { shared, ledger, connection: None, patience: crate::PATIENCE, connections_made: 0, last: None }
+        Self { shared, ledger, connection: None, patience: crate::PATIENCE, gateways_left: 0, last: None }
     }
 
     /// The transfers that the singles and parts of `block` have made.
     pub(crate) async fn read(&mut self, block: &Block, patience: Duration) -> Result<Vec<Transfer>> {
-        if std::mem::replace(&mut self.patience, patience) != patience {
-            self.connection = None;
+        if self.connection.is_none() || patience > self.patience {
+            (self.connection, self.patience) = (None, patience);
         }
         let reader = &self.shared.client.clone().with_patience(patience);
         let (ledger, height) = (self.ledger, block.seal.header.height);
@@ -99,14 +99,14 @@ impl TransferReader {
         while !wanted.is_empty() {
             let found = match self.last.take() {
                 Some((kept, last)) if kept == number => Some(last),
-                _ => self.fetch(number).await?,
+                _ => self.fetch(number).await.inspect_err(|_| self.leave_gateway())?,
             };
             let Some(found) = found else {
                 // In a chain that has been replaced, the parts would never come.
                 let again = self.shared.client.call(api::GetHeader { ledger, height }).await?;
                 ensure!(again.hash == block.seal.hash, "it has been replaced");
                 if number < due_below {
-                    self.connection = None;
+                    self.leave_gateway();
                     bail!("a gateway lacks the eth_ block {number}, which the ledger has made");
                 }
                 due_below = self.shared.client.call(api::GetHead { ledger }).await?.height;
@@ -138,9 +138,13 @@ impl TransferReader {
         Ok(found)
     }
 
-    async fn connect(&mut self) -> Result<WsClient> {
-        let gateway = &self.shared.gateways[self.connections_made % self.shared.gateways.len()];
-        self.connections_made += 1;
+    fn leave_gateway(&mut self) {
+        self.connection = None;
+        self.gateways_left += 1;
+    }
+
+    async fn connect(&self) -> Result<WsClient> {
+        let gateway = &self.shared.gateways[self.gateways_left % self.shared.gateways.len()];
         let url = sb_client::websocket_url(&format!("{}/eth/{}", gateway.trim_end_matches('/'), self.ledger));
         let builder = WsClientBuilder::new().max_response_size(api::MAX_ANSWER_BYTES);
         Ok(builder.request_timeout(self.patience).build(url).await?)

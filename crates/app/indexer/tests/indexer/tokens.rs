@@ -25,6 +25,7 @@ pub(crate) struct Eth {
     /// Whether the first connection never gets the block.
     lags: bool,
     first_connection: Option<ConnectionId>,
+    last_connection: Option<ConnectionId>,
 }
 
 impl Eth {
@@ -49,6 +50,7 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
             if eth.later.is_some() && eth.first_connection.is_none() {
                 pruned_below.insert(Name::new("rollup"), 2);
             }
+            eth.last_connection = Some(connection);
             let is_behind = *eth.first_connection.get_or_insert(connection) == connection && eth.lags;
             let is_later = parameters.sequence().next::<U256>().is_ok_and(|number| number > 2);
             let bundle = eth.later.or(eth.settled_late).filter(|_| is_later).or(eth.bundle);
@@ -70,7 +72,7 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
     }
 }
 
-async fn mint_is_listed(eth: Eth) {
+async fn mint_is_listed(eth: Eth) -> (Stage, Bundle) {
     let (stage, ledger, minted) = (Stage::new().await, Name::new("rollup"), eth.minted);
     let mint = Bundle { steps: vec![Step::call(ledger, ALICE, SELLER, &[1][..])], ..payment(ALICE, 1) };
     stage.gateway.chains().add_ledger(ledger, kind::EVM);
@@ -81,6 +83,7 @@ async fn mint_is_listed(eth: Eth) {
     stage.caught_up(0).await;
     let tokens = stage.ask(GetHoldings { account: ALICE }).await.value.tokens;
     assert_eq!(Vec::from_iter(tokens.into_iter().map(|it| it.amount)), [minted.to_string()]);
+    (stage, mint)
 }
 
 #[tokio::test]
@@ -96,6 +99,16 @@ async fn a_block_with_more_logs_than_fit_in_an_answer_is_indexed() {
 #[tokio::test]
 async fn a_gateway_that_lacks_a_block_is_left() {
     mint_is_listed(Eth { minted: U256::ONE, lags: true, ..Eth::default() }).await;
+}
+
+#[tokio::test]
+async fn the_connection_that_has_worked_after_a_failure_is_kept() {
+    let (stage, mint) = mint_is_listed(Eth { minted: U256::ONE, lags: true, ..Eth::default() }).await;
+    let (good, later) = (stage.gateway.chains().eth.last_connection, Bundle { expires_at: 599, ..mint });
+    stage.gateway.chains().eth.settled_late = Some(stage.id(&later));
+    stage.gateway.chains().land(&[&later]);
+    stage.caught_up(0).await;
+    assert_eq!(stage.gateway.chains().eth.last_connection, good);
 }
 
 #[tokio::test]
