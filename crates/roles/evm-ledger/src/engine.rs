@@ -44,6 +44,7 @@ pub(crate) struct EvmEngine {
 struct Opened {
     head: Head,
     new_signatures_from: Option<u64>,
+    is_time_stale: bool,
     latest: Arc<HashedBlock>,
     state: State,
     trie: StateTrie,
@@ -62,17 +63,24 @@ impl EngineKind for Setup {
         let tip = Tip::of_genesis(&settings, root);
         let latest = Arc::clone(&tip.genesis);
         let head = Head { settings, tip, links: Vec::new(), held: Vec::new(), owed: Vec::new() };
-        self.assemble(ledger, store, Opened { head, new_signatures_from: None, latest, state, trie })
+        self.assemble(
+            ledger,
+            store,
+            Opened { head, new_signatures_from: None, is_time_stale: false, latest, state, trie },
+        )
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
-        let ((head, latest), new_signatures_from, undo): ((Head, _), _, Option<Undo>) = wire::decode(head)
-            .or_else(|_| wire::decode(head).map(|of_format_9| (of_format_9, None, None)))
+        let (usual, is_time_stale) = wire::decode(head)
+            .map(|usual| (usual, false))
+            .or_else(|_| wire::decode(head))
+            .or_else(|_| wire::decode(head).map(|of_format_9| ((of_format_9, None, None), false)))
             .map_err(|_| StoreError::Malformed("EVM state"))?;
+        let ((head, latest), new_signatures_from, undo): ((Head, _), _, Option<Undo>) = usual;
         let undo = undo.unwrap_or_else(|| Undo::new(head.tip.latest.number, !head.tip.settled.is_empty()));
         let state = State::open(store, undo)?;
         let (trie, _) = state.build_trie();
-        self.assemble(ledger, store, Opened { head, new_signatures_from, latest, state, trie })
+        self.assemble(ledger, store, Opened { head, new_signatures_from, is_time_stale, latest, state, trie })
     }
 }
 
@@ -86,6 +94,7 @@ impl Setup {
         let Opened {
             head: Head { settings, tip, links, held, owed },
             new_signatures_from,
+            is_time_stale,
             latest,
             state,
             trie,
@@ -96,7 +105,7 @@ impl Setup {
             settings,
             format: Format::FIRST,
             new_signatures_from,
-            is_time_stale: false,
+            is_time_stale,
         };
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
@@ -216,7 +225,7 @@ impl Engine for EvmEngine {
             owed: self.links.owed().to_vec(),
         };
         let latest = self.blocks.latest().clone();
-        let new_signatures_from = self.evm.config().new_signatures_from;
+        let Config { new_signatures_from, is_time_stale, .. } = *self.evm.config();
         // Before the first cut of format 10, a restart may have cost one replica what another still has.
         let finalized = self.heads().finalized;
         let undo = new_signatures_from
@@ -224,6 +233,9 @@ impl Engine for EvmEngine {
             .and_then(|_| self.state.undo.back_to(finalized));
         Box::new(move || match new_signatures_from {
             None => wire::encode(&(&head, latest.get())),
+            Some(_) if is_time_stale => {
+                wire::encode(&(&head, latest.get(), new_signatures_from, &undo, true))
+            }
             Some(_) => wire::encode(&(&head, latest.get(), new_signatures_from, &undo)),
         })
     }

@@ -7,7 +7,7 @@ use sb_protocol::{Bundle, CheckedBundle, Failure};
 
 use super::{Evm, fit, singles::admit, verdict_on_stop};
 use crate::{
-    Fault, Key, Pin, Verdict, World,
+    Fault, Key, Pin, Rejection, Verdict, World,
     guards::{
         holds::Layers,
         tracker::{LEAST_GAS, NEW_ACCOUNT_SLACK_GAS, STORE_SLACK_GAS},
@@ -48,7 +48,7 @@ impl Evm {
             let transaction = Transaction::of_call(call, most_gas(world, call), Role::Read, &self.config);
             match machine.run(&transaction, budget) {
                 Err(stop) => {
-                    outcome_of(verdict_on_stop(stop, &machine.state().reads, Layers(&[&self.holds])))
+                    outcome_of(machine, verdict_on_stop(stop, &machine.state().reads, Layers(&[&self.holds])))
                 }
                 Ok(()) if machine.state().reads.iter().any(|key| self.holds.may_change(key)) => None,
                 Ok(()) => {
@@ -70,7 +70,10 @@ impl Evm {
             let most = most_gas(world, call);
             let mut transaction = Transaction::of_call(call, most, Role::Single, &self.config);
             if let Err(stop) = machine.run(&transaction, budget) {
-                return outcome_of(verdict_on_stop(stop, &machine.state().reads, Layers(&[&self.holds])));
+                return outcome_of(
+                    machine,
+                    verdict_on_stop(stop, &machine.state().reads, Layers(&[&self.holds])),
+                );
             }
             let runs_code = call.to.is_none_or(|to| !machine.state().settled(&Key::Code(to)).is_zero());
             let held =
@@ -85,7 +88,7 @@ impl Evm {
                 // Its output may differ between the fates of the open parts.
                 Ok(Some(_)) => Some(Outcome::Returned { output: Bytes::new(), gas }),
                 Ok(None) => Some(Outcome::Returned { output: output(machine), gas }),
-                Err(verdict) => outcome_of(verdict),
+                Err(verdict) => outcome_of(machine, verdict),
             }
         })
     }
@@ -99,7 +102,7 @@ impl Evm {
         max_work_us: u64,
     ) -> Reading<Simulation> {
         self.read(world, block, max_work_us, |machine, budget| {
-            match self.try_alone(machine, bundle, budget) {
+            match self.try_alone(machine, bundle, budget).map_err(|verdict| with_cause(machine, verdict)) {
                 Ok(pins) => Some(Simulation {
                     not_shared: pins.iter().map(Pin::to_string).collect(),
                     ..Simulation::default()
@@ -207,9 +210,17 @@ fn output(machine: &Machine) -> Bytes {
     machine.results[0].output().cloned().unwrap_or_default()
 }
 
+/// A transaction would wait for block time to catch up. A reader is told why it has no answer.
+fn with_cause(machine: &Machine, verdict: Verdict) -> Verdict {
+    match (verdict, machine.stale_step) {
+        (Verdict::Busy, Some(step)) => Verdict::No(Rejection { step, fault: Fault::StaleTime }),
+        (verdict, _) => verdict,
+    }
+}
+
 /// The answer for a verdict other than *yes*.
-fn outcome_of(verdict: Verdict) -> Option<Outcome> {
-    let Verdict::No(rejection) = verdict else { return None };
+fn outcome_of(machine: &Machine, verdict: Verdict) -> Option<Outcome> {
+    let Verdict::No(rejection) = with_cause(machine, verdict) else { return None };
     Some(match rejection.fault {
         Fault::Reverted(data) => Outcome::Reverted(data),
         fault => Outcome::Failed(fault.to_string()),

@@ -56,6 +56,8 @@ pub(crate) struct Machine<'w> {
     pub(crate) results: Vec<ExecutionResult>,
     /// The place of the message that burnt the most fuel in the last run.
     pub(crate) costliest_message: usize,
+    /// The step at which a run was last stopped for reading a stale time.
+    pub(crate) stale_step: Option<u8>,
     /// A failure keeps so much of its revert data.
     max_revert_bytes: usize,
 }
@@ -69,6 +71,7 @@ impl<'w> Machine<'w> {
             evm,
             results: Vec::new(),
             costliest_message: 0,
+            stale_step: None,
             max_revert_bytes: REVERT_BYTES_IN_VERDICT,
         };
         machine.enter(block);
@@ -243,6 +246,7 @@ impl<'w> Machine<'w> {
         let result = WatchedHandler::default().inspect_run(&mut self.evm);
         let watch = &mut self.evm.inspector;
         if let Some(fault) = watch.refusal.take().or(watch.tank.has_run_out().then_some(Fault::OutOfFuel)) {
+            self.stale_step = (fault == Fault::StaleTime).then_some(message.step);
             return Err(fault);
         }
         let result = judge(message, result)?;

@@ -84,9 +84,7 @@ impl<'w> Watch<'w> {
                 self.refuse(Fault::NotInPart { opcode: code });
             }
             op::DIFFICULTY if !self.config.has_zero_as_randomness() => self.refuse(Fault::NoRandomness),
-            op::TIMESTAMP if self.config.is_time_stale && self.role != Role::Read => {
-                self.refuse(Fault::StaleTime)
-            }
+            op::TIMESTAMP if self.config.is_time_stale => self.refuse(Fault::StaleTime),
             op::BALANCE | op::EXTCODEHASH => state.reads.push(named(0)),
             // Its gas depends on whether the payee is empty, and may run out before the callee's frame starts.
             op::CALL if !operand(2).is_zero() => state.reads.push(named(1)),

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, U256, hex};
 use sb_eth::{Answer, At, BlockTime, Call, Outcome, Unanswerable, from_eth};
-use sb_evm::{Evm, Key, Reading, World};
+use sb_evm::{Config, Evm, Key, Reading, World};
 use sb_ledger::engine::{Queried, Reply};
 use sb_protocol::Bundle;
 use sb_store::Store;
@@ -92,7 +92,11 @@ impl EvmEngine {
             At::Hash(hash) => self.blocks.recent_number(hash),
         };
         match number.and_then(|number| self.past(number)) {
-            Some((past, block)) => read_past(&Evm::new(self.evm.config().clone()), &past, block, read),
+            Some((past, block)) => {
+                // The time of a block that the caller has named is not taken for the present.
+                let config = Config { is_time_stale: false, ..self.evm.config().clone() };
+                read_past(&Evm::new(config), &past, block, read)
+            }
             None => Queried { reply: self.refuse_state(store, at), work_us: 0 },
         }
     }

@@ -237,6 +237,29 @@ fn nothing_that_reads_the_time_lands_while_that_is_behind() {
 }
 
 #[test]
+fn no_read_of_the_present_sees_the_time_while_that_is_behind() {
+    let (mut ledger, contract) = with_a_reader_of(0x42);
+    let call = || Box::new(sb_eth::Call { to: Some(contract), ..Default::default() });
+    let is_refused =
+        |ledger: &Ledger, query| format!("{:?}", ledger.ask(query).unwrap()).contains("catching up");
+    let mut bundle = swap(3, 2, 1).bundle.clone();
+    bundle.steps.push(Step::call(LEDGER, bundle.steps[0].from, sb_eth::from_eth(contract), &[1][..]));
+    (ledger.start_ms, ledger.max_leap_ms) = (ledger.start_ms + 125_000, 11_000);
+    ledger.cut(&[]);
+
+    assert!(is_refused(&ledger, Query::Call { call: call(), at: At::Latest }));
+    assert!(is_refused(&ledger, Query::Call { call: call(), at: At::Finalized }));
+    assert!(is_refused(&ledger, Query::Estimate { call: call() }));
+    assert!(!is_refused(&ledger, Query::Call { call: call(), at: At::Number(2) }));
+    let Ok(sb_eth::Answer::Simulated(simulated)) = ledger.ask(Query::Simulate { bundle }) else { panic!() };
+    assert_eq!(simulated.failure, Some(sb_protocol::Failure::at(3, LEDGER, sb_protocol::Reason::TooBusy)));
+
+    ledger.max_leap_ms = u64::MAX;
+    ledger.cut(&[]);
+    assert!(!is_refused(&ledger, Query::Call { call: call(), at: At::Latest }));
+}
+
+#[test]
 fn a_call_at_an_earlier_block_has_no_randomness_either() {
     let (mut ledger, contract) = with_a_reader_of(0x44);
     ledger.cut(&[]);
