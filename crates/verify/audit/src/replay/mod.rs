@@ -341,7 +341,7 @@ impl<'a> Replay<'a> {
 
     fn finish(mut self) -> (Trace, Sales) {
         if self.watch.holds {
-            self.trace.place_settlements();
+            self.trace.place_settlements(self.audit.network.slot_ms);
         }
         let (findings, name) = (&self.audit.findings, self.ledger.name);
         for (key, change) in &self.unbacked {

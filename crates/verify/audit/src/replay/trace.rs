@@ -129,7 +129,8 @@ impl Trace {
     ///
     /// After a step back the ledger's time passes some dates twice, and the later counts. A date that it
     /// does not reach again was before the step. No link is believed to stay open through two steps.
-    pub(crate) fn place_settlements(&mut self) {
+    /// A step may end up to a slot and a half before the slot of the next block.
+    pub(crate) fn place_settlements(&mut self, slot_ms: u64) {
         let is_step = |pair: &[Mark]| pair[1].sealed_at_ms < pair[0].sealed_at_ms;
         let steps: Vec<_> =
             self.blocks.windows(2).enumerate().filter(|(_, pair)| is_step(pair)).map(|(at, _)| at).collect();
@@ -141,7 +142,8 @@ impl Trace {
                 let (is_after, is_before) =
                     (pair[0].sealed_at_ms <= date_ms, date_ms <= pair[1].sealed_at_ms);
                 if is_step(pair) {
-                    is_after || is_before && (pair[1].start_ms <= date_ms || date_ms < sealed_at_ms)
+                    let stepped_to_ms = pair[1].start_ms.saturating_sub(slot_ms * 3 / 2);
+                    is_after || is_before && (stepped_to_ms <= date_ms || date_ms < sealed_at_ms)
                 } else {
                     is_after && is_before
                 }

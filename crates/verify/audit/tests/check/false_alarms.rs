@@ -64,6 +64,26 @@ fn a_hold_that_outlasted_a_step_back_long_after_the_held_was_still_a_hold() {
 }
 
 #[test]
+fn a_hold_may_end_between_a_short_step_back_and_the_next_slot() {
+    for (settled_ms, expected) in [(5950, vec![]), (4400, vec![Promise::HonestFailure])] {
+        let mut story = with_step_back::<9>();
+        story.alter_header = |header: &mut Header| {
+            if [PAY, TICKETS].contains(&header.ledger) && header.height >= 9 {
+                (header.slot, header.sealed_at_ms) = (header.slot - 3, header.sealed_at_ms - 3000);
+            }
+        };
+        let seat = story.send(3500, checkout(Cat, 7), Answer::Acknowledged);
+        story.place(seat, 4, Some(settled_ms));
+        story.see(6200, balance(Bob, 100, 6, true));
+        story.fails(7, vec![pay(Cat, Issuer, 90)], held());
+        story.applies(8, vec![pay(Bob, Issuer, 1)]);
+        story.place(seat, 11, None);
+        story.see(11_100, Seen::Status(seat, applied(seat, 11)));
+        assert_eq!(broken(&story.verdict()), expected, "settled at {settled_ms} ms");
+    }
+}
+
+#[test]
 fn a_bundle_may_lack_a_liars_part_and_a_pruned_one_at_once() {
     let mut story = Story::new();
     Arc::make_mut(&mut story.setting.network).retention_s = Some(9);
