@@ -275,3 +275,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A peer outbid an override that had just begun](a-peer-outbid-an-override.md)
 - [A long answer spoiled its whole batch](a-long-answer-spoiled-its-batch.md)
 - [A simulation missed the veto of a refund](a-simulation-missed-a-refunds-veto.md)
+- [A ledger that was only paused waits beside old archives (open)](a-paused-ledger-beside-old-archives.md)
+- [The audit misplaced a settlement after a step back](the-audit-and-a-short-step-back.md)

@@ -13,7 +13,8 @@ use crate::{
     chance::tell_each,
     genesis,
     machines::{
-        back_up, boot, follower, has_stopped, kill, kill_peers, nodes, put_back, switch_off, vouch_for,
+        Backups, back_up, boot, follower, has_stopped, kill, kill_peers, nodes, put_back, switch_off,
+        vouch_for,
     },
     restarted_archives::{ALL_BUT_CASH, buy, forget, land, start},
     restarted_builder::has_part,
@@ -324,6 +325,46 @@ fn a_ledger_that_is_put_back_waits_though_all_that_know_better_are_down() {
     kill(&mut story, &[CASH]);
     boot(&mut story, &WITHOUT_BUILDER);
     assert_tickets_wait(&mut story, id);
+}
+
+/// The archives' copies, and a later moment at which `FEES` has heard more of the builder group than they hold.
+fn copy_the_archives_first() -> (Story, Backups) {
+    let mut story = start();
+    let backups = back_up(&story, &[ARCHIVES]);
+    buy(&mut story, FEES);
+    story.wait_ms(2000);
+    (story, backups)
+}
+
+#[test]
+fn a_ledger_on_a_snapshot_serves_nobody_though_only_its_own_mark_shows_that_the_archives_are_old() {
+    let ((mut story, backups), (mut snapshot, _)) = (copy_the_archives_first(), copy_the_archives_first());
+    let alice = Story::user(1).address();
+    land(&mut story, vec![fee(), Step::transfer(CASH, alice, SHOP, 1)]);
+    story.wait_ms(4000);
+    switch_off(&mut story, &[CASH, FEES, TICKETS, BUILDER, ARCHIVES, GATEWAYS]);
+    put_back(&mut story, &backups);
+    for id in nodes(&story, &[FEES, GATEWAYS]) {
+        story.resume_machine(id, &mut snapshot, ResumedClocks::RanOn);
+    }
+    boot(&mut story, &[ARCHIVES]);
+    story.wait_ms(5000);
+    assert_eq!(story.balance(FEES, alice), Err(ApiError::Unavailable));
+}
+
+/// Known issue 10. The ledger sees what it does in the story above.
+#[test]
+#[should_panic(expected = "OutcomeUnknown")]
+fn a_ledger_that_was_only_paused_takes_singles_beside_old_archives_while_the_builder_group_is_down() {
+    let (mut story, backups) = copy_the_archives_first();
+    nodes(&story, &[FEES, GATEWAYS]).into_iter().for_each(|id| story.freeze(id, true));
+    switch_off(&mut story, &[CASH, TICKETS, BUILDER, ARCHIVES]);
+    story.wait_ms(5000);
+    put_back(&mut story, &backups);
+    nodes(&story, &[FEES, GATEWAYS]).into_iter().for_each(|id| story.freeze(id, false));
+    boot(&mut story, &[ARCHIVES]);
+    story.wait_ms(5000);
+    land(&mut story, vec![fee()]);
 }
 
 fn order_again(down: &[Name]) {
