@@ -15,8 +15,8 @@ use crate::{
 /// The first format that has [`Command::OwnAfter`].
 const LOGS_PASSED_TIME: u16 = 10;
 
-/// What a sender hears while clocks disagree on whether its transaction has expired.
-pub const CLOCKS_DISAGREE: Refusal = Refusal::Overloaded { retry_after_ms: 1000 };
+/// What a sender hears while clocks disagree on whether its transaction has expired. Its odd wait tells it from an overload.
+pub const CLOCKS_DISAGREE: Refusal = Refusal::Overloaded { retry_after_ms: 1001 };
 
 /// The times by which a leader gives its reason for not having saved a transaction.
 #[derive(Clone, Copy)]
