@@ -146,7 +146,8 @@ impl TransferReader {
     async fn connect(&self) -> Result<WsClient> {
         let gateway = &self.shared.gateways[self.gateways_left % self.shared.gateways.len()];
         let url = sb_client::websocket_url(&format!("{}/eth/{}", gateway.trim_end_matches('/'), self.ledger));
-        let builder = WsClientBuilder::new().max_response_size(api::MAX_ANSWER_BYTES);
+        let (url, login) = sb_client::split_login(url);
+        let builder = WsClientBuilder::new().set_headers(login).max_response_size(api::MAX_ANSWER_BYTES);
         Ok(builder.request_timeout(self.patience).build(url).await?)
     }
 }

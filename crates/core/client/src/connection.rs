@@ -2,14 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use jsonrpsee::{
     core::{
         client::{self, ClientT, SubscriptionClientT, SubscriptionKind},
         traits::ToRpcParams,
     },
     types::SubscriptionId,
-    ws_client::{CustomCertStore, WsClient, WsClientBuilder},
+    ws_client::{CustomCertStore, HeaderMap, WsClient, WsClientBuilder},
 };
+use percent_encoding::percent_decode_str;
 use serde::{
     Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -20,6 +22,7 @@ use tokio::{
     sync::Mutex,
     time::{Instant, sleep, timeout},
 };
+use url::{Position, Url};
 
 use crate::api::{self, ApiError, Method, Notice, SubscribeOutcomes, Subscription};
 use crate::transport::{self, Traffic};
@@ -81,7 +84,8 @@ impl Connection {
 
     /// The same, checking the gateway's certificate with `tls` if that is given.
     pub async fn open_with(url: &str, tls: Option<&TlsConfig>) -> Result<Self, CallError> {
-        let (url, traffic) = (websocket_url(url), Traffic::default());
+        let ((url, login), traffic) = (split_login(websocket_url(url)), Traffic::default());
+        let builder = || builder().set_headers(login.clone());
         let stream = timeout(CONNECT_TIMEOUT, transport::connect(&url, tls, &traffic)).await;
         let stream = stream.unwrap_or_else(|late| Err(late.into()));
         let stream = stream.map_err(|error| CallError::NoAnswer(format!("cannot connect: {error}")))?;
@@ -97,7 +101,8 @@ impl Connection {
 
     /// The same over a `stream` to the gateway that is open already, such as one from a chosen address.
     pub async fn over(url: &str, stream: TcpStream) -> Result<Self, CallError> {
-        Ok(Self::new(builder().build_with_stream(websocket_url(url), stream).await?, Traffic::default()))
+        let (url, login) = split_login(websocket_url(url));
+        Ok(Self::new(builder().set_headers(login).build_with_stream(url, stream).await?, Traffic::default()))
     }
 
     fn new(client: WsClient, traffic: Traffic) -> Self {
@@ -167,6 +172,17 @@ pub fn websocket_url(url: &str) -> String {
         None => format!("ws://{url}"),
         Some((scheme, rest)) => format!("{}://{rest}", scheme.replace("http", "ws")),
     }
+}
+
+/// Takes any user and password out of `url`, and puts them in a header. jsonrpsee would leave them percent-encoded.
+pub fn split_login(url: String) -> (String, HeaderMap) {
+    let mut headers = HeaderMap::new();
+    let Ok(parsed) = Url::parse(&url) else { return (url, headers) };
+    let Some(password) = parsed.password() else { return (url, headers) };
+    let login = Vec::from_iter(percent_decode_str(&format!("{}:{password}", parsed.username())));
+    let basic = format!("Basic {}", BASE64_STANDARD.encode(login));
+    headers.insert("authorization", basic.parse().expect("base64 fits a header"));
+    (format!("{}://{}", parsed.scheme(), &parsed[Position::BeforeHost..]), headers)
 }
 
 fn builder() -> WsClientBuilder {

@@ -26,4 +26,4 @@ mod transport;
 
 pub use api::{ApiError, Item, Method, Notice, Report, Submission};
 pub use client::{Client, PROXY_TURNS};
-pub use connection::{CallError, Connection, Stream, TlsConfig, websocket_url};
+pub use connection::{CallError, Connection, Stream, TlsConfig, split_login, websocket_url};

@@ -207,3 +207,17 @@ async fn a_wait_outlasts_a_limit_and_finds_a_single_whose_ledger_has_changed_its
         assert_eq!(client.wait(unsaved).await, Ok(Report { id: unsaved, status: Status::Never }));
     }
 }
+
+#[tokio::test]
+async fn a_proxy_gets_the_password_in_a_url_decoded() {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([format!("http://shop:a%2Fc=@{}/gate", proxy.local_addr().unwrap())]);
+    tokio::spawn(async move { status(&client).await });
+    let (mut stream, mut head) = (proxy.accept().await.unwrap().0, String::new());
+    while !head.ends_with("\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap().into());
+    }
+    let logins = Vec::from_iter(head.lines().filter_map(|line| Some(line.split_once(": Basic ")?.1)));
+    assert_eq!(logins, ["c2hvcDphL2M9"], "that is shop:a/c=");
+    assert!(head.starts_with("GET /gate "));
+}
