@@ -254,6 +254,8 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [No large object of history could move over a slow line](one-deadline-for-a-move.md)
 - [The indexer kept going back to a frozen gateway](the-indexer-went-back-to-a-frozen-gateway.md)
 - [After an outage, `eth_call` ran at the time of the crash](reads-saw-a-stale-time.md)
+- [The command and the indexer garbled a proxy's password](a-garbled-password.md)
+- [With a retention, a restore to before the upgrade empties the index (open)](a-restore-to-before-the-first-mark.md)
 - [`PREVRANDAO` gave zero in a call at a block's number](prevrandao-at-an-earlier-block.md)
 - [Four tests of overload had been loosened](four-loosened-tests-of-overload.md)
 - [A bundle failed as `held` by one that never landed](issue-25-held-by-a-void-part.md)

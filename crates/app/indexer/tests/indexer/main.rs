@@ -471,3 +471,22 @@ async fn a_damaged_reserve_is_set_aside_and_the_index_goes_on() {
         assert!(std::fs::read(path.with_extension("damaged")).unwrap().ends_with(&bytes[intact_bytes..]));
     }
 }
+
+/// Known issue 160. Journal: journal/bugs/a-restore-to-before-the-first-mark.md.
+#[tokio::test]
+#[should_panic(expected = "the index is emptied")]
+async fn the_index_outlasts_a_restore_to_before_it_began_to_record_the_way_back() {
+    // With no retention it records none, as 0.2.0 never did.
+    let mut stage = Stage::new().await;
+    [1, 2].into_iter().for_each(|amount| stage.gateway.chains().land(&[&payment(ALICE, amount)]));
+    stage.caught_up(0).await;
+    stage.indexer = None;
+    stage.gateway.chains().network.retention_s = Some(600);
+    stage.gateway.chains().pruned_below = [(MONEY, 2), (TICKETS, 2)].into();
+    stage.gateway.chains().blocks.values_mut().for_each(|chain| chain.truncate(1));
+    [3, 5].into_iter().for_each(|amount| stage.gateway.chains().land(&[&payment(ALICE, amount)]));
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+
+    until("it has noticed", async || stage.ask(GetAlarms::default()).await.alarms > 0).await;
+    assert!(stage.history(ALICE).await.contains(&stage.id(&payment(ALICE, 1))), "the index is emptied");
+}
