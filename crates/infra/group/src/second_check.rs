@@ -15,8 +15,10 @@ pub(crate) const SECOND_CHECK_FORMAT: u16 = 10;
 const SIGNATURES_PER_MS: u64 = 2;
 /// ...and this holds it up for 25 ms.
 const BURST_SIGNATURES: u64 = 512;
+/// So the checks are back a quarter of a second after any burst.
+const MAX_OWED_SIGNATURES: u64 = 2 * BURST_SIGNATURES;
 
-/// How many signatures a leader has lately had its group check again.
+/// How many signatures have lately come to a leader, checked again or not.
 #[derive(Default)]
 pub(crate) struct SecondCheckBudget {
     /// Those that it had yet to make up for at the uptime `counted_ms`.
@@ -25,16 +27,23 @@ pub(crate) struct SecondCheckBudget {
 }
 
 impl SecondCheckBudget {
-    /// Takes the signatures of as many of the first `singles` as there is room for, and says how many those are.
+    /// Counts the signatures of `singles`, and says how many of the first there is room for.
+    ///
+    /// A ledger that stays beyond the budget checks none again. Checking a part would not keep a forgery out, and it needs
+    /// its thread for the singles' 2 s.
     pub(crate) fn take(&mut self, singles: &[Arc<CheckedBundle>], now_ms: u64) -> u32 {
+        self.count(singles.iter().map(|it| it.signatures.len().max(1) as u64), now_ms)
+    }
+
+    fn count(&mut self, signatures: impl Iterator<Item = u64>, now_ms: u64) -> u32 {
         let passed_ms = now_ms - std::mem::replace(&mut self.counted_ms, now_ms);
-        self.owed = self.owed.saturating_sub(passed_ms * SIGNATURES_PER_MS);
-        let fits = |single: &&Arc<CheckedBundle>| {
+        self.owed = self.owed.min(MAX_OWED_SIGNATURES).saturating_sub(passed_ms * SIGNATURES_PER_MS);
+        let fits = |signatures: &u64| {
             let has_room = self.owed < BURST_SIGNATURES;
-            self.owed += if has_room { single.signatures.len().max(1) as u64 } else { 0 };
+            self.owed += signatures;
             has_room
         };
-        singles.iter().take_while(fits).count() as u32
+        signatures.filter(fits).count() as u32
     }
 }
 
@@ -48,4 +57,22 @@ pub(crate) fn take_unsigned(
         !bundle.to_signed().check(network).is_ok_and(|it| it.id == bundle.id)
     };
     bundles.extract_if(..count.min(bundles.len()), is_unsigned).map(|bundle| bundle.id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_that_stays_beyond_the_budget_checks_nothing_again_until_it_is_back_within_it() {
+        let mut budget = SecondCheckBudget::default();
+        let mut checked_in = |second: u64, rate: usize| -> u32 {
+            (0..100).map(|it| budget.count(std::iter::repeat_n(1, rate / 100), second * 1000 + it * 10)).sum()
+        };
+        assert_eq!(checked_in(0, 2000), 2000);
+        checked_in(1, 8000);
+        assert_eq!(checked_in(2, 8000), 0);
+        checked_in(3, 1000);
+        assert_eq!(checked_in(4, 1000), 1000);
+    }
 }
