@@ -10,11 +10,14 @@
 //! Some old state is kept only in memory, so a follower that has restarted may have forgotten it. The leader's word alone
 //! is enough for that if no follower contradicts it, and all that are healthy say that they have forgotten.
 
+mod lanes;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
+use lanes::{Lanes, Parcel};
 use sb_host::Host;
 use sb_protocol::{Hash, Hasher, Name, NodeId, wire};
 use serde::{Deserialize, Serialize};
@@ -69,6 +72,7 @@ impl Response {
 struct Unchecked {
     call: Call,
     question: Arc<CrossCheck>,
+    parcel: Parcel,
     digest: Hash,
     retry: Option<Request>,
     /// What each follower that disagrees has found.
@@ -80,9 +84,9 @@ struct Unchecked {
 }
 
 impl Unchecked {
-    fn ask(&mut self, host: &mut dyn Host, followers: &[NodeId], delay_ms: u64) {
-        let (message, now_ms) = (Message::CrossCheck(self.question.clone()), host.uptime_ms());
-        followers.iter().for_each(|&follower| message.send(host, follower));
+    fn ask(&mut self, host: &mut dyn Host, lanes: &mut Lanes, followers: &[NodeId], delay_ms: u64) {
+        let (is_repeat, now_ms) = (self.due_ms > 0, host.uptime_ms());
+        followers.iter().for_each(|&follower| lanes.send(host, follower, &self.parcel, is_repeat));
         let wait_ms = (now_ms - self.since_ms).max(ASK_AGAIN_MS + 2 * delay_ms);
         self.due_ms = (now_ms + wait_ms).min(self.deadline_ms(delay_ms));
     }
@@ -135,12 +139,18 @@ pub(crate) struct CrossChecks {
     unchecked: BTreeMap<u64, Unchecked>,
     /// None of those is due before this uptime.
     due_ms: u64,
+    lanes: Lanes,
 }
 
 impl CrossChecks {
     /// Numbers start from the lead's random `session`, so that no finding for an earlier lead fits.
     pub(crate) fn new(session: u64) -> Self {
-        Self { next_number: session >> 1, unchecked: BTreeMap::new(), due_ms: u64::MAX }
+        Self {
+            next_number: session >> 1,
+            unchecked: BTreeMap::new(),
+            due_ms: u64::MAX,
+            lanes: Lanes::default(),
+        }
     }
 
     /// Asks the `followers` whether `response` is the answer to `request` at `index`.
@@ -155,14 +165,22 @@ impl CrossChecks {
         self.next_number += 1;
         let question = Arc::new(CrossCheck { number, index, caller: call.from.group, request });
         let (digest, dissent, excused) = (response.digest(), BTreeMap::new(), BTreeSet::new());
+        let parcel = Parcel::new(&question, delay_ms);
         let mut unchecked =
-            Unchecked { call, question, digest, retry, dissent, excused, since_ms, due_ms: 0 };
-        unchecked.ask(host, followers, delay_ms);
+            Unchecked { call, question, parcel, digest, retry, dissent, excused, since_ms, due_ms: 0 };
+        unchecked.ask(host, &mut self.lanes, followers, delay_ms);
         self.due_ms = self.due_ms.min(unchecked.due_ms);
         self.unchecked.insert(number, unchecked);
     }
 
-    pub(crate) fn hear(&mut self, followers: &[NodeId], from: NodeId, finding: Finding) -> Option<Outcome> {
+    pub(crate) fn hear(
+        &mut self,
+        host: &mut dyn Host,
+        followers: &[NodeId],
+        from: NodeId,
+        finding: Finding,
+    ) -> Option<Outcome> {
+        self.lanes.hear(host, from, finding.number);
         let unchecked = self.unchecked.get_mut(&finding.number).filter(|_| followers.contains(&from))?;
         if finding.digest == Some(unchecked.digest) {
             return self.unchecked.remove(&finding.number).map(|it| Outcome::Passed(it.call));
@@ -198,7 +216,7 @@ impl CrossChecks {
         };
         let ended = self.unchecked.extract_if(.., is_over).map(|(_, it)| it.end(healthy)).collect();
         let due = self.unchecked.values_mut().filter(|it| it.due_ms <= now_ms);
-        due.for_each(|it| it.ask(host, followers, delay_ms));
+        due.for_each(|it| it.ask(host, &mut self.lanes, followers, delay_ms));
         self.due_ms = self.unchecked.values().map(|it| it.due_ms).min().unwrap_or(u64::MAX);
         ended
     }

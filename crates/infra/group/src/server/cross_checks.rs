@@ -27,7 +27,8 @@ impl<L: Leader> Server<L> {
 
     pub(super) fn hear_finding(&mut self, host: &mut dyn Host, from: NodeId, finding: Finding) {
         let Some((_, resources)) = &mut self.lead else { return };
-        if let Some(outcome) = resources.cross_checks.hear(&self.replica.other_voters(), from, finding) {
+        if let Some(outcome) = resources.cross_checks.hear(host, &self.replica.other_voters(), from, finding)
+        {
             self.end_cross_check(host, outcome);
         }
     }

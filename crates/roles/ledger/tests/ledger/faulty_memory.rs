@@ -254,6 +254,38 @@ fn a_read_outlasts_the_loss_of_its_first_cross_checks() {
     assert!(told.len() == 10 && told.iter().all(is_her_balance), "{told:?}");
 }
 
+/// Twelve long questions come at once, and no finding gets through for 300 ms.
+#[test]
+fn long_questions_do_not_pile_up_on_a_slow_line_nor_hold_up_a_short_one() {
+    const LONG_BYTES: usize = 100_000;
+    let long = Request::Query { question: vec![b'?'; LONG_BYTES].into(), cost: Request::LOOK_UP_COST };
+    let (now_ms, mut on_the_line) = (std::cell::Cell::new(0), Vec::new());
+    let speak = |uptime_ms, _: &[_]| {
+        now_ms.set(uptime_ms);
+        let request = match uptime_ms {
+            2500..2512 => long.clone(),
+            2520 => look().2,
+            _ => return Vec::new(),
+        };
+        vec![(gateway(), call(uptime_ms, request))]
+    };
+    let heard = start(NOBODY).run(speak, |message| match message {
+        Message::CrossCheck(_) if now_ms.get() < 2800 => {
+            on_the_line.push(wire::encode(&message).len());
+            Some(message)
+        }
+        Message::Found(_) if now_ms.get() < 2800 => None,
+        _ => Some(message),
+    });
+    let (long, short): (Vec<usize>, Vec<_>) = on_the_line.iter().partition(|&&it| it > LONG_BYTES);
+    assert_eq!(long.len(), 6, "three fill the window to each follower");
+    assert!(!short.is_empty());
+    let is_result = |(_, it): &&(_, Message)| {
+        matches!(it, Message::Answer { response: Response::Queried { .. } | Response::Seen { .. }, .. })
+    };
+    assert_eq!(heard.iter().filter(is_result).count(), 13);
+}
+
 /// The leader reads just before a cut, and its followers hear of that only after it.
 #[test]
 fn a_leader_whose_followers_have_moved_on_reads_again_and_keeps_the_lead() {
