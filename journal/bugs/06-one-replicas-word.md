@@ -27,8 +27,7 @@ And a single landed that its payer had never signed, once one replica's check ha
 
 A read takes one more round trip within its group, and runs on every voter. A bundle that fails takes one more read of its ledger. An EVM ledger runs such a part again, on three replicas.
 Statuses and the notices behind them wait while cross-checks are lost, for 2 s at most.
-A single's signature is checked four times, within the budget. By arithmetic that is one more core for the whole network at 8,000 tx/s, at most a tenth of a replica's thread, and as much again whenever that log is replayed.
-None of this was timed on real machines.
+A single's signature is checked four times, within the budget. It is checked again whenever that log is replayed. [The measured cost](the-second-check-overloaded-an-on-sale.md) is nearly twice what arithmetic gave.
 
 ## Tests
 
@@ -37,7 +36,7 @@ None of this was timed on real machines.
 
 ## What is left
 
-- **Beyond 2,000 signatures a second on one ledger, or 512 at once**, the rest are checked by one replica. `no_single_lands_whose_bad_signature_one_replica_of_a_very_busy_ledger_has_passed` is expected to fail.
+- **While a ledger gets over 2,000 signatures a second, and beyond 512 at once**, one replica checks them. `no_single_lands_whose_bad_signature_one_replica_of_a_very_busy_ledger_has_passed` is expected to fail.
 - **A bit that flips after the last check**, in the leader's outgoing message or in the gateway. In one run the ledger said 5, and in the other it said 7 and a bit flipped. Whatever checks last can err after its check.
 - By reading, these still rest on one replica, and no fix was tried: a refusal, the signature of a cancellation, an outcome that a follower tells in answer to a poll, what is read from the disk once its checksum has passed,
   the newest header and the summaries of blocks, an EVM ledger's `pending` nonces and answers about blocks, and its verdict once a builder group's leader holds it.

@@ -279,3 +279,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A simulation missed the veto of a refund](a-simulation-missed-a-refunds-veto.md)
 - [A ledger that was only paused waits beside old archives (open)](a-paused-ledger-beside-old-archives.md)
 - [The audit misplaced a settlement after a step back](the-audit-and-a-short-step-back.md)
+- [The second check of signatures overloaded an on-sale](the-second-check-overloaded-an-on-sale.md)
+- [Cross-checks flooded a leader's line](cross-checks-flooded-the-line.md)

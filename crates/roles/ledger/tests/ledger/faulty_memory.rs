@@ -360,7 +360,7 @@ fn no_single_lands_whose_amount_has_changed_since_its_check() {
     assert_no_forgery_lands(0, (id, single));
 }
 
-// Known issue 6: beyond 2,000 signatures a second, one replica alone checks the rest.
+// Known issue 6: beyond 2,000 signatures a second, one replica alone checks them.
 #[test]
 #[should_panic(expected = "she has paid what she never signed")]
 fn no_single_lands_whose_bad_signature_one_replica_of_a_very_busy_ledger_has_passed() {
