@@ -384,7 +384,7 @@ fn the_busy_seconds_leave_out_the_quiet_ones() {
     assert!(written("ledger") > 3.0 * 65.0, "three replicas each save at least the signature");
     assert!(written("builder") > 0.0);
     // Marks grow with time, so the bound is on their total, however few of the 3,200 transactions end in time.
-    let in_time: u64 = report["timeline"].as_array().unwrap().iter().map(|it| count(&it["finals"])).sum();
+    let in_time: u64 = report["timeline"].as_array().unwrap().iter().map(|it| count(&it["final"])).sum();
     let marks_bytes = written("gateway") * in_time as f64;
     assert!(marks_bytes < 5.0 * 3200.0, "gateways wrote {marks_bytes} bytes, which is more than their marks");
 }
