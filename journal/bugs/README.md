@@ -275,6 +275,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The archives' warning ended too soon, or never came](warnings-that-end-too-soon.md)
 - [Lost singles read as unknown, although a builder group knew better](a-builder-group-kept-a-loss-to-itself.md)
 - [A peer outbid an override that had just begun](a-peer-outbid-an-override.md)
+- [A refused node wrote to another's data directory](a-refused-node-wrote-its-notes.md)
 - [A long answer spoiled its whole batch](a-long-answer-spoiled-its-batch.md)
 - [A simulation missed the veto of a refund](a-simulation-missed-a-refunds-veto.md)
 - [A ledger that was only paused waits beside old archives (open)](a-paused-ledger-beside-old-archives.md)

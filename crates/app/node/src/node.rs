@@ -142,8 +142,8 @@ impl Node {
         if let Some(switches) = self.config.lab.clone() {
             host.switch(switches).expect("a lab node has switches");
         }
-        self.owner.claim(&*self.disk)?;
         let process = start(&mut host, &remote)?;
+        self.owner.claim(&*self.disk)?;
         side.spawn(AdminServer::serve(
             admin_port,
             self.credentials.clone(),

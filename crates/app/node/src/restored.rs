@@ -35,18 +35,22 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    /// Refuses the disk of a namesake. That of any other node is for the role to refuse.
+    /// Refuses a disk that another node has claimed. One with no note is for the role to refuse.
     pub(crate) fn check(&self, disk: &dyn Disk) -> io::Result<()> {
-        let noted = note::read::<Self>(disk, OWNER)?;
-        if noted.is_some_and(|it| (it.id, it.network) == (self.id, self.network) && it != *self) {
-            return Err(io::Error::other(format!(
-                "this is the data of another {}, and a restore lies between the two: move it away",
-                self.id
-            )));
-        }
-        Ok(())
+        let Some(Self { id, network, authority }) = note::read(disk, OWNER)? else { return Ok(()) };
+        let reason = if network.zip(self.network).is_some_and(|(noted, own)| noted != own) {
+            format!("the data directory belongs to {id} of another network")
+        } else if id != self.id {
+            format!("the data directory belongs to {id}, not to {}", self.id)
+        } else if network == self.network && authority != self.authority {
+            format!("this is the data of another {id}, and a restore lies between the two: move it away")
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::other(reason))
     }
 
+    /// Call it only once the role has accepted the disk, or the note could shut its true owner out.
     pub(crate) fn claim(&self, disk: &dyn Disk) -> io::Result<()> {
         if self.has_claimed(disk)? { Ok(()) } else { note::write(disk, OWNER, self) }
     }

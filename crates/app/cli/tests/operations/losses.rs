@@ -174,12 +174,30 @@ async fn the_data_of_an_earlier_network_of_the_same_name_is_refused() {
     stop(&mut rehearsal, [0]).await;
     fleet.ship(fleet.host_of(replica(0)));
     fs::rename(data(&rehearsal, 0), data(&fleet, 0)).unwrap();
-    start(&mut fleet, [0]);
-    let log = data(&fleet, 0).with_file_name("node.log");
+    assert_refuses_its_data(&mut fleet).await;
+}
+
+#[tokio::test]
+async fn the_data_of_a_peer_is_refused() {
+    let mut fleet = Fleet::found(3).await;
+    stop(&mut fleet, [0, 1]).await;
+    fs::remove_dir_all(data(&fleet, 0)).unwrap();
+    fs::rename(data(&fleet, 1), data(&fleet, 0)).unwrap();
+    assert_refuses_its_data(&mut fleet).await;
+}
+
+/// Replica 0 does not start, and leaves the notes in its data directory as they are.
+async fn assert_refuses_its_data(fleet: &mut Fleet) {
+    let folder = data(fleet, 0);
+    let notes = || ["owner", "format"].map(|name| fs::read(folder.join(name)).unwrap());
+    let before = notes();
+    start(fleet, [0]);
+    let log = folder.with_file_name("node.log");
     eventually("it says why it does not start", async || {
         fs::read_to_string(&log).ok()?.contains("the data directory belongs to").then_some(())
     })
     .await;
+    assert_eq!(notes(), before);
 }
 
 #[tokio::test]
