@@ -45,3 +45,4 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [What 20,000 seeds cost](the-cost-of-seeds.md)
 - [Fresh seeds on the final code](final-seeds.md)
 - [A third review of the checks that changed](third-review-of-changed-checks.md)
+- [The last sweep of fresh seeds](last-sweep.md)
