@@ -261,6 +261,10 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A bundle failed as `held` by one that never landed](issue-25-held-by-a-void-part.md)
 - [Near the cap, one shared account made a good single `too_busy`](issue-12-one-account-tied-all-fates.md)
 - [A restore left the store empty](a-restore-left-the-store-empty.md)
+- [Backups fail after a restore from before an earlier restore (open)](backups-after-a-second-restore.md)
+- [A rehearsal advised giving up history that the mirror had](a-rehearsal-ignored-the-mirror.md)
+- [A repeated restore said that emptied folders had its data](a-used-restore-called-done.md)
+- [A frozen history store held up a restore](a-frozen-store-held-up-a-restore.md)
 - [A restore made a folder in place of a mount, and backups then left out all old history](a-restore-made-a-false-store.md)
 - [A backup that had been mended could not be restored](a-restore-read-the-rotten-spelling.md)
 - [No backup succeeded over a slow line to the archives](backups-on-a-slow-line-to-the-archives.md)

@@ -142,7 +142,7 @@ impl<'a> OldHistory<'a> {
             return Ok(0);
         }
         // The store may have been changed since this backup began.
-        let stores = self.stores(&Setup::read(self.operator)?)?;
+        let stores = self.stores(&Setup::read(self.operator)?)?.frozen_last(&lacking.0);
         let Filled { bytes, lacking } = stores.fill(&self.own, lacking)?;
         if !lacking.0.is_empty() {
             ensure!(!stores.0.is_empty(), "the network file has no `[history]`, and {lacking}");

@@ -15,7 +15,7 @@ const NOTE_DRAFT: &str = "restored.draft";
 
 /// Where a restored network's folders go.
 pub struct OutFolder {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
 }
 
 impl OutFolder {
@@ -33,7 +33,7 @@ impl OutFolder {
 
     /// Has `write` fill it, and leaves `note` there. Returns false if a restore with that note has done so already.
     pub(crate) fn fill(&self, note: &str, write: impl FnOnce(&Path) -> Result<()>) -> Result<bool> {
-        let (path, draft) = (&self.path, self.path.join(DRAFT));
+        let (path, draft) = (&self.path, self.draft());
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
         let lock = File::open(path)?;
@@ -63,10 +63,12 @@ impl OutFolder {
         Ok(earlier.is_none())
     }
 
+    pub(crate) fn draft(&self) -> PathBuf {
+        self.path.join(DRAFT)
+    }
+
     fn note(&self) -> Option<String> {
-        [self.path.join(DRAFT), self.path.clone()]
-            .iter()
-            .find_map(|it| fs::read_to_string(it.join(NOTE)).ok())
+        [self.draft(), self.path.clone()].iter().find_map(|it| fs::read_to_string(it.join(NOTE)).ok())
     }
 }
 

@@ -23,6 +23,7 @@ use crate::{Credentials, Location, OutFolder, Summary, needed};
 const RANGES_PER_WRITE: usize = 8;
 const ADVICE: &str =
     "An earlier backup may have it. To restore without what is lost, add --accept-lost-history";
+const IN_THE_STORES: &str = "The history store or its mirror has it, and a restore takes it from there: to go on, give --accept-data-loss";
 
 /// A network that has been read as far as is needed to say what a restore would give up.
 pub struct Restorable {
@@ -92,13 +93,23 @@ impl Restorable {
     }
 
     /// Reads and checks all that has not been yet, and writes nothing.
-    pub fn check(&self, addresses: &BTreeMap<Name, String>) -> Result<()> {
+    pub fn check(&self, out: &OutFolder, addresses: &BTreeMap<Name, String>) -> Result<()> {
         self.setup.check_addresses(addresses)?;
         self.setup.check()?;
         if let Origin::Backup(_) = self.origin {
             self.read_frames(&|_, _| Ok(()))?;
         }
-        self.check_complete(self.history.lost(self.needed_history()?).0)
+        let lost_in = |places: &Copies, needed: Vec<_>| places.frozen_last(&needed).lost(needed).0;
+        let lost = lost_in(&self.history, self.needed_history()?);
+        let checked = self.check_complete(lost.clone());
+        if checked.is_err() && self.number().is_some() {
+            let stores = self.setup.history_stores(&out.draft(), self.credentials)?;
+            ensure!(
+                self.check_complete(lost_in(&stores, lost.0.clone())).is_err(),
+                "the source is incomplete: {lost}. {IN_THE_STORES}"
+            );
+        }
+        checked
     }
 
     /// Lays the network out, with new `addresses` for some hosts. Returns false if that has been done already.
@@ -116,10 +127,16 @@ impl Restorable {
         let moves: String =
             addresses.iter().map(|(host, address)| format!("{host} moved to {address}.\n")).collect();
         let note = format!("The network {} was restored here.\n{moves}{}\n", network.name, self.summary());
-        out.fill(&note, |draft| {
+        let is_new = out.fill(&note, |draft| {
             self.write(draft, addresses)?;
             self.restore_history(draft, may_lack_history)
-        })
+        })?;
+        ensure!(
+            is_new || Setup::is_laid_out(&out.path),
+            "{} has been used since this restore, and no longer has its data: restore into a new folder",
+            out.path.display()
+        );
+        Ok(is_new)
     }
 
     fn write(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<()> {
@@ -139,7 +156,7 @@ impl Restorable {
     fn restore_history(&self, directory: &Path, may_lack_history: bool) -> Result<()> {
         let (needed, stores) =
             (self.needed_history()?, self.setup.history_stores(directory, self.credentials)?);
-        let all = Copies([&self.history.0[..], &stores.0].concat());
+        let all = Copies([&self.history.0[..], &stores.0].concat()).frozen_last(&needed);
         let (lost, is_certain) = all.lost(needed.clone());
         if !may_lack_history {
             self.check_complete(lost.clone())?;
@@ -159,6 +176,10 @@ impl Restorable {
                 ensure!(lost.0.is_empty(), error);
                 tracing::warn!("{error}. It is made now: if it should be a mount, move its contents there");
             }
+            ensure!(
+                needed.is_empty() || !store.is_frozen(),
+                "the history store or its mirror does not answer"
+            );
             // To one who may not list a bucket, S3 calls a missing object forbidden. Writing it again is always safe.
             let lacking = store.lacking(&needed, Depth::Whole).unwrap_or_else(|_| Lacking(needed.clone()));
             let left = all.fill(store, lacking)?.lacking;

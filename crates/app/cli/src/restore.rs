@@ -62,7 +62,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     say!("{}\n\n{WARNING}\n", network.summary())?;
     if !arguments.accept_data_loss {
-        network.check(&addresses)?;
+        network.check(&out, &addresses)?;
         bail!("the source is intact, and nothing has been written. To go on, give --accept-data-loss");
     }
     if !network.lay_out(&out, &addresses, arguments.accept_lost_history)? {

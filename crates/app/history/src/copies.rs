@@ -78,6 +78,13 @@ impl Copies {
         Ok(())
     }
 
+    /// The same places, in the order in which a command should ask them for the `needed` objects.
+    pub fn frozen_last(&self, needed: &[HistoryObject]) -> Self {
+        let mut places = self.0.clone();
+        places.sort_by_key(|place| !needed.is_empty() && place.is_frozen());
+        Self(places)
+    }
+
     /// Those of the `needed` objects that cannot be shown to be intact in any of them, and whether all have answered.
     pub fn lost(&self, needed: Vec<HistoryObject>) -> (Lacking, bool) {
         self.0.iter().fold((Lacking(needed), true), |(left, is_certain), place| {

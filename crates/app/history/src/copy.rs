@@ -19,6 +19,8 @@ const OBJECTS_AT_ONCE: usize = 4;
 const TABLES_AT_ONCE: usize = 64;
 /// For an answer to begin.
 const PATIENCE: Duration = Duration::from_secs(90);
+/// For the answer to a short question, which is asked twice because one answer can be lost.
+const FROZEN_AFTER_S: [u64; 2] = [5, 15];
 const MAX_NAMED: usize = 3;
 
 /// Objects that are missing or damaged.
@@ -82,6 +84,20 @@ impl History {
             }
         }
         failure.map_or(Ok(filled), Err)
+    }
+
+    /// Whether it gives no answer at all, not even an error. That is found out once, so it is only for commands.
+    pub fn is_frozen(&self) -> bool {
+        *self.is_frozen.get_or_init(|| {
+            let (Ok(objects), Ok(runtime), Ok(mark)) = (self.objects(), runtime(), crate::mark_of_a_store())
+            else {
+                return false;
+            };
+            let path = object::path(mark);
+            FROZEN_AFTER_S.map(Duration::from_secs).into_iter().all(|patience| {
+                runtime.block_on(async { tokio::time::timeout(patience, objects.head(&path)).await }).is_err()
+            })
+        })
     }
 
     /// Whether anything is stored at `path`, if it says.

@@ -32,6 +32,8 @@ pub struct History {
     pub(crate) silent_since: Mutex<Option<Instant>>,
     /// Whether its last short read took long.
     pub(crate) is_slow: AtomicBool,
+    /// See [`History::is_frozen`].
+    pub(crate) is_frozen: OnceLock<bool>,
     /// For a folder. Each call that hangs keeps a thread, so it must not use up those of the other places.
     own_runtime: OnceLock<Runtime>,
 }
@@ -65,6 +67,7 @@ impl History {
             pieces: LruCache::new(CACHED_PIECES).into(),
             silent_since: Mutex::default(),
             is_slow: false.into(),
+            is_frozen: OnceLock::new(),
             own_runtime: OnceLock::new(),
         })
     }
@@ -180,6 +183,16 @@ mod tests {
         assert!(store.include(namesake, "nowhere"));
         assert!(!store.include(namesake, put(namesake).as_ref()));
         assert!(store.include(namesake, put(&places[0]).as_ref()));
+    }
+
+    #[test]
+    fn a_command_asks_a_frozen_store_after_its_mirror() {
+        let folder = tempfile::tempdir().unwrap();
+        let (copies, object) = delayed(folder.path(), [3_600_000, 0]);
+
+        let Copies(places) = copies.frozen_last(&[object]);
+
+        assert!(Arc::ptr_eq(&places[0], &copies.0[1]) && Arc::ptr_eq(&places[1], &copies.0[0]));
     }
 
     #[test]

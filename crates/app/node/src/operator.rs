@@ -90,7 +90,7 @@ impl OperatorFolder {
         hosts.try_for_each(|host| serving.iter().try_for_each(|&id| host.discard_laid_out_data(id)))
     }
 
-    fn host_folders(&self) -> impl Iterator<Item = HostFolder> {
+    pub(crate) fn host_folders(&self) -> impl Iterator<Item = HostFolder> {
         let hosts = fs::read_dir(self.path.with_file_name("hosts")).into_iter().flatten().flatten();
         hosts.map(|entry| HostFolder::at(&entry.path())).filter(|it| it.network_file().exists())
     }

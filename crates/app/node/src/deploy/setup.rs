@@ -153,6 +153,15 @@ impl Setup {
         }
     }
 
+    /// Whether `directory` still has all that a restore has laid out. A node's data leaves it once that node has run.
+    pub fn is_laid_out(directory: &Path) -> bool {
+        let Ok(operator) = OperatorFolder::open(&directory.join(OPERATOR)) else { return false };
+        let hosts =
+            Vec::from_iter(operator.host_folders().chain([HostFolder::at(&directory.join(LOCAL_HOST))]));
+        let has_data = |id| hosts.iter().any(|host| host.laid_out_data(id).exists());
+        NetworkFile::load(&operator.network_file()).is_ok_and(|file| file.members().into_iter().all(has_data))
+    }
+
     fn renew_deployment(
         &self,
         operator: OperatorFolder,

@@ -7,10 +7,10 @@ use std::process::Command;
 use sb_node::{HostFolder, Node, NodeConfig};
 
 use super::repeats::go_back;
-use super::{copy, lose_everything, start_restored};
+use super::{assert_refused, copy, lose_everything, start_restored};
 use crate::fleet::Fleet;
 use crate::operators::{config_of, found};
-use crate::{ARCHIVES, PAYMENTS};
+use crate::{ARCHIVES, PAYMENTS, eventually};
 
 /// Restores the backup `safe` without starting it.
 async fn lay_out(fleet: &mut Fleet) {
@@ -83,6 +83,20 @@ async fn copying_the_restored_folders_again_overwrites_no_data() {
         !super::files_in(&fleet.path("hosts")).keys().any(|it| is_data(it)),
         "a new machine would get it"
     );
+}
+
+#[tokio::test]
+async fn a_restore_is_not_called_done_once_its_data_has_left_the_folder() {
+    let mut fleet = Fleet::found(3).await;
+    lay_out(&mut fleet).await;
+    copy(&fleet.path("restored"), &fleet.path("used"));
+    start_restored(&mut fleet).await;
+    let again = "restore safe --out used --accept-data-loss";
+    assert!(fleet.run(again).await.unwrap().contains("done already"));
+
+    eventually("all is well", async || fleet.run("status --operator used/operator").await.ok()).await;
+
+    assert_refused(fleet.run(again).await, "no longer has its data");
 }
 
 #[tokio::test]

@@ -249,6 +249,19 @@ async fn a_backup_is_complete_and_prunes_only_if_it_has_all_old_history_intact()
 }
 
 #[tokio::test]
+async fn a_rehearsal_advises_no_earlier_backup_for_history_that_the_store_has() {
+    let (mut fleet, _) = moved_to_a_folder().await;
+    back_up_old_history(&fleet).await;
+    lose_everything(&mut fleet, 0..3).await;
+    fs::remove_dir_all(fleet.path("safe/history")).unwrap();
+
+    assert_refused(fleet.run("restore safe --out new").await, "a restore takes it from there");
+
+    fs::remove_dir_all(fleet.path("store/history")).unwrap();
+    assert_refused(fleet.run("restore safe --out new").await, "An earlier backup may have it");
+}
+
+#[tokio::test]
 async fn history_that_a_restore_has_given_up_fails_no_later_backup_or_restore() {
     let (mut fleet, _) = moved_to_a_folder().await;
     back_up_old_history(&fleet).await;

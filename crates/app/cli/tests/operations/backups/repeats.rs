@@ -31,6 +31,22 @@ async fn archives_from_two_restores_of_one_backup_are_refused() {
     assert_refused(restored, "did not run together");
 }
 
+/// Known issue 170. Journal: journal/bugs/backups-after-a-second-restore.md.
+#[tokio::test]
+#[should_panic(expected = "the archives hold less")]
+async fn backups_go_on_after_a_restore_from_before_an_earlier_restore() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    for _ in 0..2 {
+        go_back(&mut fleet).await;
+        fleet.run("backup safe").await.unwrap();
+    }
+    lose_everything(&mut fleet, 0..3).await;
+    restore_and_start(&mut fleet, "safe --number 1").await;
+
+    fleet.run("backup safe").await.unwrap();
+}
+
 #[tokio::test]
 async fn an_operators_folder_that_lacks_a_ledger_of_the_archives_is_refused_whatever_its_revision() {
     let mut fleet = Fleet::found(3).await;
