@@ -178,8 +178,11 @@ pub fn websocket_url(url: &str) -> String {
 pub fn split_login(url: String) -> (String, HeaderMap) {
     let mut headers = HeaderMap::new();
     let Ok(parsed) = Url::parse(&url) else { return (url, headers) };
-    let Some(password) = parsed.password() else { return (url, headers) };
-    let login = Vec::from_iter(percent_decode_str(&format!("{}:{password}", parsed.username())));
+    let (user, password) = (parsed.username(), parsed.password().unwrap_or_default());
+    if user.is_empty() && password.is_empty() {
+        return (url, headers);
+    }
+    let login = Vec::from_iter(percent_decode_str(&format!("{user}:{password}")));
     let basic = format!("Basic {}", BASE64_STANDARD.encode(login));
     headers.insert("authorization", basic.parse().expect("base64 fits a header"));
     (format!("{}://{}", parsed.scheme(), &parsed[Position::BeforeHost..]), headers)

@@ -210,14 +210,25 @@ async fn a_wait_outlasts_a_limit_and_finds_a_single_whose_ledger_has_changed_its
 
 #[tokio::test]
 async fn a_proxy_gets_the_password_in_a_url_decoded() {
+    // That is shop:a/c=.
+    assert_proxy_gets("shop:a%2Fc=", "c2hvcDphL2M9").await;
+}
+
+#[tokio::test]
+async fn a_proxy_gets_a_login_that_has_no_password() {
+    assert_proxy_gets("key", "a2V5Og==").await;
+    assert_proxy_gets("key:", "a2V5Og==").await;
+}
+
+async fn assert_proxy_gets(login: &str, in_base64: &str) {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new([format!("http://shop:a%2Fc=@{}/gate", proxy.local_addr().unwrap())]);
+    let client = Client::new([format!("http://{login}@{}/gate", proxy.local_addr().unwrap())]);
     tokio::spawn(async move { status(&client).await });
     let (mut stream, mut head) = (proxy.accept().await.unwrap().0, String::new());
     while !head.ends_with("\r\n\r\n") {
         head.push(stream.read_u8().await.unwrap().into());
     }
     let logins = Vec::from_iter(head.lines().filter_map(|line| Some(line.split_once(": Basic ")?.1)));
-    assert_eq!(logins, ["c2hvcDphL2M9"], "that is shop:a/c=");
+    assert_eq!(logins, [in_base64]);
     assert!(head.starts_with("GET /gate "));
 }

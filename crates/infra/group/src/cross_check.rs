@@ -30,6 +30,8 @@ pub(crate) const CROSS_CHECKS_FORMAT: u16 = 10;
 const ASK_AGAIN_MS: u64 = 25;
 /// It is given up after this long and two round trips. Its caller waits no longer either.
 const PATIENCE_MS: u64 = 2000;
+/// A long question is given up if it finds no room for this long, since its gateway's outcomes may wait behind it.
+const CROWDED_OUT_MS: u64 = 250;
 /// A follower keeps so many questions that wait for its state, and as many findings for questions that are repeated.
 const MAX_KEPT: usize = 1024;
 
@@ -92,7 +94,7 @@ impl Unchecked {
     }
 
     fn deadline_ms(&self, delay_ms: u64) -> u64 {
-        self.since_ms + PATIENCE_MS + 4 * delay_ms
+        self.since_ms + if self.parcel.is_crowded_out() { CROWDED_OUT_MS } else { PATIENCE_MS + 4 * delay_ms }
     }
 
     /// Whether the `followers` that could answer have all forgotten the state.
@@ -165,7 +167,7 @@ impl CrossChecks {
         self.next_number += 1;
         let question = Arc::new(CrossCheck { number, index, caller: call.from.group, request });
         let (digest, dissent, excused) = (response.digest(), BTreeMap::new(), BTreeSet::new());
-        let parcel = Parcel::new(&question, delay_ms);
+        let parcel = Parcel::new(&question, followers.len(), delay_ms);
         let mut unchecked =
             Unchecked { call, question, parcel, digest, retry, dissent, excused, since_ms, due_ms: 0 };
         unchecked.ask(host, &mut self.lanes, followers, delay_ms);

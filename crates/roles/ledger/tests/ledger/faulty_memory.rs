@@ -1,5 +1,7 @@
 //! A ledger of three replicas, of which one errs in something that writes nothing.
 
+use std::collections::BTreeSet;
+
 use sb_execution::{Key, Range, Rulebook, View, kinds::Money};
 use sb_group::{Change, Message, PartVerdict, Request, Response, Trouble};
 use sb_ledger::{BuiltIn, engine::*};
@@ -256,15 +258,16 @@ fn a_read_outlasts_the_loss_of_its_first_cross_checks() {
 
 /// Twelve long questions come at once, and no finding gets through for 300 ms.
 #[test]
-fn long_questions_do_not_pile_up_on_a_slow_line_nor_hold_up_a_short_one() {
+fn long_questions_do_not_pile_up_on_a_slow_line_nor_hold_up_shorter_ones() {
     const LONG_BYTES: usize = 100_000;
-    let long = Request::Query { question: vec![b'?'; LONG_BYTES].into(), cost: Request::LOOK_UP_COST };
+    let query = |bytes| Request::Query { question: vec![b'?'; bytes].into(), cost: Request::LOOK_UP_COST };
     let (now_ms, mut on_the_line) = (std::cell::Cell::new(0), Vec::new());
     let speak = |uptime_ms, _: &[_]| {
         now_ms.set(uptime_ms);
         let request = match uptime_ms {
-            2500..2512 => long.clone(),
+            2500..2512 => query(LONG_BYTES),
             2520 => look().2,
+            2521 => query(2000),
             _ => return Vec::new(),
         };
         vec![(gateway(), call(uptime_ms, request))]
@@ -277,13 +280,17 @@ fn long_questions_do_not_pile_up_on_a_slow_line_nor_hold_up_a_short_one() {
         Message::Found(_) if now_ms.get() < 2800 => None,
         _ => Some(message),
     });
-    let (long, short): (Vec<usize>, Vec<_>) = on_the_line.iter().partition(|&&it| it > LONG_BYTES);
-    assert_eq!(long.len(), 6, "three fill the window to each follower");
-    assert!(!short.is_empty());
-    let is_result = |(_, it): &&(_, Message)| {
-        matches!(it, Message::Answer { response: Response::Queried { .. } | Response::Seen { .. }, .. })
-    };
-    assert_eq!(heard.iter().filter(is_result).count(), 13);
+    assert_eq!(on_the_line.iter().filter(|&&it| it > LONG_BYTES).count(), 4, "two fill a follower's window");
+    let (mut answered, mut given_up) = (BTreeSet::new(), BTreeSet::new());
+    for (_, message) in heard {
+        let Message::Answer { serial, response, .. } = message else { continue };
+        match response {
+            Response::Queried { .. } | Response::Seen { .. } => answered.insert(serial),
+            Response::Trouble(Trouble::Unavailable) => given_up.insert(serial),
+            _ => false,
+        };
+    }
+    assert_eq!((answered, given_up), ([2500, 2501, 2520, 2521].into(), (2502..2512).collect()));
 }
 
 /// The leader reads just before a cut, and its followers hear of that only after it.

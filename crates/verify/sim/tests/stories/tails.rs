@@ -115,26 +115,37 @@ fn a_single_that_only_a_destroyed_gateway_had_is_in_doubt() {
     assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
 }
 
-/// A single is told while its ledger reaches only the groups that `hear` it. The ledger and the gateways are then put back.
-fn put_back_with_the_gateways(hear: &'static [Name]) -> (Story, NotedSingle) {
+/// A single is told while its ledger reaches only the groups that `hear` it. Then the `copied` groups are put back, and
+/// started. The gateways are down unless they are among those.
+fn tell_and_put_back(hear: &'static [Name], copied: &[Name]) -> (Story, NotedSingle) {
     let mut story = start(3);
     story.wait_ms(2000);
     story.lose(|_, from, to, _| from.group == CASH && !hear.contains(&to.group));
     story.wait_ms(1000);
-    let backups = back_up(&story, &[CASH, GATEWAYS]);
+    let backups = back_up(&story, copied);
     let told = pay(&mut story, 0, 1);
     story.wait_ms(1000);
     switch_off(&mut story, &[CASH, GATEWAYS]);
     put_back(&mut story, &backups);
     story.heal();
-    boot(&mut story, &[CASH, GATEWAYS]);
+    boot(&mut story, copied);
     story.wait_ms(5000);
     (story, told)
 }
 
 #[test]
+fn a_ledger_on_old_disks_that_a_builder_group_has_stopped_gets_its_singles_back_from_late_gateways() {
+    let (mut story, told) = tell_and_put_back(&[CASH, GATEWAYS, BUILDER], &[CASH]);
+    assert!(has_stopped(&story, CASH));
+
+    restart(&mut story, &[GATEWAYS]);
+    recover_in_doubt(&mut story, CASH_0);
+    assert_eq!(outcome(&mut story, 0, told.id), told.status);
+}
+
+#[test]
 fn a_single_that_old_copies_have_lost_is_in_doubt_if_a_builder_group_has_heard_its_mark() {
-    let (mut story, told) = put_back_with_the_gateways(&[CASH, GATEWAYS, BUILDER]);
+    let (mut story, told) = tell_and_put_back(&[CASH, GATEWAYS, BUILDER], &[CASH, GATEWAYS]);
     assert_eq!(story.ask(0, GetStatus { id: told.id }), Err(ApiError::Unavailable));
     assert!(has_stopped(&story, CASH));
 
@@ -148,7 +159,7 @@ fn a_single_that_old_copies_have_lost_is_in_doubt_if_a_builder_group_has_heard_i
 #[test]
 #[should_panic(expected = "status: Unknown")]
 fn a_single_that_old_copies_have_lost_is_not_unknown_though_nobody_else_has_heard_its_mark() {
-    let (mut story, told) = put_back_with_the_gateways(&[CASH, GATEWAYS]);
+    let (mut story, told) = tell_and_put_back(&[CASH, GATEWAYS], &[CASH, GATEWAYS]);
     story.ask(0, GetStatus { id: told.id }).unwrap_err();
 }
 
