@@ -102,7 +102,7 @@ good disk, and promise 5. Then it heals everything: all must become final, nothi
 over all ledgers must land. Last comes the record check, and nothing but pruned history may be left unchecked.
 A seed fails if any of those steps takes 120 simulated seconds, or once it has had 5 million events and over 100 a millisecond.
 
-A single that expires before its cut only by the time of a ledger that may be over a second ahead is not timed. Otherwise a group is excused only when most of its clocks are wrong. Then only the singles of other ledgers are timed, and from 30 s afterwards all singles and probes again. If most of a group's wrong clocks have jumped since, its probes are timed from 30 s after that.
+A group is excused only when most of its clocks are wrong. Then only the singles of other ledgers are timed, and from 30 s afterwards all singles and probes again. If most of a group's wrong clocks have jumped since, its probes are timed from 30 s after that.
 The simulator notes each clock that it sets, and takes it to be wrong until it has been right and left alone for 30 s. In a group that has lost a founder, and in a seed with an override, one wrong clock counts.
 A ledger's time may go back only then, and only by as much as those clocks were off.
 An early `expired` is excused only for a group that was ahead, by more than 10 s only if it was so when it saved the transaction. A group that was founded ahead with most gateways may later refuse what expires in the seconds that it has run through by then. Any group may refuse what has expired by most gateways and by witness groups that were founded ahead. So may a group while most gateways and most of its archives are ahead, and a ledger once its only builder group has lied to it that the time is ahead. While most gateways are behind, an expired single may stay pending if its ledger has had an outage, or the builder groups are behind too. What a wallet with a wrong clock sent must end with the life that it was given.
@@ -118,7 +118,7 @@ A ledger is healthy for a single if the same majority of its voters had caught u
 after. Bad weather on the whole network is aimed at everyone. A gateway that is frozen, cut off or slow excuses a single only while its client is stuck
 with it: every call and subscription for the single is at a gateway that has had a fault since it was sent, or no other is to be had, for over 100 ms
 in all or still when the 2 s are up. Noticing such a gateway is the client's work, which the scenarios test. A gateway that dies, with another left, excuses nothing.
-A refusal as *overloaded* stops the clock only if more singles want the ledger's block than it holds, counting those that a lying gateway has just passed on. After any other, the client sends again with its clock running.
+A refusal as *overloaded* stops the clock only if more singles want the ledger's block than it holds, counting those that a lying gateway has just passed on. After any other, the client sends again with its clock running. One with a wait of 1,001 ms says that clocks disagree. It fails the seed unless the transaction had under two slots left by its home's clocks, or had expired by its witnesses'.
 
 Bundles are timed with *probes*: three a second, on two or three ledgers, that no state can stop. Each part changes its ledger's state; under a small cap it moves a grant between two spare accounts, which needs no room. One counts while its builder group and its ledgers
 are healthy in the same sense, and so are their archives, unless one of those vetoes at will, has tiny blocks, or may be over a tenth of a slot off the time. Nor does it count while the median by which its builder group begins slots may be that far off.

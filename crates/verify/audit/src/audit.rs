@@ -17,11 +17,18 @@ pub struct Options {
     /// power to break is excused: a builder group may leave its own bundles half applied, and a ledger
     /// may leave out its own part of a bundle, or have one of its own steps blamed for a failure that never was.
     pub liar: Option<Name>,
+    /// A gateway has lied. Like a lying group, it may have wrapped a client's Ethereum transaction anew.
+    pub has_lying_gateway: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: thread::available_parallelism().map_or(1, NonZero::get), window_ms: None, liar: None }
+        Self {
+            threads: thread::available_parallelism().map_or(1, NonZero::get),
+            window_ms: None,
+            liar: None,
+            has_lying_gateway: false,
+        }
     }
 }
 

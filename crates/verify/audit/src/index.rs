@@ -33,7 +33,7 @@ pub(crate) struct Watch {
     /// Empty unless it is an EVM ledger.
     pub(crate) evm: evm::Watch,
     /// The Ethereum transactions that clients have wrapped themselves, each with its sender, and when it was first sent.
-    /// Anyone who sees one can wrap it anew.
+    /// A liar that sees one can wrap it anew. It is empty if nobody has lied.
     pub(crate) wrapped_ms: Map<(Vec<u8>, Address), u64>,
 }
 
@@ -97,7 +97,8 @@ impl Indexer<'_> {
         if !is_invalid && sent.id != Sent::id_of(bundle, self.audit.network) {
             return Err(damaged(format!("the record has a transaction under the wrong id {}", sent.id)));
         }
-        if let Some(raw) = bundle.raw_transaction().filter(|_| !is_invalid) {
+        let has_any_lied = self.audit.options.liar.is_some() || self.audit.options.has_lying_gateway;
+        if let Some(raw) = bundle.raw_transaction().filter(|_| has_any_lied && !is_invalid) {
             let mut watch = lock(self.watch(bundle.steps[0].ledger)?);
             let first_ms = watch.wrapped_ms.entry((raw.to_vec(), bundle.steps[0].from)).or_insert(NEVER);
             *first_ms = sent.sent_ms.min(*first_ms);

@@ -11,6 +11,8 @@ use crate::{Breach, Story, evm::EthChains, world::EPOCH_MS};
 /// A story's client that writes down what it sees. Every transaction of the story must be sent through it.
 #[derive(Default)]
 pub struct Auditor {
+    /// Whether the check allows for what a lying gateway can do.
+    pub has_lying_gateway: bool,
     record: Record,
     chains: BTreeMap<Name, Vec<Block>>,
 }
@@ -88,7 +90,8 @@ impl Auditor {
         let chains = BothChains { blocks: self.chains, eth: eth.0 };
         let (network, genesis) = (story.world.network.clone(), story.world.plan.genesis.clone());
         let allowances = Allowances { group_clocks_ms: 1000, ..Allowances::default() };
-        let options = Options { threads: 1, window_ms: None, liar: None };
+        let options =
+            Options { threads: 1, window_ms: None, liar: None, has_lying_gateway: self.has_lying_gateway };
         let setting = Setting { network, genesis, allowances };
         let verdict = sb_audit::check(&setting, &self.record, &chains, &options).expect("all is in memory");
         verdict.violations.into_iter().map(Breach::from).collect()

@@ -34,7 +34,7 @@ pub(crate) struct BundleWaits {
     pub(crate) waits: BTreeMap<u64, Waits>,
     /// When each ledger last vetoed parts at will or was off the time, and each builder group was misled about the slots.
     excused_ms: BTreeMap<Name, u64>,
-    pub(crate) clock_errors: ClockErrors,
+    clock_errors: ClockErrors,
     /// What ailed each replica at the last look, whether it ran, and since when it had been left alone.
     /// The last shows a fault that has begun and ended between two looks.
     conditions: BTreeMap<NodeId, (Conditions, bool, Option<u64>)>,

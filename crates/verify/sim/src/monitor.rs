@@ -5,15 +5,15 @@ use std::{
     mem,
 };
 
+use sb_audit::Promise;
 use sb_protocol::{BundleId, Name, NodeId};
 use sb_replica::{Protection, ReplicaStatus, Standing};
 
 use crate::{
     Check, Waits,
     clients::{Clients, Transaction},
-    clock_errors::{ClockErrors, Way},
     waits::Wait,
-    world::{EPOCH_MS, World},
+    world::World,
     wrong_clocks::WrongClocks,
 };
 
@@ -29,6 +29,8 @@ pub(crate) struct Monitor {
     pub(crate) healthy_singles: Waits,
     /// Those whose time is not yet up, oldest first.
     singles: VecDeque<BundleId>,
+    /// How many of the clients' disputes have been judged.
+    disputes: usize,
     /// By group and term.
     leaders: BTreeMap<(Name, u64), u16>,
     /// Who was first seen to have applied a group's log up to an index, and the checksum of its state.
@@ -49,25 +51,25 @@ impl Monitor {
         self.singles.extend(ids.into_iter().filter(|id| id.single_on().is_some()));
     }
 
-    pub(crate) fn tick(
-        &mut self,
-        world: &mut World,
-        clients: &Clients,
-        clocks: &WrongClocks,
-        errors: &ClockErrors,
-    ) {
+    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients, clocks: &WrongClocks) {
+        for (id, call_ms) in &clients.disputes[mem::replace(&mut self.disputes, clients.disputes.len())..] {
+            if !clocks.may_have_expired(world, id, call_ms) {
+                let detail =
+                    format!("{id} was refused for its expiry during {call_ms:?} ms, which no clock was near");
+                world.breach(Check::Record(Promise::HonestFailure), detail);
+            }
+        }
         let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + SINGLE_WITHIN_MS <= world.now_ms;
         if let Some(id) = self.singles.pop_front_if(is_up) {
             let single = &clients.transactions[&id];
             let may_linger = || {
                 single.disputed_ms.iter().any(|call_ms| clocks.disagree_on(world, &id, call_ms))
                     || clocks.may_linger(world, &id, single.sent_ms)
-                    || expires_only_on_its_ledger(world, errors, id, single)
             };
             if single.answered_ms.is_some() || !may_linger() {
                 self.judge_wait(world, clients, id);
             }
-            return self.tick(world, clients, clocks, errors);
+            return self.tick(world, clients, clocks);
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);
@@ -212,21 +214,6 @@ impl Monitor {
             world.breach(Check::Isolation, detail);
         }
     }
-}
-
-/// Whether its ledger's time may be so far ahead that by its cut it can no longer land, and cannot yet fail: a known
-/// issue. By rule 8 it may fail from a second before its true expiry.
-fn expires_only_on_its_ledger(
-    world: &World,
-    errors: &ClockErrors,
-    id: BundleId,
-    single: &Transaction,
-) -> bool {
-    let ahead_ms = errors.of(single.signed.bundle.steps[0].ledger, Way::Ahead);
-    let sent_ms = EPOCH_MS + single.sent_ms;
-    ahead_ms > 1000
-        && id.is_expired_at(sent_ms + world.network.slot_ms + ahead_ms)
-        && !id.is_expired_at(sent_ms + 1000)
 }
 
 /// What shows that the network has not come to rest, if anything does.

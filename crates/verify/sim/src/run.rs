@@ -114,7 +114,7 @@ impl Run {
             world.now_ms,
             operator.unfinished().or_else(|| monitor::unrest(world))
         );
-        monitor.tick(world, clients, clocks, &bundle_waits.clock_errors);
+        monitor.tick(world, clients, clocks);
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
             bundle_waits.look(world, clients, monitor, clocks);
         }
@@ -330,7 +330,8 @@ impl Run {
             ..Allowances::default()
         };
         let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };
-        let options = Options { threads: 1, window_ms: None, liar: plan.lying_group() };
+        let has_lying_gateway = world.network.gateways.iter().any(|&it| plan.is_lying_gateway(it));
+        let options = Options { threads: 1, window_ms: None, liar: plan.lying_group(), has_lying_gateway };
         let verdict =
             sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
         let broken = verdict.violations.into_iter().map(Breach::from);

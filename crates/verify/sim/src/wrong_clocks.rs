@@ -16,7 +16,7 @@ use crate::{
     dice::Dice,
     monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
-    wrong_times::{clocks_needed, misled_by_archives, misled_by_the_liar, wrong_times},
+    wrong_times::{clocks_needed, misled_by_archives, misled_by_the_liar, were_witnesses_wrong, wrong_times},
 };
 
 /// How soon after the clocks are right again service must be normal.
@@ -137,24 +137,31 @@ impl WrongClocks {
         self.misled.iter().all(|&group| world.network.home(id) != Some(group))
     }
 
-    /// Whether `id` may have expired by some clocks and not by others, during a call. It is then refused: a known issue.
+    /// Whether the single `id` may have expired by some clocks and not by others, during a call. It is then refused: a known issue.
     pub(crate) fn disagree_on(&self, world: &World, id: &BundleId, call_ms: &Range<u64>) -> bool {
-        let (asked_ms, answered_ms) = (EPOCH_MS + call_ms.start, EPOCH_MS + call_ms.end);
+        let was_ledger_wrong = most_ahead_ms(world, &wrong_times(world), id, call_ms).is_some();
+        is_near_expiry(world, id, call_ms) && (was_ledger_wrong || were_witnesses_wrong(world, call_ms))
+            || self.has_expired_by_witnesses(world, id, call_ms)
+    }
+
+    /// Whether any time that its home goes by may have been near the expiry of `id`. Right clocks seem to disagree on
+    /// that too, to a leader that gets their readings late.
+    pub(crate) fn may_have_expired(&self, world: &World, id: &BundleId, call_ms: &Range<u64>) -> bool {
+        is_near_expiry(world, id, call_ms) || self.has_expired_by_witnesses(world, id, call_ms)
+    }
+
+    /// Whether enough witnesses of its home were past the expiry of `id`, during a call or at its home's founding.
+    fn has_expired_by_witnesses(&self, world: &World, id: &BundleId, call_ms: &Range<u64>) -> bool {
+        let answered_ms = EPOCH_MS + call_ms.end;
         let is_of_home = |it: &WrongTime| world.network.home(id) == Some(it.group);
-        let most_ahead_ms = |times: Vec<WrongTime>| {
-            let is_then = |it: &WrongTime| it.during_ms.start <= answered_ms && asked_ms < it.during_ms.end;
-            times.into_iter().filter(is_of_home).filter(is_then).map(|it| it.ahead_ms).max()
-        };
         let has_run_through = |it: &WrongTime| {
             let passed_ms = (u64::from(id.expiry_s()) * 1000).saturating_add_signed(-it.ahead_ms);
             is_of_home(it) && it.during_ms.contains(&passed_ms) && passed_ms <= answered_ms
         };
-        let own_ms = most_ahead_ms(wrong_times(world)).unwrap_or(0).max(0).unsigned_abs();
         let heard =
             [self.witnesses_ahead(world), misled_by_the_liar(world), misled_by_archives(world)].concat();
-        let is_any_wrong = !world.clock_moves.is_empty() || world.plan.lying_group().is_some();
-        is_any_wrong && id.is_expired_at(answered_ms + own_ms + 2 * world.network.slot_ms)
-            || most_ahead_ms(heard).is_some_and(|it| id.is_expired_at(answered_ms.saturating_add_signed(it)))
+        most_ahead_ms(world, &heard, id, call_ms)
+            .is_some_and(|it| id.is_expired_at(answered_ms.saturating_add_signed(it)))
             || self.founded_ahead(world).iter().any(has_run_through)
     }
 
@@ -287,6 +294,24 @@ impl WrongClocks {
     }
 }
 
+/// The furthest ahead of the `times` that bear on the home of `id` during a call.
+fn most_ahead_ms(world: &World, times: &[WrongTime], id: &BundleId, call_ms: &Range<u64>) -> Option<i64> {
+    let (asked_ms, answered_ms) = (EPOCH_MS + call_ms.start, EPOCH_MS + call_ms.end);
+    let is_then = |it: &&WrongTime| it.during_ms.start <= answered_ms && asked_ms < it.during_ms.end;
+    times
+        .iter()
+        .filter(|it| world.network.home(id) == Some(it.group))
+        .filter(is_then)
+        .map(|it| it.ahead_ms)
+        .max()
+}
+
+/// Whether `id` may have had under two slots left during a call, by its home's own clocks.
+fn is_near_expiry(world: &World, id: &BundleId, call_ms: &Range<u64>) -> bool {
+    let ahead_ms = most_ahead_ms(world, &wrong_times(world), id, call_ms).unwrap_or(0).max(0).unsigned_abs();
+    id.is_expired_at(EPOCH_MS + call_ms.end + ahead_ms + 2 * world.network.slot_ms)
+}
+
 /// One, a majority or all of the machines of one group or of several. A real host runs a replica of each.
 fn draw_nodes(world: &World) -> Vec<NodeId> {
     let dice = &mut Dice::new(world.plan.seed, "machines with wrong clocks");
@@ -349,6 +374,34 @@ mod tests {
                 world.now_ms = now_ms;
                 assert_eq!(clocks.is_prolonged_for(world, group), expected, "{group} at {now_ms} ms");
             }
+        }
+    }
+
+    #[test]
+    fn only_most_clocks_of_its_ledger_or_its_witnesses_excuse_a_single_near_its_expiry() {
+        let [ledger, other, builder] = ["payments-0", "payments-1", "builder-0"].map(Name::new);
+        for (group, wrong, is_excused) in [
+            (ledger, 2, true),
+            (ledger, 1, false),
+            (other, 3, false),
+            (builder, 2, true),
+            (builder, 1, false),
+            (NodeId::GATEWAYS, 2, true),
+            (NodeId::GATEWAYS, 1, false),
+        ] {
+            let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+            let (mut story, user) = (Story::found(0, network, Story::genesis(2, 1)), Story::user(1));
+            let [near, far] = [1, 60].map(|lifetime_s| {
+                Sent::id_of(&story.sign_payment(&user, lifetime_s, &[ledger]).bundle, &story.world.network)
+            });
+            let (world, clocks) = (&mut story.world, WrongClocks::default());
+            for (at_ms, by_ms) in [(1000, -5000), (4000, 5000)] {
+                world.now_ms = at_ms;
+                (0..wrong).for_each(|number| world.move_clock(NodeId { group, number }, by_ms));
+            }
+            assert_eq!(clocks.disagree_on(world, &near, &(2000..2010)), is_excused, "{wrong} of {group}");
+            assert!(!clocks.disagree_on(world, &near, &(40_000..40_010)), "all have long been right");
+            assert!(!clocks.may_have_expired(world, &far, &(2000..2010)));
         }
     }
 

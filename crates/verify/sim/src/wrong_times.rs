@@ -60,6 +60,24 @@ pub(crate) fn misled_by_archives(world: &World) -> Vec<WrongTime> {
     found
 }
 
+/// Whether most gateways, or most builder groups, may have told a ledger a wrong time during a call.
+pub(crate) fn were_witnesses_wrong(world: &World, call_ms: &Range<u64>) -> bool {
+    let is_wrong = |id: &NodeId| {
+        let moves = world.clock_moves.get(id).map_or(&[][..], Vec::as_slice);
+        let is_off_at = |at_ms| [1, -1].into_iter().any(|sign| most_off_ms(moves, at_ms, sign) > 0);
+        is_off_at(call_ms.start)
+            || is_off_at(call_ms.end)
+            || world.plan.liar.as_ref().is_some_and(|it| it.has(*id))
+    };
+    let wrong_in =
+        |group| world.all_ids().into_iter().filter(|id| id.group == group).filter(is_wrong).count();
+    let builders =
+        world.network.builders.iter().filter(|it| wrong_in(it.name) >= clocks_needed(world, it.name));
+    // A ledger may have missed the builder groups that were added.
+    2 * builders.count() > world.plan.network.builders.len()
+        || 2 * wrong_in(NodeId::GATEWAYS) > world.network.gateways.len()
+}
+
 /// When a group may have heard a time that is ahead from most gateways, or most of a set of archives, and how far ahead.
 fn most_are_ahead(world: &World, witnesses: Name) -> Vec<(Range<u64>, i64)> {
     let clocks = world.clock_moves.iter().filter(|(id, _)| id.group == witnesses).map(|(_, moves)| moves);

@@ -80,7 +80,7 @@ fn a_clean_history_passes_and_gives_the_figures() {
         LedgerFigures { blocks: 12, longest_gap_ms: 1000, longest_open_ms: 1460 }
     );
 
-    let options = Options { threads: 4, window_ms: Some(time_ms(5000)..time_ms(8000)), liar: None };
+    let options = Options { threads: 4, window_ms: Some(time_ms(5000)..time_ms(8000)), ..Options::default() };
     let late = check(&story.setting, &story.record(), &story.chains(), &options).unwrap();
     assert_eq!(late.ledgers[&PAY], LedgerFigures { blocks: 3, longest_gap_ms: 1000, longest_open_ms: 20 });
     assert_eq!((late.is_ok(), late.events), (true, verdict.events));

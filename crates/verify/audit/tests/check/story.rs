@@ -272,7 +272,12 @@ impl Story {
     }
 
     pub(crate) fn verdict_with_liar(&self, liar: Option<Name>) -> Verdict {
-        check(&self.setting, &self.record(), &self.chains(), &Options { threads: 1, window_ms: None, liar })
-            .unwrap()
+        check(
+            &self.setting,
+            &self.record(),
+            &self.chains(),
+            &Options { threads: 1, liar, ..Options::default() },
+        )
+        .unwrap()
     }
 }

@@ -81,6 +81,8 @@ pub(crate) struct Clients {
     pub(crate) false_oath: Option<FalseOath>,
     /// In the order in which they were first sent.
     sent: Vec<BundleId>,
+    /// Each call that was refused since clocks disagree on its transaction's expiry.
+    pub(crate) disputes: Vec<(BundleId, std::ops::Range<u64>)>,
     open: BTreeMap<CallId, OpenCall>,
     /// By when they are due and the order in which they were put off, each with the gateway to keep to.
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
@@ -106,6 +108,7 @@ impl Clients {
             timed_probes: Vec::new(),
             false_oath: None,
             sent: Vec::new(),
+            disputes: Vec::new(),
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
             subscribed: BTreeMap::new(),

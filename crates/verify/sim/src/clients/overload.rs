@@ -13,10 +13,6 @@ impl Clients {
     /// Whether more singles wanted the block of the ledger of `id`, during `call`, than it holds.
     pub(super) fn is_overloaded(&self, world: &World, call: &OpenCall, id: BundleId) -> bool {
         let Some(ledger) = self.transactions[&id].signed.bundle.only_ledger() else { return false };
-        // Its time is up already. Counting anew for each of its attempts would take most of a seed's time.
-        if self.transactions[&id].disputed_ms.len() > 1 {
-            return false;
-        }
         // One that is cancelled keeps its room until the next cut.
         let cut_ms = call.asked_ms.saturating_sub(world.network.slot_ms);
         let wants_room = |it: &&Transaction| {

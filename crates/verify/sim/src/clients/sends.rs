@@ -169,6 +169,10 @@ impl Clients {
             Reply::SendBundles(mut items) => items.pop().expect("an item for each bundle").0,
             other => panic!("{other:?} answers a send"),
         });
+        if given == Err(sb_group::CLOCKS_DISAGREE.into()) {
+            self.transaction(id).disputed_ms.push(call.asked_ms..world.now_ms);
+            self.disputes.push((id, call.asked_ms..world.now_ms));
+        }
         let answer = match given {
             Ok(given) => {
                 if self.transactions[&id].outcome.is_none() {
@@ -183,11 +187,8 @@ impl Clients {
                 Answer::acknowledged(id, given)
             }
             Err(ApiError::Refused(refusal @ Refusal::Overloaded { retry_after_ms }))
-                if !self.is_overloaded(world, call, id) =>
+                if refusal == sb_group::CLOCKS_DISAGREE || !self.is_overloaded(world, call, id) =>
             {
-                if refusal == sb_group::CLOCKS_DISAGREE {
-                    self.transaction(id).disputed_ms.push(call.asked_ms..world.now_ms);
-                }
                 self.go_on(world, call, (id, Errand::Send { id, notify }), retry_after_ms);
                 Answer::Refused(refusal)
             }

@@ -74,6 +74,7 @@ mod two_histories;
 mod two_voters;
 mod unprotected;
 mod witnesses;
+mod wrappers;
 
 use sb_protocol::{
     Address, Genesis, Name, NodeId, ScarceEvent, Step,
