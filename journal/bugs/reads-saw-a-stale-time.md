@@ -11,6 +11,17 @@ A checkpoint of format 10 now notes that the time is stale, so that a replica wh
 
 **Cost.** Views that read the time are out of service for as long as such transactions are.
 
-A call still sees the time of the newest block, as on Ethereum. So between a ledger's return and its first cut, it sees the time of the last block before the outage.
-
 **Test.** `no_read_of_the_present_sees_the_time_while_that_is_behind`.
+
+## What is left
+
+Known issue 150. An independent test of this fix found it on real processes, too late for a change to the nodes. **No fix was tried.**
+
+**How it showed.** Every node, or only the EVM ledger, was down for 40 s. Calls at `latest` and `finalized`, and estimates, then passed a deadline 35 s after it.
+That lasts only until the ledger's first cut, but every call that waits at a gateway is answered then: up to 42 at one restart.
+
+**Cause.** Only a cut or a batch sets `is_time_stale`. A new leader answers queries before its first cut, with the flag as it was at the crash.
+
+**To try.** Hold or refuse such runs while the last cut is over 10 s behind the leader's clock.
+
+**Expected failure.** `no_call_runs_at_the_time_of_the_crash_before_a_ledgers_first_cut`.

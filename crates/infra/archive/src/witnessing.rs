@@ -65,7 +65,7 @@ impl Witnessing {
             let others = shared.peers.holdings(now_ms, name).map(|(_, it)| it.end().map(|end| end.index()));
             // Archives that were emptied vouch for nobody, and so have misled nobody.
             let is_short = others.fold(own, Option::max).is_some_and(|it| it < mark.progress.position.index);
-            // A builder group waits for every witness that it knows, so only another's mark can have been outgrown.
+            // Known issue 2: the mark of a witness that the file has can be outgrown too, but is not compared.
             let is_newcomer = !shared.file.network.has_node(witness);
             let differs = is_newcomer.then(|| group.contradicts(shared.id.number, mark, comparison));
             let is_lacking = is_short || differs == Some(Poll::Ready(true));

@@ -26,6 +26,7 @@ use sb_sim::{RawCall, Story};
 
 use crate::{
     BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS,
+    machines::{boot, switch_off},
     messages::{is_offer, is_read, is_vote, request},
 };
 
@@ -480,6 +481,32 @@ fn a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction
     let Ok(Ok(EthReply::Quantity(nonce))) = nonce else { panic!("{nonce:?} is no nonce") };
     send_checkouts(&mut story, 1..2, CASH);
     story.ask_eth(CASH, pay(nonce.to(), 1)).unwrap().unwrap();
+}
+
+/// Known issue 150. Journal: journal/bugs/reads-saw-a-stale-time.md.
+#[test]
+#[should_panic(expected = "a call runs at the time of the crash")]
+fn no_call_runs_at_the_time_of_the_crash_before_a_ledgers_first_cut() {
+    // Code that returns `TIMESTAMP`.
+    let call = Call { input: [0x42, 0x60, 0, 0x52, 0x60, 32, 0x60, 0, 0xf3].into(), ..Call::default() };
+    let read_time = |story: &mut Story| {
+        let answer = story.ask_eth(CASH, EthMethod::Call { call: call.clone().into(), at: At::Latest });
+        let Ok(Ok(EthReply::Data(word))) = answer else { return None };
+        Some(U256::from_be_slice(&word).to::<u64>())
+    };
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    story.wait_ms(3000);
+    story.wait_until_slot_age(100);
+    let crash_s = read_time(&mut story).expect("a call reads the time");
+    switch_off(&mut story, &[CASH]);
+    story.wait_ms(40_000);
+    boot(&mut story, &[CASH]);
+    let first_s = (0..1000).find_map(|_| {
+        story.wait_ms(10);
+        read_time(&mut story)
+    });
+    assert_ne!(first_s.expect("the ledger returns"), crash_s, "a call runs at the time of the crash");
+    assert!(first_s >= Some(crash_s + 40), "a call runs at a time within the outage");
 }
 
 /// Known issue 44. Journal: journal/bugs/raw-sends.md.

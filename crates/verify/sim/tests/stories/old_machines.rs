@@ -171,6 +171,21 @@ fn archives_warn_though_their_log_has_outgrown_the_mark_of_a_ledger_that_is_late
     });
 }
 
+/// Known issue 2. Journal: journal/bugs/warnings-that-end-too-soon.md.
+#[test]
+#[should_panic(expected = "her seat is called absent, with the ledger 45000 ms late")]
+fn a_warning_stands_though_the_archives_get_the_present_network_file() {
+    // Only by the later time has their log outgrown the mark.
+    for late_ms in [4000, 45_000] {
+        let (mut story, id) = return_a_new_ledger(late_ms, |_| {});
+        assert_warned(&mut story, id);
+        nodes(&story, &ALL_BUT_CASH).into_iter().for_each(|id| story.publish(id));
+        story.wait_ms(5000);
+        let part = has_part(&mut story, TICKETS, id);
+        assert_ne!(part, Ok(false), "her seat is called absent, with the ledger {late_ms} ms late");
+    }
+}
+
 /// The builder group is down, and one replica of `FEES` is put back with the archives. Returns that replica.
 fn put_back_a_follower() -> (Story, NodeId) {
     let mut story = start_without_cash();
