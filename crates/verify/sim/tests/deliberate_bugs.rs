@@ -151,8 +151,13 @@ fn fail_a_bundle_and_go_back(mut story: Story) {
 }
 
 /// Two replicas land a single while the third and the archives are down. They and the gateways then lose their disks.
+/// A builder group that runs on hides the bug, since it has heard how far the ledger had come.
 #[test]
 fn ignore_lost_disks_saved() {
+    [false, true].into_iter().for_each(land_a_single_and_lose_the_disks);
+}
+
+fn land_a_single_and_lose_the_disks(restarts_builders: bool) {
     let network = Story::network(&[(PAYMENTS, 0)]);
     let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
     let ([absent, first, second], alice) =
@@ -171,6 +176,10 @@ fn ignore_lost_disks_saved() {
     victims.iter().for_each(|&node| story.kill(node));
     let disks = [first, second].map(|node| (node, story.back_up(node)));
     victims.iter().for_each(|&node| story.wipe(node));
+    if restarts_builders {
+        story.members(BUILDER).into_iter().for_each(|node| story.kill(node));
+        story.members(BUILDER).into_iter().for_each(|node| story.boot(node));
+    }
     victims.iter().chain([&absent]).for_each(|&node| story.boot(node));
     story.wait_ms(5000);
     auditor.ask_status(&mut story, id);
