@@ -99,7 +99,7 @@ impl TransferReader {
         while !wanted.is_empty() {
             let found = match self.last.take() {
                 Some((kept, last)) if kept == number => Some(last),
-                _ => self.fetch(number).await.inspect_err(|_| self.leave_gateway())?,
+                _ => self.fetch(number, patience).await.inspect_err(|_| self.leave_gateway())?,
             };
             let Some(found) = found else {
                 // In a chain that has been replaced, the parts would never come.
@@ -128,12 +128,12 @@ impl TransferReader {
     }
 
     /// `None` if there is no such block so far.
-    async fn fetch(&mut self, number: u64) -> Result<Option<ByBundle>> {
+    async fn fetch(&mut self, number: u64, patience: Duration) -> Result<Option<ByBundle>> {
         let connection = match self.connection.take() {
             Some(connection) if connection.is_connected() => connection,
             _ => self.connect().await?,
         };
-        let found = fetch(&connection, self.ledger, U64::from(number)).await?;
+        let found = fetch(&connection, self.ledger, U64::from(number), patience).await?;
         self.connection = Some(connection);
         Ok(found)
     }
@@ -152,8 +152,15 @@ impl TransferReader {
     }
 }
 
-async fn fetch(connection: &WsClient, ledger: Name, number: U64) -> Result<Option<ByBundle>> {
-    let block: Option<EthBlock> = connection.request("eth_getBlockByNumber", (number, true)).await?;
+async fn fetch(
+    connection: &WsClient,
+    ledger: Name,
+    number: U64,
+    patience: Duration,
+) -> Result<Option<ByBundle>> {
+    // A connection that was made after failures would wait far longer for a gateway that has frozen since.
+    let block = tokio::time::timeout(patience, connection.request("eth_getBlockByNumber", (number, true)));
+    let block: Option<EthBlock> = block.await.unwrap_or(Err(Error::RequestTimeout))?;
     let Some(EthBlock { hash, transactions }) = block else { return Ok(None) };
     let filter = json!({ "blockHash": hash, "topics": [TRANSFER] });
     let logs = match connection.request("eth_getLogs", [filter]).await {
@@ -199,5 +206,28 @@ impl Log {
         };
         let [from, to] = [from, to].map(|word| Address(*word.0.last_chunk().expect("a word is longer")));
         Some(Transfer { bundle, ledger, contract: self.address, from, to, id, amount })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jsonrpsee::{RpcModule, server::Server};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_patient_connection_does_not_keep_the_reader_on_a_frozen_gateway() {
+        let (server, mut frozen) =
+            (Server::builder().build("127.0.0.1:0").await.unwrap(), RpcModule::new(()));
+        frozen
+            .register_async_method("eth_getBlockByNumber", |_, _, _| std::future::pending::<u64>())
+            .unwrap();
+        let (url, _server) = (format!("ws://{}", server.local_addr().unwrap()), server.start(frozen));
+        let builder = WsClientBuilder::new().request_timeout(Duration::from_secs(3600));
+        let connection = builder.build(url).await.unwrap();
+
+        let read = fetch(&connection, Name::new("rollup"), U64::ZERO, Duration::from_millis(10));
+
+        assert!(tokio::time::timeout(Duration::from_secs(20), read).await.is_ok_and(|it| it.is_err()));
     }
 }

@@ -17,7 +17,7 @@ use crate::files::InFile;
 use crate::host::RealHost;
 use crate::listener::bind;
 use crate::policy::{PolicySource, standard_policy};
-use crate::restored::Owner;
+use crate::restored::{self, Owner};
 use crate::tls::authority_digest;
 use crate::transport::Transport;
 use crate::{
@@ -77,6 +77,7 @@ impl Node {
             authority: authority_digest(&config.authority)?,
         };
         owner.check(&*disk).in_file(&config.data)?;
+        restored::check_role(config.id, file.archives.has_node(config.id), &*disk).in_file(&config.data)?;
         owner.take_in(config_file.parent().unwrap_or(Path::new("")), &config.data, &*disk)?;
         let policy = PolicySource {
             group: config.id.group,

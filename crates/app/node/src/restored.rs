@@ -82,6 +82,23 @@ impl Owner {
     }
 }
 
+/// Refuses a disk that only a node of another role has used. 0.2.0 noted no owner, and a role reads only its own files.
+pub(crate) fn check_role(id: NodeId, is_archive: bool, disk: &dyn Disk) -> io::Result<()> {
+    let roles = [
+        ("a replica", "marker", !is_archive && !id.is_gateway()),
+        ("an archive", "journal-", is_archive),
+        ("a gateway", "gateway", id.is_gateway()),
+    ];
+    let files = disk.list()?;
+    let users = roles.iter().filter(|(_, sign, _)| files.iter().any(|(file, _)| file.starts_with(sign)));
+    match users.max_by_key(|(.., is_own)| is_own) {
+        Some((role, _, false)) => {
+            Err(io::Error::other(format!("the data directory belongs to {role}, not to {id}")))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn fill(laid_out: &Path, data: &Path, disk: &dyn Disk) -> io::Result<()> {
     let present = disk.list()?;
     if !present.is_empty() && present.iter().all(|(file, _)| file != FILLING) {

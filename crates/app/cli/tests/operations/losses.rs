@@ -1,5 +1,6 @@
 //! A group that may have lost acknowledged data stops, and tells its operator what to do.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -186,10 +187,24 @@ async fn the_data_of_a_peer_is_refused() {
     assert_refuses_its_data(&mut fleet).await;
 }
 
+#[tokio::test]
+async fn the_data_of_an_archive_is_refused_though_it_notes_no_owner() {
+    let mut fleet = Fleet::found(3).await;
+    let archive = NodeId { group: ARCHIVES, number: 0 };
+    for host in BTreeSet::from([replica(0), archive].map(|it| fleet.host_of(it))) {
+        fleet.stop(host).await;
+    }
+    let theirs = fleet.path(&format!("machine-{}/nodes/{ARCHIVES}.0/data", fleet.host_of(archive)));
+    fs::remove_file(theirs.join("owner")).unwrap();
+    fs::remove_dir_all(data(&fleet, 0)).unwrap();
+    fs::rename(theirs, data(&fleet, 0)).unwrap();
+    assert_refuses_its_data(&mut fleet).await;
+}
+
 /// Replica 0 does not start, and leaves the notes in its data directory as they are.
 async fn assert_refuses_its_data(fleet: &mut Fleet) {
     let folder = data(fleet, 0);
-    let notes = || ["owner", "format"].map(|name| fs::read(folder.join(name)).unwrap());
+    let notes = || ["owner", "format"].map(|name| fs::read(folder.join(name)).ok());
     let before = notes();
     start(fleet, [0]);
     let log = folder.with_file_name("node.log");
