@@ -123,6 +123,8 @@ pub(crate) async fn steal(fleet: &mut Fleet, host: u8, revision: u64) {
     OperatorFolder::create(&fleet.path("thief"), file.network.name).unwrap().seal(&mut file).unwrap();
     fleet.stop(host).await;
     file.save(&fleet.path(&format!("machine-{host}/network.toml"))).unwrap();
+    // Or its nodes would refuse their data as another network's.
+    fleet.nodes_on(host).into_iter().for_each(|id| fs::remove_file(fleet.path_of(id, "data/owner")).unwrap());
     fleet.start(host, "");
     eventually("its nodes run on that", async || {
         let statuses = fleet.admin().statuses(fleet.nodes_on(host)).await;
