@@ -11,3 +11,8 @@ Found by: an independent test of backups and restores, on real processes.
 **Cost.** A frozen place still takes 20 s, or 40 s in a restore from archives. If an object is nowhere else, that place is awaited as before.
 
 **Test.** `a_command_asks_a_frozen_store_after_its_mirror` covers the question and the order. That the two commands use them was tried only with a script, with SeaweedFS paused.
+
+## What is left
+
+An independent test of this fix put the store on a mount that never answers. `restore` and `backup` then hung until they were killed, after up to 5 minutes. That is known issue 172.
+`is_frozen` and `restore_history` both look at the folder outside any deadline. No fix was tried, and it has no test.

@@ -4,6 +4,6 @@
 
 **Cause.** jsonrpsee makes the header from the URL's percent-encoded form.
 
-**Fix.** `split_login` decodes the user and the password, and makes the header itself.
+**Fix.** `split_login` decodes the user and the password, and makes the header itself. A test of that found that a login with no password was still dropped, which is mended too.
 
-**Test.** `a_proxy_gets_the_password_in_a_url_decoded`.
+**Tests.** `a_proxy_gets_the_password_in_a_url_decoded` and `a_proxy_gets_a_login_that_has_no_password`.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps a connection that has patience enough, and takes the next gateway only when one has failed it.
 
-**Cost.** Such a connection keeps its longer patience, so its own gateway's freeze is noticed after up to 40 s.
+Such a connection kept its longer patience, and a test of the fix found the index 42 s old when that gateway froze in turn. So the first call for each block now has the reader's present patience.
 
-**Test.** `the_connection_that_has_worked_after_a_failure_is_kept`.
+**Tests.** `the_connection_that_has_worked_after_a_failure_is_kept` and `a_patient_connection_does_not_keep_the_reader_on_a_frozen_gateway`.
