@@ -46,3 +46,5 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [Fresh seeds on the final code](final-seeds.md)
 - [A third review of the checks that changed](third-review-of-changed-checks.md)
 - [The last sweep of fresh seeds](last-sweep.md)
+- [A fourth review of the checks that changed](fourth-review-of-changed-checks.md)
+- [The final check of 0.3.0](final-check-of-0.3.0.md)

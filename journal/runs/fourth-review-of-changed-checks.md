@@ -32,3 +32,7 @@ Two excuses of `9aa8237c` are still wide. A refusal in a transaction's last two 
 
 - `hosts.py` looks for nodes that were never revoked in a list from before its last `admin finish`. If only that command revokes the gateway, the alarm is false. It should note the places once more after it.
 - `the_busy_seconds_…` still sets a fixed bound on marks, which grow with time. At 2 bytes a transaction, it fails if the gateways write for two and a half times as long. A bound for each second would not.
+
+## Afterwards
+
+`a_ledger_on_old_disks_that_a_builder_group_has_stopped_gets_its_singles_back_from_late_gateways` now tells the case that the builders' restarts had dropped. The single comes back, but the override needs consent, since the gateways have restarted. The other remedies were not made.
