@@ -10,6 +10,6 @@
 
 A test of that fix then started a gateway on a replica's directory of 0.2.0. No role refused another's files, so it ran, wrote the note, and did shut the owner out. Now a node also refuses a directory that has another role's files and none of its own.
 
-**What is left.** By reading, a directory that only 0.2.0 has used has no such note, and can still get the `format` of a node that is then refused.
+**What is left.** By reading, a directory that only 0.2.0 has used has no such note, and can still get the `format` of a node that is then refused. If a replica's has lost its marker too, a node of another role can still claim it.
 
 **Tests.** That trial, `the_data_of_an_archive_is_refused_though_it_notes_no_owner`, `the_data_of_a_peer_is_refused` and `the_data_of_an_earlier_network_of_the_same_name_is_refused`.

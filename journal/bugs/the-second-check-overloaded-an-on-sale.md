@@ -9,6 +9,8 @@ With only the budget set to zero, three runs had a p99 of 1,070 to 1,081 ms, and
 
 **Fix.** Signatures count against the budget whether or not they are checked again. So a ledger that stays beyond it checks none twice, and begins again a quarter of a second after it is back within it.
 
+With the fix, the quietest run had a p99 of 1,082 ms, and met every bound. [Two on a contended host](../../bench/reports/final/0.3.0.txt) missed, as 0.2.0 did, and again had singles of over 2 s, which is known issue 13.
+
 **Cost.** Such a ledger used to catch some of one replica's errors, and now catches none. Known issue 6 has that case.
 Within the budget the check costs what it did: the nodes of `builder-outage`, at 8,000 tx/s, took 5.8 to 6.4 cores, against 4.0 to 4.7 in 0.2.0.
 

@@ -36,3 +36,5 @@ Two excuses of `9aa8237c` are still wide. A refusal in a transaction's last two 
 ## Afterwards
 
 `a_ledger_on_old_disks_that_a_builder_group_has_stopped_gets_its_singles_back_from_late_gateways` now tells the case that the builders' restarts had dropped. The single comes back, but the override needs consent, since the gateways have restarted. The other remedies were not made.
+
+Another reader found two later changes as strict. `ignore_lost_disks_saved` now also runs with restarted builders, since a running group hid its planted bug. The tests' thief removes the notes that name the network.
