@@ -26,11 +26,15 @@ pub(crate) struct Arguments {
     /// Log the seed's faults. `--log debug` adds what nodes reach and clients see, `--log trace` each message.
     #[arg(long, requires = "seed")]
     verbose: bool,
+    /// Print a checksum of each seed's messages and their times. A change that only moves code leaves all the same.
+    #[arg(long)]
+    traces: bool,
     #[command(flatten)]
     focus: Focus,
 }
 
-pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose, focus }: Arguments) -> Result<ExitCode> {
+pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
+    let Arguments { seed, seeds, from, jobs, verbose, traces, focus } = arguments;
     let first = seed.or(from).unwrap_or_else(|| rand::random::<u32>().into());
     let seeds = first..first.saturating_add(seed.map_or(seeds, |_| 1));
     let (mut tally, mut failed) = (Tally::default(), Vec::new());
@@ -38,6 +42,9 @@ pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose, focus }: Argumen
     let mut take = |outcome: Outcome| {
         if printed.is_ok() {
             printed = outcome.to_string().lines().try_for_each(|line| say!("{line}"));
+        }
+        if traces && printed.is_ok() {
+            printed = say!("trace {} {:08x}", outcome.seed, outcome.trace);
         }
         failed.extend((!outcome.breaches.is_empty()).then_some(outcome.seed));
         tally.add(outcome.tally);
