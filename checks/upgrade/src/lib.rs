@@ -11,7 +11,7 @@ pub const FIRST_MESSAGE: &str = "a message has come in the next format";
 
 /// It compresses everything.
 pub const NEXT: Format = Format {
-    number: 11,
+    number: 12,
     sent: Some(Packing { pack, unpack: unpack_message }),
     stored: Some(Packing { pack, unpack }),
 };

@@ -9,9 +9,12 @@ use std::{borrow::Cow, sync::OnceLock};
 use crate::wire::NO_NUMBER;
 
 /// Oldest first. A release keeps the newest format of the release before it.
-const BUILT_IN: &[Format] = &[Format::plain(Format::FIRST), Format::plain(10)];
+const BUILT_IN: &[Format] = &[Format::plain(Format::FIRST), Format::plain(10), Format::plain(11)];
 
 static OF_THIS_PROGRAM: OnceLock<Vec<Format>> = OnceLock::new();
+
+/// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
+pub mod since {}
 
 /// One format. What it adds to the types is decided where they are used, by its number.
 #[derive(Debug, Clone, Copy)]
