@@ -23,7 +23,7 @@ At 80 ms a link takes over a slot, so slots are skipped. Calm runs then gave eit
 | The furthest peer | One slow or lying node would stretch everybody's grace and failure detection. |
 | **Each node takes what at least half of its peers show, and at least two** | Chosen. It adds one number to the ping and one to the pong, and no message. |
 
-`group/src/distance.rs` has the rule. Only the shortest round trip of the last four or five seconds counts, so load and pauses do not raise it. Up to 2 ms counts as none, so on loopback every deadline is what it was. The most is 250 ms.
+`group/src/rpc/distance.rs` has the rule. Only the shortest round trip of the last four or five seconds counts, so load and pauses do not raise it. Up to 2 ms counts as none, so on loopback every deadline is what it was. The most is 250 ms.
 A stated `delayMs` is the least. The roles did not change: they are handed a copy of the network with the measured delay in it.
 
 ## What had to change with it

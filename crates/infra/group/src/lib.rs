@@ -30,45 +30,23 @@
 //! A core's streams start at [`FIRST_FREE_STREAM`].
 
 mod cache;
-mod checker;
-mod configuration;
-mod context;
 mod cross_check;
-mod distance;
-mod format;
-mod health;
 mod history;
-mod inspect;
-mod leadership;
-mod machine;
-mod member_hint;
-mod migrate;
+mod leader;
 mod overload;
 mod recovery;
-mod reminders;
+mod rollback;
 mod rpc;
-mod second_check;
 mod server;
-mod signed_mark;
-mod silences;
-mod statuses;
+mod state;
 mod sweeps;
-mod tail;
 mod time;
-mod witness;
 
 pub use cache::Cache;
-pub use checker::{Passed, Verdicts};
-pub use configuration::{Configuration, SealCheck};
-pub use context::{Context, Leader};
 pub use cross_check::{CrossCheck, Finding};
-pub use distance::MeasuredNetwork;
-pub use health::{Gauge, ServerStatus};
 pub use history::{HistoryMessage, Stored};
-pub use inspect::Reached;
-pub use machine::{Change, Command, FIRST_FREE_STREAM, GroupMachine, RoleState};
-pub use member_hint::MemberHint;
-pub use migrate::{Format8, Unfinished};
+pub use leader::checker::{Passed, Verdicts};
+pub use leader::context::{Context, Leader};
 pub use overload::{
     admission::{Admitted, Applicant, FULL_ENTRY_WEIGHT},
     delay::{Delay, forecast_ms},
@@ -78,12 +56,16 @@ pub use overload::{
     space::{Holding, Space, leaves_enough},
     window::{Window, WindowSize},
 };
+pub use recovery::tail::{CopyMessage, CopyPlace, CopyQuestion, KeptTail, TailAnswer, TailQuestion};
 pub use recovery::{
     given_up::restored_command,
     message::{Fence, Note, NotesPage, RecoveryMessage, TailPage},
     status::{ListedSingle, NotedSingle, RecoveryStatus},
 };
-pub use reminders::Reminders;
+pub use rollback::reminders::Reminders;
+pub use rollback::signed_mark::{SignedMark, Signer};
+pub use rollback::witness::{Acquaintance, LatestMarks, Marks, Oversight, Witness, WitnessMessage};
+pub use rpc::distance::MeasuredNetwork;
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},
     complaints::Complaint,
@@ -94,17 +76,20 @@ pub use rpc::{
     shipped::Shipped,
 };
 pub use sb_protocol::Pulse;
+pub use server::health::{Gauge, ServerStatus};
+pub use server::member_hint::MemberHint;
 pub use server::{AWAITED_GAUGE, LATEST_EXPIRY_GAUGE, Server, ServerConfig, UNTRUSTED_GAUGE};
-pub use signed_mark::{SignedMark, Signer};
-pub use statuses::{StatusReader, Statuses};
+pub use state::configuration::{Configuration, SealCheck};
+pub use state::inspect::Reached;
+pub use state::machine::{Change, Command, FIRST_FREE_STREAM, GroupMachine, RoleState};
+pub use state::migrate::{Format8, Unfinished};
+pub use state::statuses::{StatusReader, Statuses};
 pub use sweeps::{Recount, Sweeps};
-pub use tail::{CopyMessage, CopyPlace, CopyQuestion, KeptTail, TailAnswer, TailQuestion};
 pub use time::{
     expiry::CLOCKS_DISAGREE,
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},
 };
-pub use witness::{Acquaintance, LatestMarks, Marks, Oversight, Witness, WitnessMessage};
 
 /// The target under which leaders log each bundle's steps, at the level `debug`.
 pub const BUNDLE_LOG: &str = "bundle";

@@ -7,4 +7,5 @@ pub(crate) mod pager;
 mod patience;
 pub(crate) mod status;
 pub(crate) mod survey;
+pub(crate) mod tail;
 pub(crate) mod tails;

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer,
-    witness::{MAX_UNCHECKED_LEADS, witnesses},
+    rollback::witness::{MAX_UNCHECKED_LEADS, witnesses},
 };
 
 /// How far a gateway's notes have been read.

@@ -13,7 +13,9 @@ use super::{
     pager::{MAX_PAGE_PIECES, Pager},
     patience::Patience,
 };
-use crate::{Fence, RecoveryMessage, Signer, TailPage, machine::time_of, witness::MAX_UNCHECKED_LEADS};
+use crate::{
+    Fence, RecoveryMessage, Signer, TailPage, rollback::witness::MAX_UNCHECKED_LEADS, state::machine::time_of,
+};
 
 /// How far a gateway's tail has been read.
 #[derive(Default)]

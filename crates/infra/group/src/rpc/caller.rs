@@ -11,7 +11,7 @@ use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
 use crate::{
     Complaint, Message, Pulse, Request, Response, Route, SignedMark, Stamp, Sweeps, Trouble,
-    distance::{self, LeastDelay},
+    rpc::distance::{self, LeastDelay},
     rpc::{
         answers,
         complaints::{LossCount, is_far, is_too_long},

@@ -4,6 +4,7 @@ pub(crate) mod answers;
 pub(crate) mod caller;
 pub(crate) mod complaints;
 pub(crate) mod contacts;
+pub(crate) mod distance;
 pub(crate) mod early_calls;
 pub(crate) mod message;
 pub(crate) mod pieces;

@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 use crate::{
     Message, PieceId, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, leaves_enough,
     overload::reads::CALLER_ALLOWANCE,
+    rollback::signed_mark::{OwnMarks, Tellable},
     rpc::pieces::{Delivery, PIECES_FORMAT, SHORT_ANSWER_BYTES},
-    signed_mark::{OwnMarks, Tellable},
 };
 
 /// How many calls are remembered, to know a message that the network has repeated.

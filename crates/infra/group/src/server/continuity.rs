@@ -16,7 +16,7 @@ use sb_replica::{Continuity, archive::Incarnations};
 use super::Server;
 use crate::{
     AWAITED_GAUGE, Acquaintance, Command, Gauge, Leader, Route, SignedMark, WitnessMessage,
-    witness::{ASK_EVERY_MS, witness_groups},
+    rollback::witness::{ASK_EVERY_MS, witness_groups},
 };
 
 /// The first format whose logs name the archives' incarnations.

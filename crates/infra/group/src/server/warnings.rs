@@ -1,7 +1,7 @@
 //! A ledger that has started beside archives which were put back may lack its part of a bundle.
 //!
 //! Only a builder group holds the marks that would show that, and it may be down. But the ledger with the other part
-//! [reminds](crate::reminders) that group's archives of what they have lost, and they warn every ledger. While most of a
+//! [reminds](crate::rollback::reminders) that group's archives of what they have lost, and they warn every ledger. While most of a
 //! set do, a ledger that has not run all along neither starts nor answers its gateways.
 
 use std::collections::BTreeMap;

@@ -10,7 +10,7 @@ use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Recount, witness::witness_groups};
+use crate::{Message, Recount, rollback::witness::witness_groups};
 
 /// Between a witness's readings.
 const TELL_EVERY_MS: u64 = 500;

@@ -3,6 +3,8 @@
 mod connections;
 mod continuity;
 mod cross_checks;
+pub(crate) mod health;
+pub(crate) mod member_hint;
 mod recovery;
 mod returning;
 mod revisions;
@@ -21,22 +23,21 @@ use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
     Message, Pulse, Reminders, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, Signer,
     TimeReading, TimeTeller, Trouble, Witness, WitnessMessage,
-    checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
-    context::{ReadDone, Resources},
     cross_check::{CrossChecks, Rereads},
-    distance::Distances,
-    health,
     history::{HistoryMessage, jobs::HistoryDone, mover::Mover, room::Room},
-    leadership::Leadership,
+    leader::Leadership,
+    leader::checker::{CheckJob, CheckedHere, Checkers, Passed, Purpose},
+    leader::context::{ReadDone, Resources},
     recovery::{survey::Survey, tails::Tails},
+    rollback::signed_mark::{CheckedMarks, OwnMarks, Tellable},
+    rollback::witness::{self, Marking},
+    rpc::distance::Distances,
     rpc::{
         complaints::{Complaints, may_call},
         early_calls::EarlyCalls,
         responder::{RecentCalls, Responder},
     },
-    signed_mark::{CheckedMarks, OwnMarks, Tellable},
     time::{leader::LeaderClock, outside::Readings, unlogged::UnloggedTime},
-    witness::{self, Marking},
 };
 
 /// The gauge that a new builder group's share must begin after: the latest expiry of any id that a group has answered for.

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use sb_protocol::{Name, wire};
 
-use crate::{Command, RoleState, machine::Head, recovery::given_up::GivenUp};
+use crate::{Command, RoleState, recovery::given_up::GivenUp, state::machine::Head};
 
 /// A head of format 8 ends where one of format 9 goes on with what has been given up.
 pub(crate) fn head(bytes: &[u8]) -> Result<(Head<'_>, GivenUp), wire::Undecodable> {

@@ -13,14 +13,14 @@ use sb_store::{Store, StoreError, reaching};
 use crate::{
     Admitted, Applicant, Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState,
     Route, Rule, SignedMark, Statuses, Trouble, Verdicts,
-    checker::Checkers,
     cross_check::{CROSS_CHECKS_FORMAT, CrossChecks},
     history::jobs::HistoryDone,
-    leadership::Checking,
-    machine::ProposedBundles,
+    leader::Checking,
+    leader::checker::Checkers,
     overload::reads::DiskReads,
+    rollback::signed_mark::Tellable,
     rpc::responder::Responder,
-    signed_mark::Tellable,
+    state::machine::ProposedBundles,
     time::{leader::LeaderClock, outside::Readings},
 };
 

@@ -36,9 +36,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     GroupMachine, Message, RoleState, Route, SignedMark, Stamp,
-    format::StoredWitness,
+    rollback::signed_mark::{OwnMarks, Tellable},
     rpc::contacts::{Contacts, witness_of},
-    signed_mark::{OwnMarks, Tellable},
+    state::format::StoredWitness,
 };
 
 /// Between the marks that a leader sends to all its witnesses, whether or not it has told them anything.
@@ -187,7 +187,7 @@ pub struct Witness {
     /// The latest of each lead that has yet to check the one in `marks`, or that came from a follower, which may be
     /// behind. These can stop a group, but are no ground for vouching. The oldest is first.
     pub(crate) told: BTreeMap<Name, Vec<SignedMark>>,
-    /// The last before a [silence](crate::silences), until that very mark has been checked.
+    /// The last before a [silence](crate::rollback::silences), until that very mark has been checked.
     pub(crate) aside: Marks,
 }
 

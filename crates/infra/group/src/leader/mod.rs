@@ -1,5 +1,8 @@
 //! One spell as a group's leader: saving bundles, telling statuses, cancelling and housekeeping.
 
+pub(crate) mod checker;
+pub(crate) mod context;
+
 use std::{
     collections::{BTreeSet, VecDeque},
     mem,
@@ -15,14 +18,14 @@ use crate::{
     NoStatus, Pulse, Request, Response, RoleState, Route, Rule, RuleCounts, Space, Tidy, Trouble, Verdicts,
     Witness,
     history::room::Lack,
-    machine::Applied,
     overload::{
         admission::{Gathered, Latecomers, Saving, Terms, gather_ms},
         reads::CALL_COST,
     },
+    rollback::silences::Silences,
     rpc::early_calls::callers,
-    second_check::{SECOND_CHECK_FORMAT, SecondCheckBudget},
-    silences::Silences,
+    state::machine::Applied,
+    state::second_check::{SECOND_CHECK_FORMAT, SecondCheckBudget},
     time::unheard::UnheardTime,
 };
 

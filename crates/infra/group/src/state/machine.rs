@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Stored, Tidy, Unfinished, Witness,
-    migrate,
     recovery::given_up::GivenUp,
-    second_check::take_unsigned,
-    statuses::Late,
+    state::migrate,
+    state::second_check::take_unsigned,
+    state::statuses::Late,
     time::running::{Horizon, RunningTime, TimeBounds},
 };
 
