@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Address, Data, Hash, Hint, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712,
-    intact, sabotage::Bug, text,
+    format::since, intact, sabotage::Bug, text,
 };
 
 /// The most steps in a bundle.
@@ -184,6 +184,9 @@ impl Bundle {
     }
 
     /// Checks all that needs neither state, signatures, the time nor a ledger's own rules.
+    ///
+    /// **Its verdicts must never change.** Replicas run it as they replay old logs, and it judges old receipts, old blocks
+    /// and bundles that are sent again. A stricter rule belongs in [`Bundle::check_new`].
     pub fn check_form(&self, network: &Network) -> Result<(), Refusal> {
         if self.network != network.name {
             return Err(Refusal::WrongNetwork);
@@ -216,6 +219,18 @@ impl Bundle {
             }
         }
         if self.weight() > MAX_WEIGHT { Err(Refusal::TooLarge) } else { Ok(()) }
+    }
+
+    /// The further rules for a bundle that has never been saved, on a network of this `format`. Only its home knows
+    /// that, so nobody else may refuse a bundle by them.
+    pub fn check_new(&self, format: u16) -> Result<(), Refusal> {
+        let has_empty_name = |step: &Step| step.accepts.iter().any(|name| name.is_empty());
+        match (1..).zip(&self.steps).find(|(_, step)| has_empty_name(step)) {
+            Some((step, _)) if format >= since::NO_EMPTY_ACCEPTS => {
+                Err(Refusal::InvalidStep { step, detail: "`accepts` has an empty name".into() })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A payment pays for at most one purchase, and earns points at most once.

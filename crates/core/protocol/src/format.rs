@@ -14,7 +14,14 @@ const BUILT_IN: &[Format] = &[Format::plain(Format::FIRST), Format::plain(10), F
 static OF_THIS_PROGRAM: OnceLock<Vec<Format>> = OnceLock::new();
 
 /// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
-pub mod since {}
+pub mod since {
+    /// A checkpoint's head begins with the number of its format. See [`wire::versioned`](crate::wire::versioned).
+    pub const VERSIONED_HEADS: u16 = 11;
+    /// A group logs the marks that it has witnessed with all their fields.
+    pub const WHOLE_MARKS: u16 = 11;
+    /// A home refuses a new bundle with an empty name in `accepts`.
+    pub const NO_EMPTY_ACCEPTS: u16 = 11;
+}
 
 /// One format. What it adds to the types is decided where they are used, by its number.
 #[derive(Debug, Clone, Copy)]

@@ -67,6 +67,38 @@ pub fn decode_tagged<'a, T: Deserialize<'a>>(
     bytes.strip_prefix(&FORMAT_TAG).map_or_else(|| from_format_8(bytes), decode)
 }
 
+/// No valid number either, and not [`NO_NUMBER`], with which a packed head begins.
+const VERSION_LEAD: [u8; 10] = [0xfe; 10];
+
+/// A checkpoint's head, after the number of the `format` that says what shape it has. A head of a format before
+/// [`VERSIONED_HEADS`](crate::format::since::VERSIONED_HEADS) has no such number, and begins with an integer or a tag.
+pub fn versioned<T: Serialize>(format: u16, head: T) -> impl Serialize {
+    (VERSION_LEAD, format, head)
+}
+
+/// The format that [`versioned`] was given, if these `bytes` are from there, and the encoding of the head itself.
+pub fn split_version(bytes: &[u8]) -> Result<(Option<u16>, &[u8]), Undecodable> {
+    let Some(mut rest) = bytes.strip_prefix(&VERSION_LEAD) else { return Ok((None, bytes)) };
+    Ok((Some(take(&mut rest)?), rest))
+}
+
+/// Decodes the value that `bytes` begin with, and leaves the rest in them.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Undecodable> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(Undecodable)?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// As [`take`], for a value that an older format did not yet put at the end.
+pub fn take_or_default<'a, T: Deserialize<'a> + Default>(bytes: &mut &'a [u8]) -> Result<T, Undecodable> {
+    if bytes.is_empty() { Ok(T::default()) } else { take(bytes) }
+}
+
+/// As [`take_or_default`], for the last of such values. Nothing may follow it.
+pub fn decode_or_default<'a, T: Deserialize<'a> + Default>(bytes: &'a [u8]) -> Result<T, Undecodable> {
+    if bytes.is_empty() { Ok(T::default()) } else { decode(bytes) }
+}
+
 /// The value that the first of `bytes` encode.
 pub fn decode_start<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {
     postcard::from_bytes(bytes).map_err(Undecodable)

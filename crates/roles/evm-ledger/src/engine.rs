@@ -21,7 +21,7 @@ use sb_store::{Store, StoreError};
 use crate::{
     Setup,
     blocks::{Blocks, Closing},
-    format::{HashedBlock, Head, Tip},
+    format::{Checkpoint, HashedBlock, Head, Tip},
     links::Links,
     state::{
         Present, State,
@@ -40,16 +40,6 @@ pub(crate) struct EvmEngine {
     stored: Option<B256>,
 }
 
-/// What an engine is put together from.
-struct Opened {
-    head: Head,
-    new_signatures_from: Option<u64>,
-    is_time_stale: bool,
-    latest: Arc<HashedBlock>,
-    state: State,
-    trie: StateTrie,
-}
-
 impl EngineKind for Setup {
     fn found(
         &self,
@@ -63,24 +53,19 @@ impl EngineKind for Setup {
         let tip = Tip::of_genesis(&settings, root);
         let latest = Arc::clone(&tip.genesis);
         let head = Head { settings, tip, links: Vec::new(), held: Vec::new(), owed: Vec::new() };
-        self.assemble(
-            ledger,
-            store,
-            Opened { head, new_signatures_from: None, is_time_stale: false, latest, state, trie },
-        )
+        let checkpoint = Checkpoint { head, new_signatures_from: None, undo: None, is_time_stale: false };
+        self.assemble(ledger, store, checkpoint, latest, state, trie)
     }
 
     fn restore(&self, ledger: Name, store: &mut Store, head: &[u8]) -> Result<Box<dyn Engine>, StoreError> {
-        let (usual, is_time_stale) = wire::decode(head)
-            .map(|usual| (usual, false))
-            .or_else(|_| wire::decode(head))
-            .or_else(|_| wire::decode(head).map(|of_format_9| ((of_format_9, None, None), false)))
-            .map_err(|_| StoreError::Malformed("EVM state"))?;
-        let ((head, latest), new_signatures_from, undo): ((Head, _), _, Option<Undo>) = usual;
-        let undo = undo.unwrap_or_else(|| Undo::new(head.tip.latest.number, !head.tip.settled.is_empty()));
+        let (mut checkpoint, latest) =
+            Checkpoint::decode(head).map_err(|_| StoreError::Malformed("EVM state"))?;
+        let tip = &checkpoint.head.tip;
+        let undo =
+            checkpoint.undo.take().unwrap_or_else(|| Undo::new(tip.latest.number, !tip.settled.is_empty()));
         let state = State::open(store, undo)?;
         let (trie, _) = state.build_trie();
-        self.assemble(ledger, store, Opened { head, new_signatures_from, is_time_stale, latest, state, trie })
+        self.assemble(ledger, store, checkpoint, latest, state, trie)
     }
 }
 
@@ -89,16 +74,13 @@ impl Setup {
         &self,
         ledger: Name,
         store: &mut Store,
-        opened: Opened,
+        checkpoint: Checkpoint,
+        latest: Arc<HashedBlock>,
+        state: State,
+        trie: StateTrie,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        let Opened {
-            head: Head { settings, tip, links, held, owed },
-            new_signatures_from,
-            is_time_stale,
-            latest,
-            state,
-            trie,
-        } = opened;
+        let Checkpoint { head, new_signatures_from, is_time_stale, .. } = checkpoint;
+        let Head { settings, tip, links, held, owed } = head;
         let config = Config {
             ledger,
             chain_id: chain_id(self.network, ledger),
@@ -225,19 +207,15 @@ impl Engine for EvmEngine {
             owed: self.links.owed().to_vec(),
         };
         let latest = self.blocks.latest().clone();
-        let Config { new_signatures_from, is_time_stale, .. } = *self.evm.config();
+        let Config { format, new_signatures_from, is_time_stale, .. } = *self.evm.config();
         // Before the first cut of format 10, a restart may have cost one replica what another still has.
         let finalized = self.heads().finalized;
         let undo = new_signatures_from
             .filter(|&from| from <= finalized + 1)
             .and_then(|_| self.state.undo.back_to(finalized));
-        Box::new(move || match new_signatures_from {
-            None => wire::encode(&(&head, latest.get())),
-            Some(_) if is_time_stale => {
-                wire::encode(&(&head, latest.get(), new_signatures_from, &undo, true))
-            }
-            Some(_) => wire::encode(&(&head, latest.get(), new_signatures_from, &undo)),
-        })
+        let is_time_stale = is_time_stale && new_signatures_from.is_some();
+        let checkpoint = Checkpoint { head, new_signatures_from, undo, is_time_stale };
+        Box::new(move || checkpoint.encode(latest.get(), format))
     }
 
     /// It has none of the built-in kinds' keys. Gateways and builders know that, and never ask.

@@ -6,9 +6,11 @@ use alloy_primitives::{B256, KECCAK256_EMPTY, U256};
 use bytes::Bytes;
 use sb_eth::{BlockTime, Executed, Settings};
 use sb_evm::{Account, Code, Held, Owed};
-use sb_protocol::{BundleId, LinkAt};
+use sb_protocol::{BundleId, LinkAt, format::since, wire};
 use sb_store::{StreamId, Value};
 use serde::{Deserialize, Serialize};
+
+use crate::state::undo::Undo;
 
 pub(crate) const ACCOUNTS: StreamId = StreamId(32);
 pub(crate) const SLOTS: StreamId = StreamId(33);
@@ -18,7 +20,46 @@ pub(crate) const BLOCKS: StreamId = StreamId(40);
 pub(crate) const TRANSACTION_HASHES: StreamId = StreamId(44);
 pub(crate) const BLOCK_HASHES: StreamId = StreamId(48);
 
-/// All that is replicated, and not in a stream.
+/// All that is replicated and not in a stream, in the shape of the newest format. It is stored with the latest
+/// block, which may still be being hashed when this is made.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub(crate) head: Head,
+    pub(crate) new_signatures_from: Option<u64>,
+    pub(crate) undo: Option<Undo>,
+    pub(crate) is_time_stale: bool,
+}
+
+impl Checkpoint {
+    pub(crate) fn encode(&self, latest: &HashedBlock, format: u16) -> Vec<u8> {
+        if format >= since::VERSIONED_HEADS {
+            return wire::encode(&wire::versioned(format, (self, latest)));
+        }
+        let mut bytes = wire::encode(&(&self.head, latest));
+        if self.new_signatures_from.is_some() {
+            wire::encode_onto(&mut bytes, &(self.new_signatures_from, &self.undo));
+        }
+        if self.is_time_stale {
+            wire::encode_onto(&mut bytes, &true);
+        }
+        bytes
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<(Self, Arc<HashedBlock>), wire::Undecodable> {
+        let (format, bytes) = wire::split_version(bytes)?;
+        if format.is_some() { wire::decode(bytes) } else { Self::decode_unversioned(bytes) }
+    }
+
+    /// Format 10 added fields at the end, each only where it was needed.
+    fn decode_unversioned(mut bytes: &[u8]) -> Result<(Self, Arc<HashedBlock>), wire::Undecodable> {
+        let (head, latest) = wire::take(&mut bytes)?;
+        let (new_signatures_from, undo) = wire::take_or_default(&mut bytes)?;
+        let is_time_stale = wire::decode_or_default(bytes)?;
+        Ok((Self { head, new_signatures_from, undo, is_time_stale }, latest))
+    }
+}
+
+/// The part of that which every format has, in this shape. A new field belongs in [`Checkpoint`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Head {
     pub(crate) settings: Settings,

@@ -124,11 +124,3 @@ fn only_a_call_on_an_evm_ledger_has_data() {
 fn a_step_that_the_last_release_took_is_not_refused_when_it_is_sent_again() {
     assert_eq!(check(Step { accepts: vec![Name::default()], ..create_event(SHOP, THING, 5, 10) }), Ok(()));
 }
-
-/// Known issue 171. Journal: journal/bugs/an-applied-bundle-called-invalid.md.
-#[test]
-#[should_panic(expected = "left: Ok(())")]
-fn a_seller_cannot_accept_an_empty_name() {
-    let step = Step { accepts: vec![Name::default()], ..create_event(SHOP, THING, 5, 10) };
-    assert_eq!(check(step), invalid("`accepts` has an empty name"));
-}

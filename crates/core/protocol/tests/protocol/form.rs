@@ -1,11 +1,11 @@
 //! What is refused without looking at any state.
 
 use sb_protocol::{
-    Bundle, CheckedBundle, Checks, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, SignatureCode,
+    Bundle, CheckedBundle, Checks, Hasher, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, SignatureCode,
     SignedBundle, Step, action, eip712, wire,
 };
 
-use crate::sample::{checkout, network, single, wallet};
+use crate::sample::{PAYMENTS, TICKETING, checkout, network, single, wallet};
 
 const ELSEWHERE: Name = Name::new("elsewhere");
 
@@ -46,6 +46,46 @@ fn each_fault_of_form_has_its_refusal() {
         change(&mut bundle);
         assert_eq!(bundle.check_form(&network()), expected, "row {number}");
     }
+}
+
+/// Old logs are replayed through `check_form`, so a stricter rule would drop singles that were acknowledged, and a
+/// laxer one would run singles that were not. The digest is of the verdicts of release 0.3.0. Never update it.
+#[test]
+fn the_verdicts_on_form_never_change() {
+    let (network, mut digest, mut passed) = (network(), Hasher::new("verdicts").finish(), 0);
+    let (ledgers, names) = ([PAYMENTS, TICKETING], [PAYMENTS, ELSEWHERE, Name::default()]);
+    let actions =
+        [action::TRANSFER, action::BUY_TICKET, action::EARN, action::REFERENCE, action::RAW, action::CALL];
+    for number in 0..50_000 {
+        let mut draws = 0;
+        // Small numbers are the likeliest, so that most bundles have one fault or none.
+        let mut draw = |count: usize| {
+            draws += 1;
+            let [luck, low, high, ..] = Hasher::new("draw").number(number).number(draws).finish().0;
+            usize::from(u16::from_le_bytes([low, high])) % if luck < 40 { count } else { count.min(2) }
+        };
+        let mut bundle = checkout();
+        let usual = bundle.steps[0].clone();
+        bundle.steps = Vec::from_iter((0..[1, 2, 3, 0, 5, 16, 17, 33][draw(8)]).map(|_| Step {
+            ledger: ledgers[draw(2)],
+            action: actions[draw(6)],
+            asset: names[2 - draw(3)],
+            amount: [0, 1, 64, 65, 1 << 32, 1 << 53, 1 << 62, u64::MAX][draw(8)],
+            price: [0, 1, 7, 1 << 32, 1 << 53, u64::MAX][draw(6)],
+            seat: [0, 0, 1][draw(3)],
+            payment: [0, 0, 1, 2, 3][draw(5)],
+            accepts: vec![names[draw(3)]; [0, 0, 1, 8, 9][draw(5)]],
+            data: vec![7; [0, 0, 1, 64, 65, 257, 49_152, 70_000][draw(8)]].into(),
+            ..usual.clone()
+        }));
+        let is_good = bundle.check_form(&network).is_ok();
+        digest = Hasher::new("verdicts").bytes(&digest.0).number(is_good.into()).finish();
+        passed += u32::from(is_good);
+    }
+    assert_eq!(
+        (passed, digest.to_string().as_str()),
+        (30_574, "0x34d687062d9e18afe033237ed4a25c314c985586d347261ee62df877d51ebd5a")
+    );
 }
 
 #[test]

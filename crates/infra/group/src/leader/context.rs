@@ -188,6 +188,11 @@ impl<L: Leader> Context<'_, L> {
             && self.statuses().in_memory(id) == Some(Status::Unknown)
     }
 
+    /// The number of the format that the group's log has come to.
+    pub fn format(&self) -> u16 {
+        self.machine().0.format.number
+    }
+
     /// Whether saving the bundle `id` could add to what is pending, whatever the time is by then.
     pub(crate) fn could_be_saved(&self, id: &BundleId) -> bool {
         self.core().pending(id).is_none() && self.statuses().is_open_to(id)

@@ -4,7 +4,7 @@ pub(crate) mod checker;
 pub(crate) mod context;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
@@ -315,6 +315,7 @@ impl<L: Leader> Leadership<L> {
         let overtaken_ms = cx.overtaken_ms(next_cut_ms);
         let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms())).max(cx.disputed_ms());
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
+        let mut unfit = BTreeMap::new();
         let mut judge = |terms: Result<Terms, Refusal>| {
             let terms @ Terms { sender, .. } = terms?;
             let last_cut_ms = terms.last_cut_after_check_ms(arrived_ms..checked_ms, cx.network.slot_ms);
@@ -329,6 +330,11 @@ impl<L: Leader> Leadership<L> {
             }
             // It is left out, and refused in `acknowledge`, unless an earlier copy has been saved by then.
             if bundle.id.is_expired_at(expired_ms) && cx.is_new(&bundle.id) {
+                return Ok(bundle.id);
+            }
+            // So is this, since an earlier copy may be from before the rule that it breaks.
+            if let Err(refusal) = bundle.bundle.check_new(cx.format()) {
+                unfit.insert(bundle.id, refusal);
                 return Ok(bundle.id);
             }
             // Rule 10: its check has taken so long that it would not be final in time. Nor would one that is overtaken.
@@ -352,7 +358,7 @@ impl<L: Leader> Leadership<L> {
             cx.note_saving();
         }
         self.gathered.by_ms.get_or_insert(next_cut_ms);
-        self.gathered.calls.push(Saving { call, watch, taken, verdicts });
+        self.gathered.calls.push(Saving { call, watch, taken, verdicts, unfit });
         if self.gathered.is_full() {
             self.flush(cx);
         }
@@ -422,8 +428,8 @@ impl<L: Leader> Leadership<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out for its expiry, and one that is pruned may never have been saved.
-    fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
+    /// left out for its expiry or as unfit, and one that is pruned may never have been saved.
+    fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts, unfit }: Saving) {
         self.saving.give_back(call.from.number.into(), taken);
         let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
@@ -436,6 +442,7 @@ impl<L: Leader> Leadership<L> {
                 verdicts.iter().cloned().map(|verdict| match (verdict?, statuses.next().flatten()) {
                     (id, None) => Ok((id, Status::Pruned)),
                     (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
+                    (id, Some(Status::Unknown)) if unfit.contains_key(&id) => Err(unfit[&id].clone()),
                     (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
                         Err(limits.refusal(&id, status))
                     }
@@ -641,7 +648,7 @@ impl<L: Leader> Leadership<L> {
         let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
         if mem::replace(&mut self.tidied_second, second) != second {
             if self.witness != cx.machine().0.witness {
-                cx.propose_any(&Command::Witness(self.witness.clone()));
+                cx.propose_any(&Command::witness(self.witness.clone(), cx.format()));
             }
             if !self.to_close.is_empty() {
                 cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));

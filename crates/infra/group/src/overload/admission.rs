@@ -78,6 +78,8 @@ pub(crate) struct Saving {
     /// The weight of those of its bundles that were taken in to be checked.
     pub(crate) taken: usize,
     pub(crate) verdicts: Vec<Result<BundleId, Refusal>>,
+    /// Those that were left out for breaking a rule for new bundles. That refusal holds if no copy was saved before.
+    pub(crate) unfit: std::collections::BTreeMap<BundleId, Refusal>,
 }
 
 /// The next entry of saved bundles, and the calls that it will answer.

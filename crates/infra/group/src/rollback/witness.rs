@@ -38,7 +38,6 @@ use crate::{
     GroupMachine, Message, RoleState, Route, SignedMark, Stamp,
     rollback::signed_mark::{OwnMarks, Tellable},
     rpc::contacts::{Contacts, witness_of},
-    state::format::StoredWitness,
 };
 
 /// Between the marks that a leader sends to all its witnesses, whether or not it has told them anything.
@@ -181,7 +180,6 @@ impl WitnessMessage {
 
 /// The marks that a gateway, or a group, keeps for other groups.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredWitness", into = "StoredWitness")]
 pub struct Witness {
     pub(crate) marks: Marks,
     /// The latest of each lead that has yet to check the one in `marks`, or that came from a follower, which may be

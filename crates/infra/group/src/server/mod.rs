@@ -842,7 +842,9 @@ impl<L: Leader> Server<L> {
             && lead.silences.is_ended_by(host.uptime_ms(), group)
             && lead.witness.set_aside(&self.newest.network, group)
         {
-            self.as_leader(host, |lead, cx| cx.propose_any(&Command::Witness(lead.witness.clone())));
+            self.as_leader(host, |lead, cx| {
+                cx.propose_any(&Command::witness(lead.witness.clone(), cx.format()))
+            });
         }
     }
 

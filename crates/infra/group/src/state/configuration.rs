@@ -76,8 +76,15 @@ impl Configuration {
         self.parts().restored
     }
 
+    /// A file comes here only once it has passed its seal. If it cannot be read even so, any guess at its format or its
+    /// archives could lose data, so the node stops.
     fn parts(&self) -> ArchivesInFile {
-        serde_json::from_slice(&self.file).unwrap_or_default()
+        if self.file.is_empty() {
+            return ArchivesInFile::default();
+        }
+        serde_json::from_slice(&self.file).unwrap_or_else(|error| {
+            panic!("revision {} of the network file cannot be read: {error}", self.network.revision)
+        })
     }
 
     /// The format of a group whose log has come to the revision `logged`.

@@ -27,7 +27,7 @@ impl Reached {
     pub fn by<'a>(head: &[u8], commands: impl IntoIterator<Item = &'a [u8]>) -> Self {
         let head = &Format::unpack(Medium::Stored, head).unwrap_or_default();
         let (time_ms, _, configuration): (_, RunningTime, Option<Arc<Configuration>>) =
-            wire::decode_start(head).unwrap_or_default();
+            wire::split_version(head).and_then(|(_, head)| wire::decode_start(head)).unwrap_or_default();
         let mut reached = Self { time_ms, revisions: Vec::from_iter(configuration), moved: Vec::new() };
         for command in commands {
             let command = &Format::unpack(Medium::Stored, command).unwrap_or_default();

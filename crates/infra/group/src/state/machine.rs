@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque, mem, sync::Arc};
 
 use sb_host::{HistoryStore, HistoryUse, Host};
-use sb_protocol::format::{Format, Medium};
+use sb_protocol::format::{Format, Medium, since};
 use sb_protocol::{BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine, archive::Incarnations};
 use sb_store::{Needed, Store, StoreError};
@@ -12,9 +12,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{
     Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Stored, Tidy, Unfinished, Witness,
     recovery::given_up::GivenUp,
-    state::migrate,
-    state::second_check::take_unsigned,
-    state::statuses::Late,
+    state::{
+        format::{Head, old_witness},
+        migrate,
+        second_check::take_unsigned,
+    },
     time::running::{Horizon, RunningTime, TimeBounds},
 };
 
@@ -34,7 +36,16 @@ pub trait RoleState: Sized + Send + 'static {
     type Event;
 
     /// Restores it from its encoded [`RoleState::head`] and the store, or without a head makes its first state.
-    fn open(setup: &Self::Setup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError>;
+    /// The log has come to `format`.
+    fn open(
+        setup: &Self::Setup,
+        store: &mut Store,
+        format: u16,
+        head: Option<&[u8]>,
+    ) -> Result<Self, StoreError>;
+
+    /// Learns the format that a revision names, before any command or checkpoint in that format.
+    fn set_format(&mut self, _format: u16) {}
 
     /// A copy of all its state that is not in the store. Bundles are shared with it, and not copied.
     fn head(&self) -> impl Serialize + Send + 'static;
@@ -94,8 +105,8 @@ pub enum Command<C> {
     Cancel(BundleId),
     /// Housekeeping.
     Tidy(Tidy),
-    /// Keeps these marks of other groups, in place of their earlier ones.
-    Witness(Witness),
+    /// Before [`since::WHOLE_MARKS`]: a [`Command::Witness`], in its old form.
+    OldWitness(#[serde(with = "old_witness")] Witness),
     /// One of the role's own.
     Own(C),
     /// Decides by this revision of the network from here on, unless it is forged or contradicts the last.
@@ -104,7 +115,7 @@ pub enum Command<C> {
     /// Closes those of these seconds of expiry that are retired, so that no id of theirs is ever saved.
     Close(Vec<u32>),
     /// Only in logs of format 8: one of the role's own, after a [`Command::Witness`].
-    OwnWithMarks(C, Witness),
+    OwnWithMarks(C, #[serde(with = "old_witness")] Witness),
     /// Follows a recovery or a restore. Its time is not used.
     Lost {
         /// These fail as lost, even if they have failed otherwise. None has landed.
@@ -135,6 +146,8 @@ pub enum Command<C> {
     /// From format 10: a [`Command::Save`], of whose first so many bundles every replica checks the signatures and the id
     /// again. One that fails is left out.
     VerifyAndSave(Vec<Arc<CheckedBundle>>, u32),
+    /// Keeps these marks of other groups, in place of their earlier ones.
+    Witness(Witness),
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -162,6 +175,11 @@ impl<C: Serialize> Command<C> {
 }
 
 impl<C> Command<C> {
+    /// The command that keeps `marks`, in a log that has come to `format`.
+    pub(crate) fn witness(marks: Witness, format: u16) -> Self {
+        if format >= since::WHOLE_MARKS { Self::Witness(marks) } else { Self::OldWitness(marks) }
+    }
+
     fn has_time(&self) -> bool {
         !matches!(
             self,
@@ -351,34 +369,33 @@ pub(crate) struct ProposedBundles<C> {
     pub(crate) command: Command<C>,
 }
 
-/// A checkpoint holds this, then the [`GivenUp`], and then the trusted archives if there are any.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Head<'a> {
-    time_ms: u64,
-    running: RunningTime,
-    configuration: Option<Arc<Configuration>>,
-    witness: Witness,
-    latest_saved_s: u32,
-    digest: u32,
-    ledgers: Vec<Name>,
-    late: Late,
-    pub(crate) core: Option<&'a [u8]>,
-}
-
 impl<C: RoleState> GroupMachine<C> {
     fn open(
         (setup, seal_check): &(C::Setup, SealCheck),
         store: &mut Store,
-        ((head, given_up), trusted_archives): ((Head, GivenUp), Incarnations),
+        head: Head,
     ) -> Result<Self, StoreError> {
-        let statuses = Statuses::open(store, head.ledgers, head.late)?;
-        let Head { time_ms, running, configuration, witness, latest_saved_s, digest, core, .. } = head;
+        let Head {
+            time_ms,
+            running,
+            configuration,
+            witness,
+            latest_saved_s,
+            digest,
+            ledgers,
+            late,
+            core,
+            given_up,
+            trusted_archives,
+        } = head;
+        let statuses = Statuses::open(store, ledgers, late)?;
+        let format = Configuration::format_by(configuration.as_deref());
         Ok(Self {
-            core: C::open(setup, store, core)?,
+            core: C::open(setup, store, format.number, core.as_deref())?,
             statuses,
             time_ms,
             running,
-            format: Configuration::format_by(configuration.as_deref()),
+            format,
             history: configuration.as_ref().and_then(|it| it.history()),
             is_restored: configuration.as_ref().is_some_and(|it| it.is_restored()),
             configuration,
@@ -430,7 +447,9 @@ impl<C: RoleState> GroupMachine<C> {
             self.time_ms = time_ms;
             self.running.begin_at(time_ms);
         }
-        if let Command::Witness(marks) | Command::OwnWithMarks(_, marks) = &mut command {
+        if let Command::Witness(marks) | Command::OldWitness(marks) | Command::OwnWithMarks(_, marks) =
+            &mut command
+        {
             self.witness.extend(std::mem::take(marks));
         }
         // A later revision may name another store.
@@ -496,7 +515,7 @@ impl<C: RoleState> GroupMachine<C> {
             Command::Close(seconds) => {
                 seconds.into_iter().for_each(|second| change.statuses.close(change.store, second));
             }
-            Command::Witness(_) | Command::Moved(_) => {}
+            Command::Witness(_) | Command::OldWitness(_) | Command::Moved(_) => {}
             Command::Configure(next) => {
                 if (self.seal_check.0)(&next)
                     && self.configuration.as_ref().is_none_or(|last| next.may_follow(last))
@@ -514,6 +533,7 @@ impl<C: RoleState> GroupMachine<C> {
                         self.given_up.begin(0);
                     }
                     self.format = Configuration::format_by(Some(&next));
+                    core.set_format(self.format.number);
                     (self.history, self.configuration) = (next.history(), Some(next));
                 }
             }
@@ -591,9 +611,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
 
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
         let head = &Format::unpack(Medium::Stored, head).expect("a head that passed its checksum");
-        let without_archives = || wire::decode(head).or_else(|_| migrate::head(head));
-        let head = wire::decode(head).or_else(|_| without_archives().map(|it| (it, Incarnations::default())));
-        Self::open(setup, store, head.expect("a head that passed its checksum"))
+        Self::open(setup, store, Head::decode(head).expect("a head that passed its checksum"))
     }
 
     fn check_format_8(head: &[u8], epoch: u64, commands: &[bytes::Bytes]) -> Result<(), String> {
@@ -618,30 +636,23 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     }
 
     fn head(&self) -> EncodeHead {
-        let (time_ms, latest_saved_s, digest) = (self.time_ms, self.latest_saved_s, self.digest);
-        let (running, configuration, witness) =
-            (self.running.clone(), self.configuration.clone(), self.witness.clone());
-        let (ledgers, late, core) =
-            (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
-        let (given_up, format) = (self.given_up.clone(), self.format);
-        let trusted_archives = Some(self.trusted_archives.clone()).filter(|it| !it.0.is_empty());
+        let (format, core) = (self.format, self.core.head());
+        let head = Head {
+            time_ms: self.time_ms,
+            running: self.running.clone(),
+            configuration: self.configuration.clone(),
+            witness: self.witness.clone(),
+            latest_saved_s: self.latest_saved_s,
+            digest: self.digest,
+            ledgers: self.statuses.ledgers.to_vec(),
+            late: self.statuses.late.clone(),
+            core: None,
+            given_up: self.given_up.clone(),
+            trusted_archives: self.trusted_archives.clone(),
+        };
         Box::new(move || {
-            // As `Bytes`, so that it is copied whole and not byte by byte.
-            let core = Some(bytes::Bytes::from(wire::encode(&core)));
-            let mut plain = wire::encode(&(
-                time_ms,
-                running,
-                configuration,
-                witness,
-                latest_saved_s,
-                digest,
-                ledgers,
-                late,
-                core,
-                given_up,
-            ));
-            plain.extend(trusted_archives.iter().flat_map(wire::encode));
-            format.pack(Medium::Stored, plain)
+            let head = Head { core: Some(wire::encode(&core).into()), ..head };
+            format.pack(Medium::Stored, head.encode(format.number))
         })
     }
 

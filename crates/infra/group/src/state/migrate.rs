@@ -5,18 +5,13 @@ use std::fmt;
 use bytes::Bytes;
 use sb_protocol::{Name, wire};
 
-use crate::{Command, RoleState, recovery::given_up::GivenUp, state::machine::Head};
-
-/// A head of format 8 ends where one of format 9 goes on with what has been given up.
-pub(crate) fn head(bytes: &[u8]) -> Result<(Head<'_>, GivenUp), wire::Undecodable> {
-    Ok((wire::decode(bytes)?, GivenUp::default()))
-}
+use crate::{Command, RoleState, state::format::Head};
 
 /// Asks the role whether it can open a directory of format 8.
 pub(crate) fn check<C: RoleState>(head: &[u8], epoch: u64, commands: &[Bytes]) -> Result<(), Unfinished> {
-    let Ok((Head { core: Some(head), .. }, _)) = self::head(head) else { return Ok(()) };
+    let Ok(Head { core: Some(head), .. }) = Head::decode(head) else { return Ok(()) };
     let decode = |bytes: &Bytes| wire::decode::<(u64, _)>(bytes).expect("a command that a leader wrote").1;
-    C::check_format_8(&Format8 { head, commands: commands.iter().map(decode).collect(), epoch })
+    C::check_format_8(&Format8 { head: &head, commands: commands.iter().map(decode).collect(), epoch })
 }
 
 /// What a data directory of format 8 holds of a role whose commands are `C`.

@@ -122,7 +122,12 @@ impl RoleState for BuilderState {
     type Command = BuilderCommand;
     type Event = BuilderEvent;
 
-    fn open(setup: &BuilderSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
+    fn open(
+        setup: &BuilderSetup,
+        store: &mut Store,
+        _format: u16,
+        head: Option<&[u8]>,
+    ) -> Result<Self, StoreError> {
         let mut head: Head = head.map_or_else(Head::default, |head| {
             wire::decode_tagged(head, migrate::head).expect("a checked head")
         });

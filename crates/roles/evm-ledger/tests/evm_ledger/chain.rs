@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use sb_eth::{Answer, At, Query};
-use sb_group::{Command, Configuration, GroupMachine, OutsideTime, SealCheck, Tidy};
+use sb_group::{Command, Configuration, GroupMachine, OutsideTime, PartVerdict, SealCheck, Tidy};
 use sb_host::MemoryDisk;
 use sb_ledger::{
     LedgerCommand, LedgerSetup, LedgerState,
     engine::{Reply, Workers},
 };
 use sb_protocol::{
-    BuilderInfo, Bundle, BundleId, CheckedBundle, Genesis, GroupKey, Header, LedgerInfo, Name, Network,
+    BuilderInfo, Bundle, BundleId, CheckedBundle, Genesis, GroupKey, Header, LedgerInfo, Name, Network, Step,
     action, root,
 };
 use sb_replica::Machine;
@@ -23,6 +23,8 @@ use crate::{
 
 struct Chain {
     network: Arc<Network>,
+    setup: (LedgerSetup, SealCheck),
+    disk: Arc<MemoryDisk>,
     store: Store,
     machine: GroupMachine<LedgerState>,
     /// By the group's clocks.
@@ -58,14 +60,32 @@ impl Chain {
         let (engine, genesis) =
             (kind(genesis_file(), Workers::default()), Box::new(|| Ok(Genesis::default())));
         let setup = LedgerSetup { network: NETWORK, ledger: LEDGER, slot_ms: 1000, key, engine, genesis };
-        let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
-        let machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = Store::create(disk.clone(), StoreConfig::TINY).unwrap();
+        let setup = (setup, SealCheck::accept_all());
+        let machine = GroupMachine::genesis(&setup, &mut store).unwrap();
         let file = serde_json::json!({ "format": { "number": format } }).to_string().into();
         let configuration = Configuration { file, ..network.clone().into() };
-        let mut chain =
-            Self { network, store, machine, time_ms: START_MS, outside_time: OutsideTime::default() };
+        let mut chain = Self {
+            network,
+            setup,
+            disk,
+            store,
+            machine,
+            time_ms: START_MS,
+            outside_time: OutsideTime::default(),
+        };
         chain.log(Command::Configure(configuration.into()));
         chain
+    }
+
+    /// Returns the head of the checkpoint that it has restarted from.
+    fn restart(&mut self) -> Vec<u8> {
+        let written = self.store.checkpoint("", self.machine.head()()).run().unwrap();
+        let manifest = written.manifest().unwrap();
+        self.store = Store::open(self.disk.clone(), StoreConfig::TINY, manifest).unwrap();
+        self.machine = GroupMachine::restore(&self.setup, &mut self.store, &manifest.head).unwrap();
+        manifest.head.to_vec()
     }
 
     fn log(&mut self, command: Command<LedgerCommand>) {
@@ -116,6 +136,51 @@ fn the_signed_block_lists_singles_as_they_ran_but_a_log_of_format_9_replays_as_i
             .map(|(user, nonce)| chain.save(&raw(user, nonce, address(5).into(), &[])));
         assert_eq!(chain.slot().own, root(order.map(|place| ids[place])), "format {format}");
     }
+}
+
+#[test]
+fn a_restored_engine_lets_no_retired_issuer_mint_before_its_first_command() {
+    let mut chain = Chain::found(10);
+    let [issuer, heir] = [SELLER, 0].map(|user| sb_eth::from_eth(address(user)));
+    let selector = &alloy_primitives::keccak256("mint(address,uint256)")[..4];
+    let data = [selector, &address(SELLER).into_word()[..], &[0; 31], &[5]].concat();
+    let mint = bundle(vec![Step::call(LEDGER, issuer, sb_eth::from_eth(sb_contracts::MONEY), data)]);
+    let may_mint = |chain: &Chain| chain.machine.core.engine().judge(&[&mint]) == [PartVerdict::Yes];
+    chain.slot();
+    assert!(may_mint(&chain));
+    chain.save(&bundle(vec![Step { to: heir, ..Step::new(LEDGER, action::NAME_ISSUER, issuer) }]));
+    chain.slot();
+    chain.save(&bundle(vec![Step::new(LEDGER, action::BECOME_ISSUER, heir)]));
+    chain.slot();
+    assert!(!may_mint(&chain));
+
+    chain.restart();
+
+    assert!(!may_mint(&chain));
+}
+
+#[test]
+fn a_head_names_its_format_from_format_11_and_is_read_back_whole_in_each() {
+    for (format, version) in [(9, None), (10, None), (11, Some(11))] {
+        let mut chain = Chain::found(format);
+        chain.save(&pay(0, 1, 5));
+        chain.lead_s_after(3);
+        // Block time is now stale, which only some heads say.
+        chain.time_ms += 3_600_000;
+        chain.slot();
+        let head = chain.restart();
+        assert_eq!(sb_protocol::wire::split_version(&head).unwrap().0, version);
+        assert_eq!(sb_group::Reached::by(&head, []).time_ms, chain.machine.time_ms);
+        assert!(chain.restart() == head, "format {format}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "revision 1 of the network file cannot be read")]
+fn a_logged_network_file_that_cannot_be_read_stops_the_node() {
+    let mut chain = Chain::found(10);
+    let unreadable = Configuration { file: "{".into(), ..chain.network.clone().into() };
+    chain.log(Command::Configure(unreadable.into()));
 }
 
 const YEAR_S: i64 = 365 * 86_400;

@@ -114,6 +114,7 @@ impl Ledger {
         });
         assert_eq!(one, other);
         self.restarted.restart();
+        self.format.into_iter().for_each(|format| self.restarted.engine.set_format(format));
         assert!(self.steady.engine.head()() == self.restarted.engine.head()());
         one.0
     }

@@ -47,7 +47,7 @@ pub(crate) fn genesis_file() -> Vec<u8> {
 }
 
 /// The engine checks neither ids nor a bundle's signatures.
-fn bundle(steps: Vec<Step>) -> CheckedBundle {
+pub(crate) fn bundle(steps: Vec<Step>) -> CheckedBundle {
     static COUNT: AtomicU64 = AtomicU64::new(0);
     let id = BundleId(keccak256(COUNT.fetch_add(1, Relaxed).to_be_bytes()).0);
     let bundle = Bundle { network: NETWORK, steps, expires_at: 0, salt: Default::default() };

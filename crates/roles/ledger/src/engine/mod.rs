@@ -42,7 +42,7 @@ pub trait EngineKind: Send + Sync {
 /// Runs one ledger's transactions. It is replicated: each answer and each write to the store must follow from the calls
 /// so far, and must be the same after a restore from a checkpoint, which may come between any two commands.
 pub trait Engine: Send {
-    /// Comes before each command, with the number of the format that the log has come to.
+    /// Gives the number of the format that the log has come to: before any other call, and again with each revision.
     fn set_format(&mut self, _format: u16) {}
 
     /// Begins a block with these singles, and says what became of each. Once `max_landed` have landed, the rest wait.

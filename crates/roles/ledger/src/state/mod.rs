@@ -198,7 +198,12 @@ impl RoleState for LedgerState {
     type Command = LedgerCommand;
     type Event = LedgerEvent;
 
-    fn open(setup: &LedgerSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
+    fn open(
+        setup: &LedgerSetup,
+        store: &mut Store,
+        format: u16,
+        head: Option<&[u8]>,
+    ) -> Result<Self, StoreError> {
         let &LedgerSetup { network, ledger, slot_ms, ref key, engine: ref kind, ref genesis } = setup;
         let (head, engine) = match head {
             None => (Head::default(), kind.found(ledger, store, &genesis()?)?),
@@ -229,8 +234,13 @@ impl RoleState for LedgerState {
             recent: Recent::default(),
             shown: OpenLinks::new(ledger, 0, Vec::new()),
         };
+        chain.set_format(format);
         chain.list_open_links();
         Ok(chain)
+    }
+
+    fn set_format(&mut self, format: u16) {
+        self.engine.set_format(format);
     }
 
     fn head(&self) -> impl Serialize + Send + 'static {
@@ -284,7 +294,6 @@ impl RoleState for LedgerState {
     }
 
     fn apply(&mut self, change: &mut Change, command: LedgerCommand) -> LedgerEvent {
-        self.engine.set_format(change.format);
         let event = match command {
             LedgerCommand::Stage(deliveries) => {
                 for (group, Delivery { bundles, forget }) in deliveries {

@@ -11,6 +11,7 @@ mod evidence;
 mod faulty_certificates;
 mod faulty_memory;
 mod faulty_offers;
+mod formats;
 mod garbled;
 mod greedy_gateways;
 mod holds;

@@ -140,6 +140,13 @@ impl Net {
         self.within_seconds(|net| net.nodes[&ledger].ledger.is_leading().then_some(()));
     }
 
+    /// Restarts it on the next revision, which names this `format`.
+    pub(crate) fn restart_in(&mut self, ledger: Name, format: u16) {
+        self.network = Arc::new(Network { revision: self.network.revision + 1, ..(*self.network).clone() });
+        self.node(ledger).host.format = format;
+        self.restart(ledger);
+    }
+
     fn within_seconds<T>(&mut self, look: impl Fn(&Self) -> Option<T>) -> T {
         for _ in 0..3000 / TICK_MS {
             match look(self) {

@@ -73,7 +73,7 @@ pub(crate) struct Node {
     replica: ReplicaConfig,
     rulebook: Rulebook,
     disk: Arc<MemoryDisk>,
-    host: MemoryHost,
+    pub(crate) host: MemoryHost,
     machine: Machine,
 }
 
