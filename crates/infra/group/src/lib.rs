@@ -28,6 +28,21 @@
 //! Final statuses, in stream 0 of the store, the group's time and running time, other groups' marks
 //! (see [`Witness`]), and the [`Configuration`] by which it decides.
 //! A core's streams start at [`FIRST_FREE_STREAM`].
+//!
+//! # Folders
+//!
+//! | folder | what it holds |
+//! | --- | --- |
+//! | `server` | A node. It passes each message and each turn to one of the parts below. |
+//! | `leader` | What only a leader does: saving, telling statuses, and housekeeping. |
+//! | `state` | The commands of the log, and the replicated state that they change. |
+//! | `rpc` | The messages, and the calling and answering sides of a call. |
+//! | `rollback` | Noticing that a group runs on old disks, or from a snapshot of its memory. |
+//! | `recovery` | Bringing a group back after it has lost its disks. |
+//! | `time` | The group's time, and when a transaction has expired. |
+//! | `overload` | Queues, allowances and the rules by which work is refused. |
+//! | `history` | Moving old history to the history store. |
+//! | `cross_check` | Having a follower repeat a leader's read. |
 
 mod cache;
 mod cross_check;
@@ -45,8 +60,10 @@ mod time;
 pub use cache::Cache;
 pub use cross_check::{CrossCheck, Finding};
 pub use history::{HistoryMessage, Stored};
-pub use leader::checker::{Passed, Verdicts};
-pub use leader::context::{Context, Leader};
+pub use leader::{
+    checker::{Passed, Verdicts},
+    context::{Context, Leader},
+};
 pub use overload::{
     admission::{Admitted, Applicant, FULL_ENTRY_WEIGHT},
     delay::{Delay, forecast_ms},
@@ -56,19 +73,22 @@ pub use overload::{
     space::{Holding, Space, leaves_enough},
     window::{Window, WindowSize},
 };
-pub use recovery::tail::{CopyMessage, CopyPlace, CopyQuestion, KeptTail, TailAnswer, TailQuestion};
 pub use recovery::{
     given_up::restored_command,
     message::{Fence, Note, NotesPage, RecoveryMessage, TailPage},
     status::{ListedSingle, NotedSingle, RecoveryStatus},
+    tail::{CopyMessage, CopyPlace, CopyQuestion, KeptTail, TailAnswer, TailQuestion},
 };
-pub use rollback::reminders::Reminders;
-pub use rollback::signed_mark::{SignedMark, Signer};
-pub use rollback::witness::{Acquaintance, LatestMarks, Marks, Oversight, Witness, WitnessMessage};
-pub use rpc::distance::MeasuredNetwork;
+pub use rollback::{
+    message::{Acquaintance, Oversight, WitnessMessage},
+    reminders::Reminders,
+    signed_mark::{SignedMark, Signer},
+    witness::{LatestMarks, Marks, Witness},
+};
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},
     complaints::Complaint,
+    distance::MeasuredNetwork,
     message::{CancelOutcome, Message, NoStatus, OpenLinks, PartVerdict, Request, Response, Stamp, Trouble},
     pieces::{Piece, PieceId},
     responder::Call,
@@ -76,14 +96,20 @@ pub use rpc::{
     shipped::Shipped,
 };
 pub use sb_protocol::Pulse;
-pub use server::health::{Gauge, ServerStatus};
-pub use server::member_hint::MemberHint;
-pub use server::{AWAITED_GAUGE, LATEST_EXPIRY_GAUGE, Server, ServerConfig, UNTRUSTED_GAUGE};
-pub use state::configuration::{Configuration, SealCheck};
-pub use state::inspect::Reached;
-pub use state::machine::{Change, Command, FIRST_FREE_STREAM, GroupMachine, RoleState};
-pub use state::migrate::{Format8, Unfinished};
-pub use state::statuses::{StatusReader, Statuses};
+pub use server::{
+    Server, ServerConfig,
+    health::{Gauge, ServerStatus},
+    member_hint::MemberHint,
+    status::{AWAITED_GAUGE, LATEST_EXPIRY_GAUGE, UNTRUSTED_GAUGE},
+};
+pub use state::{
+    command::Command,
+    configuration::{Configuration, SealCheck},
+    inspect::Reached,
+    machine::{Change, FIRST_FREE_STREAM, GroupMachine, RoleState},
+    migrate::{Format8, Unfinished},
+    statuses::{StatusReader, Statuses},
+};
 pub use sweeps::{Recount, Sweeps};
 pub use time::{
     expiry::CLOCKS_DISAGREE,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use sb_host::{HistoryUse, Host, Lane, Point};
-use sb_protocol::format::Medium;
 use sb_protocol::{
     BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor,
 };
@@ -15,10 +14,9 @@ use crate::{
     Route, Rule, SignedMark, Statuses, Trouble, Verdicts,
     cross_check::{CROSS_CHECKS_FORMAT, CrossChecks},
     history::jobs::HistoryDone,
-    leader::Checking,
-    leader::checker::Checkers,
+    leader::{checker::Checkers, saving::Checking},
     overload::reads::DiskReads,
-    rollback::signed_mark::Tellable,
+    rollback::{Rollback, signed_mark::Tellable},
     rpc::responder::Responder,
     state::machine::ProposedBundles,
     time::{leader::LeaderClock, outside::Readings},
@@ -141,8 +139,6 @@ pub(crate) struct Resources {
     pub(crate) cross_checks: CrossChecks,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
-    /// Whether the group may have been put back with its archives, and so must deny nothing.
-    pub(crate) may_have_gone_back: bool,
 }
 
 /// A leader's world.
@@ -159,6 +155,7 @@ pub struct Context<'a, L: Leader> {
     pub(crate) resources: &'a mut Resources,
     pub(crate) readings: &'a Readings,
     pub(crate) key: &'a GroupKey,
+    pub(crate) rollback: &'a Rollback,
 }
 
 impl<L: Leader> Context<'_, L> {
@@ -230,7 +227,7 @@ impl<L: Leader> Context<'_, L> {
         &mut self,
         command: &Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
-        let proposal_id = self.replica.propose(self.pack(command.entry(self.time_ms())));
+        let proposal_id = self.replica.propose(self.machine().0.entry(command, self.time_ms()));
         if command.own().is_some() {
             self.replica.hurry_archives();
         }
@@ -247,14 +244,10 @@ impl<L: Leader> Context<'_, L> {
         command: Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
         let time_ms = self.time_ms();
-        let entry = self.pack(command.entry(time_ms));
+        let entry = self.machine().0.entry(&command, time_ms);
         let proposed = ProposedBundles { entry: entry.clone(), time_ms, command };
         self.machine().0.proposed.borrow_mut().push_back(proposed);
         self.replica.propose(entry)
-    }
-
-    fn pack(&self, entry: Vec<u8>) -> Vec<u8> {
-        self.machine().0.format.pack(Medium::Stored, entry)
     }
 
     /// The index of the last entry that the core has applied.
@@ -268,14 +261,14 @@ impl<L: Leader> Context<'_, L> {
         self.replica.confirmed_index()
     }
 
-    /// Whether the group may have been put back with its archives, and so must deny nothing.
+    /// Whether the group may have been rolled back with its archives, and so must deny nothing.
     pub fn may_have_gone_back(&self) -> bool {
-        self.resources.may_have_gone_back
+        self.rollback.is_in_doubt()
     }
 
     /// Answers a call, as soon as the present state may be told.
     pub fn answer(&mut self, call: Call, mut response: Response) {
-        if self.resources.may_have_gone_back {
+        if self.may_have_gone_back() {
             response.withhold_denials();
         }
         if response.awaits_confirmation() && !self.resources.responder.is_unconfirmed(call) {

@@ -14,7 +14,7 @@ use super::{
     patience::Patience,
 };
 use crate::{
-    Fence, RecoveryMessage, Signer, TailPage, rollback::witness::MAX_UNCHECKED_LEADS, state::machine::time_of,
+    Fence, RecoveryMessage, Signer, TailPage, rollback::witness::MAX_UNCHECKED_LEADS, state::command::time_of,
 };
 
 /// How far a gateway's tail has been read.

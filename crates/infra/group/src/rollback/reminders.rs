@@ -1,6 +1,6 @@
 //! A witness shows its last mark of a group that has fallen silent, without being asked.
 //!
-//! A group that is put back asks only the witnesses of its network file, which is put back too. And a builder group that
+//! A group that is rolled back asks only the witnesses of its network file, which is rolled back too. And a builder group that
 //! stays down asks nobody, so its archives are reminded in its place.
 
 use sb_host::Host;
@@ -8,7 +8,7 @@ use sb_protocol::{ArchiveSets, Name, Network, NodeId};
 
 use crate::{SignedMark, WitnessMessage};
 
-/// Several fit into the hearing of a replica that has started.
+/// Several fit into the start check of a replica that has started.
 const REMIND_EVERY_MS: u64 = 200;
 const REMINDS_FROM_FORMAT: u16 = 10;
 

@@ -9,7 +9,7 @@ use sb_host::Host;
 use sb_protocol::{Name, Network};
 use sb_replica::Mark;
 
-use crate::{Message, Route, Witness, WitnessMessage, rollback::witness::MARK_EVERY_MS};
+use crate::{Message, Route, Witness, WitnessMessage, rollback::marking::MARK_EVERY_MS};
 
 const SILENCE_MS: u64 = 2 * MARK_EVERY_MS;
 

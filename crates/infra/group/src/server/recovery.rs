@@ -6,7 +6,7 @@ use sb_replica::{Recovery, RecoveryStep, are_tails_kept};
 
 use super::Server;
 use crate::{
-    Configuration, Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness,
+    Configuration, Fence, Leader, ListedSingle, RecoveryMessage, RecoveryStatus, Signer,
     recovery::{
         given_up::unfenced_command, losses::StatusesRead, pager::EMPTY_PAGE, survey::Survey, tails::Tails,
     },
@@ -28,7 +28,8 @@ impl<L: Leader> Server<L> {
         let lacks_consent = !is_loss_accepted && survey.is_some_and(|it| it.losses.needs_consent());
         Some(match (step, losses) {
             (RecoveryStep::Refused(reason), _) => {
-                let beyond = self.reminded.filter(|(_, it)| !self.replica.reaches(it.position().index));
+                let beyond =
+                    self.rollback.reminded().filter(|(_, it)| !self.replica.reaches(it.position().index));
                 let source = beyond.map(|(witness, it)| {
                     format!(". {witness} has shown a mark of entry {}", it.position().index)
                 });
@@ -170,11 +171,7 @@ impl<L: Leader> Server<L> {
     /// It needs no leader for this: a group that has stopped may be the only one that has heard of a lost entry.
     fn show_marks(&self, host: &mut dyn Host, to: NodeId, nonce: u64) {
         if self.replica.machine().is_some() && self.replica.has_applied_its_log() {
-            let logged = Witness::logged(&self.newest.network, &self.replica, [to.group]);
-            let in_memory = self.lead.as_ref().map_or(&self.witnessed, |(lead, _)| &lead.witness);
-            let others = [&logged.aside, &in_memory.aside, &self.unprotected];
-            let others = others.into_iter().filter_map(|it| it.get(&to.group).copied());
-            let marks = logged.all(to.group).chain(in_memory.all(to.group)).chain(others).collect();
+            let marks = self.rollback.all_marks(&self.newest.network, &self.replica, to.group);
             RecoveryMessage::Marks {
                 nonce,
                 marks,

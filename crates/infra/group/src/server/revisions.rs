@@ -1,5 +1,4 @@
-//! A builder group that has missed the addition of another takes that one's bundles for its own, and could fail
-//! one that has landed. Its archives get each network file first, so its leader learns such a revision from them.
+//! Which revision of the network file a node goes by: its own copy, or its log's.
 
 use std::sync::Arc;
 
@@ -7,61 +6,73 @@ use sb_host::Host;
 use sb_protocol::wire;
 
 use super::Server;
-use crate::{Configuration, Leader};
+use crate::{Command, Configuration, Leader, RoleState};
 
-/// A leader asks for a newer file this often...
-const ASK_EVERY_MS: u64 = 1000;
-/// ...but a new one about this often, while it holds back its answers.
-const ASK_FIRST_EVERY_MS: u64 = 25;
-/// It stops holding them back after so many questions, since an archive's claim may be false.
-const MAX_FIRST_QUESTIONS: u32 = 20;
-
-/// How far one lead has come with comparing its revision to the archives'.
 #[derive(Default)]
-pub(super) struct RevisionCheck {
-    /// The newest revision that it has seen to add no builder group.
-    harmless: u64,
-    /// The uptime from which it may ask again.
-    ask_at_ms: u64,
-    questions: u32,
-    has_passed: bool,
+pub(super) struct Revisions {
+    /// The node's newest and the log's, when they were last compared.
+    compared: (u64, Option<u64>),
+    /// The last that this replica has proposed in its present lead.
+    pub(super) proposed: Option<u64>,
+    /// That of the node's own file, if it contradicts the log.
+    pub(super) refused: Option<u64>,
 }
 
 impl<L: Leader> Server<L> {
-    /// Asks the archives for a newer file, if they claim one. Says whether this lead may answer yet.
-    pub(super) fn check_revision(&mut self, host: &mut dyn Host) -> bool {
-        let (network, check) = (&self.newest.network, &mut self.revision_check);
-        let is_checked = self.lead.is_some() && network.builder(self.group).is_some();
-        // Until its archives have answered, nothing is confirmed that it could tell.
-        let Some(claimed) = is_checked.then(|| self.replica.archives_revision()).flatten() else {
-            return true;
-        };
-        if claimed <= network.revision.max(check.harmless) {
-            check.has_passed = true;
-        } else if check.ask_at_ms <= host.uptime_ms() {
-            check.has_passed |= check.questions == MAX_FIRST_QUESTIONS;
-            check.questions += u32::from(!check.has_passed);
-            let first_ms = ASK_FIRST_EVERY_MS + network.delay_ms / 4;
-            check.ask_at_ms = host.uptime_ms() + if check.has_passed { ASK_EVERY_MS } else { first_ms };
-            self.replica.ask_for_configuration(host);
+    /// Takes another revision of the node's own file, if it is newer than any that the node knows.
+    pub fn configure(&mut self, file: Configuration) {
+        if file.network.revision > self.newest.network.revision {
+            self.revisions.refused = None;
+            self.adopt(Arc::new(file));
         }
-        check.has_passed
     }
 
-    /// Takes the file that an archive has just sent, if any.
-    pub(super) fn hear_archives_file(&mut self) {
-        let Some(bytes) = self.replica.take_configuration() else { return };
-        let Ok(told) = wire::decode::<Configuration>(&bytes) else { return };
-        let is_genuine = told.network.revision > self.newest.network.revision
-            && told.may_follow(&self.newest)
-            && self.replica.machine().is_some_and(|(machine, _)| (machine.seal_check.0)(&told));
-        if is_genuine && told.network.builders.len() > self.newest.network.builders.len() {
-            // What it has yet to tell rests on the old homes. It leads again once the new file is committed.
-            self.drop_lead();
-            self.adopt(Arc::new(told));
-        } else if is_genuine {
-            // The operator says when any other change takes effect.
-            self.revision_check.harmless = self.revision_check.harmless.max(told.network.revision);
+    /// The newest revision that the node knows, from its own file or from the log.
+    pub fn newest(&self) -> &Arc<Configuration> {
+        &self.newest
+    }
+
+    /// The revision that its group decides by, as far as this replica has applied the log.
+    pub fn committed(&self) -> Option<&Arc<Configuration>> {
+        self.replica.machine()?.0.configuration.as_ref()
+    }
+
+    pub(super) fn adopt(&mut self, newest: Arc<Configuration>) {
+        self.review_recovery(&newest);
+        self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
+        self.archive_sets = newest.archives();
+        if let Some(set) = self.archive_sets.serving(self.group) {
+            self.replica.set_archives(set, &self.key);
+        }
+        self.newest = newest;
+        self.hints.forget();
+    }
+
+    /// Learns a revision that the node has missed from the log. As leader, commits one that the log
+    /// lacks, and only then begins to serve.
+    pub(super) fn follow_configuration(&mut self, host: &mut dyn Host) {
+        let committed = self.committed().map(|it| it.network.revision);
+        let pair = (self.newest.network.revision, committed);
+        if std::mem::replace(&mut self.revisions.compared, pair) != pair
+            && let Some(logged) = self.committed().cloned()
+        {
+            self.replica.promote_only(logged.network.members(self.group).unwrap_or_default());
+            if !self.newest.may_follow(&logged) {
+                self.revisions.refused = Some(pair.0).filter(|&own| own >= logged.network.revision);
+                self.adopt(logged);
+            }
+        }
+        if !self.replica.is_leading() {
+            return;
+        }
+        let revision = self.newest.network.revision;
+        if committed != Some(revision) {
+            if self.revisions.proposed.replace(revision) != Some(revision) {
+                let command = Command::<<L::RoleState as RoleState>::Command>::Configure(self.newest.clone());
+                self.replica.propose(wire::encode(&(0u64, command)));
+            }
+        } else if self.lead.is_none() {
+            self.take_lead(host);
         }
     }
 }

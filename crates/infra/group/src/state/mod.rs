@@ -1,5 +1,6 @@
 //! The replicated state that all groups share, and its stored forms.
 
+pub(crate) mod command;
 pub(crate) mod configuration;
 pub(crate) mod format;
 pub(crate) mod inspect;

@@ -41,7 +41,47 @@ impl ExpiryLimits {
     }
 }
 
+/// What the times say of a checked transaction that asks to be saved.
+pub(crate) enum TimeVerdict {
+    Save,
+    Refuse(Refusal),
+    /// It is left out of the entry, and then [refused](ExpiryLimits::refusal), unless an earlier copy has been saved by then.
+    Expired,
+    /// Rule 10: it would not be final in time, since its check was slow or the time is about to overtake it.
+    TooLate,
+}
+
+/// The times by which the transactions of one call are [judged](Context::judge_by_time).
+pub(crate) struct SavingLimits {
+    expired_ms: u64,
+    overtaken_ms: u64,
+    latest_expiry_s: u64,
+}
+
 impl<L: Leader> Context<'_, L> {
+    /// For transactions whose first cut would come at the uptime `cut_ms`.
+    pub(crate) fn saving_limits(&self, cut_ms: u64) -> SavingLimits {
+        // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
+        let earliest_ms = self.earliest_ms().max(self.foreseen_ms()).max(self.archives_time_ms());
+        let overtaken_ms = self.overtaken_ms(cut_ms);
+        let expired_ms = earliest_ms.max(overtaken_ms.min(self.witnessed_ms())).max(self.disputed_ms());
+        SavingLimits { expired_ms, overtaken_ms, latest_expiry_s: self.latest_expiry_s() }
+    }
+
+    /// Whether to save `id`. It `is_late` if its check has taken so long that it would not be final in time.
+    pub(crate) fn judge_by_time(&self, limits: &SavingLimits, id: &BundleId, is_late: bool) -> TimeVerdict {
+        // It may have been saved before a step back of the time, and then its sender must hear that.
+        if u64::from(id.expiry_s()) > limits.latest_expiry_s && self.could_be_saved(id) {
+            TimeVerdict::Refuse(Refusal::LivesTooLong)
+        } else if id.is_expired_at(limits.expired_ms) && self.is_new(id) {
+            TimeVerdict::Expired
+        } else if (is_late || id.is_expired_at(limits.overtaken_ms)) && self.is_new(id) {
+            TimeVerdict::TooLate
+        } else {
+            TimeVerdict::Save
+        }
+    }
+
     /// The time that has passed by its witnesses, even if the group's own has not.
     pub fn earliest_ms(&self) -> u64 {
         self.bounds().earliest_ms.max(self.passed_ms())
@@ -107,13 +147,13 @@ impl<L: Leader> Context<'_, L> {
     }
 
     /// The time that most of its witnesses have reached, by their last word, or 0.
-    pub(crate) fn witnessed_ms(&self) -> u64 {
+    fn witnessed_ms(&self) -> u64 {
         self.bounds_at_the_cut().witnessed_ms
     }
 
     /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
     /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
-    pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
+    fn overtaken_ms(&self, cut_ms: u64) -> u64 {
         if !self.saves_singles() {
             return 0;
         }
@@ -124,7 +164,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// While its witnesses deny a ledger's time, the start of the last slot that a new single may need. Otherwise 0.
     /// One that expires before that might neither land nor fail.
-    pub(crate) fn disputed_ms(&self) -> u64 {
+    fn disputed_ms(&self) -> u64 {
         if !self.saves_singles() {
             return 0;
         }
@@ -133,14 +173,14 @@ impl<L: Leader> Context<'_, L> {
     }
 
     /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
-    pub(crate) fn foreseen_ms(&self) -> u64 {
+    fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
         foreseen_ms.and_then(|it| Some(it.min(self.gateways_time().gateways_from_ms?))).unwrap_or(0)
     }
 
     /// A second before the time that most gateways and most archives have reached, or 0. They may have just stepped,
     /// so this only refuses new transactions.
-    pub(crate) fn archives_time_ms(&self) -> u64 {
+    fn archives_time_ms(&self) -> u64 {
         let archives_ms = self.replica.archives_time_ms(self.host.uptime_ms());
         archives_ms.min(self.gateways_time().gateways_from_ms).map_or(0, |it| it.saturating_sub(AGREEMENT_MS))
     }

@@ -5,6 +5,8 @@
 
 use std::cell::Cell;
 
+use sb_replica::{Machine, Replica};
+
 use crate::{Command, Context, Leader, OutsideTime, time::running::AGREEMENT_MS};
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
@@ -35,6 +37,17 @@ impl LeaderClock {
             has_saved_by_own_time: false,
         }
     }
+
+    /// The group's time at the uptime `now_ms`, which must be the last that was read.
+    pub(crate) fn time_at<M: Machine>(&self, replica: &Replica<M>, now_ms: u64) -> u64 {
+        let (time_ms, at_ms) = self.taken.get();
+        let (agreed_ms, slowed_ms) = (replica.time_at(now_ms), time_ms + (now_ms - at_ms) * 19 / 20);
+        // Every reading counts, since time passes within a turn and the replicas' time may fall in the next.
+        if agreed_ms >= slowed_ms {
+            self.taken.set((agreed_ms, now_ms));
+        }
+        agreed_ms.max(slowed_ms)
+    }
 }
 
 impl<L: Leader> Context<'_, L> {
@@ -45,13 +58,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// The same at the uptime `now_ms`, which must be the last that was read.
     pub(crate) fn time_at(&self, now_ms: u64) -> u64 {
-        let (time_ms, at_ms) = self.resources.clock.taken.get();
-        let (agreed_ms, slowed_ms) = (self.replica.time_at(now_ms), time_ms + (now_ms - at_ms) * 19 / 20);
-        // Every reading counts, since time passes within a turn and the replicas' time may fall in the next.
-        if agreed_ms >= slowed_ms {
-            self.resources.clock.taken.set((agreed_ms, now_ms));
-        }
-        agreed_ms.max(slowed_ms)
+        self.resources.clock.time_at(self.replica, now_ms)
     }
 
     /// Steps back to the replicas' time, if that is too far behind to be met by running slow.

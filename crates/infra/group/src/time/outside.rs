@@ -8,9 +8,10 @@ use std::{cell::Cell, collections::BTreeMap};
 
 use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
+use sb_replica::Replica;
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Recount, rollback::witness::witness_groups};
+use crate::{GroupMachine, Message, Recount, RoleState, rollback::witness::witness_groups};
 
 /// Between a witness's readings.
 const TELL_EVERY_MS: u64 = 500;
@@ -27,6 +28,14 @@ pub struct TimeReading {
     /// A group's time, less the steps forward that it doubts. From a gateway, a time that it once had in common with
     /// the group that it tells, plus its uptime since, or 0.
     pub believed_ms: u64,
+}
+
+impl TimeReading {
+    /// What `replica` tells the groups that its own is a witness of.
+    pub(crate) fn of<C: RoleState>(host: &dyn Host, replica: &Replica<GroupMachine<C>>) -> Option<Self> {
+        let (time_ms, (machine, _)) = (replica.time_ms(host), replica.machine()?);
+        Some(Self { time_ms, believed_ms: machine.running.believed_ms().min(time_ms) })
+    }
 }
 
 /// What most witnesses say of the time at one moment. Each is `None` if too few were heard.

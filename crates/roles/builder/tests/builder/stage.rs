@@ -310,7 +310,7 @@ impl Stage {
             if let Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. }) = message {
                 replies.push((
                     to,
-                    Message::WitnessMessage(WitnessMessage::Swear { nonce, held: None, has_been_led: true }),
+                    Message::WitnessMessage(WitnessMessage::Answer { nonce, held: None, has_been_led: true }),
                 ));
             } else if let Some(ledger) = self.ledgers.get_mut(&to.group).filter(|it| it.is_up && it.id == to)
             {

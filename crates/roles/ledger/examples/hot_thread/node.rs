@@ -97,7 +97,7 @@ impl Node {
                 }
                 // A replica serves only once a witness has said that its group has lost nothing.
                 Ok(Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. })) => {
-                    let oath = WitnessMessage::Swear { nonce, held: None, has_been_led: true };
+                    let oath = WitnessMessage::Answer { nonce, held: None, has_been_led: true };
                     self.work(step, Some((to, wire::encode(&Message::WitnessMessage(oath)).into())));
                 }
                 _ => {}

@@ -46,7 +46,7 @@ impl Machine {
             Ok(Message::WitnessMessage(WitnessMessage::Keep { signed, .. })) => self.mark = Some(signed),
             Ok(Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. })) => self
                 .oaths
-                .push_back((to, WitnessMessage::Swear { nonce, held: self.mark, has_been_led: true })),
+                .push_back((to, WitnessMessage::Answer { nonce, held: self.mark, has_been_led: true })),
             _ => {}
         }
     }

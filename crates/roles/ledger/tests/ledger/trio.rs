@@ -89,7 +89,7 @@ impl Trio {
                             self.deliver(replica(number), to.number, channel, wire::encode(&it))
                         }),
                         Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. }) => {
-                            let oath = WitnessMessage::Swear { nonce, held: None, has_been_led: true };
+                            let oath = WitnessMessage::Answer { nonce, held: None, has_been_led: true };
                             self.deliver(to, number, channel, wire::encode(&Message::WitnessMessage(oath)));
                         }
                         message => heard.push((number, message)),

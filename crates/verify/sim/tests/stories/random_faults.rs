@@ -260,7 +260,7 @@ fn an_added_ledger_begins_after_any_false_oaths_and_never_begins_again() {
                 let oaths = Rc::new(RefCell::new(Vec::new()));
                 let kept = oaths.clone();
                 story.lose(move |_, from, to, message| match message {
-                    Some(&Message::WitnessMessage(WitnessMessage::Swear { nonce, .. }))
+                    Some(&Message::WitnessMessage(WitnessMessage::Answer { nonce, .. }))
                         if from.group == BUILDER =>
                     {
                         kept.borrow_mut().push((from, to, nonce));
@@ -275,7 +275,7 @@ fn an_added_ledger_begins_after_any_false_oaths_and_never_begins_again() {
                     story.forge(
                         from,
                         to,
-                        &Message::WitnessMessage(WitnessMessage::Swear {
+                        &Message::WitnessMessage(WitnessMessage::Answer {
                             nonce,
                             held: None,
                             has_been_led: false,

@@ -124,7 +124,7 @@ fn a_witness_that_is_behind_its_own_group_vouches_for_nothing() {
     lose_a_payment(&mut story, &EVERYONE);
     // The ledger hears none of its peers. Nobody vouches for it, so it stays behind.
     story.lose(move |_, from, to, message| {
-        let is_oath = matches!(message, Some(Message::WitnessMessage(WitnessMessage::Swear { .. })));
+        let is_oath = matches!(message, Some(Message::WitnessMessage(WitnessMessage::Answer { .. })));
         (from.group == BUILDER && from != behind && to.group != BUILDER) || (is_oath && to.group == BUILDER)
     });
     boot(&mut story, &[CASH, TICKETS, GATEWAYS]);
@@ -177,7 +177,7 @@ fn an_oath_that_was_sworn_at_an_earlier_start_counts_for_nothing() {
     let oaths = Rc::new(RefCell::new(Vec::new()));
     let heard = oaths.clone();
     story.lose(move |_, from, to, message| {
-        if let Some(oath @ Message::WitnessMessage(WitnessMessage::Swear { .. })) = message {
+        if let Some(oath @ Message::WitnessMessage(WitnessMessage::Answer { .. })) = message {
             heard.borrow_mut().push((from, to, oath.clone()));
         }
         false
@@ -559,7 +559,7 @@ fn a_new_network_outlasts_a_power_cut_while_only_one_side_has_marks_of_the_other
             story.lose(move |_, from, to, message| {
                 let is_question =
                     matches!(message, Some(Message::WitnessMessage(WitnessMessage::Ask { .. })));
-                let is_oath = matches!(message, Some(Message::WitnessMessage(WitnessMessage::Swear { .. })));
+                let is_oath = matches!(message, Some(Message::WitnessMessage(WitnessMessage::Answer { .. })));
                 deaf.contains(&to.group) && from.group != to.group && !is_question && !is_oath
             });
             story.wait_ms(cut_after_ms);
@@ -693,10 +693,10 @@ fn an_added_ledger_begins_though_an_overridden_builder_group_has_once_sworn_that
     let lies = Rc::new(RefCell::new(Vec::new()));
     let told = lies.clone();
     story.lose(move |_, from, to, message| match message {
-        Some(&Message::WitnessMessage(WitnessMessage::Swear { nonce, held, .. }))
+        Some(&Message::WitnessMessage(WitnessMessage::Answer { nonce, held, .. }))
             if from.group == BUILDER =>
         {
-            told.borrow_mut().push((from, to, WitnessMessage::Swear { nonce, held, has_been_led: false }));
+            told.borrow_mut().push((from, to, WitnessMessage::Answer { nonce, held, has_been_led: false }));
             true
         }
         _ => false,

@@ -1,0 +1,269 @@
+//! A call to save, from its arrival to its acknowledgement: room, signatures, times, and the log.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use sb_host::Point;
+use sb_protocol::{CheckedBundle, Refusal, SignedBundle, Status};
+use sb_store::StoreError;
+
+use super::{Awaited, Leadership, pulses::NextPulse};
+use crate::{
+    Admitted, Applicant, BUNDLE_LOG, Call, Command, Context, Holding, Leader, Response, Rule, Verdicts,
+    history::room::Lack,
+    overload::admission::{Gathered, Saving, Terms, gather_ms},
+    state::second_check::SECOND_CHECK_FORMAT,
+    time::expiry::TimeVerdict,
+};
+
+/// A builder group whose state has waited this long for the archives, and two round trips, refuses bundles. It could
+/// not acknowledge them, and each would add to the log that it must keep.
+const MAX_UNARCHIVED_MS: u64 = 1000;
+/// A call to save waits for the role for so long at most, which is well within its gateway's patience...
+const MAX_HELD_MS: u64 = 1000;
+/// ...and the role is asked again this often.
+const HELD_STEP_MS: u64 = 5;
+/// An entry waits for up to this long for calls whose signatures are still being checked.
+const LINGER_MS: u64 = 4;
+
+/// Why a batch of signatures is being checked.
+pub(crate) enum Checking {
+    ToSave(ToSave),
+    ForRole(Call),
+}
+
+/// A call to save, whose bundles are being checked.
+pub(crate) struct ToSave {
+    call: Call,
+    watch: bool,
+    arrived_ms: u64,
+    /// For each of its bundles.
+    terms: Vec<Result<Terms, Refusal>>,
+    /// The weight of those that are not refused.
+    taken: usize,
+}
+
+/// A [`Request::Save`] that has not been looked at.
+pub(super) struct Save {
+    pub(super) call: Call,
+    pub(super) arrived_ms: u64,
+    pub(super) bundles: Vec<SignedBundle>,
+    pub(super) watch: bool,
+    pub(super) within_ms: Vec<u32>,
+    pub(super) senders: Vec<Holding>,
+}
+
+impl Save {
+    /// Whether it has no busy sender's bundle, as far as its gateway says.
+    fn is_light(&self) -> bool {
+        self.senders.iter().all(|sender| sender.is_light())
+    }
+}
+
+impl<L: Leader> Leadership<L> {
+    /// Takes a call in now, unless the role has more urgent work and the call is a busy sender's.
+    pub(super) fn save(&mut self, cx: &mut Context<L>, save: Save) {
+        let gateway = save.call.from.number;
+        let is_early = !self.held.is_empty() || !self.role.is_ready_for_more();
+        if !is_early || save.is_light() || !self.held_space.has_room(gateway, gateway.into(), 1) {
+            return self.take_in(cx, save);
+        }
+        let weight = save.bundles.iter().map(|signed| signed.bundle.weight()).sum();
+        self.held_space.take(gateway, gateway.into(), weight);
+        self.held.push_back((save, weight));
+    }
+
+    /// Returns when to be called again.
+    pub(super) fn take_in_held(&mut self, cx: &mut Context<L>) -> u64 {
+        let now_ms = cx.host.uptime_ms();
+        while let Some((save, weight)) = self.held.pop_front_if(|(save, _)| {
+            self.role.is_ready_for_more() || now_ms >= save.arrived_ms + MAX_HELD_MS
+        }) {
+            self.held_space.give_back(save.call.from.number.into(), weight);
+            self.take_in(cx, save);
+        }
+        if self.held.is_empty() { u64::MAX } else { now_ms + HELD_STEP_MS }
+    }
+
+    /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
+    fn take_in(&mut self, cx: &mut Context<L>, save: Save) {
+        let is_urgent = cx.saves_singles() || save.is_light();
+        let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
+        let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), next_cut_ms(cx), call.from.number);
+        let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
+        if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
+            cx.host.reach(Point::Overloaded);
+            return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
+        }
+        let lacks_room = self.lack_of_room.is_some_and(|it| it == Lack::OfReplicas || !cx.saves_singles());
+        let is_full =
+            lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
+        let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
+        bundles.retain(|SignedBundle { bundle, .. }| {
+            let within_ms = within_ms.get(terms.len());
+            let last_cut_ms = within_ms.map_or(u64::MAX, |&ms| arrived_ms + u64::from(ms));
+            let (sender, saving) = (senders.get(terms.len()).copied(), self.saving.held() + taken);
+            let room = if is_full {
+                Err(self.overloaded_by.refuse(Rule::Space))
+            } else if next_cut_ms > last_cut_ms {
+                Err(self.overloaded_by.refuse(Rule::Delay))
+            } else {
+                // What the role lacks comes free only with a slot.
+                self.role.find_room(cx, Applicant { bundle, sender, saving }).map_err(|rule| {
+                    self.overloaded_by.add(rule, 1);
+                    Refusal::Overloaded { retry_after_ms: cx.network.slot_ms }
+                })
+            };
+            let fits = room.is_ok();
+            taken += if fits { bundle.weight() } else { 0 };
+            terms.push(room.map(|()| Terms { last_cut_ms, sender }));
+            fits
+        });
+        if bundles.len() < terms.len() {
+            cx.host.reach(Point::Overloaded);
+        }
+        if bundles.is_empty() {
+            let refusals = terms.into_iter().filter_map(Result::err);
+            return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
+        }
+        self.saving.take(gateway, gateway.into(), taken);
+        cx.check_for(Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken }), bundles, is_urgent);
+    }
+
+    pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
+        // Another processor has made them.
+        CheckedBundle::warm(verdicts.iter().flatten().map(|it| &**it));
+        let ToSave { call, watch, arrived_ms, terms, taken } = match purpose {
+            Checking::ToSave(to_save) => to_save,
+            Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
+        };
+        let next_cut_ms = next_cut_ms(cx);
+        let limits = cx.saving_limits(next_cut_ms);
+        let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
+        let mut unfit = BTreeMap::new();
+        let mut judge = |terms: Result<Terms, Refusal>| {
+            let terms @ Terms { sender, .. } = terms?;
+            let last_cut_ms = terms.last_cut_after_check_ms(arrived_ms..checked_ms, cx.network.slot_ms);
+            let bundle = checked.next().expect("a verdict for each taken")?;
+            if !cx.is_home(&bundle.id) {
+                // The gateway has yet to hear of a new builder group, or that is only announced.
+                return Err(Rule::Delay.refusal());
+            }
+            let is_late = next_cut_ms > last_cut_ms || self.latecomers.includes(&bundle.id, arrived_ms);
+            match (cx.judge_by_time(&limits, &bundle.id, is_late), bundle.bundle.check_new(cx.format())) {
+                (TimeVerdict::Refuse(refusal), _) => return Err(refusal),
+                (TimeVerdict::Expired, _) => return Ok(bundle.id),
+                // It is left out like one that has expired, since an earlier copy may be from before the rule that it breaks.
+                (_, Err(refusal)) => {
+                    unfit.insert(bundle.id, refusal);
+                    return Ok(bundle.id);
+                }
+                (TimeVerdict::TooLate, Ok(())) => {
+                    if is_late {
+                        self.latecomers.add(bundle.id, cx.host.uptime_ms());
+                    }
+                    return Err(self.overloaded_by.refuse(Rule::Delay));
+                }
+                (TimeVerdict::Save, Ok(())) => {}
+            }
+            self.role.admit(cx, &bundle).inspect_err(|refusal| {
+                self.overloaded_by.add(Rule::Space, matches!(refusal, Refusal::Overloaded { .. }).into());
+            })?;
+            let id = bundle.id;
+            self.gathered.weight += bundle.weight();
+            self.gathered.bundles.push(Admitted { bundle, sender });
+            Ok(id)
+        };
+        let verdicts = terms.into_iter().map(&mut judge).collect();
+        if !self.gathered.bundles.is_empty() {
+            cx.note_saving();
+        }
+        self.gathered.by_ms.get_or_insert(next_cut_ms);
+        self.gathered.calls.push(Saving { call, watch, taken, verdicts, unfit });
+        if self.gathered.is_full() {
+            self.flush(cx);
+        }
+    }
+
+    pub(super) fn flush_when_due(&mut self, cx: &mut Context<L>) -> u64 {
+        if self.gathered.calls.is_empty() && !self.role.has_gathered() {
+            return u64::MAX;
+        }
+        // What must still cross the network before it is due has to start that much earlier.
+        let until_due_ms = self.role.until_due_ms(cx).saturating_sub(3 * cx.network.delay_ms);
+        let gap_ms = gather_ms(cx.network, until_due_ms);
+        // The calls of one beat come together, and their checks end one after the other.
+        let since_ms = *self.gathered.since_ms.get_or_insert(cx.host.uptime_ms());
+        let linger_ms = if cx.resources.checkers.are_busy() { LINGER_MS.min(gap_ms) } else { 0 };
+        // Each caller comes to this ledger at another moment of its round.
+        let linger_ms =
+            linger_ms.max(if cx.saves_singles() { cx.network.round_ms().min(gap_ms / 4) } else { 0 });
+        let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms).max(self.role.hushed_until_ms());
+        let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
+        if cx.host.uptime_ms() < due_ms {
+            return due_ms;
+        }
+        self.flush(cx);
+        u64::MAX
+    }
+
+    pub(super) fn flush(&mut self, cx: &mut Context<L>) {
+        self.flushed_ms = cx.host.uptime_ms();
+        let Gathered { mut bundles, calls, .. } = mem::take(&mut self.gathered);
+        if !calls.is_empty() {
+            // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
+            let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
+            bundles.retain(|it| u64::from(it.bundle.id.expiry_s()) <= latest_expiry_s);
+            let checked = Vec::from_iter(bundles.iter().map(|it| it.bundle.clone()));
+            let save = if cx.saves_singles() && cx.machine().0.format.number >= SECOND_CHECK_FORMAT {
+                let count = self.second_checks.take(&checked, self.flushed_ms);
+                Command::VerifyAndSave(checked, count)
+            } else {
+                Command::Save(checked)
+            };
+            let proposal_id = cx.propose_bundles(save);
+            self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
+        }
+        // After the entry, so that whatever has expired by its time has by the role's too.
+        self.role.flush(cx, &bundles);
+    }
+
+    /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
+    /// left out for its expiry or as unfit, and one that is pruned may never have been saved.
+    pub(super) fn acknowledge(
+        &mut self,
+        cx: &mut Context<L>,
+        Saving { call, watch, taken, verdicts, unfit }: Saving,
+    ) {
+        self.saving.give_back(call.from.number.into(), taken);
+        let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
+        let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
+        self.tell(cx, (call, None), ids, watch, move |statuses| {
+            // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
+            let unless_moved =
+                |read| if let Err(StoreError::Moved) = read { Ok(None) } else { read.map(Some) };
+            let mut statuses = statuses.map(unless_moved).collect::<Result<Vec<_>, _>>()?.into_iter();
+            let results =
+                verdicts.iter().cloned().map(|verdict| match (verdict?, statuses.next().flatten()) {
+                    (id, None) => Ok((id, Status::Pruned)),
+                    (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
+                    (id, Some(Status::Unknown)) if unfit.contains_key(&id) => Err(unfit[&id].clone()),
+                    (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
+                        Err(limits.refusal(&id, status))
+                    }
+                    (id, Some(status)) => {
+                        tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
+                        Ok((id, status))
+                    }
+                });
+            Ok(Response::Saved(results.collect()))
+        });
+    }
+}
+
+/// The uptime at which the next slot begins.
+fn next_cut_ms<L: Leader>(cx: &Context<L>) -> u64 {
+    cx.uptime_at(cx.slot() + 1, 0)
+}
