@@ -1,7 +1,7 @@
 //! Promise 5, and the waits of bundles, while a leader has a very bad link. A majority of its group are well, and
 //! connected to each other and to a gateway throughout.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 use sb_client::{
     ApiError,
@@ -410,6 +410,69 @@ fn bundles_land_though_a_ledgers_leader_gets_no_large_call_and_it_says_why_it_ha
     assert!(matches!(story.status(id), Status::Applied { .. }));
     let said = troubles(&story, LEADER);
     assert!(said.contains("passed the lead on, since the calls of builder-0 keep getting lost"), "{said}");
+}
+
+/// As on TCP, all that follows a large call on its connection is lost with it, until that is made again. So the
+/// caller finds each way silent in turn, and no ping ever asks after a call by the way that the call went.
+fn stall_connections_at_large_calls(story: &mut Story) {
+    let mut stalled_until_ms = BTreeMap::new();
+    story.lose(move |now_ms, from, to, message| {
+        if to != LEADER || message.is_none() {
+            return false;
+        }
+        let until_ms = stalled_until_ms.entry(from).or_insert(0);
+        if now_ms >= *until_ms && is_large(from, message) {
+            *until_ms = now_ms + 1200;
+        }
+        now_ms < *until_ms
+    });
+}
+
+#[test]
+fn bundles_land_though_each_large_call_stalls_its_connection_to_a_ledgers_leader() {
+    let fees = Name::new("payments-1");
+    let waits_ms = Vec::from_iter((0..1000).step_by(100).map(|age_ms| {
+        let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+        let (mut story, alice) = (Story::start(0, network, Story::genesis(2, 1000)), Story::user(1));
+        story.make_leader(LEADER);
+        story.wait_ms(2000);
+        story.wait_until_slot_age(age_ms);
+        stall_connections_at_large_calls(&mut story);
+        let steps = [CASH, fees].map(|it| Step::transfer(it, alice.address(), Address([7; 20]), 1));
+        let (bundle, sent_ms) = (story.sign(&alice, 60, steps.into()), story.now_ms());
+        let id = story.send(&bundle).unwrap();
+        while !matches!(story.status(id), Status::Applied { .. }) && story.now_ms() < sent_ms + FAULT_MS {
+            story.wait_ms(50);
+        }
+        story.now_ms() - sent_ms
+    }));
+    assert!(waits_ms.iter().all(|&ms| ms <= 3000), "the waits, in ms: {waits_ms:?}");
+}
+
+#[test]
+fn a_gateway_whose_every_connection_stalls_moves_the_lead_as_soon_as_one_is_made_again() {
+    for age_ms in (0..1000).step_by(100) {
+        let (mut story, alice) = (start(0, 3), Story::user(1));
+        story.wait_ms(age_ms);
+        stall_connections_at_large_calls(&mut story);
+        let single =
+            story.sign(&alice, 300, vec![Step::transfer(CASH, alice.address(), Address([7; 20]), 1)]);
+        story.begin(0, SendBundle { bundle: single.into() });
+        story.wait_ms(1500);
+        assert_ne!(story.leader(CASH), LEADER, "sent {age_ms} ms into the slot");
+    }
+}
+
+// Known issue: no complaint can reach the leader until a stalled connection is made again.
+#[test]
+#[should_panic(expected = "the longest waits")]
+fn singles_are_in_time_though_each_large_call_stalls_its_connection_to_the_leader() {
+    assert_in_time((0..1000).step_by(100).map(|age_ms| {
+        let mut story = start(0, 3);
+        story.wait_ms(age_ms);
+        stall_connections_at_large_calls(&mut story);
+        send_singles(&mut story)
+    }));
 }
 
 /// No leader would do better for that gateway.

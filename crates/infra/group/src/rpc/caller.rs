@@ -90,6 +90,8 @@ struct Call<T> {
     attempts: u64,
     /// The serial of its last attempt.
     serial: Option<u64>,
+    /// The serial of its first attempt at the present leader, and when that was sent.
+    first: Option<(u64, u64)>,
     /// It is not sent until the caller's state is confirmed up to this index.
     rests_on: u64,
 }
@@ -114,6 +116,17 @@ struct Leader {
     least_trip_ms: Option<u64>,
     pulse: Pulse,
     losses: LossCount,
+}
+
+/// The calls that a pong says its leader lacks.
+#[derive(Default)]
+struct Missing {
+    /// The numbers of those to send again.
+    again: Vec<u64>,
+    /// How many are lost, and not merely overtaken.
+    lost: usize,
+    /// Whether the present way has lost one.
+    blames_way: bool,
 }
 
 struct Group<T> {
@@ -220,7 +233,8 @@ impl<T> Caller<T> {
     ) -> CallId {
         self.counter += SERIALS_PER_CALL;
         let id = CallId { group, number: self.counter };
-        let call = Call { tag, request: Arc::new(request), attempts: 0, serial: None, rests_on: index };
+        let request = Arc::new(request);
+        let call = Call { tag, request, attempts: 0, serial: None, first: None, rests_on: index };
         self.groups.get_mut(&group).expect("a group of the network").calls.insert(id.number, call);
         if self.leader(host, group).is_some() {
             self.attempt(host, id);
@@ -405,18 +419,13 @@ impl<T> Caller<T> {
                     }
                     // A pong that came another way than a call or a notice may merely have overtaken it.
                     let is_same_way = route == leader.route;
-                    let is_settled = |sent_ms: u64| sent_ms > leader.routed_ms + overdue_ms;
-                    let mut has_lost = is_same_way && stamp.notices > seen && is_settled(pinged_ms);
-                    // No ping has asked after an attempt that is not yet overdue.
-                    let forgotten = forgotten.iter().filter_map(|serial| group.attempts.get(serial));
-                    let mut lost_calls = 0;
-                    for &(number, sent_ms) in forgotten.filter(|it| now_ms >= it.1 + overdue_ms) {
-                        again.extend((is_same_way || sent_ms < leader.routed_ms).then_some(number));
-                        // One that has just gone by another way may still be queued there, as happens in an overload.
-                        let is_long_gone = sent_ms < leader.routed_ms && now_ms >= sent_ms + LOSING_MS;
-                        lost_calls += usize::from(is_same_way && sent_ms >= leader.routed_ms || is_long_gone);
-                        has_lost |= is_same_way && is_settled(sent_ms);
-                    }
+                    let has_lost_notice =
+                        is_same_way && stamp.notices > seen && leader.is_settled_at(pinged_ms, overdue_ms);
+                    let missing =
+                        group.missing(&BTreeSet::from_iter(forgotten), is_same_way, now_ms, overdue_ms);
+                    let (lost_calls, has_lost) = (missing.lost, has_lost_notice || missing.blames_way);
+                    again = missing.again;
+                    let leader = group.leader.as_mut().expect("just heard");
                     // A near builder has time to send a call again.
                     let seeks_ways = self.id.is_gateway() || is_far(&self.network);
                     if has_lost && seeks_ways {
@@ -424,10 +433,11 @@ impl<T> Caller<T> {
                     }
                     // It goes ahead of the calls, which may be what stalls the connection.
                     let is_last_way = !seeks_ways || leader.route.relays() > 0;
-                    if can_serve
-                        && lost_calls > 0
-                        && leader.losses.lost(lost_calls, is_last_way, now_ms, self.network.delay_ms)
-                    {
+                    // Calls that may only be late show for how long this has gone on, but it takes a lost one to complain.
+                    let has_lasted = can_serve
+                        && !again.is_empty()
+                        && leader.losses.lost(again.len(), is_last_way, now_ms, self.network.delay_ms);
+                    if has_lasted && lost_calls > 0 {
                         leader.complain(host, Complaint::Failing);
                     } else if is_same_way && is_too_long(&self.network, &route, self.id) {
                         leader.complain(host, Complaint::Detour);
@@ -510,6 +520,7 @@ impl<T> Caller<T> {
         }
         let serial = id.number + call.attempts % SERIALS_PER_CALL;
         call.attempts += 1;
+        call.first.get_or_insert((serial, host.uptime_ms()));
         call.serial.replace(serial).map(|superseded| group.attempts.remove(&superseded));
         group.attempts.insert(serial, (id.number, host.uptime_ms()));
         let leader = group.leader.as_ref().expect("a known leader");
@@ -559,7 +570,11 @@ impl<T> Caller<T> {
             }
             group.pinged_ms = now_ms;
             let overdue = group.attempts.iter().filter(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
-            let awaited = overdue.map(|(&serial, _)| serial).chain([TIME_SERIAL + now_ms]).collect();
+            let serials = overdue.flat_map(|(&last, (number, _))| {
+                let first = group.calls[number].first.map(|(serial, _)| serial);
+                first.filter(|&serial| serial != last).into_iter().chain([last])
+            });
+            let awaited = serials.chain([TIME_SERIAL + now_ms]).collect();
             group.is_served_directly = leader.is_some_and(|it| it.route.relays() == 0);
             let ping = Message::Ping {
                 awaited,
@@ -583,7 +598,21 @@ impl<T> Caller<T> {
     }
 }
 
+impl<T> Call<T> {
+    /// Whether the leader lacks even its first attempt, long after that was sent. The last attempt cannot show this:
+    /// a call that stalls each connection is sent anew by the next way before it is old.
+    fn has_never_arrived(&self, forgotten: &BTreeSet<u64>, now_ms: u64) -> bool {
+        self.first
+            .is_some_and(|(serial, sent_ms)| now_ms >= sent_ms + LOSING_MS && forgotten.contains(&serial))
+    }
+}
+
 impl Leader {
+    /// Whether all that had gone by an earlier way was overdue at `at_ms`.
+    fn is_settled_at(&self, at_ms: u64, overdue_ms: u64) -> bool {
+        at_ms > self.routed_ms + overdue_ms
+    }
+
     fn complain(&self, host: &mut dyn Host, complaint: Complaint) {
         self.route.send(host, &Message::Complaint { session: self.stamp.session, complaint });
     }
@@ -620,8 +649,30 @@ impl Leader {
 }
 
 impl<T> Group<T> {
+    /// Sorts the attempts that a pong calls `forgotten`. It came by the way that calls now go, or by another.
+    fn missing(&self, forgotten: &BTreeSet<u64>, is_same_way: bool, now_ms: u64, overdue_ms: u64) -> Missing {
+        let leader = self.leader.as_ref().expect("it has sent the pong");
+        let attempts = forgotten.iter().filter_map(|serial| self.attempts.get(serial));
+        let mut missing = Missing::default();
+        // No ping has asked after an attempt that is not yet overdue.
+        for &(number, sent_ms) in attempts.filter(|it| now_ms >= it.1 + overdue_ms) {
+            let went_another_way = sent_ms < leader.routed_ms;
+            missing.again.extend((is_same_way || went_another_way).then_some(number));
+            // One that has just gone by another way may still be queued there, as happens in an overload.
+            let is_lost = if went_another_way {
+                self.calls[&number].has_never_arrived(forgotten, now_ms)
+            } else {
+                is_same_way
+            };
+            missing.lost += usize::from(is_lost);
+            missing.blames_way |= is_same_way && leader.is_settled_at(sent_ms, overdue_ms);
+        }
+        missing
+    }
+
     /// A pong is cheap and the calls are not. After two leaders in a row, a ping finds what is lost.
     fn calls_for_new_leader(&mut self, now_ms: u64) -> Vec<u64> {
+        self.calls.values_mut().for_each(|call| call.first = None);
         if now_ms < self.may_resend_all_ms {
             return Vec::new();
         }
