@@ -1,17 +1,18 @@
-"""Saves small networks as a release left them, with all that they had answered, for `upgrades.rs` to open.
+"""Saves small networks as a release left them, with all that they had answered, for `tests/operations/specimens/` to open.
 
-    python3 scripts/make_specimens.py RELEASED_BINARY OUTPUT_FOLDER [SPECIMEN...]
+    python3 scripts/make_specimens.py RELEASED_BINARY OUTPUT_FOLDER [--previous BINARY] [--only SPECIMEN...]
 
-Each specimen is a `.tar.xz` of `operator/`, `hosts/`, one `machine-N/` for each host, and `told.json`.
-Its keys are drawn here, and protect nothing.
+Each specimen is a `.tar.xz` of `operator/`, `hosts/`, one `machine-N/` for each host, the history `store/` and any `mirror/`,
+`backups/`, `index/` and `told.json`. Its keys are drawn here, and protect nothing. `switched` needs the release before, too.
+It takes 0.2.0 or later, and the packages of `examples/requirements.txt`. The script's version of 0.3.0 made those of format 8.
 """
 
+import argparse
 import json
 import os
 import re
 import signal
 import subprocess
-import sys
 import tarfile
 import tempfile
 import threading
@@ -23,44 +24,68 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from eth_account import Account
+
 HOSTS = range(3)
-LEDGERS = ("payments-0", "ticketing-0")
+EVM = "payments-evm"
+LEDGERS = ("payments-0", "ticketing-0", EVM)
+GROUPS = (*LEDGERS, "builder-0")
+MONEY = "0x0000000000000000000000000000000000005b20"
+MINT, TRANSFER = "0x40c10f19", "0xa9059cbb"
+# Deploys a contract that adds 1 to its first slot whenever it is called.
+COUNTER = "0x6009600c60003960096000f3600160005401600055"
+# The sealed network file holds whole paths. This one is right wherever the specimen is unpacked.
+HERE = "/proc/self/cwd"
 
 
 def wait_until(what: str, is_so: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 120
+    deadline = time.monotonic() + 180
     while not is_so():
         if time.monotonic() > deadline:
             raise TimeoutError(f"gave up waiting until {what}")
         time.sleep(0.05)
 
 
+def post(url: str, method: str, params: object) -> Any:
+    body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).encode()
+    with urllib.request.urlopen(urllib.request.Request(url, body, {"content-type": "application/json"}), timeout=40) as page:
+        return json.load(page).get("result")
+
+
+def token_call(selector: str, account: str, amount: int) -> str:
+    return f"{selector}{int(account, 16):064x}{amount:064x}"
+
+
+def version_of(binary: Path) -> tuple[int, ...]:
+    return tuple(map(int, subprocess.check_output([binary, "--version"], text=True).split()[1].split(".")))
+
+
 class Network:
-    """Three hosts on loopback addresses, on which a buyer keeps paying 1 for a ticket."""
+    """Three hosts on loopback addresses, and the operator's commands."""
 
     def __init__(self, binary: Path, root: Path, subnet: str) -> None:
         self.binary, self.root, self.subnet = binary, root, subnet
         self.environment = os.environ | {"SUPERBUILDER_OPERATOR": "operator", "SUPERBUILDER_KEY": "buyer.key"}
-        self.hosts: dict[int, subprocess.Popen[bytes]] = {}
-        self.acknowledged: list[str] = []
-        self.owed: list[str] = []
-        self.answers: list[dict[str, Any]] = []
-        self.is_selling = threading.Event()
-        self.seller = threading.Thread(target=self.sell, daemon=True)
+        self.processes: list[subprocess.Popen[bytes]] = []
         self.buyer, self.shop = (self.run("key", "new", f"{name}.key").strip() for name in ("buyer", "shop"))
         hosts = "".join(f'[[host]]\nname = "h{host}"\naddress = "{subnet}.{host + 1}"\n' for host in HOSTS)
+        mirror = f'network.history.mirror = "{self.make_store("mirror")}"\n' if version_of(binary) >= (0, 3) else ""
         (root / "hosts.toml").write_text(
             f'issuer = "{self.buyer}"\ncreators = ["{self.shop}"]\nhosts.expose = ["rpc", "monitor"]\n'
-            f"network = {{ ledgers = {{ payments = 1, ticketing = 1 }}, gateways = 2 }}\n{hosts}"
+            f"network.ledgers = {{ payments = 1, ticketing = 1 }}\nnetwork.gateways = 2\nnetwork.evm.{EVM} = {{}}\n"
+            f'network.history.store = "{self.make_store("store")}"\nnetwork.history.keep_bytes = 20_000\n{mirror}{hosts}'
         )
         self.run("init", "hosts.toml", "--out", ".")
         gateway = self.nodes()["gateway/0"]
         self.gateway = self.environment["SUPERBUILDER_GATEWAY"] = f"http://{gateway['address']}:{gateway['rpc_port']}"
+        self.indexer = f"{subnet}.1:8645"
+
+    def make_store(self, name: str) -> str:
+        (self.root / name / "history").mkdir(parents=True)
+        return f"{HERE}/{name}"
 
     def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(
-            [self.binary, *words], cwd=self.root, env=self.environment, text=True, capture_output=True, check=False
-        )
+        return subprocess.run([self.binary, *words], cwd=self.root, env=self.environment, text=True, capture_output=True, check=False)
 
     def run(self, *words: str) -> str:
         ended = self.attempt(*words)
@@ -79,21 +104,27 @@ class Network:
             subprocess.run(["cp", "-an", f"hosts/h{host}/.", f"machine-{host}"], cwd=self.root, check=False)
 
     def start(self, *flags: str) -> None:
+        """Starts the hosts, and then an indexer."""
         self.ship()
         with open(self.root / "hosts.log", "a") as log:
             for host in HOSTS:
                 command = [str(self.binary), "host", f"machine-{host}", *flags]
-                self.hosts[host] = subprocess.Popen(command, cwd=self.root, stdout=log, stderr=log)
-        self.await_health()
+                self.processes.append(subprocess.Popen(command, cwd=self.root, stdout=log, stderr=log))
+            self.await_health()
+            command = [str(self.binary), "indexer", "operator", "--gateway", self.gateway, "--listen", self.indexer]
+            self.processes.append(subprocess.Popen(command, cwd=self.root, stdout=log, stderr=log))
 
     def await_health(self) -> None:
         wait_until("all is well", lambda: self.attempt("status").returncode == 0)
 
-    def stop(self, how: signal.Signals) -> None:
-        for process in self.hosts.values():
+    def stop(self, how: signal.Signals, spare: int = 0) -> None:
+        """Stops all processes but the `spare` that were started last."""
+        count = len(self.processes) - spare
+        stopping, self.processes = self.processes[:count], self.processes[count:]
+        for process in stopping:
             process.send_signal(how)
-        while self.hosts:
-            self.hosts.popitem()[1].wait()
+        for process in stopping:
+            process.wait()
         time.sleep(1)
 
     def signal(self, nodes: list[str], how: signal.Signals) -> None:
@@ -106,61 +137,14 @@ class Network:
         with urllib.request.urlopen(f"http://{endpoint['address']}:{endpoint['monitor_port']}/metrics") as page:
             return float(re.findall(rf"(?m)^superbuilder_{name}(?:{{.*}})? (\S+)", page.read().decode())[0])
 
-    def call(self, method: str, *params: object) -> Any:
-        body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).encode()
-        request = urllib.request.Request(self.gateway, body, {"content-type": "application/json"})
-        with urllib.request.urlopen(request, timeout=40) as page:
-            return json.load(page).get("result")
+    def gauges(self, name: str) -> dict[str, float]:
+        return {node: self.gauge(node, name) for group in GROUPS for node in self.replicas(group)}
 
-    def note(self, method: str, *params: object) -> Any:
-        """Makes a call whose answer may never change."""
-        result = self.call(method, *params)
-        if result is not None:
-            self.answers.append({"method": method, "params": params, "result": result})
-        return result
-
-    def open_shop(self) -> None:
-        self.start("--found")
-        self.run("send", f"payments-0 issue to={self.buyer} amount=1000000")
-        event = "ticketing-0 create-event asset=gig amount=1000000 price=1 accepts=payments"
-        self.run("send", "--key", "shop.key", event)
-        self.is_selling.set()
-        self.seller.start()
-
-    def sell(self) -> None:
-        ticket = "ticketing-0 buy-ticket asset=gig amount=1 payment=1"
-        sales = [[f"payments-0 transfer to={self.shop} amount={amount}", ticket] for amount in (1, 1, 2)]
-        while self.is_selling.is_set():
-            for steps in [*sales, [f"payments-0 issue to={self.buyer} amount=1"]]:
-                sent = self.attempt("send", "--no-wait", *steps)
-                if sent.returncode == 0:
-                    self.acknowledged += re.findall("0x[0-9a-f]{64}", sent.stdout)[:1]
-                if not self.is_selling.is_set():
-                    return
-                time.sleep(0.3)
-
-    def note_history(self) -> None:
-        for bundle in list(self.acknowledged):
-            if (self.call("sb_getStatus", bundle) or {}).get("status") in (200, 400):
-                self.note("sb_getStatus", bundle)
-                self.note("sb_getReceipt", bundle)
-        for ledger in LEDGERS:
-            for height in range(1, self.call("sb_getBalance", "payments-0", self.shop)["asOf"]["height"] - 1):
-                self.note("sb_getBlock", ledger, height)
-
-    def close_shop(self) -> None:
-        self.is_selling.clear()
-        self.seller.join()
-        time.sleep(3)
-        self.note_history()
-        self.stop(signal.SIGTERM)
-
-    def override(self, group: str, meanwhile: Callable[[], object] = lambda: None) -> None:
-        """Overrides `group` on a replica that has missed three seconds and what happens `meanwhile`, and grows it again."""
+    def override(self, group: str) -> None:
+        """Overrides `group` on a replica that has missed three seconds, and grows it again."""
         survivor, *others = sorted(self.replicas(group), key=lambda node: self.gauge(node, "leading"))
         hosts = ",".join(f"h{int(self.nodes()[node]['address'].rsplit('.', 1)[1]) - 1}" for node in others)
         self.signal([survivor], signal.SIGSTOP)
-        meanwhile()
         time.sleep(3)
         self.signal(others, signal.SIGSTOP)
         self.signal([survivor], signal.SIGKILL)
@@ -172,99 +156,227 @@ class Network:
                 time.sleep(1)
                 self.ship()
             growing.result()
-        if not self.owed:
-            self.await_health()
+        self.await_health()
+
+
+class Shop:
+    """A buyer keeps paying 1 for a ticket, in either money. Notes all that the network tells."""
+
+    def __init__(self, network: Network) -> None:
+        self.network = network
+        self.acknowledged: list[str] = []
+        self.answers: dict[str, dict[str, Any]] = {}
+        self.backed_up: list[int] = []
+        self.indexed: list[dict[str, Any]] = []
+        self.is_selling = threading.Event()
+        self.seller: threading.Thread | None = None
+
+    def call(self, method: str, *params: object) -> Any:
+        return post(self.network.gateway + (f"/eth/{EVM}" if method.startswith("eth_") else ""), method, params)
+
+    def note(self, method: str, *params: object) -> Any:
+        """Makes a call whose answer may never change."""
+        result = self.call(method, *params)
+        if result is not None:
+            answer = {"method": method, "params": params, "result": result}
+            first = self.answers.setdefault(json.dumps([method, params]), answer)
+            assert first == answer, f"the release itself has changed {first} to {result}"
+        return result
+
+    def open(self) -> None:
+        network = self.network
+        network.start("--found")
+        network.run("send", f"payments-0 issue to={network.buyer} amount=1000000")
+        network.run("send", f"{EVM} call to={MONEY} data={token_call(MINT, network.buyer, 1000000)}")
+        network.run("send", "--key", "shop.key", "ticketing-0 create-event asset=gig amount=1000000 price=1 accepts=payments")
+        self.send_raw({"data": COUNTER})
+        self.resume()
+
+    def send_raw(self, fields: dict[str, Any]) -> None:
+        """Sends an Ethereum transaction as the buyer, and waits for it."""
+        nonce = int(self.call("eth_getTransactionCount", self.network.buyer, "latest"), 16)
+        usual = {"chainId": int(self.call("eth_chainId"), 16), "nonce": nonce, "gas": 300_000, "gasPrice": 10**9}
+        signed = Account.sign_transaction(usual | fields, (self.network.root / "buyer.key").read_text().strip())
+        sent = self.call("eth_sendRawTransaction", signed.raw_transaction.to_0x_hex())
+        wait_until("it has a receipt", lambda: self.call("eth_getTransactionReceipt", sent))
+
+    def sales(self) -> list[list[str]]:
+        """Those that pay 2 fail."""
+        prices = [("payments-0", 1), (EVM, 1), ("payments-0", 1), ("payments-0", 2), (EVM, 2)]
+        ticket = "ticketing-0 buy-ticket asset=gig amount=1 payment=1"
+        return [[f"{ledger} transfer to={self.network.shop} amount={amount}", ticket] for ledger, amount in prices]
+
+    def singles(self) -> list[list[str]]:
+        return [[f"payments-0 issue to={self.network.buyer} amount=1"], [f"{EVM} transfer to={MONEY} amount=1"]]
+
+    def send(self, steps: list[str]) -> None:
+        sent = self.network.attempt("send", "--no-wait", *steps)
+        if sent.returncode == 0:
+            self.acknowledged += re.findall("0x[0-9a-f]{64}", sent.stdout)[:1]
+
+    def resume(self) -> None:
+        def sell() -> None:
+            while self.is_selling.is_set():
+                for steps in [*self.sales(), *self.singles()]:
+                    if self.is_selling.is_set():
+                        self.send(steps)
+                        time.sleep(0.15)
+
+        self.send_raw({"to": bytes.fromhex(MONEY[2:]), "data": token_call(TRANSFER, MONEY, 1)})
+        self.is_selling.set()
+        self.seller = threading.Thread(target=sell, daemon=True)
+        self.seller.start()
+
+    def pause(self) -> None:
+        self.is_selling.clear()
+        if self.seller:
+            self.seller.join()
+        time.sleep(3)
+
+    def note_history(self) -> None:
+        for bundle in list(self.acknowledged):
+            if (self.call("sb_getStatus", bundle) or {}).get("status") in (200, 400):
+                self.note("sb_getStatus", bundle)
+                self.note("sb_getReceipt", bundle)
+        for ledger in LEDGERS:
+            for height in range(1, self.call("sb_getHead", ledger)["height"] - 2):
+                self.note("sb_getBlock", ledger, height)
+        last = int(self.call("eth_getBlockByNumber", "finalized", False)["number"], 16)
+        for number in map(hex, range(last + 1)):
+            self.note("eth_getBlockByNumber", number, True)
+            self.note("eth_getBlockReceipts", number)
+        self.note("eth_getLogs", {"fromBlock": hex(max(last - 20, 0)), "toBlock": hex(last)})
+
+    def grow_old(self) -> None:
+        """Sells until every replica has a checkpoint, and old history in the store."""
+        for gauge in ("history_objects", "checkpoint_index"):
+            while not all(self.network.gauges(gauge).values()):
+                time.sleep(1)
+
+    def back_up(self) -> None:
+        self.note_history()
+        time.sleep(4)
+        self.network.run("backup", "backups")
+        self.backed_up.append(len(self.answers))
 
     def save(self, path: Path) -> None:
-        told = {"subnet": self.subnet, "buyer": self.buyer, "shop": self.shop}
-        history = {"acknowledged": self.acknowledged, "answers": self.answers, "owed": self.owed}
-        (self.root / "told.json").write_text(json.dumps(told | history))
-        with tarfile.open(path, "w:xz") as archive:
-            for entry in sorted(self.root.iterdir()):
+        """Kills every process, and saves what they have left."""
+        network = self.network
+        self.is_selling.clear()
+        network.stop(signal.SIGKILL, spare=1)
+        time.sleep(7)
+        accounts = [{"account": account} for account in (network.buyer, network.shop)]
+        questions: list[tuple[str, dict[str, Any]]] = [("sb_getHoldings", account) for account in accounts]
+        questions += [("sb_getHistory", account | {"limit": 500}) for account in accounts]
+        questions.append(("sb_getSales", {"ledger": "ticketing-0", "event": "gig", "limit": 500}))
+        for method, params in questions:
+            self.indexed.append({"method": method, "params": params, "result": post(f"http://{network.indexer}", method, params)["value"]})
+        network.stop(signal.SIGKILL)
+        told = {"subnet": network.subnet, "buyer": network.buyer, "shop": network.shop, "acknowledged": self.acknowledged}
+        answers = {"answers": list(self.answers.values()), "backed_up": self.backed_up, "indexed": self.indexed}
+        (network.root / "told.json").write_text(json.dumps(told | answers))
+        with tarfile.open(path, "w:xz", preset=9) as archive:
+            for entry in sorted(network.root.iterdir()):
                 archive.add(entry, entry.name, filter=lambda it: None if it.name.endswith(".log") else it)
 
 
-def stopped(network: Network) -> None:
-    """Runs past a checkpoint, restarts once, and stops cleanly."""
-    time.sleep(35)
+def killed(shop: Shop, _: Path) -> None:
+    """Restarts once, and is backed up. Every process is then killed in the middle of the sale, while each ledger has a link open."""
+    network = shop.network
+    time.sleep(10)
+    shop.pause()
     network.stop(signal.SIGTERM)
     network.start()
-    time.sleep(5)
-    network.close_shop()
-
-
-def killed(network: Network) -> None:
-    """Every process is killed in the middle of the sale, while both ledgers have a link open."""
-    time.sleep(35)
-    network.note_history()
+    shop.resume()
+    shop.grow_old()
+    shop.back_up()
+    shop.note_history()
     builders = network.replicas("builder-0")
     for age_ms in range(4, 400, 2):
         time.sleep(2 - time.time() % 1 + age_ms / 1000)
         network.signal(builders, signal.SIGSTOP)
         time.sleep(0.15)
         if all(network.gauge(f"{ledger}/0", "open_links") for ledger in LEDGERS):
-            return network.stop(signal.SIGKILL)
+            return
         network.signal(builders, signal.SIGCONT)
     raise RuntimeError("no link was caught open")
 
 
-def overridden(network: Network) -> None:
-    """A ledger has got lost parts back, and the builder group has lost links. Each has a checkpoint since."""
-    time.sleep(5)
-    network.override("ticketing-0")
-    time.sleep(5)
-    network.override("builder-0")
-    time.sleep(65)
-    network.close_shop()
+def unarchived(shop: Shop, _: Path) -> None:
+    """The archives hang, so the last singles are only on the ledgers' disks, and in the gateways' notes and any tails."""
+    time.sleep(10)
+    shop.pause()
+    shop.note_history()
+    shop.network.signal(shop.network.replicas("archive-0"), signal.SIGSTOP)
+    for steps in 3 * shop.singles():
+        shop.acknowledged.append(json.loads(shop.network.run("send", "--json", *steps))["id"])
+        assert shop.note("sb_getStatus", shop.acknowledged[-1])["status"] == 200
 
 
-def owing(network: Network) -> None:
-    """An override loses what two guests were given, but not their tickets. One is paid again after the last checkpoint."""
-    guests = {name: network.run("key", "new", f"{name}.key").strip() for name in ("guest", "funded")}
-    sale = [f"payments-0 transfer to={network.shop} amount=1", "ticketing-0 buy-ticket asset=gig amount=1 payment=1"]
-
-    def treat_guests() -> None:
-        for name, guest in guests.items():
-            network.run("send", f"payments-0 issue to={guest} amount=1")
-            network.owed.append(json.loads(network.run("send", "--json", "--key", f"{name}.key", *sale))["id"])
-
-    network.is_selling.clear()
-    time.sleep(5)
-    network.override("payments-0", treat_guests)
-    time.sleep(65)
-    checkpoint = network.gauge(network.replicas("payments-0")[0], "checkpoint_index")
-    wait_until("a checkpoint", lambda: network.gauge(network.replicas("payments-0")[0], "checkpoint_index") > checkpoint)
-    network.run("send", f"payments-0 issue to={guests['funded']} amount=1")
-    time.sleep(1)
-    network.note("sb_getReceipt", network.owed.pop())
-    network.close_shop()
+def overridden(shop: Shop, _: Path) -> None:
+    """Two ledgers and the builder group have each been overridden, and have grown again."""
+    for group in ("ticketing-0", EVM, "builder-0"):
+        time.sleep(3)
+        shop.network.override(group)
+    shop.pause()
+    shop.note_history()
 
 
-def unfinished(network: Network) -> None:
-    """The builder group has restarted while a ledger was down, and has not heard it since."""
-    network.close_shop()
-    configs = [it for it in network.root.glob("machine-*/nodes/*/node.toml") if "ticketing" not in it.parent.name]
-    for number, config in enumerate(configs):
-        command = [str(network.binary), "node", "--config", str(config)]
-        network.hosts[number] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-    time.sleep(8)
+def switched(shop: Shop, newer: Path) -> None:
+    """Is founded by the release before. Each replica's log since its last checkpoint spans the switch, with a backup on either side."""
+    network = shop.network
+    shop.grow_old()
+    shop.back_up()
+    shop.pause()
+    network.stop(signal.SIGTERM)
+    network.binary = newer
+    network.start()
+    shop.resume()
+    checkpoints = network.gauges("checkpoint_index")
+    wait_until("a checkpoint", lambda: all(now > checkpoints[node] for node, now in network.gauges("checkpoint_index").items()))
+    time.sleep(2)
+    before = network.gauges("applied_index")
+    mirror = [] if (network.root / "mirror").exists() else ["--history-mirror", network.make_store("mirror")]
+    network.run("admin", "switch-format", *mirror)
+    time.sleep(4)
+    shop.back_up()
+    spans = [node for node, checkpoint in network.gauges("checkpoint_index").items() if checkpoint < before[node]]
+    assert {node.split("/")[0] for node in spans} == set(GROUPS), f"only the logs of {spans} span the switch"
 
 
-def make(number: int, story: Callable[[Network], None]) -> None:
+def make(story: Callable[[Shop, Path], None], subnet: str, arguments: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory() as root:
-        network = Network(Path(sys.argv[1]).resolve(), Path(root), f"127.8.{number}")
+        founder = arguments.previous if story is switched else arguments.binary
+        shop = Shop(Network(founder.resolve(), Path(root), subnet))
         try:
-            network.open_shop()
-            story(network)
+            shop.open()
+            story(shop, arguments.binary.resolve())
+            shop.save(arguments.folder / f"{story.__name__}.tar.xz")
         finally:
-            network.is_selling.clear()
-            network.stop(signal.SIGKILL)
-        network.save(Path(sys.argv[2]) / f"{story.__name__}.tar.xz")
-        print(f"{story.__name__}: {len(network.acknowledged)} transactions, {len(network.answers)} answers")
+            shop.is_selling.clear()
+            shop.network.stop(signal.SIGKILL)
+        print(f"{story.__name__}: {len(shop.acknowledged)} transactions, {len(shop.answers)} answers", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--previous", type=Path)
+    parser.add_argument("--only", nargs="+")
+    arguments = parser.parse_args()
+    stories = [killed, unarchived, overridden, *([switched] if arguments.previous else [])]
+    # Sealed files cannot be moved to other addresses. So each specimen has its own, where no test's fleet is ever drawn.
+    first_subnet = 10 * version_of(arguments.binary)[1]
+    with ThreadPoolExecutor() as makers:
+        making = [
+            makers.submit(make, story, f"127.0.{first_subnet + number}", arguments)
+            for number, story in enumerate(stories)
+            if not arguments.only or story.__name__ in arguments.only
+        ]
+        for made in making:
+            made.result()
 
 
 if __name__ == "__main__":
-    with ThreadPoolExecutor() as makers:
-        stories = [stopped, killed, overridden, unfinished, owing]
-        chosen = [story for story in stories if story.__name__ in sys.argv[3:]] or stories
-        list(makers.map(make, range(len(chosen)), chosen))
+    main()

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
@@ -52,6 +53,13 @@ impl Fleet {
         );
         fs::write(fleet.path("hosts.toml"), description).unwrap();
         fleet
+    }
+
+    /// For a network that is already laid out on the addresses that begin with `subnet`, such as `127.0.20`.
+    pub fn at_subnet(mut self, subnet: &str) -> Self {
+        let [_, second, third, _] = format!("{subnet}.0").parse::<Ipv4Addr>().unwrap().octets();
+        self.subnet = [second, third];
+        self
     }
 
     /// Describes hosts for the archives alone, so that they outlast what is done to the others.

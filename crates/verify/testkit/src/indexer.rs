@@ -27,6 +27,10 @@ impl Indexer {
         Self { url: line.unwrap().unwrap().rsplit(' ').next().unwrap().into(), process }
     }
 
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
     pub async fn holdings(&self, account: Address) -> Answer<Holdings> {
         ask(&self.url, GetHoldings { account }).await.unwrap()
     }

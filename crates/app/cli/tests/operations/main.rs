@@ -30,11 +30,11 @@ mod overrides;
 mod settings;
 mod sites;
 mod small_print;
+mod specimens;
 mod stale_nodes;
 mod state;
 mod strangers;
 mod syncs;
-mod upgrades;
 mod upkeep;
 
 use sb_testkit::{ARCHIVES, BUILDER, GIVE_UP, PAYMENTS, TICKETING, eventually, fleet, id, indexer, load};

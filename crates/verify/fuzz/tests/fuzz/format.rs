@@ -1,9 +1,9 @@
-//! Data directories that were written when the format's version was last raised must still be read.
+//! Data directories that each released format has written must still be read.
 
 use std::{collections::BTreeMap, fs, sync::Arc};
 
 use sb_host::{Bytes, Disk, Fatal};
-use sb_protocol::{Hash, Hasher, NodeId, wire};
+use sb_protocol::{Hash, Hasher, NodeId, format::Format, wire};
 use sb_replica::{EncodeHead, FORMAT_VERSION, Machine, Replica, ReplicaConfig};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
@@ -32,11 +32,11 @@ impl Specimen {
         Self { written_ms: deployment.world.stage.now_ms, disks, history: Vec::new() }
     }
 
-    fn write() -> Self {
-        let mut deployment = Deployment::new(0, 1);
+    fn write(format: u16) -> Self {
+        let mut deployment = Deployment::in_format(format, 0, 1);
         for round in 0..ROUNDS {
             if round == ROUNDS / 2 {
-                deployment = Self::of(&deployment).start();
+                deployment = Self::of(&deployment).start(format);
             }
             deployment.round(&roles::calls(round), |_, _| {});
         }
@@ -45,10 +45,10 @@ impl Specimen {
         Self { history: history(&mut deployment), ..written }
     }
 
-    /// Starts a network on the disks, which from then on keeps its whole log.
-    fn start(&self) -> Deployment {
+    /// Starts a network in `format` on the disks, which from then on keeps its whole log.
+    fn start(&self, format: u16) -> Deployment {
         let mut world = World::new(0);
-        world.stage.now_ms = self.written_ms;
+        (world.stage.now_ms, world.stage.format) = (self.written_ms, format);
         let disks = self.disks.iter().map(|(&id, files)| (id, files.disk())).collect();
         Deployment::on(disks, world, roles::network(1), |config| ReplicaConfig {
             checkpoint_after_bytes: u64::MAX,
@@ -76,21 +76,31 @@ fn history(deployment: &mut Deployment) -> Vec<Hash> {
     history
 }
 
-fn path(version: u16) -> String {
-    format!("{}/tests/format-{version}.bin", env!("CARGO_MANIFEST_DIR"))
+fn path(format: u16) -> String {
+    format!("{}/tests/format-{format}.bin", env!("CARGO_MANIFEST_DIR"))
 }
 
-#[test]
-fn what_this_version_of_the_format_once_wrote_is_still_read() {
-    let path = path(FORMAT_VERSION);
+/// Add a call for each release's format, as it is released. The first run writes the specimen.
+fn assert_is_still_read(format: u16) {
+    let path = path(format);
     let Ok(bytes) = fs::read(&path) else {
-        fs::write(&path, wire::encode(&Specimen::write())).unwrap();
+        fs::write(&path, wire::encode(&Specimen::write(format))).unwrap();
         panic!("{path} was missing, and has been written: commit it");
     };
     let specimen: Specimen = wire::decode(&bytes).unwrap();
     // Shown only on a failure, which is most likely a panic in a decoder.
     println!("if anything on disk has a new encoding or meaning, it needs a new `Format`");
-    assert_eq!(history(&mut specimen.start()), specimen.history);
+    assert_eq!(history(&mut specimen.start(format)), specimen.history);
+}
+
+#[test]
+fn what_format_9_once_wrote_is_still_read() {
+    assert_is_still_read(9);
+}
+
+#[test]
+fn what_format_10_once_wrote_is_still_read() {
+    assert_is_still_read(10);
 }
 
 /// It is the first field of the first record, whose header has 16 bytes.
@@ -103,10 +113,10 @@ fn version_in_marker(disk: &dyn Disk) -> u16 {
 #[test]
 fn format_8_opens_whole_and_again_once_it_has_been_written_to() {
     let specimen: Specimen = wire::decode(&fs::read(path(8)).unwrap()).unwrap();
-    let mut deployment = specimen.start();
+    let mut deployment = specimen.start(Format::FIRST);
     assert_eq!(history(&mut deployment), specimen.history);
     assert!(deployment.disks.values().all(|disk| version_in_marker(&**disk) == FORMAT_VERSION));
-    assert_eq!(history(&mut Specimen::of(&deployment).start()), specimen.history);
+    assert_eq!(history(&mut Specimen::of(&deployment).start(Format::FIRST)), specimen.history);
 }
 
 /// A machine that finds unfinished work in every directory of format 8.

@@ -14,6 +14,7 @@ use sb_protocol::{
     ArchiveSet, ArchiveSets, BuilderInfo, Bundle, Genesis, GroupKey, LedgerInfo, Name, Network, NodeId, Salt,
     ScarceEvent, Step, Wallet,
     action::{self, kind},
+    format::Format,
 };
 use sb_replica::{Operation, ReplicaConfig};
 use serde_json::{Value, json};
@@ -265,6 +266,13 @@ fn start_replica(world: &mut World, file: Configuration, replica: ReplicaConfig,
 impl Deployment {
     /// One that has had a second to elect its leaders.
     pub(crate) fn new(seed: u64, replicas: u16) -> Self {
+        Self::in_format(Format::FIRST, seed, replicas)
+    }
+
+    /// The same, founded in `format`.
+    pub(crate) fn in_format(format: u16, seed: u64, replicas: u16) -> Self {
+        let mut world = World::new(seed);
+        world.stage.format = format;
         let network = network(replicas);
         let ids =
             network.groups().flat_map(|group| (0..replicas).map(move |number| NodeId { group, number }));
@@ -273,17 +281,20 @@ impl Deployment {
             sb_replica::found(&**disk, &replica_config(&network, id)).unwrap();
         }
         disks.insert(ARCHIVE, Arc::default());
-        Self::on(disks, World::new(seed), network, |config| config)
+        Self::on(disks, world, network, |config| config)
     }
 
-    /// The same on `disks` as they are, with each replica's config changed by `adjust`.
+    /// The same on `disks` as they are, in the `world`'s format, with each replica's config changed by `adjust`.
     pub(crate) fn on(
         disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
         mut world: World,
         network: Network,
         adjust: fn(ReplicaConfig) -> ReplicaConfig,
     ) -> Self {
-        let file = file(network, disks.contains_key(&ARCHIVE).into());
+        let mut file = file(network, disks.contains_key(&ARCHIVE).into());
+        if world.stage.format > Format::FIRST {
+            file = file.with_format(world.stage.format);
+        }
         for (&id, disk) in &disks {
             start(&mut world, &file, id, disk.clone(), adjust);
         }

@@ -1,93 +1,24 @@
-//! What a release stored opens whole. `scripts/make_specimens.py` made the specimens with that release's binary.
+//! Networks of 0.1.0, which had no archives.
 
 use std::{fs, process::Command};
 
-use jsonrpsee::{core::client::ClientT, ws_client::WsClientBuilder};
 use sb_client::api;
-use sb_protocol::{Address, BundleId, Name, PartStatus, Status, Wallet};
-use serde::Deserialize;
-use serde_json::Value;
+use sb_protocol::{PartStatus, Wallet};
 
+use super::{HOSTS, Told, send};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually, fleet::Fleet};
 
-const HOSTS: u8 = 3;
-
-/// What the release told its clients.
-#[derive(Deserialize)]
-struct Told {
-    subnet: String,
-    buyer: Address,
-    shop: Address,
-    acknowledged: Vec<BundleId>,
-    /// Final statuses, receipts and blocks.
-    answers: Vec<Answer>,
-    /// The bundles whose payments an override has lost, and that have failed since.
-    #[serde(default)]
-    owed: Vec<BundleId>,
-}
-
-#[derive(Deserialize)]
-struct Answer {
-    method: String,
-    params: Vec<Value>,
-    result: Value,
-}
-
-/// Unpacks a specimen of format 8 onto the addresses of a new fleet.
+/// Unpacks a specimen onto the addresses of a new fleet. Its network file has no seal, so it can be moved.
 fn unpack(specimen: &str) -> (Fleet, Told) {
     let fleet = Fleet::describe(HOSTS, "");
-    let run =
-        |command: &mut Command| assert!(command.current_dir(fleet.path("")).status().unwrap().success());
-    let path =
-        format!("{}/crates/app/cli/tests/specimens/format-8/{specimen}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-    run(Command::new("tar").args(["xf", &path]));
-    let told: Told = serde_json::from_slice(&fs::read(fleet.path("told.json")).unwrap()).unwrap();
+    let told = Told::unpack(&fleet, 8, specimen);
     for host in 0..HOSTS {
         let moved = format!("s/\"{}.{}\"/\"{}\"/", told.subnet, host + 1, fleet.address(host));
-        run(Command::new("find").args([".", "-name", "*.toml", "-exec", "sed", "-i", &moved, "{}", "+"]));
+        let mut find = Command::new("find");
+        find.args([".", "-name", "*.toml", "-exec", "sed", "-i", &moved, "{}", "+"]);
+        assert!(find.current_dir(fleet.path("")).status().unwrap().success());
     }
     (fleet, told)
-}
-
-impl Told {
-    async fn answers_stand(&self, fleet: &Fleet) {
-        let url = fleet.file().gateway_urls()[0].replace("http", "ws");
-        let socket = WsClientBuilder::new().build(url).await.unwrap();
-        for Answer { method, params, result } in &self.answers {
-            let ask = async || socket.request::<Value, _>(method, params.clone()).await.ok();
-            assert_eq!(&eventually(method, ask).await, result, "{method} {params:?}");
-        }
-    }
-
-    async fn still_stands(&self, fleet: &Fleet) {
-        self.answers_stand(fleet).await;
-        let (client, mut sold) = (fleet.client(), 0);
-        for &id in &self.acknowledged {
-            let status = client.wait(id).await.unwrap().status;
-            assert!(status.is_final(), "{id} was acknowledged, and is {status:?}");
-            sold += u64::from(id.single_on().is_none() && matches!(status, Status::Applied { .. }));
-        }
-        let paid = api::GetBalance { ledger: PAYMENTS, account: self.shop };
-        let tickets = api::GetTickets { ledger: TICKETING, event: Name::new("gig"), account: self.buyer };
-        let (paid, tickets) = (client.call(paid).await.unwrap(), client.call(tickets).await.unwrap());
-        assert_eq!((paid.value, tickets.value), (sold, sold));
-    }
-
-    async fn sell_one_more(&mut self, fleet: &Fleet) {
-        let payment = format!("payments-0 transfer to={} amount=1", self.shop);
-        self.acknowledged
-            .push(send(fleet, &[&payment, "ticketing-0 buy-ticket asset=gig amount=1 payment=1"]).await);
-    }
-}
-
-/// Sends `steps` as the buyer, who is also the issuer.
-async fn send(fleet: &Fleet, steps: &[&str]) -> BundleId {
-    let mut send = tokio::process::Command::new(&fleet.binary);
-    send.args(["send", "--json", "--key", "buyer.key", "--gateway", &fleet.file().gateway_urls().join(",")]);
-    let output = send.args(steps).current_dir(fleet.path("")).output().await.unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    BundleId::deserialize(&report["id"]).unwrap()
 }
 
 /// Upgrades the specimen as `CHANGELOG.md` says. Then each group loses every disk, to show that the archives have it all.
@@ -102,7 +33,7 @@ async fn opens_whole_and_gets_archives(specimen: &str) {
 
     fleet.change("add-archives").await;
     fleet.all_is_well().await;
-    told.sell_one_more(&fleet).await;
+    told.sell_one_more(&fleet, PAYMENTS).await;
 
     fleet.stop_all(0..HOSTS).await;
     for host in 0..HOSTS {
@@ -118,7 +49,7 @@ async fn opens_whole_and_gets_archives(specimen: &str) {
         fleet.override_in_doubt(fleet.file().group(ledger)[0]).await;
     }
     fleet.run_admin(&format!("override {}", fleet.file().group(BUILDER)[0])).await.unwrap();
-    told.sell_one_more(&fleet).await;
+    told.sell_one_more(&fleet, PAYMENTS).await;
     told.still_stands(&fleet).await;
 }
 

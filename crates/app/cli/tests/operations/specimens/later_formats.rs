@@ -1,0 +1,184 @@
+//! Networks of 0.2.0 (format 9) and 0.3.0 (format 10). Each has an EVM ledger, archives, a history store and an index.
+
+use std::fs::{self, File};
+
+use sb_protocol::format::Format;
+
+use super::{EVM, HOSTS, Told, assert_answers};
+use crate::backups::{lose_everything, restore_and_start};
+use crate::{BUILDER, PAYMENTS, TICKETING, eventually, fleet::Fleet, indexer::Indexer};
+
+/// A stopped network, as its release left it.
+struct Specimen {
+    fleet: Fleet,
+    told: Told,
+    /// A sealed network file cannot be moved to other addresses, so the tests of one specimen take turns.
+    _turn: File,
+}
+
+impl Specimen {
+    fn unpack(format: u16, name: &str) -> Self {
+        let fleet = Fleet::describe(HOSTS, "");
+        let told = Told::unpack(&fleet, format, name);
+        let turn =
+            File::create(std::env::temp_dir().join(format!("superbuilder-{}.lock", told.subnet))).unwrap();
+        turn.lock().unwrap();
+        assert_eq!(fleet.file().format.map_or(Format::FIRST, |it| it.number), format);
+        Self { fleet: fleet.at_subnet(&told.subnet), told, _turn: turn }
+    }
+
+    fn boot(&mut self) {
+        (0..HOSTS).for_each(|host| self.fleet.boot(host, ""));
+    }
+
+    async fn sells_in_both_moneys(&mut self) {
+        for money in [PAYMENTS, EVM] {
+            self.told.sell_one_more(&self.fleet, money).await;
+        }
+    }
+
+    /// Switches it to the newest format, which changes no answer.
+    async fn switch(&mut self) {
+        let mut command = "switch-format".to_owned();
+        if self.fleet.file().history.unwrap().mirror.is_none() {
+            fs::create_dir_all(self.fleet.path("mirror/history")).unwrap();
+            command += &format!(" --history-mirror {}", self.fleet.path("mirror").display());
+        }
+        self.fleet.run_admin(&command).await.unwrap();
+        self.fleet.all_is_well().await;
+        self.sells_in_both_moneys().await;
+        self.told.still_stands(&self.fleet).await;
+    }
+
+    /// The hosts die before the turn passes on.
+    async fn end(mut self) {
+        self.fleet.stop_all(0..HOSTS).await;
+    }
+}
+
+/// The index answers as it did while no gateway runs, so it has not been built again. It then follows the network.
+async fn opens_whole(format: u16, name: &str) {
+    let mut specimen = Specimen::unpack(format, name);
+    let indexer = Indexer::start(&specimen.fleet, "operator").await;
+    assert_answers(indexer.url(), specimen.told.indexed.iter().collect(), |answer| &answer["value"]).await;
+
+    specimen.boot();
+    specimen.fleet.all_is_well().await;
+    specimen.told.still_stands(&specimen.fleet).await;
+    specimen.sells_in_both_moneys().await;
+    specimen.switch().await;
+
+    let (_, tickets) = specimen.told.paid_and_tickets(&specimen.fleet).await;
+    let has_every_ticket = async || {
+        Some(indexer.holdings(specimen.told.buyer).await).filter(|it| {
+            it.value.holdings.iter().any(|held| (held.ledger, held.amount) == (TICKETING, tickets))
+        })
+    };
+    assert_eq!(eventually("the indexer has caught up", has_every_ticket).await.alarms, 0);
+    specimen.end().await;
+}
+
+/// Every replica loses its disk first, so all comes from the archives, the history store and the gateways' tails.
+async fn is_recovered_whole(format: u16, name: &str) {
+    let mut specimen = Specimen::unpack(format, name);
+    let file = specimen.fleet.file();
+    for id in file.members().into_iter().filter(|&id| file.is_replica(id)) {
+        fs::remove_dir_all(specimen.fleet.path_of(id, "data")).unwrap();
+    }
+    specimen.boot();
+    let fleet = &specimen.fleet;
+    let all_answer = async || (fleet.statuses().await.len() == file.members().len()).then_some(());
+    eventually("every node answers", all_answer).await;
+    for ledger in [PAYMENTS, TICKETING, EVM] {
+        fleet.override_in_doubt(file.group(ledger)[0]).await;
+    }
+    fleet.run_admin(&format!("override {}", file.group(BUILDER)[0])).await.unwrap();
+    specimen.sells_in_both_moneys().await;
+    specimen.told.still_stands(&specimen.fleet).await;
+    specimen.end().await;
+}
+
+/// Nothing else is left, so old history comes from the backup too.
+async fn is_restored_whole(format: u16, name: &str, number: usize) {
+    let mut specimen = Specimen::unpack(format, name);
+    let fleet = &mut specimen.fleet;
+    lose_everything(fleet, []).await;
+    (0..HOSTS).for_each(|host| fs::remove_dir_all(fleet.path(&format!("machine-{host}"))).unwrap());
+    for history in
+        ["store/history", "mirror/history"].map(|it| fleet.path(it)).iter().filter(|it| it.exists())
+    {
+        fs::remove_dir_all(history).and_then(|()| fs::create_dir(history)).unwrap();
+    }
+    restore_and_start(fleet, &format!("backups --number {number}")).await;
+    specimen.told.answers.truncate(specimen.told.backed_up[number - 1]);
+    specimen.sells_in_both_moneys().await;
+    specimen.told.answers_stand(&specimen.fleet).await;
+    let (paid, tickets) = specimen.told.paid_and_tickets(&specimen.fleet).await;
+    assert_eq!(paid, tickets);
+    specimen.end().await;
+}
+
+#[tokio::test]
+async fn format_9_that_was_killed_with_a_link_open_opens_whole() {
+    opens_whole(9, "killed").await;
+}
+
+#[tokio::test]
+async fn format_9_that_was_killed_while_its_archives_hung_opens_whole() {
+    opens_whole(9, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_9_that_was_once_overridden_opens_whole() {
+    opens_whole(9, "overridden").await;
+}
+
+#[tokio::test]
+async fn format_9_is_recovered_from_its_archives() {
+    is_recovered_whole(9, "killed").await;
+}
+
+#[tokio::test]
+async fn format_9_is_restored_from_its_backup() {
+    is_restored_whole(9, "killed", 1).await;
+}
+
+#[tokio::test]
+async fn format_10_that_was_killed_with_a_link_open_opens_whole() {
+    opens_whole(10, "killed").await;
+}
+
+#[tokio::test]
+async fn format_10_that_was_killed_while_its_archives_hung_opens_whole() {
+    opens_whole(10, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_10_that_was_once_overridden_opens_whole() {
+    opens_whole(10, "overridden").await;
+}
+
+#[tokio::test]
+async fn format_10_is_recovered_from_its_archives_and_its_gateways_tails() {
+    is_recovered_whole(10, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_10_is_restored_from_its_backup() {
+    is_restored_whole(10, "killed", 1).await;
+}
+
+#[tokio::test]
+async fn a_log_that_spans_the_switch_from_9_to_10_replays_as_it_ran() {
+    opens_whole(10, "switched").await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_the_switch_from_9_to_10_is_restored() {
+    is_restored_whole(10, "switched", 1).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_spans_the_switch_from_9_to_10_is_restored() {
+    is_restored_whole(10, "switched", 2).await;
+}
