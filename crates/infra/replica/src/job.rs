@@ -1,33 +1,20 @@
 //! The replica's work on other threads.
 
-use sb_host::{Fatal, Host, Lane};
-
-use crate::{
-    applier::{Checkpoint, StoreNews},
-    wal::{Recovered, Written},
-};
-
-/// What one of the replica's jobs has done.
-pub(crate) enum Finished {
-    /// The disk has been read after a start.
-    Started(Box<Started>),
-    /// A batch of the log is durable.
-    Written(Written),
-    /// A segment of the log has been removed.
-    Tidied,
-    Store(Box<StoreNews>),
-}
-
-pub(crate) struct Started {
-    pub(crate) log: Recovered,
-    pub(crate) checkpoint: Option<Checkpoint>,
-    pub(crate) is_checkpoint_damaged: bool,
-    pub(crate) has_diverged: bool,
-}
+use sb_host::{Done, Fatal, Host, Lane};
 
 /// The type by which a replica knows its own jobs from its role's.
-pub(crate) type Outcome = Result<Finished, Fatal>;
+struct Finished<T>(Result<T, Fatal>);
 
-pub(crate) fn spawn(host: &mut dyn Host, lane: Lane, work: impl FnOnce() -> Outcome + Send + 'static) {
-    host.spawn(lane, Box::new(move || Box::new(work())));
+pub(crate) fn spawn<T: Send + 'static>(
+    host: &mut dyn Host,
+    lane: Lane,
+    work: impl FnOnce() -> Result<T, Fatal> + Send + 'static,
+) {
+    host.spawn(lane, Box::new(move || Box::new(Finished(work()))));
+}
+
+/// Takes the result out of `done`, if that is of a job that makes a `T`.
+pub(crate) fn take<T: 'static>(done: &mut Option<Done>) -> Result<Option<T>, Fatal> {
+    let finished = done.take_if(|it| it.is::<Finished<T>>()).and_then(|it| it.downcast::<Finished<T>>().ok());
+    finished.map(|it| it.0).transpose()
 }

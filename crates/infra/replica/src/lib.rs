@@ -76,7 +76,7 @@ mod samples;
 mod status;
 mod wal;
 
-pub use applier::{Accepted, Arrived, Checkpoint, Download, HeadDownload, RangeHashes, Transfer};
+pub use applier::{Accepted, Arrived, Checkpoint, Download, HeadDownload, RangeHashes};
 pub use archival::Generation;
 pub use config::ReplicaConfig;
 pub use consensus::fitness::Successor;
@@ -86,6 +86,7 @@ pub use lineage::{Heard, Mark};
 pub use log::{Entry, Payload, Position};
 pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
 pub use membership::{Membership, Operation, OperationError};
+pub use message::Transfer;
 pub use migrate::unfinished_work;
 pub use pace::{Pace, Tries};
 pub use replica::{MAX_COMMAND_BYTES, Replica};

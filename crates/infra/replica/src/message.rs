@@ -4,12 +4,11 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use sb_host::{Channel, Host};
 use sb_protocol::{NodeId, wire};
+use sb_store::FrameRange;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Mark, Standing,
-    applier::Transfer,
-    consensus::{Digest, Home},
     log::{Entry, Payload, Position},
     probe::Answer,
 };
@@ -211,4 +210,69 @@ impl RaftMessage {
             ..Default::default()
         })
     }
+}
+
+/// What a replica says of its state. A digest is running, so states that differ once always will.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    /// An entry that the sender has applied, usually its last.
+    pub(crate) index: u64,
+    /// The digest of the machine and its store after it.
+    pub(crate) value: u64,
+    /// The sender knows that a majority had the same state as itself up to this index.
+    pub(crate) confirmed: u64,
+    pub(crate) archived: Archived,
+}
+
+/// What a replica tells its peers about the archives.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Archived {
+    pub(crate) index: u64,
+    /// From a leader: its followers are to ship too, since it may be the only one that the archives do not hear.
+    pub(crate) is_help_wanted: bool,
+}
+
+/// Which replica is to lead when all are well. Of two, the greater is the newer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Home {
+    /// The term whose leader last changed this, and how often it has.
+    pub(crate) term: u64,
+    pub(crate) changes: u32,
+    pub(crate) number: u16,
+    /// How often the lead has lately been given back to it.
+    pub(crate) returns: u8,
+}
+
+/// A request for part of a checkpoint, or its answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Transfer {
+    /// Asks for the newest checkpoint.
+    WantManifest,
+    /// Offers it.
+    Manifest {
+        /// Encoded, with only the first piece of its head.
+        manifest: Bytes,
+        /// The length of the whole head.
+        head_bytes: u64,
+    },
+    /// Asks for a piece of a checkpoint's head.
+    WantHead {
+        /// The checkpoint's.
+        index: u64,
+        /// Where the piece begins.
+        offset: u64,
+    },
+    /// The answer to that.
+    Head {
+        /// The checkpoint's.
+        index: u64,
+        /// Where the piece begins.
+        offset: u64,
+        /// Empty if the sender no longer has it.
+        piece: Bytes,
+    },
+    /// Asks for frames.
+    WantRange(FrameRange),
+    /// The frames from the range's start: all, some, or none if the sender lacks the first.
+    Range(FrameRange, Bytes),
 }

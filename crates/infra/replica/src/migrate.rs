@@ -14,9 +14,6 @@ use crate::{
     wal::{self, Recovered},
 };
 
-/// The version of the oldest directories that open.
-pub(crate) const FORMAT_8: u16 = 8;
-
 #[derive(Deserialize)]
 struct SnapshotMeta8 {
     position: Position,

@@ -13,11 +13,10 @@ use sb_protocol::{Name, NodeId};
 use sb_store::FrameRange;
 
 use super::{
-    Transfer,
     arrived::{Accepted, Answer, Arrived},
     request::Request,
 };
-use crate::Pace;
+use crate::{Pace, Transfer};
 
 /// The most that is asked for or being written at once, so that a peer's link stays responsive.
 const WINDOW_BYTES: usize = 4 << 20;

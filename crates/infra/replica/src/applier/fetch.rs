@@ -11,10 +11,8 @@ use sb_host::{Host, Lane, Point};
 use sb_protocol::{NodeId, PublicKey};
 use sb_store::{FrameRange, Gap, StoreError, fetch};
 
-use super::{
-    Applier, Checkpoint, State, StoreNews, Transfer, download::Download, fatal, head::HeadDownload, spawn,
-};
-use crate::{Machine, consensus::Consensus};
+use super::{Applier, Checkpoint, State, StoreNews, download::Download, fatal, head::HeadDownload, spawn};
+use crate::{Machine, Transfer, consensus::Consensus};
 
 /// A fetch that is getting nowhere asks for a manifest this often.
 const ASK_EVERY_MS: u64 = 100;

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use sb_protocol::NodeId;
 
-use super::Transfer;
-use crate::{Pace, Tries};
+use crate::{Pace, Transfer, Tries};
 
 /// The most pieces that are asked for at once.
 const WINDOW_PIECES: usize = 4;

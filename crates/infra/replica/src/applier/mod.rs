@@ -29,7 +29,6 @@ use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
 use sb_protocol::NodeId;
 use sb_store::{FrameRange, Store, StoreError};
 pub use signing::RangeHashes;
-pub use transfer::Transfer;
 
 use self::{
     fetch::{Fetch, Target},
@@ -41,8 +40,9 @@ use crate::{
     Fingerprint, Machine, ReplicaConfig, Standing,
     archive::End,
     consensus::{Consensus, Local},
-    job::{self, Finished, Started},
+    job,
     log::{Entry, Position, SnapshotMeta},
+    wal::Recovered,
 };
 
 /// A checkpoint is made without waiting for a quiet moment once it is this many times overdue.
@@ -82,7 +82,15 @@ pub(crate) enum StoreNews {
 }
 
 fn spawn(host: &mut dyn Host, lane: Lane, work: impl FnOnce() -> Result<StoreNews, Fatal> + Send + 'static) {
-    job::spawn(host, lane, move || Ok(Finished::Store(Box::new(work()?))));
+    job::spawn(host, lane, work);
+}
+
+/// What was on the disk at a start.
+pub(crate) struct Started {
+    pub(crate) log: Recovered,
+    pub(crate) checkpoint: Option<Checkpoint>,
+    pub(crate) is_checkpoint_damaged: bool,
+    pub(crate) has_diverged: bool,
 }
 
 pub(crate) struct Applier<M: Machine> {

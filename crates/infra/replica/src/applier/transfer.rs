@@ -1,13 +1,17 @@
-//! Messages about checkpoints, and serving them to peers. None is longer for a larger state.
+//! Serving checkpoints to peers. No message is longer for a larger state.
 
 use bytes::Bytes;
 use sb_host::{Channel, Host, Lane};
 use sb_protocol::{NodeId, wire};
 use sb_store::{FrameRange, Manifest, StoreError, fetch};
-use serde::{Deserialize, Serialize};
 
 use super::{Applier, Checkpoint, State, StoreNews, Target, fatal, head::HeadDownload, spawn};
-use crate::{Machine, archive::ToArchive, consensus::Consensus, message::Message};
+use crate::{
+    Machine,
+    archive::ToArchive,
+    consensus::Consensus,
+    message::{Message, Transfer},
+};
 
 /// The most ranges being read for peers. Further requests are dropped, and will be repeated.
 const MAX_SERVING: usize = 128;
@@ -19,40 +23,6 @@ pub(super) struct OfferedHead {
     index: u64,
     head: Bytes,
     pub(super) until_ms: u64,
-}
-
-/// A request for part of a checkpoint, or its answer.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Transfer {
-    /// Asks for the newest checkpoint.
-    WantManifest,
-    /// Offers it.
-    Manifest {
-        /// Encoded, with only the first piece of its head.
-        manifest: Bytes,
-        /// The length of the whole head.
-        head_bytes: u64,
-    },
-    /// Asks for a piece of a checkpoint's head.
-    WantHead {
-        /// The checkpoint's.
-        index: u64,
-        /// Where the piece begins.
-        offset: u64,
-    },
-    /// The answer to that.
-    Head {
-        /// The checkpoint's.
-        index: u64,
-        /// Where the piece begins.
-        offset: u64,
-        /// Empty if the sender no longer has it.
-        piece: Bytes,
-    },
-    /// Asks for frames.
-    WantRange(FrameRange),
-    /// The frames from the range's start: all, some, or none if the sender lacks the first.
-    Range(FrameRange, Bytes),
 }
 
 impl Transfer {

@@ -11,31 +11,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sb_host::Host;
-use serde::{Deserialize, Serialize};
 
-use super::{Consensus, archiving::Archived};
+use super::Consensus;
 use crate::{
     Standing,
     log::Position,
-    message::{Incarnation, Message},
+    message::{Archived, Digest, Incarnation, Message},
 };
 
 /// The digests of this many entries are kept, to compare with peers that are behind.
 const MAX_KEPT: usize = 1 << 16;
 /// The most digests of a peer that is ahead which wait for this replica to get as far.
 const MAX_WAITING: usize = 64;
-
-/// What a replica says of its state. A digest is running, so states that differ once always will.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Digest {
-    /// An entry that the sender has applied, usually its last.
-    index: u64,
-    /// The digest of the machine and its store after it.
-    value: u64,
-    /// The sender knows that a majority had the same state as itself up to this index.
-    confirmed: u64,
-    archived: Archived,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Comparisons {

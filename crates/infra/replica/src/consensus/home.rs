@@ -7,9 +7,9 @@
 //! The home is gossiped and not logged. If it is lost or wrong, another healthy replica leads, and that is all.
 
 use sb_host::Host;
-use serde::{Deserialize, Serialize};
 
 use super::Consensus;
+use crate::message::Home;
 
 /// The home must have been fit to lead for this long, doubled for each recent return...
 const CALM_MS: u64 = 30_000;
@@ -26,17 +26,6 @@ const MARGIN_MS: u64 = 30;
 const SLOW_WEIGHT: u64 = 4;
 /// A longer time between two looks was a pause, and shows nothing.
 const MAX_LOOK_GAP_MS: u64 = 500;
-
-/// Which replica is to lead when all are well. Of two, the greater is the newer.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Home {
-    /// The term whose leader last changed this, and how often it has.
-    term: u64,
-    changes: u32,
-    number: u16,
-    /// How often the lead has lately been given back to it.
-    returns: u8,
-}
 
 /// A leader's count of the time for which its home has been fit to take over.
 #[derive(Debug, Default)]

@@ -8,11 +8,11 @@ use raft::{
 };
 use sb_host::{Host, Point};
 
-use super::{Consensus, Home, home::Calm, raft_id};
+use super::{Consensus, home::Calm, raft_id};
 use crate::{
     Barrier,
     log::{Payload, Position},
-    message::Report,
+    message::{Home, Report},
 };
 
 const HEARTBEAT_MS: u64 = 50;

@@ -35,7 +35,6 @@ use self::{
     archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
     outbox::Outbox, rejoin::Floor, repair::Repair,
 };
-pub(crate) use self::{divergence::Digest, home::Home};
 use crate::{
     Membership, ReplicaConfig, Standing,
     archival::Archival,
@@ -43,7 +42,7 @@ use crate::{
     clock::Clock,
     lineage::Lineage,
     log::{Entry, Log, Payload, Position, SnapshotMeta},
-    message::{Incarnation, Message, RaftMessage},
+    message::{Home, Incarnation, Message, RaftMessage},
     peer::Peer,
     probe::Evidence,
     samples::Peak,

@@ -3,6 +3,7 @@
 mod archives;
 mod continuity;
 mod marks;
+mod status;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,13 +18,13 @@ use sb_store::{Store, StoreError, fetch};
 use crate::{
     Barrier, Event, Heard, Machine, Mark, Operation, OperationError, ProposalId, ReplicaConfig,
     ReplicaStatus, Standing, Successor,
-    applier::{self, Applier, Checkpoint},
+    applier::{self, Applier, Checkpoint, Started},
     consensus::Consensus,
-    job::{self, Finished, Outcome, Started},
+    job,
     log::{Payload, Position},
     message::Message,
-    migrate, status,
-    wal::{self, Claimed, Summary},
+    migrate,
+    wal::{self, Claimed, LogNews, Summary},
 };
 
 /// The largest command, which leaves room in a message for others before it.
@@ -128,26 +129,22 @@ impl<M: Machine> Replica<M> {
 
     /// Takes the result of a job, and gives it back if the job was not the replica's own.
     pub fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<Option<Done>, Fatal> {
-        let outcome = match done.downcast::<Outcome>() {
-            Ok(outcome) => *outcome,
-            Err(done) => return Ok(Some(done)),
-        };
-        self.is_stirred = true;
-        match outcome? {
-            Finished::Started(started) => {
-                let snapshot_meta = self.applier.start(host, &started);
-                let mut log = started.log;
-                // Only a founder that has yet to begin has a right to an empty log.
-                log.summary.evidence.has_forgotten |= log.summary == Summary::default()
-                    && !(self.applier.is_founder() && snapshot_meta.position == Position::FOUNDED);
-                self.consensus.start(host, &snapshot_meta, self.applier.local(), log);
-                self.has_started = true;
-            }
-            Finished::Written(written) => self.consensus.written(host, written),
-            Finished::Tidied => {}
-            Finished::Store(news) => self.applier.hear(host, &mut self.consensus, *news),
+        let mut done = Some(done);
+        if let Some(started) = job::take::<Started>(&mut done)? {
+            let snapshot_meta = self.applier.start(host, &started);
+            let mut log = started.log;
+            // Only a founder that has yet to begin has a right to an empty log.
+            log.summary.evidence.has_forgotten |= log.summary == Summary::default()
+                && !(self.applier.is_founder() && snapshot_meta.position == Position::FOUNDED);
+            self.consensus.start(host, &snapshot_meta, self.applier.local(), log);
+            self.has_started = true;
+        } else if let Some(LogNews::Written(written)) = job::take(&mut done)? {
+            self.consensus.written(host, written);
+        } else if let Some(news) = job::take(&mut done)? {
+            self.applier.hear(host, &mut self.consensus, news);
         }
-        Ok(None)
+        self.is_stirred |= done.is_none();
+        Ok(done)
     }
 
     /// Does what is due, and applies at most one command. Call it until it gives `None`, acting on
@@ -505,7 +502,11 @@ impl<M: Machine> Replica<M> {
 }
 
 /// Blocks.
-fn read_disk<M: Machine>(disk: &dyn Disk, config: &ReplicaConfig, claimed: Claimed) -> Outcome {
+fn read_disk<M: Machine>(
+    disk: &dyn Disk,
+    config: &ReplicaConfig,
+    claimed: Claimed,
+) -> Result<Started, Fatal> {
     let log = wal::recover(disk, config)?;
     fetch::recover(disk)?;
     let (checkpoint, is_checkpoint_damaged) = match Checkpoint::read(disk) {
@@ -518,5 +519,5 @@ fn read_disk<M: Machine>(disk: &dyn Disk, config: &ReplicaConfig, claimed: Claim
         claimed.raise_format(disk)?;
     }
     let has_diverged = applier::has_diverged(disk)?;
-    Ok(Finished::Started(Box::new(Started { log, checkpoint, is_checkpoint_damaged, has_diverged })))
+    Ok(Started { log, checkpoint, is_checkpoint_damaged, has_diverged })
 }

@@ -11,8 +11,10 @@ use crate::{
     Membership, ReplicaConfig,
     archival::Archival,
     log::{Position, SnapshotMeta},
-    migrate::FORMAT_8,
 };
+
+/// The version of the oldest directories that open.
+pub(crate) const FORMAT_8: u16 = 8;
 
 /// The layout of a data directory's files. A later [format](sb_protocol::format) leaves it as it is, since the previous
 /// release must open the directory until the network is switched.

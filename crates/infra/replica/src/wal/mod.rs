@@ -18,7 +18,7 @@ pub use marker::{FORMAT_VERSION, found};
 pub(crate) use recovery::{Recovered, recover};
 pub use runway::Runway;
 use serde::{Deserialize, Serialize};
-pub(crate) use writer::{BatchNumber, Writer, Written, write_committed};
+pub(crate) use writer::{BatchNumber, LogNews, Writer, Written, write_committed};
 
 use crate::{
     log::{Entry, Position},

@@ -6,11 +6,18 @@ use sb_host::{Disk, Host, Lane};
 
 use super::{Record, Runway, Segment, Summary, marker::Owner, record};
 use crate::{
-    ReplicaConfig,
-    job::{self, Finished},
+    ReplicaConfig, job,
     log::{Entry, Position},
     samples::Samples,
 };
+
+/// What one of the writer's jobs has done.
+pub(crate) enum LogNews {
+    /// A batch is durable.
+    Written(Written),
+    /// A segment has been removed.
+    Tidied,
+}
 
 /// Batches are numbered from 1 in each incarnation.
 pub(crate) type BatchNumber = u64;
@@ -124,7 +131,7 @@ impl Writer {
         self.is_gathering = false;
         self.writing_since_ms = Some(host.uptime_ms());
         let disk = self.disk.clone();
-        job::spawn(host, Lane::Log, move || Ok(Finished::Written(batch.write(&*disk)?)));
+        job::spawn(host, Lane::Log, move || Ok(LogNews::Written(batch.write(&*disk)?)));
     }
 
     /// Notes that the batch on its way has arrived. Returns where the durable log ends.
@@ -151,7 +158,7 @@ impl Writer {
             let disk = self.disk.clone();
             job::spawn(host, Lane::Store, move || {
                 disk.remove(&segment.file())?;
-                Ok(Finished::Tidied)
+                Ok(LogNews::Tidied)
             });
         }
     }

@@ -19,9 +19,9 @@ use sb_host::Host;
 use sb_protocol::{ArchiveSet, GroupKey, Name};
 
 pub use self::continuity::Continuity;
+pub(crate) use self::seats::Archives;
 pub use self::tail::{Stretch, are_tails_kept};
 use self::{continuity::Trust, protection::Fences, recovery::Attempt, trail::Trail};
-pub(crate) use self::{protection::Archived, seats::Archives};
 use super::Consensus;
 use crate::{Heard, Recovery, archive::End};
 

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 
 use sb_protocol::sabotage::Bug;
-use serde::{Deserialize, Serialize};
 
 use super::stream::Relation;
-use crate::{Barrier, Mark, Payload, Protection, archive::Report, consensus::Consensus};
+use crate::{Barrier, Mark, Payload, Protection, archive::Report, consensus::Consensus, message::Archived};
 
 /// The group is unprotected once an entry or a barrier has waited for this long, and a round trip.
 const PATIENCE_MS: u64 = 100;
@@ -14,14 +13,6 @@ const PATIENCE_MS: u64 = 100;
 const MIN_CHECK_GAP_MS: u64 = 2;
 /// The most such rounds under way. Later barriers gather for the next.
 const MAX_CHECKS: usize = 16;
-
-/// What a replica tells its peers about the archives.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Archived {
-    pub(in crate::consensus) index: u64,
-    /// From a leader: its followers are to ship too, since it may be the only one that the archives do not hear.
-    pub(in crate::consensus) is_help_wanted: bool,
-}
 
 /// A leader's checks that no later generation, and no other past of this one, has the archives.
 #[derive(Default)]
