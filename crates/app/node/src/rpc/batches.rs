@@ -9,12 +9,12 @@ use sb_client::{ApiError, api::MAX_REQUEST_BYTES, eth};
 use tokio::sync::watch;
 
 use super::{
-    bridge::Arrival,
-    calls::{self, Handled},
+    arrival::Arrival,
+    calls,
     json_rpc::{self, Action, Entry},
+    outbox::Subscriptions,
     overload::memory::LEAST_CALL_BYTES,
     session::Client,
-    subscriptions::Subscriptions,
 };
 
 /// What a batch must know of a call that it may have to answer itself.
@@ -54,13 +54,13 @@ impl Nature {
 }
 
 /// A batch keeps its answers until it has them all. Each call's charge pays for a short one, and the batch takes no
-/// more long ones once those are as long as a request.
+/// more long ones once those are as long as a request. It has no response if it has only notifications.
 pub(super) async fn run(
     client: &Client,
     entries: Vec<Entry>,
     arrival: Arrival,
     subscriptions: Option<&Subscriptions>,
-) -> Handled {
+) -> Option<String> {
     let (mut responses, mut charges) = (vec![None; entries.len()], Vec::new());
     let is_full = watch::Sender::new(false);
     let mut running: FuturesUnordered<_> = (entries.into_iter().enumerate())
@@ -96,8 +96,6 @@ pub(super) async fn run(
             response.filter(|it| it.len() - id.get().len() <= LEAST_CALL_BYTES || take_room(it.len()));
         responses[place] = Some(response.unwrap_or_else(|| json_rpc::response(&id, Err(nature.no_room()))));
     }
-    match Vec::from_iter(responses.into_iter().flatten()) {
-        responses if responses.is_empty() => Handled::Silence,
-        responses => Handled::Answer(format!("[{}]", responses.join(","))),
-    }
+    let responses = Vec::from_iter(responses.into_iter().flatten());
+    (!responses.is_empty()).then(|| format!("[{}]", responses.join(",")))
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AddressRange, ClientHeader};
+use super::proxies::{AddressRange, ClientHeader, Proxies};
 
 /// How the public port is served.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,5 +78,11 @@ impl Default for Limits {
 impl RpcConfig {
     pub(crate) fn is_default(&self) -> bool {
         *self == Self::default()
+    }
+}
+
+impl RpcConfig {
+    pub(super) fn proxies(&self) -> Proxies {
+        Proxies::new(self.trusted_proxies.clone(), self.client_header.clone())
     }
 }

@@ -13,9 +13,10 @@ use sb_client::{
 };
 
 use super::{
-    bridge::Arrival,
+    arrival::Arrival,
     json_rpc::{Answer, Json},
-    session::{Client, NO_ROOM, Patience},
+    port::NO_ROOM,
+    session::{Client, Patience},
 };
 
 /// ethers remembers a nonce for 250 ms. If a payment were confirmed sooner, the next would get the same nonce. An equal

@@ -15,16 +15,17 @@ use sb_protocol::Name;
 use serde_json::value::RawValue;
 
 use super::{
-    bridge::Arrival,
+    arrival::Arrival,
     chains::Ends,
     json_rpc::Json,
     session::{Client, Patience},
-    subscriptions::Subscriber,
 };
 
 /// Stands between [`pass_on`](super::chains::pass_on) and a subscriber.
-pub(super) struct EthFollower<'a> {
-    pub(super) subscriber: &'a Subscriber<'a>,
+pub(super) struct EthFollower<'a, S> {
+    pub(super) subscriber: &'a S,
+    /// Sends the subscriber an item, and does not wait for it to be read.
+    pub(super) tell: &'a (dyn Fn(Json) + Sync),
     pub(super) client: &'a Client,
     pub(super) ledger: Name,
     pub(super) wanted: EthSubscription,
@@ -32,7 +33,7 @@ pub(super) struct EthFollower<'a> {
     pub(super) next: AtomicU64,
 }
 
-impl Ends for EthFollower<'_> {
+impl<S: Ends> Ends for EthFollower<'_, S> {
     const CAN_RESUME: bool = false;
 
     async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
@@ -63,7 +64,7 @@ impl Ends for EthFollower<'_> {
         }
         let logs: Vec<&RawValue> = serde_json::from_str(item.get()).expect("logs are written as an array");
         // They are all handed over before any wait, since only then do they count as unread.
-        logs.into_iter().for_each(|log| self.subscriber.tell(Ok(log.to_owned())));
+        logs.into_iter().for_each(|log| (self.tell)(log.to_owned()));
         drop(item);
         self.client.session.until_flowing().await;
     }

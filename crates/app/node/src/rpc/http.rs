@@ -15,9 +15,11 @@ use soketto::handshake::http::{Server as Handshake, is_upgrade_request};
 use tokio::time::timeout;
 
 use super::{
-    calls::{self, Handled, Message},
+    arrival::Message,
+    dispatch::{self, Handled},
     faults::{Cause, Fault},
     json_rpc,
+    pages::Page,
     session::{Client, Session},
 };
 use crate::monitor;
@@ -26,20 +28,6 @@ use crate::monitor;
 pub(super) const MAX_HEADER_BYTES: usize = 32 << 10;
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 const JSON: &str = "application/json; charset=utf-8";
-
-/// The answer to a plain `GET`.
-#[derive(Debug, Clone)]
-pub struct Page {
-    /// Its HTTP status.
-    pub status: StatusCode,
-    /// Its `Content-Type`.
-    pub content_type: &'static str,
-    /// Its body.
-    pub body: String,
-}
-
-/// Gives the page at a path, if there is one. It must not block.
-pub type Pages = Arc<dyn Fn(&str) -> Option<Page> + Send + Sync>;
 
 /// What a request that has wholly come is for. Nothing of its headers is kept.
 pub(super) enum Errand {
@@ -130,7 +118,7 @@ async fn read_call(client: &Client, mut body: Incoming) -> Result<Errand, Fault>
 /// Carries an errand out.
 pub(super) async fn respond(client: &Client, errand: Errand) -> Response<Bytes> {
     let (status, content_type, body) = match errand {
-        Errand::Call(message) => match calls::handle(client, message, None).await {
+        Errand::Call(message) => match dispatch::handle(client, message, None).await {
             Handled::Answer(text) => (StatusCode::OK, JSON, text),
             Handled::Silence => return response(StatusCode::NO_CONTENT, &[], Bytes::new()),
             Handled::Subscribe(_) => unreachable!("only a WebSocket opens subscriptions"),
@@ -182,7 +170,7 @@ async fn page(client: &Client, path: &str) -> Page {
     // The metrics are for the monitor port, which an operator may keep from strangers.
     let (status, body) = match PROBES.into_iter().find(|&it| it == path) {
         Some(path) => probe(client, path).await,
-        None => monitor::page("", &port.bridge.0).await,
+        None => (port.monitor)("").await,
     };
     Page { status, content_type: monitor::CONTENT_TYPE, body }
 }
@@ -191,10 +179,10 @@ async fn page(client: &Client, path: &str) -> Page {
 async fn probe(client: &Client, path: &'static str) -> (StatusCode, String) {
     let (port, busy) = (&client.session.port, (StatusCode::SERVICE_UNAVAILABLE, "too many checks\n".into()));
     let Ok(turn) = port.probes.wait(client.origin, 1).await else { return busy };
-    let remote = port.bridge.0.clone();
+    let page = (port.monitor)(path);
     let asking = tokio::spawn(async move {
         let _turn = turn;
-        monitor::page(path, &remote).await
+        page.await
     });
     asking.await.unwrap_or(busy)
 }

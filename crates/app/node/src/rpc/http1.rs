@@ -23,9 +23,8 @@ use tokio::{io::AsyncWriteExt, sync::oneshot, time::timeout};
 use super::{
     faults::{Cause, Fault},
     http::{self, Errand, MAX_HEADER_BYTES},
-    server::GREETING_TIMEOUT,
     session::{Client, Protocol, Session},
-    wire::Wire,
+    wire::{GREETING_TIMEOUT, Wire},
 };
 
 /// A request that has wholly come.

@@ -26,9 +26,8 @@ use super::{
     faults::{Cause, Fault},
     http::{self, MAX_HEADER_BYTES},
     overload::memory::LEAST_CALL_BYTES,
-    server::GREETING_TIMEOUT,
     session::{Protocol, Session},
-    wire::Wire,
+    wire::{GREETING_TIMEOUT, Wire},
 };
 
 /// How HTTP/2's preface begins, and no request of HTTP/1.1.

@@ -18,7 +18,7 @@ use serde::{
 };
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::subscriptions::{Subscribe, Unsubscribe};
+use super::subscription_calls::{Subscribe, Unsubscribe};
 
 /// Recovering a transaction's sender takes as long as parsing so many bytes.
 const RECOVERY_BYTES: usize = 2_500;

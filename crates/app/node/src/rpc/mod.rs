@@ -6,17 +6,20 @@
 //!
 //! ```text
 //!                   ┌─ http1 ─┬─ http ───────┐
-//! server ── wire ───┼─ http2 ─┘              ├─ calls ── session ══ bridge ── Gateway
-//!                   └─ websocket ────────────┘    │      (workers)  (the core thread)
+//! server ── wire ───┼─ http2 ─┘              ├─ dispatch ── calls ── session ── errands ══ bridge ── Gateway
+//!                   └─ websocket ────────────┘    │                           (workers)    (the core thread)
 //!                            └─ subscriptions ────┘
 //! ```
 
+mod arrival;
 mod batches;
 mod bridge;
 mod calls;
 mod certificate;
 mod chains;
 mod config;
+mod dispatch;
+mod errands;
 mod eth_calls;
 mod eth_subscriptions;
 mod faults;
@@ -25,12 +28,16 @@ mod http1;
 mod http2;
 mod json_rpc;
 mod live_page;
+mod outbox;
 mod overload;
+mod pages;
+mod port;
 mod proxies;
 mod results;
 mod role;
 mod server;
 mod session;
+mod subscription_calls;
 mod subscriptions;
 mod websocket;
 mod wire;
@@ -38,6 +45,6 @@ mod workers;
 
 pub use certificate::PublicCertificate;
 pub use config::{Limits, PublicTls, RpcConfig};
-pub use http::{Page, Pages};
 pub(crate) use live_page::live_page;
+pub use pages::{Page, Pages};
 pub use proxies::{AddressRange, ClientHeader};

@@ -11,10 +11,7 @@ use ipnet::IpNet;
 use sb_gateway::Origin;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    RpcConfig,
-    faults::{Cause, Fault},
-};
+use super::faults::{Cause, Fault};
 
 /// Set in the number that stands for the connection of a proxy's client. No real connection's has it.
 const FORWARDED: u64 = 1 << 63;
@@ -74,8 +71,7 @@ pub(super) struct Proxies {
 }
 
 impl Proxies {
-    pub(super) fn new(config: &RpcConfig) -> Self {
-        let (trusted, header) = (config.trusted_proxies.clone(), config.client_header.0.clone());
+    pub(super) fn new(trusted: Vec<AddressRange>, ClientHeader(header): ClientHeader) -> Self {
         Self { trusted, header, numbers: RandomState::new() }
     }
 
@@ -147,10 +143,11 @@ impl Forwarded {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rpc::RpcConfig;
 
     #[test]
     fn the_client_is_the_last_address_that_is_not_a_trusted_proxys() {
-        let config = toml::from_str(r#"trusted_proxies = ["10.0.0.0/8", "192.0.2.1"]"#).unwrap();
+        let config: RpcConfig = toml::from_str(r#"trusted_proxies = ["10.0.0.0/8", "192.0.2.1"]"#).unwrap();
         let table: [(&[&str], _); 9] = [
             (&[], Ok(None)),
             (&["203.0.113.7"], Ok(Some("203.0.113.7"))),
@@ -162,7 +159,7 @@ mod tests {
             (&["10.0.0.5, 10.0.0.6"], Ok(Some("10.0.0.5"))),
             (&["1.2.3.4, unknown"], Err(Cause::BadProxyHeader)),
         ];
-        let proxies = Proxies::new(&config);
+        let proxies = config.proxies();
         for (lines, expected) in table {
             let headers = lines.iter().map(|line| (proxies.header.clone(), line.parse().unwrap())).collect();
             let client = proxies.client(&headers).map(|it| it.map(|origin| origin.address));
@@ -182,6 +179,6 @@ mod tests {
 
     #[test]
     fn nobody_is_trusted_by_default() {
-        assert!(!Proxies::new(&RpcConfig::default()).trusts([127, 0, 0, 1].into()));
+        assert!(!RpcConfig::default().proxies().trusts([127, 0, 0, 1].into()));
     }
 }

@@ -18,7 +18,8 @@ use sb_protocol::Name;
 use tokio::time::sleep;
 
 use super::{
-    bridge::{Arrival, Fetched},
+    arrival::Arrival,
+    errands::Fetched,
     json_rpc::{Json, json},
     overload::{
         memory::Claim,
@@ -54,7 +55,7 @@ impl Client {
             Fetched::Reply(reply) => return Ok(json(&check(reply)?)),
             Fetched::Work(work, held) => Box::pin(self.write(work, held, Duration::ZERO, check)),
         };
-        writing.await?.ok_or_else(|| self.no_room_for_result(is_write).into())
+        writing.await?.ok_or_else(|| self.session.port.no_room_for_result(self.origin, is_write).into())
     }
 
     async fn read_long<E: From<ApiError>>(
@@ -82,7 +83,7 @@ impl Client {
             Fetched::Reply(reply) => return Ok(json(&check(reply)?)),
             Fetched::Work(work, held) => self.write(work, held, patience, check),
         };
-        writing.await?.ok_or_else(|| self.no_room_for_result(false).into())
+        writing.await?.ok_or_else(|| self.session.port.no_room_for_result(self.origin, false).into())
     }
 
     /// Returns `None` if no room for the result is found within `patience`.

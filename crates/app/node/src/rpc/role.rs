@@ -11,16 +11,20 @@ use sb_protocol::Name;
 
 use super::{
     Limits, Pages, PublicCertificate, RpcConfig,
-    bridge::{Bridge, BridgeHandle},
+    bridge::Bridge,
     certificate::CurrentCertificate,
+    errands::BridgeHandle,
     overload::places::Places,
-    server::{Port, Server},
+    pages::Monitor,
+    port::Port,
+    server::Server,
     workers::{Workers, start_thread},
 };
 use crate::{
-    Hosted, Node, Stop,
+    Hosted, Node, Remote, Stop,
     admin::{Health, RoleStatus},
     listener::bind,
+    monitor,
 };
 
 /// The open files that clients must leave to the gateway's peers, its other ports and its disk.
@@ -44,7 +48,13 @@ impl Node {
             let listener = bind(self.config.listen.rpc, rpc_port)?;
             let rpc =
                 RpcConfig { limits: within_open_files(self.config.rpc.limits), ..self.config.rpc.clone() };
-            let port = Port::new(&rpc, cores, host.signature_code(), BridgeHandle(remote.clone()), pages);
+            let port = Port::new(
+                &rpc,
+                cores,
+                host.signature_code(),
+                bridge_of(remote.clone()),
+                (pages, monitor_of(remote.clone())),
+            );
             let workers = Workers::start(cores)?.into();
             let server = Server { port: port.into(), places: Places::new(&rpc.limits), tls, workers };
             // No busy connection is to hold up a new one.
@@ -66,6 +76,17 @@ fn within_open_files(limits: Limits) -> Limits {
         );
     }
     Limits { connections, ..limits }
+}
+
+fn bridge_of(remote: Remote<Bridge>) -> BridgeHandle {
+    BridgeHandle::new(move |errand| remote.send(|bridge, host| bridge.run(host, errand)))
+}
+
+fn monitor_of(remote: Remote<Bridge>) -> Monitor {
+    Box::new(move |path| {
+        let remote = remote.clone();
+        Box::pin(async move { monitor::page(path, &remote).await })
+    })
 }
 
 impl Hosted for Bridge {

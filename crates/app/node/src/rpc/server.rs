@@ -3,95 +3,36 @@
 use std::{
     io::Write,
     net,
-    num::NonZero,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use sb_gateway::Origin;
-use sb_protocol::SignatureCode;
 use tokio::{
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
 
 use super::{
-    Limits, Pages, RpcConfig,
-    bridge::BridgeHandle,
     certificate::CurrentCertificate,
-    faults::{Cause, Fault, Faults},
+    faults::{Cause, Fault},
     http1, http2,
-    json_rpc::Parser,
-    overload::{
-        memory::Memory,
-        places::{Place, Places},
-        turns::{Lanes, Turns},
-    },
-    proxies::Proxies,
+    overload::places::{Place, Places},
+    port::Port,
     session::Session,
     websocket,
-    wire::{Socket, Stream, Wire},
+    wire::{GREETING_TIMEOUT, Socket, Stream, Wire},
     workers::{Dealer, Workers},
 };
 
-/// For the TLS handshake, and for a request's headers once they have begun.
-pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a failure to accept, such as for want of file descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// For how long a connection that makes way may go on with its calls. A call waits through an election for 2 s.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
-/// The JSON that may wait for each core. It takes about a quarter of a second to parse.
-const QUEUED_BYTES_PER_CORE: usize = 16 << 20;
-/// The checks of health that may be before the gateway's thread at a time, and those that may wait for that.
-const PROBES_AT_A_TIME: usize = 4;
-const MAX_QUEUED_PROBES: usize = 1_024;
 const BUSY: &[u8] =
     b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 1\r\naccess-control-allow-origin: *\r\n\
     connection: close\r\ncontent-length: 0\r\n\r\n";
-
-/// What all connections share.
-pub(super) struct Port {
-    pub(super) limits: Limits,
-    pub(super) parser: Parser,
-    pub(super) proxies: Proxies,
-    pub(super) pages: Pages,
-    pub(super) bridge: BridgeHandle,
-    pub(super) memory: Memory,
-    /// For parsing long messages.
-    pub(super) cores: Arc<Turns>,
-    /// For decoding long answers and writing them as JSON. A short call can ask for one, so they get only a part of the
-    /// cores. The memory that those who wait have claimed bounds them.
-    pub(super) writers: Arc<Turns>,
-    /// For asking the gateway's thread how it is.
-    pub(super) probes: Arc<Turns>,
-    pub(super) lanes: Lanes,
-    pub(super) faults: Faults,
-}
-
-impl Port {
-    pub(super) fn new(
-        config: &RpcConfig,
-        cores: NonZero<usize>,
-        code: SignatureCode,
-        bridge: BridgeHandle,
-        pages: Pages,
-    ) -> Self {
-        Self {
-            limits: config.limits,
-            parser: Parser { batch_calls: config.limits.batch_calls as usize, code, eth_ledger: None },
-            proxies: Proxies::new(config),
-            pages,
-            bridge,
-            memory: Memory::default(),
-            cores: Turns::new(cores.get(), cores.get() * QUEUED_BYTES_PER_CORE),
-            writers: Turns::new((cores.get() / 4).max(2), usize::MAX),
-            probes: Turns::new(PROBES_AT_A_TIME, MAX_QUEUED_PROBES),
-            lanes: Lanes::default(),
-            faults: Faults::default(),
-        }
-    }
-}
 
 /// The public port's server.
 #[derive(Clone)]

@@ -16,11 +16,11 @@ use serde_json::value::RawValue;
 use tokio::sync::{Notify, oneshot};
 
 use super::{
-    bridge::{Arrival, Fetched, next_call_id},
-    calls::Message,
+    arrival::{Arrival, Message},
+    errands::{Fetched, next_call_id},
     faults::{Cause, Fault},
     overload::memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
-    server::Port,
+    port::Port,
     workers::Worker,
 };
 
@@ -30,7 +30,6 @@ const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(650);
 /// A WebSocket with more than this unwritten is not read, and given no long answers.
 const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 const CHUNK_BYTES: usize = 16 << 10;
-pub(super) const NO_ROOM: &str = "too many answers to this address are unread";
 
 /// What a connection speaks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -274,7 +273,12 @@ impl Client {
         patience: Patience,
     ) -> Result<Fetched, ApiError> {
         let (is_wait, is_write) = (request.is_wait(), request.is_write());
-        let (call, answer) = self.session.port.bridge.call(self.clone(), request, arrival);
+        let (call, answer) = self.session.port.bridge.call(
+            (self.origin, self.session.worker),
+            self.session.clone(),
+            request,
+            arrival,
+        );
         self.session.state().has_sent |= is_write && self.origin.connection == self.session.origin.connection;
         let mut wait = is_wait.then(|| self.begin_wait(call, Waiter::Gateway, patience));
         // Only a node that is stopping drops a call, and it may have passed it on.
@@ -364,14 +368,7 @@ impl Client {
         if bytes <= LEAST_CALL_BYTES || self.session.port.memory.unread.has_room(self.origin, bytes) {
             return Ok(());
         }
-        Err(self.no_room_for_result(false))
-    }
-
-    /// A write hears no refusal, which would say that it had done nothing.
-    pub(super) fn no_room_for_result(&self, is_write: bool) -> ApiError {
-        let refusal = ApiError::OverLimit(NO_ROOM.into());
-        self.note(Cause::CallRefused.because(&refusal));
-        if is_write { ApiError::OutcomeUnknown } else { refusal }
+        Err(self.session.port.no_room_for_result(self.origin, false))
     }
 
     /// Counts `bytes` as unread, until the result is dropped.

@@ -3,12 +3,9 @@
 //! One that cannot go on ends with a notification that has an `error` in place of its `result`. Ethereum's
 //! clients know no such notification, so theirs end by closing the connection.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Mutex, MutexGuard,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+use std::sync::{
+    Mutex,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_many_subscriptions};
@@ -20,86 +17,22 @@ use sb_client::{
     },
     eth::{EthCall, EthMethod, EthSubscription},
 };
-use sb_protocol::{Name, SignedHeader, text};
-use serde::Deserialize;
-use serde_json::from_str;
+use sb_protocol::{Name, SignedHeader};
 use tokio::sync::oneshot;
 
 use super::{
-    bridge::{Arrival, Fetched},
+    arrival::Arrival,
     chains::{Ends, GIVE_UP_LAST_AFTER, RETRY_AFTER, Start, pass_on},
+    errands::Fetched,
     eth_subscriptions::EthFollower,
     json_rpc::{self, Answer, Json, json},
+    outbox::Outbox,
     overload::memory::Claim,
     session::Patience,
-    websocket::Outbox,
+    subscription_calls::{Subscribe, Unsubscribe},
 };
 
 const ETH_NOTIFICATION: &str = "eth_subscription";
-
-/// A call that opens a subscription.
-pub(super) enum Subscribe {
-    Outcomes(SubscribeOutcomes),
-    Blocks(SubscribeBlocks),
-    Headers(SubscribeHeaders),
-    Eth { ledger: Name, wanted: EthSubscription },
-}
-
-impl Subscribe {
-    /// `None` if `method` is not one of these.
-    pub(super) fn parse(method: &str, params: &str) -> Option<serde_json::Result<Self>> {
-        Some(match method {
-            SubscribeOutcomes::NAME => from_str(params).map(Self::Outcomes),
-            SubscribeBlocks::NAME => from_str(params).map(Self::Blocks),
-            SubscribeHeaders::NAME => from_str(params).map(Self::Headers),
-            _ => return None,
-        })
-    }
-}
-
-/// A call that closes one. Its result says whether there was such a subscription.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Unsubscribe {
-    method: &'static str,
-    subscription: Option<u64>,
-}
-
-impl Unsubscribe {
-    pub(super) fn eth(subscription: Option<u64>) -> Self {
-        Self { method: "eth_unsubscribe", subscription }
-    }
-
-    /// `None` if `method` is not one of these.
-    pub(super) fn parse(method: &str, params: &str) -> Option<Self> {
-        #[derive(Deserialize)]
-        struct Params {
-            #[serde(deserialize_with = "text::number")]
-            subscription: u64,
-        }
-        let methods =
-            [SubscribeOutcomes::UNSUBSCRIBE, SubscribeBlocks::UNSUBSCRIBE, SubscribeHeaders::UNSUBSCRIBE];
-        let method = methods.into_iter().find(|&it| it == method)?;
-        Some(Self { method, subscription: from_str(params).ok().map(|it: Params| it.subscription) })
-    }
-}
-
-/// One WebSocket's subscriptions, by the call that closes each. Dropping the sender ends it.
-#[derive(Default)]
-pub(super) struct Subscriptions(Mutex<BTreeMap<Unsubscribe, oneshot::Sender<()>>>);
-
-impl Subscriptions {
-    pub(super) fn close(&self, call: Unsubscribe) -> bool {
-        self.open().remove(&call).is_some()
-    }
-
-    pub(super) fn close_all(&self) {
-        self.open().clear();
-    }
-
-    fn open(&self) -> MutexGuard<'_, BTreeMap<Unsubscribe, oneshot::Sender<()>>> {
-        self.0.lock().expect("a panic stops the process")
-    }
-}
 
 /// A call that opens a subscription, and has yet to be answered.
 pub(super) struct Opening {
@@ -142,7 +75,7 @@ struct Chain {
     from_height: Option<u64>,
 }
 
-pub(super) struct Subscriber<'a> {
+struct Subscriber<'a> {
     outbox: &'a Outbox,
     number: u64,
     /// The same, as the client sees it.
@@ -226,7 +159,7 @@ impl<'a> Subscriber<'a> {
     }
 
     /// The first thing told is the answer to the call, and the rest are notifications.
-    pub(super) fn tell(&self, item: Answer) {
+    fn tell(&self, item: Answer) {
         self.outbox.client.session.note_progress();
         self.outbox.send(match self.unanswered.lock().expect("a panic stops the process").take() {
             Some(id) => json_rpc::response(&id, item),
@@ -291,7 +224,9 @@ impl<'a> Subscriber<'a> {
         };
         let start = Start { height: head?.height + 1, is_from_head: true };
         self.accept();
-        let follower = EthFollower { subscriber: self, client, ledger, wanted, next: start.height.into() };
+        let tell = |item| self.tell(Ok(item));
+        let follower =
+            EthFollower { subscriber: self, tell: &tell, client, ledger, wanted, next: start.height.into() };
         pass_on(&follower, start, ledger, |height| GetHeader { ledger, height }, |seal| seal).await
     }
 

@@ -19,11 +19,13 @@ use tokio::{
 };
 
 use super::{
-    calls::{self, Handled, Message},
+    arrival::Message,
+    dispatch::{self, Handled},
     faults::{Cause, Fault},
     json_rpc,
-    session::{Client, PartialMessage, Unread},
-    subscriptions::{self, Subscriptions},
+    outbox::{Frame, Outbox, Subscriptions},
+    session::{Client, PartialMessage},
+    subscriptions,
     wire::{Stream, Wire},
 };
 
@@ -37,30 +39,6 @@ const MAX_PING_GAP: Duration = Duration::from_secs(20);
 const WRITE_BYTES: usize = 16 << 10;
 const CLOSE_NORMALLY: [u8; 2] = 1000_u16.to_be_bytes();
 const CLOSE_TRY_AGAIN: [u8; 2] = 1013_u16.to_be_bytes();
-
-struct Frame {
-    opcode: OpCode,
-    payload: Unread,
-}
-
-/// The way to a WebSocket's client.
-pub(super) struct Outbox {
-    pub(super) client: Client,
-    /// Each is boxed, since even an empty channel has room for 32.
-    frames: mpsc::UnboundedSender<Box<Frame>>,
-    pub(super) subscriptions: Subscriptions,
-}
-
-impl Outbox {
-    pub(super) fn send(&self, text: String) {
-        self.send_frame(OpCode::Text, text);
-    }
-
-    fn send_frame(&self, opcode: OpCode, payload: impl Into<Vec<u8>>) {
-        // The connection may have ended.
-        let _ = self.frames.send(Frame { opcode, payload: self.client.unread(payload) }.into());
-    }
-}
 
 pub(super) async fn serve(Wire { stream, unused }: Wire, client: Client) -> Result<(), Fault> {
     let ((reading, writing), (frames, unsent)) = (tokio::io::split(stream), mpsc::unbounded_channel());
@@ -142,7 +120,7 @@ impl<'a> Reader<'a> {
             message.hold_in_line(place.expect("it is never closed"));
             let outbox = self.outbox.clone();
             tasks.spawn(async move {
-                match calls::handle(&outbox.client, message, Some(&outbox.subscriptions)).await {
+                match dispatch::handle(&outbox.client, message, Some(&outbox.subscriptions)).await {
                     Handled::Answer(text) => outbox.send(text),
                     Handled::Silence => {}
                     Handled::Subscribe(opening) => Box::pin(subscriptions::serve(&outbox, *opening)).await,

@@ -18,6 +18,9 @@ use tokio::{
 
 use super::faults::{Cause, Fault};
 
+/// For the TLS handshake, and for a request's headers once they have begun.
+pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// How much is read at a time.
 const CHUNK_BYTES: usize = 32 << 10;
 
