@@ -15,7 +15,7 @@ use crate::{
     history::room::Lack,
     overload::admission::{Gathered, Saving, Terms, gather_ms},
     state::second_check::SECOND_CHECK_FORMAT,
-    time::expiry::TimeVerdict,
+    time::expiry::{SavingLimits, TimeVerdict},
 };
 
 /// A builder group whose state has waited this long for the archives, and two round trips, refuses bundles. It could
@@ -91,7 +91,7 @@ impl<L: Leader> Leadership<L> {
     fn take_in(&mut self, cx: &mut Context<L>, save: Save) {
         let is_urgent = cx.saves_singles() || save.is_light();
         let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
-        let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), next_cut_ms(cx), call.from.number);
+        let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), cx.next_cut_ms(), call.from.number);
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
         if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
             cx.host.reach(Point::Overloaded);
@@ -139,8 +139,7 @@ impl<L: Leader> Leadership<L> {
             Checking::ToSave(to_save) => to_save,
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        let next_cut_ms = next_cut_ms(cx);
-        let limits = cx.saving_limits(next_cut_ms);
+        let limits @ SavingLimits { next_cut_ms, .. } = cx.saving_limits();
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut unfit = BTreeMap::new();
         let mut judge = |terms: Result<Terms, Refusal>| {
@@ -261,9 +260,4 @@ impl<L: Leader> Leadership<L> {
             Ok(Response::Saved(results.collect()))
         });
     }
-}
-
-/// The uptime at which the next slot begins.
-fn next_cut_ms<L: Leader>(cx: &Context<L>) -> u64 {
-    cx.uptime_at(cx.slot() + 1, 0)
 }

@@ -42,8 +42,9 @@ impl Marking {
         network: &Network,
         replica: &Replica<M>,
         key: &GroupKey,
+        now_ms: u64,
     ) {
-        let (me, now_ms) = (replica.id(), host.uptime_ms());
+        let me = replica.id();
         if !replica.is_leading() {
             return (self.sent, self.contacts, self.unreplaced) = Default::default();
         }

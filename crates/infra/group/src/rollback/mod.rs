@@ -173,8 +173,9 @@ impl Rollback {
     /// Sends the questions, marks and reminders that are due. Call it at the end of each turn.
     pub(crate) fn advance<C: RoleState>(&mut self, scope: &mut Scope<C>) {
         let logged = scope.replica.machine().map(|(it, _)| &it.witness.marks);
-        self.start_check.ask(scope.host, (scope.network, scope.archives), scope.replica, logged);
-        self.marking.advance(scope.host, scope.network, scope.replica, scope.key);
+        let now_ms = scope.host.uptime_ms();
+        self.start_check.ask(scope.host, (scope.network, scope.archives), scope.replica, logged, now_ms);
+        self.marking.advance(scope.host, scope.network, scope.replica, scope.key, now_ms);
         self.remind_silent_groups(scope);
     }
 

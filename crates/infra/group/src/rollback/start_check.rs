@@ -83,8 +83,9 @@ impl StartCheck {
         (network, archives): (&Network, &ArchiveSets),
         replica: &Replica<M>,
         logged: Option<&Marks>,
+        now_ms: u64,
     ) {
-        let (me, now_ms) = (replica.id(), host.uptime_ms());
+        let me = replica.id();
         let gateways = network.gateways.iter().copied().map(NodeId::gateway);
         if replica.wants_marks() && now_ms >= self.ask_at_ms {
             (self.ask_at_ms, self.questions) = (now_ms + ASK_EVERY_MS, self.questions + 1);

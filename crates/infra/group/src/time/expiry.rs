@@ -53,19 +53,21 @@ pub(crate) enum TimeVerdict {
 
 /// The times by which the transactions of one call are [judged](Context::judge_by_time).
 pub(crate) struct SavingLimits {
+    /// The uptime of their first cut.
+    pub(crate) next_cut_ms: u64,
     expired_ms: u64,
     overtaken_ms: u64,
     latest_expiry_s: u64,
 }
 
 impl<L: Leader> Context<'_, L> {
-    /// For transactions whose first cut would come at the uptime `cut_ms`.
-    pub(crate) fn saving_limits(&self, cut_ms: u64) -> SavingLimits {
+    pub(crate) fn saving_limits(&self) -> SavingLimits {
         // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
         let earliest_ms = self.earliest_ms().max(self.foreseen_ms()).max(self.archives_time_ms());
-        let overtaken_ms = self.overtaken_ms(cut_ms);
+        let (latest_expiry_s, next_cut_ms) = (self.latest_expiry_s(), self.next_cut_ms());
+        let overtaken_ms = self.overtaken_ms(next_cut_ms);
         let expired_ms = earliest_ms.max(overtaken_ms.min(self.witnessed_ms())).max(self.disputed_ms());
-        SavingLimits { expired_ms, overtaken_ms, latest_expiry_s: self.latest_expiry_s() }
+        SavingLimits { next_cut_ms, expired_ms, overtaken_ms, latest_expiry_s }
     }
 
     /// Whether to save `id`. It `is_late` if its check has taken so long that it would not be final in time.

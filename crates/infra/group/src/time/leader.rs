@@ -119,6 +119,11 @@ impl<L: Leader> Context<'_, L> {
         self.network.slot_ms - self.slot_time_ms() % self.network.slot_ms
     }
 
+    /// The uptime at which the next slot begins.
+    pub(crate) fn next_cut_ms(&self) -> u64 {
+        self.uptime_at(self.slot() + 1, 0)
+    }
+
     /// When `slot` begins.
     pub fn start_ms(&self, slot: u64) -> u64 {
         slot.saturating_mul(self.network.slot_ms)
