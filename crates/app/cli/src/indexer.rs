@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sb_execution::Key;
@@ -19,6 +20,7 @@ use crate::stop::until_stopped;
 /// Where an indexer answers unless told otherwise.
 pub(crate) const DEFAULT_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 8645);
+const CHECK_DATABASE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -40,7 +42,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         let listener = TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let indexer = Indexer::start(config(&network, directory, gateways.urls)?, listener)?;
         say!("The indexer answers at {}", indexer.url())?;
-        std::future::pending().await
+        loop {
+            tokio::time::sleep(CHECK_DATABASE_EVERY).await;
+            indexer.check_database()?;
+        }
     })
     .await
 }

@@ -38,13 +38,14 @@ mod writer;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use sb_client::Client;
 use sb_execution::Key;
 use sb_protocol::{Genesis, Name, Network};
@@ -96,6 +97,8 @@ pub struct Indexer {
     shared: Arc<Shared>,
     threads: Option<(JoinHandle<()>, Runtime)>,
     lock: File,
+    /// The device and the inode of the database that it writes to.
+    database_file: (u64, u64),
 }
 
 /// What its threads have in common.
@@ -124,6 +127,7 @@ impl Indexer {
         lock.try_lock().with_context(|| format!("another indexer uses {}", about()))?;
         let path = directory.join("index.sqlite");
         let connection = database::open(&path, &network, &genesis).with_context(about)?;
+        let database_file = file_at(&path).with_context(about)?;
         let shared = Arc::new(Shared {
             database: path,
             client: Client::new(&gateways).with_patience(PATIENCE),
@@ -147,13 +151,25 @@ impl Indexer {
             let _in_runtime = handle.enter();
             writer::run(connection, &for_writer);
         });
-        Ok(Self { address, shared, threads: Some((writer, runtime)), lock })
+        Ok(Self { address, shared, threads: Some((writer, runtime)), lock, database_file })
+    }
+
+    /// Fails if its database is no longer at its path. What it writes from then on is lost, so it should be restarted.
+    pub fn check_database(&self) -> Result<()> {
+        let path = &self.shared.database;
+        let is_there = file_at(path).is_ok_and(|file| file == self.database_file);
+        ensure!(is_there, "{} was removed or replaced while the indexer ran, so it stops", path.display());
+        Ok(())
     }
 
     /// Where it answers.
     pub fn url(&self) -> String {
         format!("http://{}", self.address)
     }
+}
+
+fn file_at(path: &Path) -> std::io::Result<(u64, u64)> {
+    fs::metadata(path).map(|file| (file.dev(), file.ino()))
 }
 
 impl Drop for Indexer {

@@ -168,6 +168,7 @@ impl<P: Hosted> Core<P> {
                 self.host.observe("long_turn_ms", turn_ms);
             }
             self.host.wait_until(wake_at_ms);
+            self.host.check_no_loss()?;
             woke_ms = self.host.uptime_ms();
             for done in self.host.finished_jobs() {
                 self.process.complete(&mut self.host, done)?;

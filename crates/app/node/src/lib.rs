@@ -8,7 +8,7 @@
 //! | log, store, read, compute | run the process's jobs, one pool for each [`Lane`](sb_host::Lane) |
 //! | engine | on an EVM ledger, hash the trie |
 //! | side | dials, shakes hands, and serves the admin and monitor ports |
-//! | probe | checks that an idle disk still saves what it is given |
+//! | probe | checks that an idle disk still saves what it is given, and that every file is still there |
 //! | rpc | on a gateway, serve the public API |
 //!
 //! # Ports

@@ -5,6 +5,9 @@ use std::io;
 /// What a disk loses at once, as seen through the page cache.
 pub const SECTOR_BYTES: usize = 4096;
 
+/// A file that is renamed to begin with this is never used again, and the operator may remove it while the node runs.
+pub const SET_ASIDE_PREFIX: &str = "stray-";
+
 /// A flat directory of files, shared by a process and its jobs.
 ///
 /// After a power loss, whatever was not synced may be missing, in whole or in part.

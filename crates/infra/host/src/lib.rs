@@ -14,7 +14,7 @@ mod point;
 use std::{any::Any, sync::Arc};
 
 pub use bytes::Bytes;
-pub use disk::{Disk, SECTOR_BYTES};
+pub use disk::{Disk, SECTOR_BYTES, SET_ASIDE_PREFIX};
 pub use history::{Depth, HISTORY_PROBE, HistoryObject, HistoryStore, HistoryUse};
 pub use memory::MemoryDisk;
 pub use memory_host::{MemoryHost, Sent};

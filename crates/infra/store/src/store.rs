@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_host::Disk;
+use sb_host::{Disk, SET_ASIDE_PREFIX};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -105,7 +105,7 @@ impl Store {
             files.partition(|file| segments.iter().any(|it| it.file == *file));
         // No manifest must outlast its frames.
         for files in [rest, frames] {
-            files.iter().try_for_each(|file| disk.rename(file, &format!("stray-{file}")))?;
+            files.iter().try_for_each(|file| disk.rename(file, &format!("{SET_ASIDE_PREFIX}{file}")))?;
             disk.sync_directory()?;
         }
         Ok(())

@@ -248,3 +248,25 @@ async fn history_that_no_replica_has_any_more_is_not_called_well() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn every_role_whose_files_are_removed_while_it_runs_stops_and_is_filled_again() {
+    let fleet = Fleet::found(3).await;
+    let load = Load::start(fleet.client()).await;
+    for host in 0..3 {
+        let nodes = fleet.nodes_on(host);
+        for &id in &nodes {
+            // In one step, since the node may be making a file.
+            fs::rename(fleet.path_of(id, "data"), fleet.path_of(id, "removed")).unwrap();
+            fs::remove_dir_all(fleet.path_of(id, "removed")).unwrap();
+        }
+        for id in nodes {
+            let has_said = || fs::read_to_string(fleet.path_of(id, "node.log")).unwrap().contains("while this node ran");
+            let is_back = async || (has_said() && fleet.path_of(id, "data/owner").exists()).then_some(());
+            eventually(&format!("{id} has stopped and is back"), is_back).await;
+        }
+        fleet.all_is_well().await;
+        load.flows().await;
+    }
+    load.check().await;
+}

@@ -3,6 +3,7 @@
 mod disk;
 mod disk_health;
 mod faults;
+mod inventory;
 mod lanes;
 mod pool;
 mod read_only;
@@ -86,6 +87,11 @@ impl RealHost {
             self.format = switch.number;
         }
         Ok(())
+    }
+
+    /// Fails once its files are no longer the ones at their paths, even if its role could carry on without a disk.
+    pub(crate) fn check_no_loss(&self) -> Result<(), Fatal> {
+        Ok(self.disk.check_no_loss()?)
     }
 
     /// Sleeps until something arrives, or until `uptime_ms`.
