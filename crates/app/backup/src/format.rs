@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
+use sb_archive::restore::Cut;
 use sb_protocol::{Hash, Hasher, Name, PublicKey, wire};
 use sb_replica::Mark;
 use sb_replica::archive::End;
@@ -26,12 +27,23 @@ pub(crate) fn checksum(contents: &[u8]) -> Hash {
 pub(crate) struct ManifestId {
     /// One more than the highest that its location had.
     pub(crate) number: u64,
-    /// The number of the first backup of its series. Within a series, each backup's logs extend the last one's.
+    /// The number of the first backup of its series. A series is of one network, and each backup's logs extend the last one's.
     pub(crate) series: u64,
     pub(crate) checksum: Hash,
 }
 
+/// A [`ManifestId`] less its checksum.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub(crate) number: u64,
+    pub(crate) series: u64,
+}
+
 impl ManifestId {
+    pub(crate) fn place(self) -> Place {
+        Place { number: self.number, series: self.series }
+    }
+
     pub(crate) fn path(self) -> String {
         format!("{MANIFESTS}/{:010}-{}-{}", self.number, self.series, self.checksum)
     }
@@ -126,6 +138,23 @@ impl Manifest {
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let mut pairs = self.groups.iter().filter_map(|(group, own)| Some((own, other.groups.get(group)?)));
         pairs.any(|(own, other)| own.key == other.key && own.end.rank() < other.end.rank())
+    }
+
+    /// Whether the logs of `cut` surely go on from its own.
+    pub(crate) fn is_extended_by(&self, cut: &Cut) -> bool {
+        self.groups.iter().all(|(group, earlier)| {
+            let both = earlier.mark.zip(cut.groups.get(group));
+            both.is_none_or(|(mark, kept)| kept.log.history_to(kept.index).contains(&mark))
+        })
+    }
+
+    /// A group of which `cut` holds less.
+    pub(crate) fn group_beyond(&self, cut: &Cut) -> Option<Name> {
+        self.groups.iter().find_map(|(&group, earlier)| {
+            // A group that was withdrawn may have left its name to another.
+            let kept = cut.groups.get(&group).filter(|kept| kept.log.key() == earlier.key)?;
+            (kept.log.history_to(kept.index).end().rank() < earlier.end.rank()).then_some(group)
+        })
     }
 
     /// The two versions come first, in every version.

@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `manifests/NUMBER-SERIES-HASH` | the versions, and the list of one backup's objects |
 //! | `objects/NUMBER-HASH` | the operator's folder, a checkpoint's manifest, some of its frames, or a signed run of entries |
+//! | `follows/SERIES-NUMBER-SERIES` | nothing. The logs of the first series extend those of that backup |
 //! | `lacking/HASH` | nothing. That object of old history was bad, so every backup reads it whole until it is sound |
 //! | `history/` | a copy of the network's history store, unless that is in this very place. See `sb_history` |
 //!
@@ -27,6 +28,7 @@ mod out;
 mod pieces;
 mod repository;
 mod restore;
+mod series;
 mod stopped;
 mod stored;
 mod summary;

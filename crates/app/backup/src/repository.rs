@@ -14,9 +14,11 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::folder::remove_drafts;
-use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, checksum};
+use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, Place, checksum};
+use crate::series::outdated;
 use crate::{Credentials, Location};
 
+const FOLLOWS: &str = "follows";
 const LACKING: &str = "lacking";
 /// Most of a log is signatures and hashes, so a higher level gains little.
 const ZSTD_LEVEL: i32 = 1;
@@ -59,6 +61,20 @@ impl Repository {
         Ok(self.list(LACKING, |name| const_hex::decode_to_array(name).ok())?.into_keys().collect())
     }
 
+    /// Each series, with each earlier backup that its logs were found to extend as it began.
+    pub(crate) fn followed(&self) -> Result<BTreeSet<(u64, Place)>> {
+        let parse = |name: &str| {
+            let numbers = name.split('-').map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?;
+            let [later, number, series] = numbers.try_into().ok()?;
+            Some((later, Place { number, series }))
+        };
+        Ok(self.list(FOLLOWS, parse)?.into_keys().collect())
+    }
+
+    pub(crate) fn note_followed(&self, later: u64, Place { number, series }: Place) -> Result<()> {
+        self.put(format!("{FOLLOWS}/{later}-{number}-{series}"), b"").map(drop)
+    }
+
     /// The hashes of all its objects of old history.
     pub(crate) fn old_history(&self) -> Result<BTreeSet<Hash>> {
         let parse = |name: &str| const_hex::decode_to_array(name.rsplit('/').next()?).ok().map(Hash);
@@ -93,16 +109,16 @@ impl Repository {
         self.put(id.path(), &contents).map(|_| id)
     }
 
-    /// Removes all backups but the newest `keep`, the last of each series and the `spared`, and then the objects that
-    /// none needs.
+    /// Removes all backups of this `series` but the newest `keep` and the `spared`, and then the objects that no
+    /// backup needs.
     ///
-    /// It takes no lock. A backup that is under way has the newest number or the next, and builds on the one before.
+    /// It takes no lock. A backup that is under way has the newest number or the next, and builds on the last of a series.
     /// So `keep` is at least 2, and no object goes whose number is the newest or later.
-    pub(crate) fn prune(&self, keep: u64, spared: &[ManifestId]) -> Result<()> {
+    pub(crate) fn prune(&self, series: u64, keep: u64, spared: &[ManifestId]) -> Result<()> {
         assert!(keep >= 2, "a backup that is under way may build on the last but one");
         let manifests = self.manifests()?;
         let Some(newest) = manifests.last().map(|id| id.number) else { return Ok(()) };
-        let outdated = outdated(&manifests, keep);
+        let outdated = outdated(&manifests, series, keep);
         let mut unneeded = BTreeSet::from_iter(self.objects()?.into_keys().filter(|id| id.number < newest));
         for id in manifests {
             if outdated.contains(&id) && !spared.contains(&id) {
@@ -178,21 +194,13 @@ impl Repository {
     }
 }
 
-/// Those of `manifests`, which are in order, that are neither among the newest `keep` nor the last of their series.
-pub(crate) fn outdated(manifests: &[ManifestId], keep: u64) -> Vec<ManifestId> {
-    let newest = manifests.last().map_or(0, |id| id.number);
-    let last_of_series = BTreeMap::from_iter(manifests.iter().map(|id| (id.series, id.number)));
-    let is_outdated = |id: &ManifestId| newest - id.number >= keep && last_of_series[&id.series] != id.number;
-    manifests.iter().copied().filter(is_outdated).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::workers::Workers;
 
     #[test]
-    fn pruning_keeps_what_the_newest_backups_each_series_and_any_backup_under_way_need() {
+    fn pruning_keeps_what_the_newest_backups_other_series_and_any_backup_under_way_need() {
         let (folder, workers) = (tempfile::tempdir().unwrap(), Workers::start().unwrap());
         let location = Location::Folder(folder.path().into());
         let repository =
@@ -209,14 +217,14 @@ mod tests {
         let others = others.map(|name| folder.path().join(name));
         others.iter().for_each(|path| std::fs::write(path, "").unwrap());
 
-        repository.prune(2, &[]).unwrap();
+        repository.prune(3, 2, &[]).unwrap();
 
-        assert_eq!(Vec::from_iter(repository.manifests().unwrap().iter().map(|id| id.number)), [2, 5, 6]);
-        assert_eq!(Vec::from_iter(repository.objects().unwrap().keys().map(|id| id.number)), [1, 3, 6, 7]);
+        assert_eq!(Vec::from_iter(repository.manifests().unwrap().iter().map(|id| id.number)), [1, 2, 5, 6]);
+        assert_eq!(Vec::from_iter(repository.objects().unwrap().keys().map(|id| id.number)), [0, 1, 3, 6, 7]);
         assert_eq!(others.map(|path| path.exists()), [false, true, true]);
 
-        std::fs::write(folder.path().join(repository.manifests().unwrap()[0].path()), "misread").unwrap();
-        repository.prune(2, &[]).unwrap();
+        std::fs::write(folder.path().join(repository.manifests().unwrap()[1].path()), "misread").unwrap();
+        repository.prune(3, 2, &[]).unwrap();
         assert!(repository.read(objects[1]).is_ok(), "a manifest that cannot be read keeps its objects");
     }
 }

@@ -79,7 +79,7 @@ impl Restorable {
 
     /// The backup's number, if it is one.
     pub fn number(&self) -> Option<u64> {
-        if let Origin::Backup(stored) = &self.origin { Some(stored.number) } else { None }
+        if let Origin::Backup(stored) = &self.origin { Some(stored.id.number) } else { None }
     }
 
     /// The cut.

@@ -15,6 +15,7 @@ use sb_store::{Catalog, FrameRange, Manifest as Checkpointed};
 use crate::format::{GroupBackup, Manifest, ManifestId, Piece};
 use crate::needed;
 use crate::repository::{Damage, Repository};
+use crate::series::{self, numbers};
 
 pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
 
@@ -24,20 +25,19 @@ pub(crate) type FrameSink<'a> = dyn Fn(Name, &Frames) -> Result<()> + Sync + 'a;
 pub(crate) struct Stored {
     repository: Arc<Repository>,
     manifest: Manifest,
-    pub(crate) number: u64,
+    pub(crate) id: ManifestId,
     /// What is said if it turns out to be damaged.
     refusal: String,
 }
 
 impl Stored {
     /// Reads all of the backup with this `number`, or of the newest, but for its frames.
-    /// Backups that overlapped can share a number, which then means the one with the latest cut.
+    /// Backups that overlapped can share a number, which then means the one with the latest cut. The newest is
+    /// refused if it has [rivals](series::rivals).
     pub(crate) fn open(repository: Repository, number: Option<u64>) -> Result<(Self, Setup, Cut)> {
         let repository = Arc::new(repository);
         let (manifests, location) = (repository.manifests()?, &repository.location);
         ensure!(!manifests.is_empty(), "{location} holds no complete backup: none has a manifest");
-        let numbers =
-            |ids: &[ManifestId]| Vec::from_iter(ids.iter().map(|id| id.number.to_string())).join(", ");
         let place = manifests.iter().rposition(|id| number.is_none_or(|number| id.number == number));
         let place =
             place.with_context(|| format!("{location} holds only the backups {}", numbers(&manifests)))?;
@@ -60,6 +60,18 @@ impl Stored {
         failures
             .iter()
             .for_each(|error| tracing::warn!("another backup {} is passed over: {error:#}", id.number));
+        let (stored, setup, cut) = &latest;
+        if number.is_none() {
+            let rivals = series::rivals(&repository, stored.id, setup.authority()?, cut)?;
+            ensure!(
+                rivals.is_empty(),
+                "{location} holds backups of networks that have gone separate ways since a restore. The newest is {}, \
+                 which lacks some of what these hold: {}. Choose with --number: without --accept-data-loss, that \
+                 only shows the backup's cut",
+                id.number,
+                numbers(&rivals)
+            );
+        }
         Ok(latest)
     }
 
@@ -70,7 +82,7 @@ impl Stored {
         refusal: String,
     ) -> Result<(Self, Setup, Cut)> {
         let manifest = repository.read_manifest(id)?;
-        let stored = Self { repository: repository.clone(), manifest, number: id.number, refusal };
+        let stored = Self { repository: repository.clone(), manifest, id, refusal };
         stored.read_logs().map(|(setup, cut)| (stored, setup, cut))
     }
 

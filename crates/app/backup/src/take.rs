@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use sb_archive::restore::{Cut, Source, Unrestorable};
+use sb_archive::restore::{Source, Unrestorable};
 use sb_host::HistoryObject;
 use sb_node::OperatorFolder;
 use sb_node::deploy::Setup;
@@ -16,7 +16,8 @@ use crate::copy::{Copied, Copy};
 use crate::format::{GroupBackup, Manifest, ManifestId};
 use crate::live::LiveArchive;
 use crate::old_history::{Brought, OldHistory};
-use crate::repository::{Damage, Repository, outdated};
+use crate::repository::Repository;
+use crate::series::{self, Listed};
 use crate::workers::Workers;
 use crate::writer::Writer;
 use crate::{Credentials, Location, Summary, folder};
@@ -53,23 +54,19 @@ pub struct Taken {
     pub lost_objects: usize,
     /// The numbers of the backups that stay because they may have the last copy of that history.
     pub spared: Vec<u64>,
+    /// Those of the backups of other series, which stay until the operator removes them.
+    pub other_series: Vec<u64>,
 }
 
-/// A later backup must never push out one that holds more.
+/// A later backup must never push out one of the same network that holds more.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the archives hold less of {group} than backup {number} does, so that backup stays the newest. If they were put \
-     back in time, restore from it. If this network was restored from something older, give it another destination"
+     back in time, restore from it"
 )]
 struct Behind {
     group: Name,
     number: u64,
-}
-
-/// The backup that a new one builds on.
-struct Base {
-    id: ManifestId,
-    manifest: Manifest,
 }
 
 /// Backs up the running network of `operator`.
@@ -85,7 +82,8 @@ pub fn take_from<S: Source>(
     options: BackupOptions,
     connect: impl Fn(NodeId, &Handle) -> S + Sync,
 ) -> Result<Taken> {
-    let file = Setup::read(operator)?.file()?;
+    let setup = Setup::read(operator)?;
+    let (file, authority) = (setup.file()?, setup.authority()?);
     ensure!(
         !file.archives.is_empty(),
         "this network has no archives to back up: run `superbuilder admin add-archives`"
@@ -97,7 +95,8 @@ pub fn take_from<S: Source>(
     pool.install(|| {
         for round in 0..MAX_TRIES {
             let manifests = repository.manifests()?;
-            let base = newest_intact(&repository, &manifests)?;
+            let listed = Listed::read_all(&repository, &manifests)?;
+            let base = listed.iter().rfind(|it| !it.is_foreign(authority)).or(listed.last()).cloned();
             let is_ours =
                 base.as_ref().is_none_or(|it| it.manifest.network_key == file.network.builders[0].key);
             ensure!(is_ours, "{location} holds the backups of another network");
@@ -113,7 +112,9 @@ pub fn take_from<S: Source>(
                 keep: options.keep,
                 writer,
                 number,
+                authority,
                 base,
+                listed,
                 earlier: manifests,
             };
             if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
@@ -124,29 +125,20 @@ pub fn take_from<S: Source>(
     })
 }
 
-fn newest_intact(repository: &Repository, manifests: &[ManifestId]) -> Result<Option<Base>> {
-    for &id in manifests.iter().rev() {
-        match repository.read_manifest(id) {
-            Ok(manifest) => return Ok(Some(Base { id, manifest })),
-            Err(error) => {
-                let damage = error.downcast::<Damage>()?;
-                tracing::warn!("{damage}, so this backup does not build on it");
-            }
-        }
-    }
-    Ok(None)
-}
-
 struct Backup<'a> {
     operator: &'a OperatorFolder,
     repository: &'a Repository,
     writer: Writer<'a>,
     number: u64,
-    base: Option<Base>,
+    authority: Hash,
+    /// The backup that it builds on: its own network's newest, or else any's.
+    base: Option<Listed>,
     history: &'a OldHistory<'a>,
     keep: u64,
     /// The backups that there were when it began.
     earlier: Vec<ManifestId>,
+    /// Those of them that are intact.
+    listed: Vec<Listed>,
 }
 
 /// A backup whose groups' objects are written.
@@ -155,6 +147,8 @@ struct Written {
     groups: BTreeMap<Name, GroupBackup>,
     summary: Summary,
     old_history: Vec<HistoryObject>,
+    /// The series that it goes on with, or else the earlier backups that it extends.
+    series: Result<u64, Vec<ManifestId>>,
 }
 
 impl Backup<'_> {
@@ -162,7 +156,7 @@ impl Backup<'_> {
     /// history is kept for its state, but is an error.
     fn take<S: Source>(mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Taken>> {
         let mut tries = 0;
-        let Written { setup, groups, summary, old_history } = loop {
+        let Written { setup, groups, summary, old_history, series } = loop {
             tries += 1;
             match self.write_objects(&connect) {
                 Ok(Some(written)) => break written,
@@ -175,16 +169,17 @@ impl Backup<'_> {
             }
         };
         let Self { repository, number, .. } = self;
-        let series = self.base.as_ref().map_or(number, |base| base.id.series);
+        let (series, followed) = series.map_or_else(|followed| (number, followed), |it| (it, Vec::new()));
         let with_this =
             [&self.earlier[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
-        let brought = self.history.bring(&old_history, &outdated(&with_this, self.keep));
+        let brought = self.history.bring(&old_history, &series::outdated(&with_this, series, self.keep));
         // A restore excuses only what this very backup has found to be lost.
         let setup =
             setup.with_lost_history(brought.as_ref().map(|it| it.lost.clone()).unwrap_or_default())?;
         let network_key = setup.file()?.network.builders[0].key;
         let manifest = Manifest { network_key, setup: self.writer.write(&wire::encode(&setup))?, groups };
         let id = repository.write_manifest(number, series, &manifest)?;
+        followed.iter().try_for_each(|earlier| repository.note_followed(series, earlier.place()))?;
         self.writer.settle_damage()?;
         let is_overtaken = self.is_overtaken(id, &manifest)?;
         let Brought { written_bytes, lost, spared } =
@@ -192,7 +187,8 @@ impl Backup<'_> {
         if is_overtaken {
             return Ok(None);
         }
-        let pruned = repository.prune(self.keep, &spared).and_then(|()| self.history.prune(id, &old_history));
+        let pruned =
+            repository.prune(series, self.keep, &spared).and_then(|()| self.history.prune(id, &old_history));
         pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
         let bytes =
             BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
@@ -204,15 +200,8 @@ impl Backup<'_> {
             old_objects: old_history.len(),
             lost_objects: lost.len(),
             spared: spared.iter().map(|id| id.number).collect(),
+            other_series: self.earlier.iter().filter(|id| id.series != series).map(|id| id.number).collect(),
         }))
-    }
-
-    fn setup_of_base(&self) -> Result<Option<Setup>> {
-        match self.base.as_ref().map(|base| self.repository.read(base.manifest.setup)) {
-            Some(Ok(bytes)) => Ok(Some(wire::decode(&bytes)?)),
-            Some(Err(error)) if !error.is::<Damage>() => Err(error),
-            _ => Ok(None),
-        }
     }
 
     /// Whether there is now a backup with a higher number, which may have removed the objects of this one, or one with
@@ -236,38 +225,26 @@ impl Backup<'_> {
     fn write_objects<S: Source>(&mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Written>> {
         let setup = Setup::read(self.operator)?;
         setup.check()?;
-        setup.check_opening_files(|| self.setup_of_base())?;
         let (file, base) = (&setup.file()?, self.base.as_ref().map(|base| &base.manifest));
+        setup.check_opening_files(|| base.map_or(Ok(None), |it| series::read_setup(self.repository, it)))?;
         let sources = &Vec::from_iter(file.archives.nodes().map(connect));
         let Copied { cut, groups, old_history } = Copy { file, sources, base, writer: &self.writer }.run()?;
-        if let Some(base) = &self.base
-            && !base.is_extended_by(&cut)?
+        if let Some(base) = self.base.as_ref().filter(|it| !it.is_foreign(self.authority))
+            && let Some(group) = base.manifest.group_beyond(&cut)
         {
-            tracing::warn!(
-                "the logs do not go on from those of backup {}, so this is a full backup. That one stays until you remove {}",
-                base.id.number,
-                base.id.path()
-            );
+            bail!(Behind { group, number: base.id.number });
+        }
+        if let Some(base) = self.base.as_ref().filter(|it| !it.manifest.is_extended_by(&cut)) {
+            let number = base.id.number;
+            tracing::warn!("the logs do not go on from those of backup {number}, so this is a full backup");
             self.base = None;
             self.writer.forget_pieces();
             return Ok(None);
         }
-        Ok(Some(Written { setup, groups, summary: Summary::of(&cut), old_history }))
-    }
-}
-
-impl Base {
-    fn is_extended_by(&self, cut: &Cut) -> Result<bool, Behind> {
-        let mut is_extended = true;
-        for (&group, earlier) in &self.manifest.groups {
-            let Some(kept) = cut.groups.get(&group) else { continue };
-            let history = kept.log.history_to(kept.index);
-            // A group that was withdrawn may have left its name to another.
-            if kept.log.key() == earlier.key && history.end().rank() < earlier.end.rank() {
-                return Err(Behind { group, number: self.id.number });
-            }
-            is_extended &= earlier.mark.is_none_or(|mark| history.contains(&mark));
-        }
-        Ok(is_extended)
+        let series =
+            self.base.as_ref().and_then(|base| series::continued(&self.listed, base, self.authority));
+        let extended = self.listed.iter().filter(|it| it.manifest.is_extended_by(&cut));
+        let series = series.ok_or_else(|| extended.map(|it| it.id).collect());
+        Ok(Some(Written { setup, groups, summary: Summary::of(&cut), old_history, series }))
     }
 }

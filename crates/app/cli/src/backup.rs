@@ -53,7 +53,7 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let options = BackupOptions { keep, verify, credentials: store.credentials() };
     let begun_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let Taken { number, summary, bytes, written_bytes, old_objects, lost_objects, spared } =
+    let Taken { number, summary, bytes, written_bytes, old_objects, lost_objects, spared, other_series } =
         sb_backup::take(&operator.open()?, &destination, options)?;
     let [all_mb, written_mb] = [bytes, written_bytes].map(|bytes| bytes as f64 / 1e6);
     say!(
@@ -68,6 +68,10 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     }
     for number in spared {
         say!("Older backup {number} stays, since it may have the last copy of that history.")?;
+    }
+    if !other_series.is_empty() {
+        let numbers = Vec::from_iter(other_series.iter().map(u64::to_string)).join(", ");
+        say!("Backups of other series stay until you remove them from `manifests/`: {numbers}.")?;
     }
     if number == 1 {
         note!(

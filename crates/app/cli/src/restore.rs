@@ -28,7 +28,7 @@ pub(crate) struct Arguments {
     /// Give a host a new address.
     #[arg(long, value_name = "NAME=ADDRESS", value_parser = name_and_address)]
     host: Vec<(Name, String)>,
-    /// Restore the backup with this number, and not the newest.
+    /// Restore the backup with this number, and not the newest. It is needed if the backups there have diverged.
     #[arg(long)]
     number: Option<u64>,
     // Gain: none; it is the operator's consent. Off because a restore gives up all that came after its cut. Turn it on

@@ -28,7 +28,7 @@ use crate::{Credentials, FormatSwitch, Identity, Listen, NetworkFile, NodeConfig
 pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
 pub(crate) const SAVED_NETWORK: &str = "network.saved.toml";
-const AUTHORITY: &str = "authority.pem";
+pub(crate) const AUTHORITY: &str = "authority.pem";
 pub(crate) const AUTHORITY_KEY: &str = "authority.key";
 /// Only a restored network has it: the key that seals network files, which its first authority gave it.
 pub(crate) const SEALER_KEY: &str = "sealer.key";

@@ -99,7 +99,14 @@ fn read_authority(path: &Path) -> Result<CertificateDer<'static>, SetupError> {
 
 /// Names the authority whose certificate is at `path`.
 pub(crate) fn authority_digest(path: &Path) -> Result<sb_protocol::Hash, SetupError> {
-    Ok(sb_protocol::Hasher::new("authority").bytes(&read_authority(path)?).finish())
+    digest_of_authority(&files::read_text(path)?).in_file(path)
+}
+
+/// The same, from the text of that file.
+pub(crate) fn digest_of_authority(text: &str) -> Result<sb_protocol::Hash, rustls::pki_types::pem::Error> {
+    Ok(sb_protocol::Hasher::new("authority")
+        .bytes(&CertificateDer::from_pem_slice(text.as_bytes())?)
+        .finish())
 }
 
 /// A certificate with its secret key, and the authority whose other certificates it trusts.

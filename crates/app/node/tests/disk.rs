@@ -119,7 +119,8 @@ fn nothing_is_saved_once_files_are_unmounted_or_mounted_over() {
         let (mut again, folder) = (Command::new("unshare"), tempfile::tempdir().unwrap());
         again.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
         again.args(["--exact", "nothing_is_saved_once_files_are_unmounted_or_mounted_over"]);
-        let said = again.env(INSIDE, "1").env("TMPDIR", folder.path()).output().expect("this test needs unshare");
+        let said =
+            again.env(INSIDE, "1").env("TMPDIR", folder.path()).output().expect("this test needs unshare");
         return assert!(String::from_utf8_lossy(&said.stdout).contains("ok. 1 passed"), "{said:?}");
     }
     assert_is_noticed("mkdir volume; mount -t tmpfs none volume", "umount -l volume");
@@ -146,7 +147,9 @@ fn files_that_the_node_does_not_use_may_come_and_go() {
     let (disk, data) = used_disk(root.path());
     disk.rename("checkpoint", "stray-checkpoint").unwrap();
 
-    for script in ["touch notes", "rm notes stray-*", "cp -al . ../linked", "chmod 700 . log", "rm -r ../linked"] {
+    for script in
+        ["touch notes", "rm notes stray-*", "cp -al . ../linked", "chmod 700 . log", "rm -r ../linked"]
+    {
         shell(&data, script);
         disk.write("log", 5, b"second").and_then(|()| disk.sync("log")).expect(script);
     }

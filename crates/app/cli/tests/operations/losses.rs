@@ -261,7 +261,8 @@ async fn every_role_whose_files_are_removed_while_it_runs_stops_and_is_filled_ag
             fs::remove_dir_all(fleet.path_of(id, "removed")).unwrap();
         }
         for id in nodes {
-            let has_said = || fs::read_to_string(fleet.path_of(id, "node.log")).unwrap().contains("while this node ran");
+            let has_said =
+                || fs::read_to_string(fleet.path_of(id, "node.log")).unwrap().contains("while this node ran");
             let is_back = async || (has_said() && fleet.path_of(id, "data/owner").exists()).then_some(());
             eventually(&format!("{id} has stopped and is back"), is_back).await;
         }

@@ -15,13 +15,14 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use sb_history::{Copies, Credentials};
 use sb_host::Disk;
-use sb_protocol::{GroupKey, Name, NodeId};
+use sb_protocol::{GroupKey, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::settings::{INHERITED, Settings};
 use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
 use crate::files::{self, InFile};
-use crate::operator::{CONFIG, DATA, NETWORK, SAVED_NETWORK, read_group_key};
+use crate::operator::{AUTHORITY, CONFIG, DATA, NETWORK, SAVED_NETWORK, read_group_key};
+use crate::tls::digest_of_authority;
 use crate::{FileDisk, HostFolder, NetworkFile, NodeConfig, OperatorFolder};
 
 const OPERATOR: &str = "operator";
@@ -104,6 +105,13 @@ impl Setup {
         let path = if self.files.contains_key(&saved) { &saved } else { &edited };
         let text = sb_protocol::text::decode(self.bytes(path)?).in_file(path)?;
         Ok(NetworkFile::parse(&text).in_file(path)?)
+    }
+
+    /// Names its authority, which tells it from any other network that a restore has made of the same past.
+    pub fn authority(&self) -> Result<Hash> {
+        let path = Path::new(OPERATOR).join(AUTHORITY);
+        let text = sb_protocol::text::decode(self.bytes(&path)?).in_file(&path)?;
+        Ok(digest_of_authority(&text).in_file(&path)?)
     }
 
     /// Where the network keeps its old history, if its folders are in `directory`.

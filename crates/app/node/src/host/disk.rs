@@ -213,7 +213,9 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.on(file, || self.handle(file, false)?.file.read_exact_at(buffer, offset).map_err(name_unreadable))
+        self.on(file, || {
+            self.handle(file, false)?.file.read_exact_at(buffer, offset).map_err(name_unreadable)
+        })
     }
 
     fn write(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -260,7 +262,8 @@ impl Disk for FileDisk {
     }
 
     fn remove(&self, file: &str) -> io::Result<()> {
-        let remove = |names: &mut Names| fs::remove_file(self.path.join(file)).map(|()| _ = names.remove(file));
+        let remove =
+            |names: &mut Names| fs::remove_file(self.path.join(file)).map(|()| _ = names.remove(file));
         self.on(file, || match self.unname(&[file], remove) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
@@ -268,7 +271,9 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.on("", || self.sync_with(|| self.directory.sync_all().and_then(|()| self.inventory.check_in_place(None))))
+        self.on("", || {
+            self.sync_with(|| self.directory.sync_all().and_then(|()| self.inventory.check_in_place(None)))
+        })
     }
 }
 

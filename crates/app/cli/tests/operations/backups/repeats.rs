@@ -1,6 +1,6 @@
 //! What is left of the networks that a restore has given up.
 
-use super::{assert_refused, copy, lose_everything, restore_and_start};
+use super::{assert_refused, copy, files_in, lose_everything, restore_and_start};
 use crate::ARCHIVES;
 use crate::fleet::Fleet;
 
@@ -8,6 +8,13 @@ use crate::fleet::Fleet;
 pub(super) async fn go_back(fleet: &mut Fleet) {
     lose_everything(fleet, 0..3).await;
     restore_and_start(fleet, "safe").await;
+}
+
+const CHECK: &str = "restore safe --out unused";
+
+fn numbers_in(fleet: &Fleet, place: &str) -> Vec<u64> {
+    let manifests = files_in(&fleet.path(place).join("manifests")).into_keys();
+    manifests.map(|path| path.file_name().unwrap().to_string_lossy()[..10].parse().unwrap()).collect()
 }
 
 fn keep_an_archive(fleet: &Fleet, name: &str) {
@@ -31,9 +38,7 @@ async fn archives_from_two_restores_of_one_backup_are_refused() {
     assert_refused(restored, "did not run together");
 }
 
-/// Known issue 170. Journal: journal/bugs/backups-after-a-second-restore.md.
 #[tokio::test]
-#[should_panic(expected = "the archives hold less")]
 async fn backups_go_on_after_a_restore_from_before_an_earlier_restore() {
     let mut fleet = Fleet::found(3).await;
     fleet.run("backup safe").await.unwrap();
@@ -43,8 +48,44 @@ async fn backups_go_on_after_a_restore_from_before_an_earlier_restore() {
     }
     lose_everything(&mut fleet, 0..3).await;
     restore_and_start(&mut fleet, "safe --number 1").await;
+    let paid = fleet.pay(true).await;
 
+    for _ in 0..3 {
+        fleet.run("backup safe --keep 2").await.unwrap();
+    }
+
+    assert_eq!(numbers_in(&fleet, "safe"), [1, 2, 3, 5, 6]);
+    assert_refused(fleet.run(CHECK).await, "The newest is 6, which lacks some of what these hold: 2, 3.");
+    lose_everything(&mut fleet, 0..3).await;
+    restore_and_start(&mut fleet, "safe --number 6").await;
+    fleet.assert_applied(paid).await;
+    let abandoned = files_in(&fleet.path("safe/manifests")).into_keys().skip(1).take(2);
+    abandoned.for_each(|manifest| std::fs::remove_file(manifest).unwrap());
+    assert_refused(fleet.run(CHECK).await, "the source is intact");
+}
+
+#[tokio::test]
+async fn a_rehearsals_backups_neither_hide_nor_prune_those_of_the_live_network() {
+    let fleet = Fleet::found(3).await;
+    for _ in 0..2 {
+        fleet.run("backup safe").await.unwrap();
+    }
+    let mut rehearsal = Fleet::describe(3, "");
+    let safe = fleet.path("safe").display().to_string();
+    let moves = Vec::from_iter((0..3).map(|host| format!("--host h{host}={}", rehearsal.address(host))));
+    restore_and_start(&mut rehearsal, &format!("{safe} {}", moves.join(" "))).await;
+    fleet.pay(true).await;
+
+    let of_rehearsal = format!("backup {safe} --keep 2");
+    rehearsal.run(&of_rehearsal).await.unwrap();
     fleet.run("backup safe").await.unwrap();
+    for _ in 0..3 {
+        rehearsal.run(&of_rehearsal).await.unwrap();
+    }
+
+    assert_eq!(numbers_in(&fleet, "safe"), [1, 2, 4, 6, 7]);
+    assert_refused(fleet.run(CHECK).await, "The newest is 7, which lacks some of what these hold: 4.");
+    assert_refused(fleet.run(&format!("{CHECK} --number 4")).await, "the source is intact");
 }
 
 #[tokio::test]

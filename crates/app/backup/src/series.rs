@@ -1,0 +1,123 @@
+//! Keeping apart the backups of networks that have one past.
+//!
+//! Each restore makes a network with an authority of its own, and nothing says which of them is the live one: a
+//! rehearsal and a forgotten timer look like a recovery. So each network has its own series of backups, and prunes no
+//! other. A restore takes the newest backup unasked only if no other network's holds something that it lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use sb_archive::restore::Cut;
+use sb_node::deploy::Setup;
+use sb_protocol::{Hash, wire};
+
+use crate::format::{Manifest, ManifestId, Place};
+use crate::repository::{Damage, Repository};
+
+/// A backup whose manifest is intact.
+#[derive(Clone)]
+pub(crate) struct Listed {
+    pub(crate) id: ManifestId,
+    pub(crate) manifest: Manifest,
+    /// `None` if its copy of the operator's folder is damaged.
+    authority: Option<Hash>,
+}
+
+impl Listed {
+    /// Those of `ids` that are intact, in the same order.
+    pub(crate) fn read_all(repository: &Repository, ids: &[ManifestId]) -> Result<Vec<Self>> {
+        let (mut listed, mut authorities) = (Vec::new(), BTreeMap::new());
+        for &id in ids {
+            let Some(manifest) = unless_damaged(repository.read_manifest(id))? else { continue };
+            let authority = match authorities.get(&manifest.setup.id) {
+                Some(&known) => known,
+                None => read_setup(repository, &manifest)?.map(|it| it.authority()).transpose()?,
+            };
+            authorities.insert(manifest.setup.id, authority);
+            listed.push(Self { id, manifest, authority });
+        }
+        Ok(listed)
+    }
+
+    /// Whether it is known to be of a network with another `authority`.
+    pub(crate) fn is_foreign(&self, authority: Hash) -> bool {
+        self.authority.is_some_and(|own| own != authority)
+    }
+}
+
+/// `None` if it is damaged.
+pub(crate) fn read_setup(repository: &Repository, manifest: &Manifest) -> Result<Option<Setup>> {
+    Ok(unless_damaged(repository.read(manifest.setup))?.map(|bytes| wire::decode(&bytes)).transpose()?)
+}
+
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    read.map(Some).or_else(|error| {
+        tracing::warn!("{}, so it is passed over", error.downcast::<Damage>()?);
+        Ok(None)
+    })
+}
+
+/// The series that a backup by `authority` goes on with, if it extends `base`.
+pub(crate) fn continued(listed: &[Listed], base: &Listed, authority: Hash) -> Option<u64> {
+    // Earlier releases let a restored network go on with the series of the one before.
+    let mut since = listed.iter().filter(|it| it.id.series == base.id.series && it.id >= base.id);
+    (!since.any(|it| it.is_foreign(authority))).then_some(base.id.series)
+}
+
+/// The backups of other networks that hold something which the backup `id`, with this `cut`, does not.
+pub(crate) fn rivals(
+    repository: &Repository,
+    id: ManifestId,
+    authority: Hash,
+    cut: &Cut,
+) -> Result<Vec<ManifestId>> {
+    let mut others = repository.manifests()?;
+    others.retain(|&other| other != id);
+    let others = Listed::read_all(repository, &others)?;
+    let extended = others.iter().filter(|it| it.manifest.is_extended_by(cut)).map(|it| it.id.place());
+    let past = with_their_past(extended.chain([id.place()]).collect(), &repository.followed()?);
+    let is_rival = |it: &&Listed| {
+        let is_own = it.authority == Some(authority);
+        let is_before = it.id.series == id.series && it.id.number < id.number;
+        !(is_own || is_before || past.contains(&it.id.place()))
+    };
+    Ok(others.iter().filter(is_rival).map(|it| it.id).collect())
+}
+
+/// Adds all that the series of these `backups` have `followed`. A log forgets its oldest leaders, and then no longer
+/// shows that by itself.
+fn with_their_past(mut backups: BTreeSet<Place>, followed: &BTreeSet<(u64, Place)>) -> BTreeSet<Place> {
+    // A series follows only older ones.
+    for &(series, earlier) in followed.iter().rev() {
+        if backups.iter().any(|it| it.series == series) {
+            backups.insert(earlier);
+        }
+    }
+    backups
+}
+
+/// Those of `manifests`, which are in order, that are of this `series` and not among its newest `keep`.
+pub(crate) fn outdated(manifests: &[ManifestId], series: u64, keep: u64) -> Vec<ManifestId> {
+    let own = manifests.iter().copied().filter(|id| id.series == series);
+    let numbers = BTreeSet::from_iter(own.clone().map(|id| id.number));
+    own.filter(|id| numbers.range(id.number..).count() as u64 > keep).collect()
+}
+
+/// Their numbers, for the operator.
+pub(crate) fn numbers(ids: &[ManifestId]) -> String {
+    Vec::from_iter(ids.iter().map(|id| id.number.to_string())).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backups_past_reaches_through_every_restore_and_into_no_abandoned_network() {
+        let place = |number, series| Place { number, series };
+        // Series 3 and 5 were both restored from backup 2, and series 7 from backup 6.
+        let followed = [(3, place(2, 1)), (5, place(2, 1)), (7, place(6, 5))];
+        let past = with_their_past([place(9, 7)].into(), &followed.into());
+        assert_eq!(past, [place(2, 1), place(6, 5), place(9, 7)].into());
+    }
+}
