@@ -60,8 +60,7 @@ In each of these, every node that knows better is down or cut off. When one retu
   [A fix](110-doubt-in-format-9.patch) has a group doubt after each start of all its replicas. It mends the story, and the seeds of format 9 pass. It is not applied: it has not run beside 0.2.0, and followers never learn that the doubt is over.
   Expected failure: `copies_from_before_the_switch_of_format_deny_nothing_while_all_that_know_of_it_are_down`.
 - **A forgotten single that is sent again is refused as expired.** [A second attempt](110-forgotten-single-as-expired.patch) answered *outcome unknown* only if the leader had been in doubt since it started.
-  That is so after ordinary restarts too, and in several seeds a healthy ledger's single then had no final answer within 2 s. Its bound on the expiry let some through that it should not have. A final answer of *in doubt* is untried.
-  Expected failure: `a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down`.
+  That is so after ordinary restarts too, and in several seeds a healthy ledger's single then had no final answer within 2 s. Its bound on the expiry let some through that it should not have. [A final answer of *in doubt* has since mended it](warnings-that-end-too-soon.md#a-forgotten-single-was-refused-as-expired).
 
 By reading: archives keep reminders only in memory, and a warning lapses after 3 s, [unless the ledger lacks the witness too](warnings-that-end-too-soon.md). So a ledger that has gone on in doubt serves again if most archives stop, or restart while X is down again.
 A node whose certificate was issued by 0.2.0 is not heard by one that does not know it.

@@ -12,24 +12,44 @@ Machines are put back to before an `add-ledger`, and the added ledger returns la
 | option (reasoned) | why not |
 | --- | --- |
 | Let only an all-clear or a `vouch` end any warning. | A restarted archive gives no all-clear, so a sound ledger would stay stopped. It also misses archives that restart before the first warning. |
-| Compare the hash for every witness. | It seemed needless, on the guess that no log outgrows the mark of a witness in the file. [That was wrong](#what-is-left). |
+| Compare the hash for every witness. | It seemed needless, on the guess that no log outgrows the mark of a witness in the file. [That was wrong](#the-second-fix). |
 
 Two stories guard against needless warnings: `archives_that_have_only_missed_a_new_ledger_warn_nobody` and `a_new_ledgers_warning_lapses_for_a_replica_that_was_put_back_and_has_caught_up`.
 
 **Cost.** A sound ledger that has missed the same revision as archives that were put back now waits too, until it gets a later file or a `vouch`.
 
+## The second fix
+
+An independent test of that fix let the copies run for 25 s before the added ledger returned. Their log had then outgrown the mark, and the warning ended or never came. Each story below failed before the fix.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| The hosts got the present network file after the warning, and a ledger called its part of a landed bundle `absent`. | Archives compared only the marks of witnesses that their file lacked. Once it had that witness, they dropped the mark and gave an all-clear. | Every reminded mark is compared. A mark that shows a loss keeps the last revision that lacked its witness, and the warning goes on naming that. | `a_warning_stands_though_the_archives_get_the_present_network_file` |
+| The copies had the present file from the start. No warning came, and a ledger gave an old balance. | The same. | The same. | `archives_warn_though_the_copies_have_had_the_present_network_file_from_the_start` |
+| An override of the builder group was not refused. | An archive showed it only the furthest mark, and the copies had made later ones. | A mark that shows a loss is shown first. | `archives_that_warn_refuse_an_override_of_the_builder_group` |
+| After an override, no warning came. | Any mark of an older generation was excused, since a restore may have given it up. | Only a restore's entry, or a lead that the operator has called forged, excuses a mark. That is the replicas' own rule. | `archives_warn_though_the_builder_group_on_the_copies_has_been_overridden` |
+| By reading: the returned ledger hears the copies' builder group, and then reminds the archives of that later mark. | A witness's next reminder replaced its last. | Not if that witness was overlooked. Any other may still take its mark back, since [a stray disk's once outlasted its override](110-running-nodes-that-knew-better.md). | `a_warning_stands_though_its_witness_reminds_the_archives_of_a_later_mark` |
+
+**Cost.** One signature check and one read of the log for each witness's mark, once a builder group has fallen silent.
+
+### A forgotten single was refused as expired
+
+That told its sender that it had never landed. While a ledger may have gone back, it now answers *in doubt*.
+[Two earlier attempts](110-running-nodes-that-knew-better.md#what-is-left) answered *outcome unknown*, which is not final, and so broke the promise of 2 s after ordinary restarts.
+*In doubt* is what a restored ledger says of such a single, and clients already end on it.
+
+The cost is that a single which really came too late gets the same answer, from a power cut until every ledger is back. No bound on its expiry narrows that, since the last attempt's bound let wrong refusals through.
+The simulator takes that answer only from a ledger whose replicas or archives have been disturbed, and then judges it just as it does the refusal.
+
+The story with snapshots of memory still failed, and showed a second bug: **the ledger had lost its doubt, and called the single unknown.**
+It had seen the archives' new incarnations a moment before the builder group did. That group still had their reports from before the snapshot, and so answered that it had no doubt.
+A builder's replica now gives that answer only on reports to questions that it has asked since it last slept. Test: `a_single_that_snapshots_have_forgotten_is_not_refused_as_expired`.
+
 ## What is left
 
 - While archives warn, a replica that has restarted turns gateways away if it comes to lead, although its peers have run on. That is part of known issue 10, and no fix was tried.
   Expected failure: `a_warned_ledger_that_has_run_on_serves_though_a_replica_that_has_restarted_comes_to_lead`.
-- A warning about an outgrown mark can still end, or never come. That is part of known issue 2. An independent test of this fix found it on real processes, too late for a change to the nodes. **No fix was tried.**
-
-In that test, the copies ran for 25 s before the added ledger returned. After only 4 s, the warning came and stood in all three cases.
-
-| when | how it showed | cause, by reading | expected failure |
-| --- | --- | --- | --- |
-| After the warning, the hosts get the present network file, and `admin reload`. | A ledger called its part of a landed bundle `absent`, and gave an old balance. | `Witnessing` compares only the marks of witnesses that its file lacks. Once it has that witness, it drops the mark and gives an all-clear. | `a_warning_stands_though_the_archives_get_the_present_network_file` |
-| After the warning, the operator puts back the `operator` folder and overrides the builder group, as `finish` and `status` advise. | The same. The override was not refused: it removed the other replicas, and did not finish. | `Group::contradicts` passes any mark of an older generation, because a restore may have given it up. An override makes a generation too. | none |
-| Only the nodes' folders are put back, so they have the present file from the start. | No warning came, and the ledger gave an old balance. Parts stayed `unavailable`. | As in the first case, the mark is not compared. | none |
-
-To try: compare every reminded mark, and keep warning once one has differed. By reading, another change of the network file on the copies can also end or prevent a warning.
+- The copies lose their doubt, then get the present network file, and only then does the added ledger return. The builder group stops, but the other ledgers ignore the warning. That is part of known issue 2.
+  They see what they would after a power cut and an `add-ledger`, if the builder group gave the new ledger a false mark. To heed that warning would let a lying builder group stop every ledger's singles, against promise 5.
+  Expected failure: `copies_that_have_lost_their_doubt_and_then_got_the_present_network_file_deny_nothing`.
+- By reading: a warning that no archive repeats lapses after 3 s, once the ledger has the present file too. And copies whose own changes have raised their revision to that of the added ledger's certificate do not hear that ledger.

@@ -197,12 +197,14 @@ impl Archive {
         self.shared.file.network.revision
     }
 
-    /// The furthest mark of `group` in any log, or of which it has been reminded.
+    /// The furthest mark of `group` in any log, or of which it has been reminded. One that shows a loss comes first, so
+    /// that the group stops and its override is refused, however far its copies have come since.
     fn heard_of(&self, group: Name) -> Option<Heard> {
         let progress = |heard: &Heard| heard.mark.progress;
         let mark = |hearer: &Group| hearer.kept.heard.furthest.get(&group).copied();
         if self.shared.file.network.builder(group).is_some() {
-            self.groups.values().filter_map(mark).chain(self.witnessing.of(group)).max_by_key(progress)
+            let marks = self.groups.values().filter_map(mark).chain(self.witnessing.unconfirmed(group));
+            self.witnessing.lost(group).or_else(|| marks.max_by_key(progress))
         } else {
             self.hearers_of_ledgers.iter().filter_map(|it| mark(self.groups.get(it)?)).max_by_key(progress)
         }
@@ -289,10 +291,10 @@ impl Archive {
     /// Nothing here needs trust in the sender, since marks are signed.
     fn hear_witness(&mut self, host: &mut dyn Host, from: NodeId, message: &Bytes) {
         match Message::decode(message, from) {
-            Ok(Message::WitnessMessage(WitnessMessage::Remind { group, signed })) => {
-                if let Some(served) = self.groups.get(&group) {
-                    self.witnessing.remind(&self.shared.file.network, from, (group, served), signed);
-                }
+            Ok(Message::WitnessMessage(WitnessMessage::Remind { group, signed }))
+                if self.groups.contains_key(&group) =>
+            {
+                self.witnessing.remind(&self.shared.file.network, from, group, signed);
             }
             Ok(Message::WitnessMessage(WitnessMessage::Ask { .. })) => {
                 if let Some(heard) = self.heard_of(from.group) {

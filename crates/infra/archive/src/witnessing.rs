@@ -17,72 +17,127 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Witnessing {
-    /// By builder group and witness, the last mark that was shown, while the log here does not reach it, or the network
-    /// file lacks that witness.
-    reminded: BTreeMap<(Name, NodeId), (Heard, Comparison)>,
+    /// By builder group and witness.
+    reminders: BTreeMap<(Name, NodeId), Reminder>,
+    /// That of the network file which it follows.
+    revision: Option<u64>,
     /// Whether it has warned, and not yet taken that back.
     has_warned: bool,
     /// The uptime at which this incarnation began.
     pub(crate) began_ms: u64,
 }
 
+/// The last mark that a witness has shown.
+struct Reminder {
+    heard: Heard,
+    comparison: Comparison,
+    finding: Finding,
+    /// Set if the archives lack this mark, and their network file has lacked its witness meanwhile: the last revision
+    /// that did. The builder group may then have ended the ledgers' doubt without asking that witness, and no later file
+    /// or mark undoes that.
+    overlooked_in: Option<u64>,
+}
+
+/// What the log here shows of a mark.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    /// It has yet to be compared.
+    Open,
+    /// It is not compared again until it is shown again.
+    BorneOut,
+    /// No archive's log has come that far.
+    Short,
+    /// The log has another entry in its place.
+    Contradicted,
+}
+
 impl Witnessing {
-    /// A witness may take its mark back, as it does once an override has given up the history that it had.
-    pub(crate) fn remind(
-        &mut self,
-        network: &Network,
-        witness: NodeId,
-        (name, group): (Name, &Group),
-        signed: SignedMark,
-    ) {
-        let is_beyond = Some(signed.position().index) > group.kept.holding().end().map(|end| end.index());
-        let known = self.reminded.remove(&(name, witness));
-        let matters = network.builder(name).is_some() && (is_beyond || !network.has_node(witness));
-        let Some(heard) = signed.heard_of(name).filter(|_| matters) else { return };
-        let check = || signed.is_signed_by(network, name).then(|| (heard, Comparison::default()));
-        self.reminded.extend(known.filter(|it| it.0 == heard).or_else(check).map(|it| ((name, witness), it)));
+    /// A witness that was not overlooked may take its mark back, as it does once an override has given up the history that
+    /// it had.
+    pub(crate) fn remind(&mut self, network: &Network, witness: NodeId, group: Name, signed: SignedMark) {
+        let heard = signed.heard_of(group).filter(|_| network.builder(group).is_some());
+        match self.reminders.get_mut(&(group, witness)) {
+            Some(known) if Some(known.heard) == heard && known.finding == Finding::BorneOut => {
+                known.finding = Finding::Open;
+            }
+            Some(known) if Some(known.heard) == heard || known.overlooked_in.is_some() => {}
+            _ => {
+                self.reminders.remove(&(group, witness));
+                if let Some(heard) = heard.filter(|_| signed.is_signed_by(network, group)) {
+                    let comparison = Comparison::default();
+                    let reminder =
+                        Reminder { heard, comparison, finding: Finding::Open, overlooked_in: None };
+                    self.reminders.insert((group, witness), reminder);
+                }
+            }
+        }
     }
 
-    /// Forgets the word of the nodes that a new network file lacks. Any that are newer still will repeat it.
+    /// Forgets the word of the nodes that a new network file lacks, since they may be revoked. But one that has shown a
+    /// loss, and that the last file lacked too, is newer than both.
     pub(crate) fn follow(&mut self, network: &Network) {
-        self.reminded.retain(|&(_, witness), _| network.has_node(witness));
+        let last_revision = self.revision.replace(network.revision);
+        self.reminders.retain(|&(_, witness), it| {
+            network.has_node(witness) || it.overlooked_in.is_some() && it.overlooked_in == last_revision
+        });
     }
 
-    pub(crate) fn of(&self, group: Name) -> impl Iterator<Item = Heard> {
-        self.reminded.values().map(|it| it.0).filter(move |it| it.group == group)
+    /// The furthest mark of `group` that shows a loss, though the group may have made later marks since.
+    pub(crate) fn lost(&self, group: Name) -> Option<Heard> {
+        self.furthest(group, |it| it.finding == Finding::Contradicted || it.overlooked_in.is_some())
     }
 
-    /// Lets go of the marks that show nothing any more, and warns the ledgers if the archives lack another.
+    /// The furthest mark of `group` that the log here has not borne out.
+    pub(crate) fn unconfirmed(&self, group: Name) -> Option<Heard> {
+        self.furthest(group, |it| it.finding != Finding::BorneOut)
+    }
+
+    fn furthest(&self, group: Name, counts: impl Fn(&Reminder) -> bool) -> Option<Heard> {
+        let reminders = self.reminders.values().filter(|it| it.heard.group == group && counts(it));
+        reminders.map(|it| it.heard).max_by_key(|it| it.mark.progress)
+    }
+
+    /// Compares the marks with the logs, and warns the ledgers if the archives lack one.
     pub(crate) fn tick(&mut self, host: &mut dyn Host, shared: &Shared, groups: &mut BTreeMap<Name, Group>) {
-        let (now_ms, mut has_lost, mut lacks_witness) = (host.uptime_ms(), false, false);
-        let mut is_clear = self.has_warned;
-        self.reminded.retain(|&(name, witness), (Heard { mark, .. }, comparison)| {
-            let Some(group) = groups.get_mut(&name).filter(|it| !it.summary().forged.contains(&mark.lead))
-            else {
-                return false;
-            };
+        let (now_ms, network) = (host.uptime_ms(), &shared.file.network);
+        let (mut has_lost, mut is_clear) = (false, self.has_warned);
+        self.reminders.retain(|&(name, witness), reminder| {
+            let Reminder { heard: Heard { mark, .. }, comparison, finding, overlooked_in } = reminder;
+            let Some(group) = groups.get_mut(&name).filter(|it| !it.kept.disowns(mark)) else { return false };
+            if *finding == Finding::BorneOut {
+                return true;
+            }
             let own = group.kept.holding().end().map(|end| end.index());
             let others = shared.peers.holdings(now_ms, name).map(|(_, it)| it.end().map(|end| end.index()));
             // Archives that were emptied vouch for nobody, and so have misled nobody.
             let is_short = others.fold(own, Option::max).is_some_and(|it| it < mark.progress.position.index);
-            // Known issue 2: the mark of a witness that the file has can be outgrown too, but is not compared.
-            let is_newcomer = !shared.file.network.has_node(witness);
-            let differs = is_newcomer.then(|| group.contradicts(shared.id.number, mark, comparison));
-            let is_lacking = is_short || differs == Some(Poll::Ready(true));
-            is_clear &= !is_lacking && differs != Some(Poll::Pending);
+            *finding = match group.contradicts(shared.id.number, mark, comparison) {
+                Poll::Ready(true) => Finding::Contradicted,
+                Poll::Ready(false) => Finding::BorneOut,
+                Poll::Pending if is_short => Finding::Short,
+                Poll::Pending => Finding::Open,
+            };
+            let is_lacking = matches!(finding, Finding::Short | Finding::Contradicted);
+            if *finding == Finding::BorneOut {
+                *overlooked_in = None;
+            } else if (is_lacking || overlooked_in.is_some()) && !network.has_node(witness) {
+                *overlooked_in = Some(network.revision);
+            }
+            is_clear &= *finding == Finding::BorneOut;
             has_lost |= is_lacking && group.has_caught_up();
-            lacks_witness |= is_lacking && is_newcomer;
-            is_newcomer || own < Some(mark.progress.position.index)
+            true
         });
         // A doubt ends wrongly only if a witness was not asked. Otherwise a lying builder group could stop every ledger.
-        let oversight = Oversight { revision: shared.file.network.revision, age_ms: now_ms - self.began_ms };
+        let lacking = self.reminders.values().filter(|it| it.finding != Finding::Open);
+        let oversight = (lacking.filter_map(|it| it.overlooked_in).max())
+            .map(|revision| Oversight { revision, age_ms: now_ms - self.began_ms });
         self.has_warned = (self.has_warned || has_lost) && !is_clear;
         let news = Message::WitnessMessage(if is_clear {
             WitnessMessage::AllClear
         } else {
-            WitnessMessage::Warn(lacks_witness.then_some(oversight))
+            WitnessMessage::Warn(oversight)
         });
-        for ledger in shared.file.network.ledgers.iter().filter(|_| has_lost || is_clear) {
+        for ledger in network.ledgers.iter().filter(|_| has_lost || is_clear) {
             ledger.members.iter().for_each(|&number| news.send(host, NodeId { group: ledger.name, number }));
         }
     }

@@ -1,6 +1,9 @@
 //! All that is durable of one group.
 
-use sb_replica::archive::{Holding, Run};
+use sb_replica::{
+    Entry, Mark, Position,
+    archive::{Holding, Run},
+};
 use sb_store::{FrameRange, Manifest};
 
 use super::{Change, CheckpointFile, Grant, Hole, Span, Stored, heard::HeardLog, journal::Placed, log::Log};
@@ -21,6 +24,10 @@ pub(crate) struct Kept {
     pub(crate) heard: HeardLog,
     /// How much of the journal the log has taken since the last checkpoint came.
     pub(crate) grown_bytes: u64,
+    /// The entry of the last restore in the log. The checkpoints know of earlier ones.
+    restored_at: Position,
+    /// Likewise, the leads that an override has called forged.
+    forged: Vec<u64>,
 }
 
 impl Kept {
@@ -35,28 +42,34 @@ impl Kept {
                     first.into_iter().for_each(|first| self.add_checkpoint(first));
                 }
                 self.heard.cut_back(run.after.index());
-                for entry in &run.entries {
-                    entry
-                        .payload
-                        .heard()
-                        .iter()
-                        .for_each(|heard| self.heard.push(entry.position.index, heard));
-                }
+                run.entries.iter().for_each(|entry| self.note(entry));
                 self.grown_bytes += bytes.end - bytes.start;
                 self.log.append(Span::of(&run, segment, bytes), run.end, span_bytes);
             }
             Change::Patch { series, run } if series == self.series => {
-                for entry in &run.entries {
-                    entry
-                        .payload
-                        .heard()
-                        .iter()
-                        .for_each(|heard| self.heard.push(entry.position.index, heard));
-                }
+                run.entries.iter().for_each(|entry| self.note(entry));
                 self.log.patch(Span::of(&run, segment, bytes), &run);
             }
             Change::Patch { .. } => {}
         }
+    }
+
+    fn note(&mut self, entry: &Entry) {
+        entry.payload.heard().iter().for_each(|heard| self.heard.push(entry.position.index, heard));
+        if let Some(generation) = entry.payload.generation() {
+            self.forged.extend(&generation.forged);
+            if generation.is_restore {
+                self.restored_at = self.restored_at.max(entry.position);
+            }
+        }
+    }
+
+    /// Whether `mark` shows no loss even if the log lacks it: the operator has called it forged, or a restore has given
+    /// it up.
+    pub(crate) fn disowns(&self, mark: &Mark) -> bool {
+        self.forged.contains(&mark.lead)
+            || mark.progress.position < self.restored_at
+            || self.newest().and_then(|it| it.checkpoint.as_ref()).is_some_and(|it| it.disowns(mark))
     }
 
     /// The changes that bring an empty journal to the same fence and end.

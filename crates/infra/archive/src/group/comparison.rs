@@ -18,15 +18,13 @@ pub(crate) struct Comparison {
 
 impl Group {
     /// Whether the log has other entries than `mark` marks. `own` is this archive's number.
+    ///
+    /// A mark of an older generation is compared like any other, since an override gives up nothing that was archived.
     pub(crate) fn contradicts(&mut self, own: u16, mark: &Mark, comparison: &mut Comparison) -> Poll<bool> {
         let index = mark.progress.position.index;
         let Some(end) = self.kept.holding().end().filter(|end| end.index() >= index) else {
             return Poll::Pending;
         };
-        // A restore may have given that history up.
-        if mark.generation() < end.generation {
-            return Poll::Ready(false);
-        }
         let log = (self.kept.series, end.generation);
         if comparison.log != log {
             *comparison = Comparison { log, ..Comparison::default() };

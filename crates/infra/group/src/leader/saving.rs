@@ -239,6 +239,8 @@ impl<L: Leader> Leadership<L> {
         self.saving.give_back(call.from.number.into(), taken);
         let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
+        // Rule 17: an expired single may have landed in a past that is lost. A builder group's answer waits out the doubt.
+        let may_have_forgotten = cx.may_have_gone_back() && cx.saves_singles();
         self.tell(cx, (call, None), ids, watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
             let unless_moved =
@@ -250,7 +252,10 @@ impl<L: Leader> Leadership<L> {
                     (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
                     (id, Some(Status::Unknown)) if unfit.contains_key(&id) => Err(unfit[&id].clone()),
                     (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
-                        Err(limits.refusal(&id, status))
+                        match limits.refusal(&id, status) {
+                            Refusal::Expired if may_have_forgotten => Ok((id, Status::Unknown)),
+                            refusal => Err(refusal),
+                        }
                     }
                     (id, Some(status)) => {
                         tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");

@@ -1,7 +1,7 @@
 //! A replica as the witness of other groups: it takes their marks, and answers their questions.
 
 use sb_protocol::{Name, Network, NodeId};
-use sb_replica::{Continuity, Mark, Replica, Standing};
+use sb_replica::{Mark, Replica, Standing};
 
 use super::{Rollback, Scope, continuity::NAMES_ARCHIVES, witness};
 use crate::{
@@ -98,7 +98,7 @@ impl Rollback {
         let is_early = match acquaintance {
             Acquaintance::Founder => self.start_check.is_in_first_round(replica),
             // Ledgers hear of each other only through a builder group, so that must have heard them all.
-            Acquaintance::Doubter => scope.is_builder() && replica.continuity() != Continuity::Unbroken,
+            Acquaintance::Doubter => scope.is_builder() && !replica.is_surely_unbroken(),
             _ => false,
         };
         let answered = nonce.filter(|_| would_know && !is_early && replica.is_current(now_ms));

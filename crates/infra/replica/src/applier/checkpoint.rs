@@ -54,6 +54,11 @@ impl Checkpoint {
         &self.snapshot_meta.archival.forged
     }
 
+    /// Whether that log has called `mark` forged, or has given it up in a restore.
+    pub fn disowns(&self, mark: &Mark) -> bool {
+        self.snapshot_meta.archival.disowns(mark)
+    }
+
     /// Whether the log that it replaces is known to have had other entries than `mark` marks.
     pub fn rules_out(&self, mark: &Mark) -> bool {
         let SnapshotMeta { members, lineage, archival, .. } = &self.snapshot_meta;

@@ -45,4 +45,10 @@ impl<M: Machine> Replica<M> {
     pub fn may_have_gone_back_with_archives(&self) -> bool {
         self.consensus.may_have_gone_back_with_archives()
     }
+
+    /// Whether its [continuity](Self::continuity) is unbroken by what the archives have said since it last slept. What
+    /// they said before may be from a snapshot of its memory.
+    pub fn is_surely_unbroken(&self) -> bool {
+        self.consensus.is_surely_unbroken()
+    }
 }

@@ -205,6 +205,11 @@ impl Clients {
                 self.transaction(id).answered_ms.get_or_insert(world.now_ms);
                 Answer::Unknown
             }
+            // It takes the place of that refusal, and is judged as strictly.
+            Err(ApiError::InDoubt) if may_fear_a_rollback(world, &id) => {
+                self.transaction(id).answered_ms.get_or_insert(world.now_ms);
+                Answer::Refused(Refusal::Expired)
+            }
             Err(error) => {
                 self.go_on(world, call, (id, Errand::Send { id, notify }), RETRY_MS);
                 match error {
@@ -307,6 +312,16 @@ impl Clients {
 /// Whether `error` says that `id` may have been in a past that was given up, and that can be true.
 fn is_in_doubt(world: &World, id: &BundleId, error: &ApiError) -> bool {
     *error == ApiError::InDoubt && world.given_up.may_leave_in_doubt(&world.network, id)
+}
+
+/// Whether `id` is a single whose ledger may be in the doubt of rule 17: one of its archives has been disturbed, or it
+/// has a replica that has not heard them all along.
+fn may_fear_a_rollback(world: &World, id: &BundleId) -> bool {
+    let Some(ledger) = world.network.home(id).filter(|_| id.single_on().is_some()) else { return false };
+    let groups = world.archives().serving(ledger).map(|set| set.name).into_iter().chain([ledger]);
+    let is_disturbed =
+        |id| world.node(id).undisturbed_since_ms != Some(0) || world.clock_moves.contains_key(&id);
+    groups.flat_map(|group| world.members(group)).any(is_disturbed)
 }
 
 /// Whether the gateway or some group had yet to hear of a new `ledger`. Rule 11 says to send again.

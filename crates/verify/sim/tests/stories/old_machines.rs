@@ -1,7 +1,9 @@
 //! Whole machines are put back, network files included, and whatever knows better is not what they ask.
 
+use std::{cell::Cell, rc::Rc};
+
 use sb_client::{ApiError, api::GetStatus};
-use sb_group::{Message, WitnessMessage};
+use sb_group::{Message, RecoveryStatus, WitnessMessage};
 use sb_protocol::{
     ArchiveSet, BundleId, Name, NodeId, Reference, Step,
     action::kind::{PAYMENTS, TICKETING},
@@ -13,8 +15,8 @@ use crate::{
     chance::tell_each,
     genesis,
     machines::{
-        Backups, back_up, boot, follower, has_stopped, kill, kill_peers, nodes, put_back, switch_off,
-        vouch_for,
+        Backups, back_up, boot, follower, has_stopped, kill, kill_all_but, kill_peers, nodes, put_back,
+        switch_off, vouch_for,
     },
     restarted_archives::{ALL_BUT_CASH, buy, forget, land, start},
     restarted_builder::has_part,
@@ -171,19 +173,106 @@ fn archives_warn_though_their_log_has_outgrown_the_mark_of_a_ledger_that_is_late
     });
 }
 
-/// Known issue 2. Journal: journal/bugs/warnings-that-end-too-soon.md.
+fn give_the_present_file(story: &mut Story) {
+    nodes(story, &ALL_BUT_CASH).into_iter().for_each(|id| story.publish(id));
+}
+
 #[test]
-#[should_panic(expected = "her seat is called absent, with the ledger 45000 ms late")]
 fn a_warning_stands_though_the_archives_get_the_present_network_file() {
-    // Only by the later time has their log outgrown the mark.
-    for late_ms in [4000, 45_000] {
+    // Only by the later times has their log outgrown the mark.
+    tell_each([4000, 45_000, 700_000], |late_ms| {
         let (mut story, id) = return_a_new_ledger(late_ms, |_| {});
         assert_warned(&mut story, id);
-        nodes(&story, &ALL_BUT_CASH).into_iter().for_each(|id| story.publish(id));
-        story.wait_ms(5000);
-        let part = has_part(&mut story, TICKETS, id);
-        assert_ne!(part, Ok(false), "her seat is called absent, with the ledger {late_ms} ms late");
+        give_the_present_file(&mut story);
+        assert_warned(&mut story, id);
+        // These replicas have heard no warning yet, and the archives that they trust have run all along.
+        switch_off(&mut story, &[FEES, TICKETS]);
+        boot(&mut story, &[FEES, TICKETS]);
+        assert_warned(&mut story, id);
+    });
+}
+
+#[test]
+fn archives_warn_though_the_copies_have_had_the_present_network_file_from_the_start() {
+    tell_each([4000, 45_000], |late_ms| {
+        let (mut story, id) = forget_a_new_ledger();
+        kill(&mut story, &[CASH]);
+        give_the_present_file(&mut story);
+        boot(&mut story, &ALL_BUT_CASH);
+        story.wait_ms(late_ms);
+        land(&mut story, vec![fee()]);
+        boot(&mut story, &[CASH]);
+        story.wait_ms(2000);
+        assert_warned(&mut story, id);
+    });
+}
+
+/// Known issue 2. The ledgers see what they would if a builder group lied to a ledger that has just been added.
+#[test]
+#[should_panic(expected = "her seat is called absent")]
+fn copies_that_have_lost_their_doubt_and_then_got_the_present_network_file_deny_nothing() {
+    let (mut story, id) = return_a_new_ledger(45_000, give_the_present_file);
+    assert_ne!(has_part(&mut story, TICKETS, id), Ok(false), "her seat is called absent");
+}
+
+fn try_an_override(story: &mut Story) -> RecoveryStatus {
+    let survivor = story.members(BUILDER)[0];
+    kill_all_but(story, survivor);
+    story.begin_recovery(survivor);
+    story.await_recovery(survivor)
+}
+
+#[test]
+fn archives_that_warn_refuse_an_override_of_the_builder_group() {
+    tell_each([4000, 45_000, 700_000], |late_ms| {
+        let (mut story, id) = return_a_new_ledger(late_ms, |_| {});
+        let status = try_an_override(&mut story);
+        assert!(
+            matches!(&status, RecoveryStatus::Refused(it) if it.contains("superbuilder restore")),
+            "{status:?}"
+        );
+        assert_warned(&mut story, id);
+    });
+}
+
+#[test]
+fn archives_warn_though_the_builder_group_on_the_copies_has_been_overridden() {
+    let (mut story, id) = return_a_new_ledger(45_000, |story| {
+        let status = try_an_override(story);
+        assert!(matches!(status, RecoveryStatus::Done { .. }), "{status:?}");
+        story.wait_ms(2000);
+    });
+    assert_warned(&mut story, id);
+}
+
+/// A ledger that has heard the copies' builder group has a later mark, which is of the copies' history.
+#[test]
+fn a_warning_stands_though_its_witness_reminds_the_archives_of_a_later_mark() {
+    let (mut story, id) = forget_a_new_ledger();
+    kill(&mut story, &[CASH]);
+    boot(&mut story, &ALL_BUT_CASH);
+    story.wait_ms(45_000);
+    let last = Rc::new(Cell::new(None));
+    let seen = last.clone();
+    story.lose(move |_, from, _, message| {
+        if let (BUILDER, Some(&Message::WitnessMessage(WitnessMessage::Keep { signed, .. }))) =
+            (from.group, message)
+        {
+            seen.set(Some(signed));
+        }
+        false
+    });
+    story.wait_ms(1000);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(2000);
+    switch_off(&mut story, &[CASH]);
+    give_the_present_file(&mut story);
+    let later =
+        Message::WitnessMessage(WitnessMessage::Remind { group: BUILDER, signed: last.get().unwrap() });
+    for witness in story.members(CASH) {
+        story.archives().into_iter().for_each(|archive| story.forge(witness, archive, &later));
     }
+    assert_warned(&mut story, id);
 }
 
 /// The builder group is down, and one replica of `FEES` is put back with the archives. Returns that replica.
@@ -409,13 +498,11 @@ fn a_forgotten_order_does_not_land_again_though_all_that_know_better_are_down() 
     order_again(&[CASH]);
 }
 
-/// Known issue 2.
 #[test]
-#[should_panic(expected = "Refused(Expired)")]
 fn a_single_that_snapshots_have_forgotten_is_not_refused_as_expired() {
     let (mut story, mut snapshot) = (start(), start());
     let single = story.sign(&Story::user(1), 10, vec![fee()]);
-    story.send(&single).unwrap();
+    let id = story.send(&single).unwrap();
     story.wait_ms(5000);
     kill(&mut story, &[CASH]);
     switch_off(&mut story, &ALL_BUT_CASH);
@@ -423,5 +510,6 @@ fn a_single_that_snapshots_have_forgotten_is_not_refused_as_expired() {
         story.resume_machine(id, &mut snapshot, ResumedClocks::WallIsSet);
     }
     story.wait_ms(60_000);
-    assert_eq!(story.send(&single), Err(ApiError::OutcomeUnknown));
+    assert_eq!(story.send(&single), Err(ApiError::InDoubt));
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
 }

@@ -5,7 +5,7 @@ use sb_client::{
     api::{Cancel, GetReceipt, GetReference, GetStatus, WaitForOutcome},
 };
 use sb_group::RecoveryStatus;
-use sb_protocol::{BundleId, Name, NodeId, Reference, Status, Step};
+use sb_protocol::{BundleId, Name, NodeId, Reference, Refusal, Status, Step};
 use sb_sim::Story;
 
 use crate::{
@@ -130,9 +130,7 @@ fn ledgers_that_are_put_back_deny_nothing_though_the_one_that_knows_better_is_do
     }
 }
 
-/// Known issue 2.
 #[test]
-#[should_panic(expected = "Refused(Expired)")]
 fn a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_better_is_down() {
     let mut story = start();
     let signed = story.sign_payment(&Story::user(1), 10, &[FEES]);
@@ -140,7 +138,18 @@ fn a_forgotten_single_is_not_refused_as_expired_though_the_ledger_that_knows_bet
     kill(&mut story, &[CASH]);
     boot(&mut story, &ALL_BUT_CASH);
     story.wait_ms(60_000);
-    assert_eq!(story.send(&signed), Err(ApiError::OutcomeUnknown));
+    assert_eq!(story.send(&signed), Err(ApiError::InDoubt));
+}
+
+#[test]
+fn after_a_power_cut_an_expired_single_is_in_doubt_only_until_every_ledger_is_back() {
+    let mut story = cut_the_power(&[]);
+    let signed = story.sign_payment(&Story::user(1), 2, &[FEES]);
+    story.wait_ms(5000);
+    assert_eq!(story.send(&signed), Err(ApiError::InDoubt));
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    assert_eq!(story.send(&signed), Err(Refusal::Expired.into()));
 }
 
 /// All disks are intact. `CASH` stays down, and so do the nodes that are `dead` with its machines.

@@ -116,6 +116,13 @@ impl Consensus {
         }
     }
 
+    /// Whether its continuity is unbroken by what the archives have said since it last slept.
+    pub(crate) fn is_surely_unbroken(&self) -> bool {
+        let trust = &self.archiving.trust;
+        self.continuity() == Continuity::Unbroken
+            && (trust.incarnations.0.is_empty() || self.most_trusted(|it| it.round > trust.slept_round))
+    }
+
     pub(crate) fn restarted_archives(&self) -> Incarnations {
         Incarnations(self.unnamed().collect())
     }
