@@ -10,12 +10,12 @@ use sb_protocol::{MAX_AMOUNT, Name, action::kind};
 
 use crate::api::{
     Alarm, AsOf, DEFAULT_LIMIT, Entry, GetAlarms, GetHistory, GetHoldings, GetOrders, GetSales, Holding,
-    Holdings, MAX_LIMIT, Page, Sales, Takings,
+    Holdings, MAX_LIMIT, Page, Sales,
 };
 use crate::database::{self, name, rows};
 use crate::holdings::is_covered;
 use crate::opening::{Opening, count};
-use crate::{history, replay, tokens};
+use crate::{history, replay, sales, tokens};
 
 pub(crate) struct Snapshot<'a> {
     database: &'a Connection,
@@ -109,16 +109,7 @@ impl<'a> Snapshot<'a> {
         ensure!(!stored(Ticketing::event(event))?.is_empty(), ApiError::NotFound);
 
         let subject = params![ledger.as_str(), event.as_str()];
-        let sql = "SELECT * FROM takings WHERE ledger = ? AND event = ? ORDER BY money";
-        let takings = rows(self.database, sql, subject, |row| {
-            Ok(Takings {
-                money: name(row, "money")?,
-                sold: row.get("sold")?,
-                paid: row.get("paid")?,
-                refunded: row.get("refunded")?,
-                paid_back: row.get("paid_back")?,
-            })
-        })?;
+        let takings = sales::takings(self.database, ledger, event)?;
         let sql = "SELECT bundles.* FROM sales JOIN bundles USING (position)
             WHERE ledger = ? AND event = ? AND sales.position < ? ORDER BY sales.position DESC LIMIT ?";
         let bundles = self.bundles(sql, subject, Paging { before, limit })?;

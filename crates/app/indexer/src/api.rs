@@ -233,11 +233,11 @@ pub struct Takings {
     pub money: Name,
     /// The seats that were bought, those that were refunded later included.
     pub sold: u64,
-    /// What was paid for them.
+    /// What was paid for them. Money that an account pays to itself does not count.
     pub paid: u64,
     /// The seats that were refunded.
     pub refunded: u64,
-    /// What was paid back for them.
+    /// What holders got for the seats that were refunded or given back to the organizer, less what they paid for that.
     pub paid_back: u64,
 }
 

@@ -16,7 +16,7 @@ const VERSION: u32 = 2;
 /// The tables that are made from the chains: those whose rows change, and those that only grow by `position`.
 pub(crate) const STATE: [&str; 7] =
     ["ledgers", "unpinned", "holdings", "seats", "tokens", "state", "takings"];
-pub(crate) const LISTS: [&str; 4] = ["bundles", "history", "orders", "sales"];
+pub(crate) const LISTS: [&str; 5] = ["bundles", "history", "orders", "sales", "corrections"];
 
 /// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
 /// the log is folded into the file at about that size, so that a page which changes often is copied once.
@@ -29,7 +29,7 @@ const SETTINGS: &str =
 pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<Connection> {
     let mut connection = Connection::open(path)?;
     connection.execute_batch(SETTINGS)?;
-    connection.set_prepared_statement_cache_capacity(32);
+    connection.set_prepared_statement_cache_capacity(48);
     let database = connection.transaction()?;
     let version: u32 = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!([0, VERSION].contains(&version), "another release made it: remove it, and it is built again");

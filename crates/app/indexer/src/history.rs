@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use hashbrown::{HashMap, HashSet};
 use rusqlite::{Connection, Row, params};
-use sb_protocol::action::{BUY_TICKET, REFUND_TICKET, kind};
-use sb_protocol::{Address, Block, Bundle, BundleId, MAX_AMOUNT, Name, Network, wire};
+use sb_protocol::{Address, Block, BundleId, Name, Network, wire};
 
 use crate::api::Entry;
 use crate::database::{self, execute};
 use crate::order::{Placed, as_they_ran};
+use crate::sales;
 use crate::transfers::Transfer;
 
 /// A bundle that is `split` is not listed.
@@ -38,7 +38,7 @@ pub(crate) fn store(
                 params![&*step.data, step.from.0, position],
             )?;
         }
-        store_sales(database, network, &part.bundle, position)?;
+        sales::store(database, network, &part.bundle, position)?;
         parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
         parties.extend(named_in_logs.get(&part.id).into_iter().flatten().map(|&account| (account, position)));
         position += 1;
@@ -47,25 +47,6 @@ pub(crate) fn store(
     parties.dedup();
     for (account, position) in parties.into_iter().filter(|&(account, _)| account != Address::default()) {
         execute(database, "INSERT INTO history VALUES (?, ?)", params![account.0, position])?;
-    }
-    Ok(())
-}
-
-fn store_sales(database: &Connection, network: &Network, bundle: &Bundle, position: u64) -> Result<()> {
-    const ADD: &str = "INSERT INTO takings VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET
-        sold = min(sold + ?4, ?8), paid = min(paid + ?5, ?8),
-        refunded = min(refunded + ?6, ?8), paid_back = min(paid_back + ?7, ?8)";
-    for step in &bundle.steps {
-        let sells_tickets = || network.ledger(step.ledger).is_some_and(|it| it.kind == kind::TICKETING);
-        let Some(payment) = bundle.payment_of(step).filter(|_| sells_tickets()) else { continue };
-        let [sold, paid, refunded, paid_back] = match step.action {
-            BUY_TICKET => [step.amount, payment.amount, 0, 0],
-            REFUND_TICKET => [0, 0, step.amount, payment.amount],
-            _ => continue,
-        };
-        let (ledger, event, money) = (step.ledger.as_str(), step.asset.as_str(), payment.ledger.as_str());
-        execute(database, "INSERT OR IGNORE INTO sales VALUES (?, ?, ?)", params![ledger, event, position])?;
-        execute(database, ADD, params![ledger, event, money, sold, paid, refunded, paid_back, MAX_AMOUNT])?;
     }
     Ok(())
 }

@@ -28,6 +28,7 @@ mod pace;
 mod replay;
 mod reserve;
 mod rewind;
+mod sales;
 mod server;
 mod source;
 mod tokens;

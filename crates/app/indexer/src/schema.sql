@@ -60,6 +60,14 @@ CREATE TABLE IF NOT EXISTS takings (
     PRIMARY KEY (ledger, event, money)
 ) STRICT, WITHOUT ROWID;
 
+-- What to add to `takings`, for the bundles below `reviewed`, which has one row at most. See sales.rs.
+CREATE TABLE IF NOT EXISTS corrections (
+    ledger TEXT, event TEXT, position INTEGER, money TEXT, paid INTEGER, paid_back INTEGER,
+    PRIMARY KEY (ledger, event, position, money)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS reviewed (next_position INTEGER PRIMARY KEY) STRICT;
+
 -- With a retention: the statements that undo the recent cuts, and where each of those cuts ends. See rewind.rs.
 CREATE TABLE IF NOT EXISTS undo (number INTEGER PRIMARY KEY, sql TEXT) STRICT;
 

@@ -14,12 +14,12 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::api::Alarm;
-use crate::cut::{Cut, Missing, Waiting};
+use crate::cut::{Cut, Missing, Waiting, parts};
 use crate::follower::{Event, Follower, NETWORK_FILE, Room, follow_network};
 use crate::pace::Pace;
 use crate::source::Source;
 use crate::transfers::Transfer;
-use crate::{Shared, database, history, inquiry, replay, rewind, tokens};
+use crate::{Shared, database, history, inquiry, replay, rewind, sales, tokens};
 
 /// The subject of the troubles that are no ledger's.
 const ITSELF: Name = Name::new("indexer");
@@ -116,6 +116,10 @@ impl Writer<'_> {
             cut.missing.into_iter().for_each(|(ledger, missing)| self.inquire(ledger, missing));
             if !cut.blocks.is_empty() {
                 self.store(&cut.blocks)?;
+            } else {
+                let database = self.connection.transaction()?;
+                sales::review(&database, &self.shared.opening, &self.network, 0)?;
+                database.commit()?;
             }
             while let Some(ended) = self.tasks.try_join_next() {
                 ended.or_else(|error| if error.is_panic() { Err(error) } else { Ok(()) })?;
@@ -242,6 +246,8 @@ impl Writer<'_> {
             history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
+        let added = blocks.iter().flat_map(parts).count() as u64;
+        sales::review(&database, &self.shared.opening, &self.network, added)?;
         database.commit()?;
         self.shared.troubles().remove(&ITSELF);
         Ok(())

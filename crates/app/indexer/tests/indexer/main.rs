@@ -1,6 +1,7 @@
 //! The indexer against chains that are written by hand. `superbuilder`'s tests run it against real ones.
 
 mod gateway;
+mod sales;
 mod tokens;
 
 use std::net::TcpListener;
@@ -70,6 +71,13 @@ impl Stage {
         let (files, gateways) = (self.gateway.clone(), vec![self.gateway.url.clone()]);
         let config = Config { directory: self.folder.path().into(), files, genesis, gateways };
         Indexer::start(config, TcpListener::bind("127.0.0.1:0")?)
+    }
+
+    /// Stops the indexer, runs `sql` on its database, and starts it again.
+    fn restart_after(&mut self, sql: &str) {
+        self.indexer = None;
+        rusqlite::Connection::open(self.folder.path().join("index.sqlite")).unwrap().execute_batch(sql).unwrap();
+        self.indexer = Some(self.start(genesis()).unwrap());
     }
 
     async fn try_to_ask<Q: Question>(&self, question: Q) -> anyhow::Result<Answer<Q::Value>> {

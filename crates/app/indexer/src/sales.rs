@@ -1,0 +1,145 @@
+//! Adds up an event's takings.
+//!
+//! `takings` has the payments that purchases and refunds name, which is all that releases before 0.4.0 counted. A review of
+//! the stored bundles then notes `corrections`, where other money has moved. It needs no block, so it mends their indexes too.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use rusqlite::{Connection, params};
+use sb_execution::kinds::{Event, Ticketing};
+use sb_protocol::action::{BUY_TICKET, EARN, GIVE_TICKET, REFUND_TICKET, TRANSFER, kind};
+use sb_protocol::{Address, Bundle, MAX_AMOUNT, Name, Network, Step, wire};
+
+use crate::api::Takings;
+use crate::database::{self, execute, name, rows};
+use crate::opening::Opening;
+use crate::replay;
+
+/// A review takes so many bundles besides those of its cut, so that an old index goes on following its chains.
+const BACKLOG_PER_REVIEW: u64 = 200_000;
+
+fn sells_tickets(network: &Network, step: &Step) -> bool {
+    network.ledger(step.ledger).is_some_and(|it| it.kind == kind::TICKETING)
+}
+
+fn list(database: &Connection, step: &Step, position: u64) -> Result<()> {
+    let row = params![step.ledger.as_str(), step.asset.as_str(), position];
+    execute(database, "INSERT OR IGNORE INTO sales VALUES (?, ?, ?)", row)
+}
+
+pub(crate) fn store(database: &Connection, network: &Network, bundle: &Bundle, position: u64) -> Result<()> {
+    const ADD: &str = "INSERT INTO takings VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET
+        sold = min(sold + ?4, ?8), paid = min(paid + ?5, ?8),
+        refunded = min(refunded + ?6, ?8), paid_back = min(paid_back + ?7, ?8)";
+    for step in &bundle.steps {
+        let Some(payment) = bundle.payment_of(step).filter(|_| sells_tickets(network, step)) else { continue };
+        let [sold, paid, refunded, paid_back] = match step.action {
+            BUY_TICKET => [step.amount, payment.amount, 0, 0],
+            REFUND_TICKET => [0, 0, step.amount, payment.amount],
+            _ => continue,
+        };
+        let (ledger, event, money) = (step.ledger.as_str(), step.asset.as_str(), payment.ledger.as_str());
+        list(database, step, position)?;
+        execute(database, ADD, params![ledger, event, money, sold, paid, refunded, paid_back, MAX_AMOUNT])?;
+    }
+    Ok(())
+}
+
+/// The position of the first bundle that has not been reviewed, if there is one.
+fn first_unreviewed(database: &Connection) -> Result<Option<u64>> {
+    let sql = "SELECT position FROM bundles
+        WHERE position >= (SELECT coalesce(max(next_position), 0) FROM reviewed) ORDER BY position LIMIT 1";
+    database::value(database, sql, [])
+}
+
+/// Reviews the oldest bundles that are left: so many as a cut has `added`, and some more.
+pub(crate) fn review(database: &Connection, opening: &Opening, network: &Network, added: u64) -> Result<()> {
+    const ADD: &str = "INSERT INTO corrections VALUES (?1, ?2, ?3, ?4, ?5, ?6)
+        ON CONFLICT DO UPDATE SET paid = paid + ?5, paid_back = paid_back + ?6";
+    let Some(first) = first_unreviewed(database)? else { return Ok(()) };
+    let organizer_of = |step: &Step| -> Result<Address> {
+        let opening = opening.of(step.ledger, kind::TICKETING)?;
+        let event = replay::stored(database, &opening, step.ledger, &Ticketing::event(step.asset))?;
+        Ok(wire::decode::<Event>(&event)?.terms.payee)
+    };
+    let sql = "SELECT position, steps FROM bundles WHERE position >= ? ORDER BY position LIMIT ?";
+    let reviewed = rows(database, sql, [first, added + BACKLOG_PER_REVIEW], |row| {
+        let (position, steps): (u64, Vec<Step>) = (row.get(0)?, wire::decode(row.get_ref(1)?.as_blob()?)?);
+        for Correction { sale, money, paid, paid_back } in corrections(&steps, network, organizer_of)? {
+            let row = params![sale.ledger.as_str(), sale.asset.as_str(), position, money.as_str(), paid, paid_back];
+            execute(database, ADD, row)?;
+            list(database, sale, position)?;
+        }
+        Ok(position)
+    })?;
+    execute(database, "DELETE FROM reviewed", [])?;
+    execute(database, "INSERT INTO reviewed VALUES (?)", [reviewed.last().unwrap_or(&first) + 1])
+}
+
+/// What to add to the takings of the event of `sale`.
+struct Correction<'a> {
+    sale: &'a Step,
+    money: Name,
+    paid: i64,
+    paid_back: i64,
+}
+
+fn corrections<'a>(
+    steps: &'a [Step],
+    network: &Network,
+    organizer_of: impl Fn(&Step) -> Result<Address>,
+) -> Result<Vec<Correction<'a>>> {
+    let is_named = |number: u8| steps.iter().any(|it| it.payment == number && it.action != EARN);
+    let transfers = (1..).zip(steps).filter(|&(number, step)| step.action == TRANSFER && !is_named(number));
+    let mut unnamed = Vec::from_iter(transfers.map(|(_, step)| step).filter(|it| it.from != it.to));
+    let mut found = Vec::new();
+    for sale in steps.iter().filter(|step| sells_tickets(network, step)) {
+        let mut correct = |transfer: &Step, paid: i64, paid_back: i64| {
+            let (money, amount) = (transfer.ledger, transfer.amount.cast_signed());
+            found.push(Correction { sale, money, paid: paid * amount, paid_back: paid_back * amount });
+        };
+        let payment = usize::from(sale.payment).checked_sub(1).and_then(|index| steps.get(index));
+        match (sale.action, payment) {
+            (BUY_TICKET, Some(it)) if it.from == it.to => correct(it, -1, 0),
+            (REFUND_TICKET, Some(it)) if it.from == it.to || sale.from == sale.to => correct(it, 0, -1),
+            _ => {}
+        }
+        // Where seats go back to the organizer, whatever else passes between the two counts too.
+        let (holder, organizer) = match sale.action {
+            REFUND_TICKET => (sale.to, sale.from),
+            GIVE_TICKET if !unnamed.is_empty() && organizer_of(sale)? == sale.to => (sale.from, sale.to),
+            _ => continue,
+        };
+        for (parties, sign) in [((organizer, holder), 1), ((holder, organizer), -1)] {
+            unnamed.extract_if(.., |it| (it.from, it.to) == parties).for_each(|it| correct(it, 0, sign));
+        }
+    }
+    Ok(found)
+}
+
+/// In the order of the names of their money.
+pub(crate) fn takings(database: &Connection, ledger: Name, event: Name) -> Result<Vec<Takings>> {
+    if let Some(position) = first_unreviewed(database)? {
+        let left = database::next_position(database)? - position;
+        bail!("the takings of an older release are being corrected, with {left} bundles to go: ask again");
+    }
+    // An older release takes bundles out after a restore, and leaves their corrections.
+    let sql = "SELECT money, sold, paid, refunded, paid_back FROM takings WHERE ledger = ?1 AND event = ?2
+        UNION ALL SELECT money, 0, paid, 0, paid_back FROM corrections JOIN bundles USING (position)
+        WHERE ledger = ?1 AND event = ?2";
+    let mut sums = BTreeMap::<Name, [i128; 4]>::new();
+    rows(database, sql, params![ledger.as_str(), event.as_str()], |row| {
+        for (sum, column) in sums.entry(name(row, "money")?).or_default().iter_mut().zip(1..) {
+            *sum += i128::from(row.get::<_, i64>(column)?);
+        }
+        Ok(())
+    })?;
+    let takings = sums.into_iter().map(|(money, [sold, paid, refunded, paid_back])| {
+        // Holders who have paid more to return their seats than they got have added to the takings.
+        let [sold, paid, refunded, paid_back] =
+            [sold, paid - paid_back.min(0), refunded, paid_back].map(|it| it.clamp(0, MAX_AMOUNT.into()) as u64);
+        Takings { money, sold, paid, refunded, paid_back }
+    });
+    Ok(takings.collect())
+}

@@ -1,0 +1,69 @@
+//! An event's takings are the money that has moved.
+
+use sb_indexer::api::GetSales;
+use sb_protocol::{Address, Bundle, Step, action};
+
+use crate::gateway::{MONEY, TICKETS};
+use crate::{ALICE, BOB, EVENT, SELLER, Stage, payment, purchase, until};
+
+fn pay(from: Address, to: Address, amount: u64) -> Step {
+    Step::transfer(MONEY, from, to, amount)
+}
+
+fn give(from: Address, to: Address) -> Step {
+    Step { action: action::GIVE_TICKET, to, ..Step::buy_ticket(TICKETS, from, EVENT, 1, 0) }
+}
+
+fn refund(holder: Address, payment: u8) -> Step {
+    Step { action: action::REFUND_TICKET, payment, ..give(SELLER, holder) }
+}
+
+/// Alice and Bob each buy a seat for 10, and then these bundles land.
+async fn after_two_purchases(bundles: Vec<Vec<Step>>) -> Stage {
+    let stage = Stage::new().await;
+    stage.gateway.chains().land(&[&purchase(ALICE), &purchase(BOB)]);
+    for steps in bundles {
+        stage.gateway.chains().land(&[&Bundle { steps, ..payment(ALICE, 0) }]);
+    }
+    stage.caught_up(0).await;
+    stage
+}
+
+const SALES: GetSales = GetSales { ledger: TICKETS, event: EVENT, before: None, limit: None };
+
+async fn totals(stage: &Stage) -> [u64; 4] {
+    let [it] = &stage.ask(SALES).await.value.takings[..] else { panic!("there is one money") };
+    [it.sold, it.paid, it.refunded, it.paid_back]
+}
+
+fn refund_for_3() -> Vec<Step> {
+    vec![pay(SELLER, ALICE, 3), give(ALICE, SELLER), pay(SELLER, SELLER, 10), refund(SELLER, 3)]
+}
+
+#[tokio::test]
+async fn the_takings_come_to_what_the_organizer_has_kept() {
+    let (bought_back, put_on_sale) =
+        (vec![pay(SELLER, ALICE, 3), give(ALICE, SELLER)], vec![pay(SELLER, SELLER, 10), refund(SELLER, 1)]);
+    let cases = [
+        (vec![vec![pay(SELLER, ALICE, 10), refund(ALICE, 1)]], [2, 20, 1, 10]),
+        (vec![refund_for_3()], [2, 20, 1, 3]),
+        (vec![bought_back, put_on_sale], [2, 20, 1, 3]),
+        (vec![vec![pay(SELLER, ALICE, 10), refund(ALICE, 1), pay(ALICE, SELLER, 4)]], [2, 20, 1, 6]),
+        (vec![vec![pay(ALICE, ALICE, 10), refund(ALICE, 1), pay(ALICE, SELLER, 4)]], [2, 24, 1, 0]),
+        (vec![purchase(SELLER).steps], [3, 20, 0, 0]),
+        (vec![vec![pay(BOB, ALICE, 3), give(ALICE, BOB)]], [2, 20, 0, 0]),
+    ];
+    for (bundles, expected @ [_, paid, _, paid_back]) in cases {
+        let stage = after_two_purchases(bundles).await;
+        assert_eq!(totals(&stage).await, expected);
+        assert_eq!(stage.owns(SELLER).await[0], 1 + paid - paid_back);
+    }
+}
+
+#[tokio::test]
+async fn the_takings_that_an_older_release_has_stored_are_corrected() {
+    let mut stage = after_two_purchases(vec![refund_for_3()]).await;
+    stage.restart_after("DROP TABLE corrections; DROP TABLE reviewed");
+    until("it answers", async || stage.try_to_ask(SALES).await.is_ok()).await;
+    assert_eq!(totals(&stage).await, [2, 20, 1, 3]);
+}
