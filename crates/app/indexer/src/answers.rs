@@ -82,6 +82,7 @@ impl<'a> Snapshot<'a> {
             tokens::list(self.database, self.opening, ledger, account, &mut all)?;
         }
         all.holdings.sort_by_key(|holding| holding.ledger);
+        all.not_covered.sort();
         Ok(all)
     }
 

@@ -94,11 +94,12 @@ pub struct Holdings {
     pub holdings: Vec<Holding>,
     /// What it has on EVM ledgers besides their money and their ether.
     pub tokens: Vec<Tokens>,
-    /// The ledgers on which it may own more: those of a team's own kind, and EVM ledgers with a genesis of their own.
+    /// The ledgers on which it may own more: those of a team's own kind, EVM ledgers with a genesis of their own, and
+    /// those whose logs the index has not counted in full. There it may own less too.
     pub not_covered: Vec<Name>,
 }
 
-/// An account's ERC-20 or ERC-721 tokens of one contract, by that contract's `Transfer` logs.
+/// An account's tokens of one contract, by that contract's logs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tokens {
     /// The ledger.
@@ -109,8 +110,11 @@ pub struct Tokens {
     pub event: Option<Name>,
     /// How many, in decimal.
     pub amount: String,
-    /// The lowest 500 ids of ERC-721 tokens, in decimal.
+    /// The lowest 500 ids, in decimal, unless they are ERC-20 tokens.
     pub ids: Vec<String>,
+    /// How many of each of those, if they are ERC-1155 or ERC-6909 tokens.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub amounts: Vec<String>,
 }
 
 /// How much of one thing an account owns on one ledger.

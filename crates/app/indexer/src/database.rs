@@ -14,8 +14,8 @@ use crate::unpinned::{self, Unpinned};
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 2;
 /// The tables that are made from the chains: those whose rows change, and those that only grow by `position`.
-pub(crate) const STATE: [&str; 7] =
-    ["ledgers", "unpinned", "holdings", "seats", "tokens", "state", "takings"];
+pub(crate) const STATE: [&str; 9] =
+    ["ledgers", "unpinned", "holdings", "seats", "tokens", "more_tokens", "counted", "state", "takings"];
 pub(crate) const LISTS: [&str; 5] = ["bundles", "history", "orders", "sales", "corrections"];
 
 /// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and

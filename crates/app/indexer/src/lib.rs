@@ -31,6 +31,7 @@ mod rewind;
 mod sales;
 mod server;
 mod source;
+mod standards;
 mod tokens;
 mod transfers;
 mod unpinned;

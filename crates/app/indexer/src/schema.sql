@@ -29,6 +29,15 @@ CREATE TABLE IF NOT EXISTS tokens (
     PRIMARY KEY (account, ledger, contract, id)
 ) STRICT, WITHOUT ROWID;
 
+-- The same for the standards that have other logs than `Transfer`. tokens.rs has the forms.
+CREATE TABLE IF NOT EXISTS more_tokens (
+    account BLOB, ledger TEXT, contract BLOB, id BLOB, form INTEGER, change BLOB,
+    PRIMARY KEY (account, ledger, contract, id, form)
+) STRICT, WITHOUT ROWID;
+
+-- The block up to which none is missing from `more_tokens`.
+CREATE TABLE IF NOT EXISTS counted (ledger TEXT PRIMARY KEY, hash BLOB) STRICT, WITHOUT ROWID;
+
 -- The other keys that have changed since the genesis, which the rules need: events, listings, programmes and grants.
 CREATE TABLE IF NOT EXISTS state (
     ledger TEXT, key BLOB, value BLOB,

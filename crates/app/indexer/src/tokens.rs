@@ -1,19 +1,23 @@
 //! Adds up the transfers on EVM ledgers, and says what an account owns by them.
 //!
 //! An opening balance has no log. So this covers only the ledgers that opened with the shop, whose balances are known.
+//!
+//! Releases before 0.4.0 read only `Transfer` logs, into `tokens`. The other standards go into `more_tokens`, which is true of
+//! a ledger only if every one of its blocks has been `counted` there.
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{Signed, U256, Uint};
+use alloy_primitives::{B256, Signed, U256, Uint};
 use anyhow::Result;
 use rusqlite::{Connection, params};
 use sb_contracts::{MONEY, has_money, tickets_address};
-use sb_protocol::{Address, MAX_AMOUNT, Name, action::kind};
+use sb_protocol::{Address, Block, MAX_AMOUNT, Name, action::kind};
 
 use crate::api::{Holding, Holdings, Tokens};
 use crate::database::{self, execute, rows};
 use crate::holdings::Owned;
 use crate::opening::Opening;
+use crate::standards::Token;
 use crate::transfers::Transfer;
 
 /// The most ids that are listed for one contract. Anyone can send an account tokens.
@@ -41,44 +45,116 @@ fn encode(change: Change) -> Vec<u8> {
     if decode(short) == change { short.into() } else { bytes.into() }
 }
 
-pub(crate) fn store(database: &Connection, transfers: &[Transfer]) -> Result<()> {
+// The forms of a row of `more_tokens`.
+/// The change is that of one id, of which there can be many.
+const EDITION: u8 = 1;
+/// The change is that of this id and every higher one. Two such rows make a run of any length.
+const STEP: u8 = 2;
+/// The change counts the logs that were not understood.
+const UNCOUNTED: u8 = 3;
+
+/// The id, the form if it belongs in `more_tokens`, and the change of each row of an account that gets tokens.
+fn gains(token: Token, amount: Change) -> Vec<(Option<B256>, Option<u8>, Change)> {
+    match token {
+        Token::Fungible => vec![(None, None, amount)],
+        Token::Unique(id) => vec![(Some(id), None, amount)],
+        Token::Edition(id) => vec![(Some(id), Some(EDITION), amount)],
+        Token::Run { first, last } => {
+            let end = U256::from_be_bytes(last.0).checked_add(U256::ONE).map(|end| (end.into(), -amount));
+            let steps = [(first, amount)].into_iter().chain(end);
+            steps.map(|(id, change)| (Some(id), Some(STEP), change)).collect()
+        }
+        Token::Uncounted => vec![(None, Some(UNCOUNTED), Change::ONE)],
+    }
+}
+
+/// Stores the `transfers` of these `blocks`.
+pub(crate) fn store(database: &Connection, blocks: &[Block], transfers: &[Transfer]) -> Result<()> {
     let mut changes = BTreeMap::<_, Change>::new();
-    for &Transfer { ledger, contract, from, to, id, amount, .. } in transfers {
-        for (account, change) in [(from, -widen(amount)), (to, widen(amount))] {
-            let sum = changes.entry((account, ledger, contract, id)).or_default();
-            *sum = sum.wrapping_add(change);
+    for &Transfer { ledger, contract, from, to, token, amount, .. } in transfers {
+        for (id, form, gain) in gains(token, widen(amount)) {
+            let loss = if form == Some(UNCOUNTED) { gain } else { -gain };
+            for (account, change) in [(from, loss), (to, gain)] {
+                let sum = changes.entry((account, ledger, contract, id, form)).or_default();
+                *sum = sum.wrapping_add(change);
+            }
         }
     }
-    for ((account, ledger, contract, id), change) in changes {
+    for ((account, ledger, contract, id, form), change) in changes {
         if account == Address::default() {
             continue;
         }
         let id = id.as_ref().map_or(&[][..], |id| &id.0);
-        let key = params![account.0, ledger.as_str(), contract.0, id];
-        let sql = "SELECT change FROM tokens WHERE (account, ledger, contract, id) = (?, ?, ?, ?)";
-        let before: Vec<u8> = database::value(database, sql, key)?.unwrap_or_default();
+        let key = params![account.0, ledger.as_str(), contract.0, id, form];
+        let (table, columns, places, key) = match form {
+            None => ("tokens", "account, ledger, contract, id", "?, ?, ?, ?", &key[..4]),
+            Some(_) => ("more_tokens", "account, ledger, contract, id, form", "?, ?, ?, ?, ?", key),
+        };
+        let row = format!("FROM {table} WHERE ({columns}) = ({places})");
+        let before: Vec<u8> = database::value(database, &format!("SELECT change {row}"), key)?.unwrap_or_default();
         let sum = decode(&before).wrapping_add(change);
         if sum.is_zero() {
-            execute(
-                database,
-                "DELETE FROM tokens WHERE (account, ledger, contract, id) = (?, ?, ?, ?)",
-                key,
-            )?;
+            execute(database, &format!("DELETE {row}"), key)?;
         } else {
-            execute(
-                database,
-                "REPLACE INTO tokens VALUES (?, ?, ?, ?, ?)",
-                &*[key, params![encode(sum)]].concat(),
-            )?;
+            let sql = format!("REPLACE INTO {table} VALUES ({places}, ?)");
+            execute(database, &sql, &*[key, params![encode(sum)]].concat())?;
         }
+    }
+    for seal in blocks.iter().map(|block| &block.seal) {
+        let sql = "REPLACE INTO counted SELECT ?1, ?2
+            WHERE ?3 = coalesce((SELECT hash FROM counted WHERE ledger = ?1), zeroblob(32))";
+        execute(database, sql, params![seal.header.ledger.as_str(), seal.hash.0, seal.header.parent.0])?;
     }
     Ok(())
 }
 
+/// What an account has of one contract. It is given the rows in the order of their ids.
 #[derive(Default)]
 struct Sum {
     amount: Change,
-    ids: Vec<String>,
+    /// The lowest ids, and how many of each.
+    ids: Vec<(Change, Change)>,
+    has_editions: bool,
+    /// Whether the logs cannot be the whole story.
+    is_doubtful: bool,
+    /// The lowest id that is not yet summed up, and the change of that id alone.
+    next: (Change, Change),
+    /// The sum of the steps so far.
+    level: Change,
+}
+
+impl Sum {
+    fn add(&mut self, id: &[u8], form: Option<u8>, change: Change) {
+        if !id.is_empty() {
+            self.sum_up_below(widen(U256::from_be_slice(id)));
+        }
+        self.has_editions |= form == Some(EDITION);
+        self.is_doubtful |= form == Some(UNCOUNTED);
+        let sum = match form {
+            Some(UNCOUNTED) => return,
+            Some(STEP) => &mut self.level,
+            _ if id.is_empty() => &mut self.amount,
+            _ => &mut self.next.1,
+        };
+        *sum = sum.wrapping_add(change);
+    }
+
+    fn sum_up_below(&mut self, end: Change) {
+        let ((first, change), level) = (self.next, self.level);
+        if first == end {
+            return;
+        }
+        self.amount = self.amount.wrapping_add(level.wrapping_mul(end - first)).wrapping_add(change);
+        let later = std::iter::successors(Some(first + Change::ONE), |&id| Some(id + Change::ONE));
+        let later = later.take_while(|&id| id < end && !level.is_zero()).take(MAX_IDS);
+        for (id, count) in [(first, level.wrapping_add(change))].into_iter().chain(later.map(|id| (id, level))) {
+            self.is_doubtful |= count.is_negative();
+            if count.is_positive() && self.ids.len() < MAX_IDS {
+                self.ids.push((id, count));
+            }
+        }
+        self.next = (end, Change::ZERO);
+    }
 }
 
 /// Adds what `account` owns on `ledger` to `all`.
@@ -95,25 +171,35 @@ pub(crate) fn list(
         sums.entry(contract).or_default().amount =
             widen(U256::from(opening.of(ledger, kind::PAYMENTS)?.amount(money)));
     }
-    let sql = "SELECT * FROM tokens WHERE (account, ledger) = (?, ?) ORDER BY contract, id";
-    rows(database, sql, params![account.0, ledger.as_str()], |row| {
+    let sql = "SELECT ledgers.hash = coalesce(counted.hash, zeroblob(32))
+        FROM ledgers LEFT JOIN counted USING (ledger) WHERE ledger = ?";
+    let is_counted = database::value(database, sql, [ledger.as_str()])? == Some(true);
+    let sql = "SELECT contract, id, NULL AS form, change FROM tokens WHERE (account, ledger) = (?1, ?2)
+        UNION ALL SELECT contract, id, form, change FROM more_tokens WHERE (account, ledger) = (?1, ?2) AND ?3
+        ORDER BY contract, id";
+    rows(database, sql, params![account.0, ledger.as_str(), is_counted], |row| {
         let (id, change) = (row.get_ref("id")?.as_blob()?, decode(row.get_ref("change")?.as_blob()?));
-        let sum = sums.entry(Address(row.get("contract")?)).or_default();
-        sum.amount = sum.amount.wrapping_add(change);
-        if !id.is_empty() && change.is_positive() && sum.ids.len() < MAX_IDS {
-            sum.ids.push(U256::from_be_slice(id).to_string());
-        }
+        sums.entry(Address(row.get("contract")?)).or_default().add(id, row.get("form")?, change);
         Ok(())
     })?;
+    sums.values_mut().for_each(|sum| sum.sum_up_below(widen(U256::MAX) + Change::ONE));
+    if !is_counted || sums.values().any(|sum| sum.is_doubtful || sum.amount.is_negative()) {
+        all.not_covered.push(ledger);
+    }
 
-    for (contract, Sum { amount, ids }) in sums.into_iter().filter(|(_, sum)| sum.amount.is_positive()) {
+    for (contract, Sum { amount, ids, has_editions, .. }) in sums {
+        if !amount.is_positive() {
+            continue;
+        }
         if Some(contract) == money_contract && amount <= widen(U256::from(MAX_AMOUNT)) {
             let Owned { kind, asset, .. } = money;
             all.holdings.push(Holding { ledger, kind, asset, amount: amount.low_u64(), seats: Vec::new() });
         } else {
             let mut events = opening.genesis.events.iter().map(|event| event.name);
             let event = events.find(|&event| tickets_address(event).into_array() == contract.0);
-            all.tokens.push(Tokens { ledger, contract, event, amount: amount.to_string(), ids });
+            let amounts = ids.iter().filter(|_| has_editions).map(|(_, count)| count.to_string()).collect();
+            let ids = ids.iter().map(|(id, _)| id.to_string()).collect();
+            all.tokens.push(Tokens { ledger, contract, event, amount: amount.to_string(), ids, amounts });
         }
     }
     Ok(())

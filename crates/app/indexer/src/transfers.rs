@@ -1,4 +1,4 @@
-//! Reads the `Transfer` logs that belong to a block of an EVM ledger.
+//! Reads the logs of tokens that belong to a block of an EVM ledger.
 //!
 //! Its singles are in the `eth_` block of the same height. Its parts are in the one that closed next after they were
 //! settled, which as a rule is the following one.
@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{B256, Bytes, U64, U256, b256};
+use alloy_primitives::{B256, Bytes, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
 use hashbrown::{HashMap, HashSet};
 use jsonrpsee::core::client::{ClientT, Error};
@@ -21,9 +21,8 @@ use serde_json::json;
 use crate::Shared;
 use crate::cut::parts;
 use crate::inquiry::still_holds;
+use crate::standards::{self, TOPICS, Token};
 
-/// The topic of `Transfer(address,address,uint256)`, in ERC-20 and ERC-721 alike.
-const TRANSFER: B256 = b256!("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef");
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -33,8 +32,7 @@ pub(crate) struct Transfer {
     pub(crate) contract: Address,
     pub(crate) from: Address,
     pub(crate) to: Address,
-    /// That of an ERC-721 token, whose `amount` is 1.
-    pub(crate) id: Option<B256>,
+    pub(crate) token: Token,
     pub(crate) amount: U256,
 }
 
@@ -162,7 +160,7 @@ async fn fetch(
     let block = tokio::time::timeout(patience, connection.request("eth_getBlockByNumber", (number, true)));
     let block: Option<EthBlock> = block.await.unwrap_or(Err(Error::RequestTimeout))?;
     let Some(EthBlock { hash, transactions }) = block else { return Ok(None) };
-    let filter = json!({ "blockHash": hash, "topics": [TRANSFER] });
+    let filter = json!({ "blockHash": hash, "topics": [TOPICS] });
     let logs = match connection.request("eth_getLogs", [filter]).await {
         // One block may have more logs than fit in an answer.
         Err(Error::Call(_) | Error::RequestTimeout) => logs_from_receipts(connection, &transactions).await?,
@@ -173,7 +171,7 @@ async fn fetch(
         let transaction = transactions.get(log.transaction_index.saturating_to::<usize>());
         let bundle =
             transaction.filter(|_| log.block_hash == hash).context("a log is of another block")?.bundle_id;
-        found.entry(bundle).or_default().extend(log.transfer(bundle, ledger));
+        found.entry(bundle).or_default().extend(log.transfers(bundle, ledger));
     }
     Ok(Some(found))
 }
@@ -191,21 +189,15 @@ async fn logs_from_receipts(connection: &WsClient, transactions: &[Transaction])
                 receipt => break receipt?,
             }
         };
-        logs.extend(receipt.logs.into_iter().filter(|log| matches!(log.topics[..], [TRANSFER, _, _, ..])));
+        logs.extend(receipt.logs.into_iter().filter(|log| log.topics.first().is_some_and(|it| TOPICS.contains(it))));
     }
     Ok(logs)
 }
 
 impl Log {
-    /// Any contract can log anything, so one of another shape is passed over.
-    fn transfer(&self, bundle: BundleId, ledger: Name) -> Option<Transfer> {
-        let (from, to, id, amount) = match self.topics[..] {
-            [_, from, to] => (from, to, None, B256::try_from(&self.data[..]).ok()?.into()),
-            [_, from, to, id] => (from, to, Some(id), U256::ONE),
-            _ => return None,
-        };
-        let [from, to] = [from, to].map(|word| Address(*word.0.last_chunk().expect("a word is longer")));
-        Some(Transfer { bundle, ledger, contract: self.address, from, to, id, amount })
+    fn transfers(&self, bundle: BundleId, ledger: Name) -> impl Iterator<Item = Transfer> {
+        let (contract, moves) = (self.address, standards::moves(&self.topics, &self.data).into_iter());
+        moves.map(move |(from, to, token, amount)| Transfer { bundle, ledger, contract, from, to, token, amount })
     }
 }
 

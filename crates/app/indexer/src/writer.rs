@@ -241,7 +241,7 @@ impl Writer<'_> {
         }
         let database = self.connection.transaction()?;
         rewind::record(&database, self.shared.retention_s(), || {
-            tokens::store(&database, &transfers)?;
+            tokens::store(&database, blocks, &transfers)?;
             replay::store(&database, &self.shared.opening, &self.network, blocks)?;
             history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))

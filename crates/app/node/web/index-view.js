@@ -19,7 +19,7 @@ export const showAccount = (panel, account) =>
       make('code.quiet', account),
       make('h3', 'Holdings'),
       rows.length > 0 ? make('ol.rows.holdings', rows) : make('p.quiet', 'None.'),
-      notCovered.length > 0 && make('p.quiet', `What it owns on ${notCovered.join(', ')} is not listed.`),
+      notCovered.length > 0 && make('p.quiet', `What it owns on ${notCovered.join(', ')} may not be listed in full.`),
       make('h3', 'History'),
     ]
     return { answer: owned, body, page }

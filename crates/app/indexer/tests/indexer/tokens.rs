@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use alloy_primitives::{B256, U256, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use jsonrpsee::{ConnectionId, RpcModule, types::ErrorObjectOwned};
 use sb_indexer::api::{GetAlarms, GetHoldings};
 use sb_protocol::{Bundle, BundleId, Name, Step, action::kind};
@@ -21,6 +21,8 @@ pub(crate) struct Eth {
     /// Whether the blocks before those are pruned.
     are_first_pruned: bool,
     minted: U256,
+    /// The topics and the words of data of each log, in place of the mint's.
+    logs: Vec<(Vec<B256>, Vec<U256>)>,
     has_too_many_logs: bool,
     /// Whether the first connection never gets the block.
     lags: bool,
@@ -32,13 +34,17 @@ impl Eth {
     fn logs(&self) -> Value {
         let topics =
             [keccak256("Transfer(address,address,uint256)"), B256::ZERO, B256::left_padding_from(&ALICE.0)];
-        json!([{
-            "address": SELLER,
-            "topics": topics,
-            "data": B256::from(self.minted),
-            "blockHash": B256::ZERO,
-            "transactionIndex": "0x0",
-        }])
+        let mint = [(topics.to_vec(), vec![self.minted])];
+        let log = |(topics, data): &(Vec<B256>, Vec<U256>)| {
+            json!({
+                "address": SELLER,
+                "topics": topics,
+                "data": Bytes::from_iter(data.iter().flat_map(U256::to_be_bytes::<32>)),
+                "blockHash": B256::ZERO,
+                "transactionIndex": "0x0",
+            })
+        };
+        if self.logs.is_empty() { &mint[..] } else { &self.logs }.iter().map(log).collect()
     }
 }
 
@@ -72,8 +78,8 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
     }
 }
 
-async fn mint_is_listed(eth: Eth) -> (Stage, Bundle) {
-    let (stage, ledger, minted) = (Stage::new().await, Name::new("rollup"), eth.minted);
+async fn after_a_call(eth: Eth) -> (Stage, Bundle) {
+    let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
     let mint = Bundle { steps: vec![Step::call(ledger, ALICE, SELLER, &[1][..])], ..payment(ALICE, 1) };
     stage.gateway.chains().add_ledger(ledger, kind::EVM);
     let bundle = Some(stage.id(&mint));
@@ -81,9 +87,72 @@ async fn mint_is_listed(eth: Eth) -> (Stage, Bundle) {
     stage.gateway.chains().land(&[&mint]);
     stage.gateway.chains().land(&[]);
     stage.caught_up(0).await;
+    (stage, mint)
+}
+
+async fn mint_is_listed(eth: Eth) -> (Stage, Bundle) {
+    let (minted, (stage, mint)) = (eth.minted, after_a_call(eth).await);
     let tokens = stage.ask(GetHoldings { account: ALICE }).await.value.tokens;
     assert_eq!(Vec::from_iter(tokens.into_iter().map(|it| it.amount)), [minted.to_string()]);
     (stage, mint)
+}
+
+const SINGLE: &str = "TransferSingle(address,address,address,uint256,uint256)";
+const ME: U256 = U256::from_be_slice(&ALICE.0);
+
+fn log(event: &str, indexed: &[U256], data: &[U256]) -> (Vec<B256>, Vec<U256>) {
+    ([keccak256(event)].into_iter().chain(indexed.iter().map(|&it| it.into())).collect(), data.into())
+}
+
+/// Her tokens of the one contract as amount, ids and amounts, and whether its ledger is covered.
+async fn alices_tokens(stage: &Stage) -> (String, bool) {
+    let said = stage.ask(GetHoldings { account: ALICE }).await.value;
+    let tokens = said.tokens.iter().map(|it| format!("{} [{}] [{}]", it.amount, it.ids.join(" "), it.amounts.join(" ")));
+    (tokens.collect(), said.not_covered.is_empty())
+}
+
+#[tokio::test]
+async fn each_standards_tokens_are_counted_or_their_ledger_is_not_covered() {
+    let n = |number: u64| U256::from(number);
+    let transfer = |indexed: &[U256], data: &[U256]| log("Transfer(address,address,uint256)", indexed, data);
+    let run = |first, last| log("ConsecutiveTransfer(uint256,uint256,address,address)", &[first, n(0), ME], &[last]);
+    let batch = |data: &[u64]| {
+        let data = Vec::from_iter(data.iter().map(|&it| n(it)));
+        log("TransferBatch(address,address,address,uint256[],uint256[])", &[n(9), n(0), ME], &data)
+    };
+    let lowest = Vec::from_iter((1..=500).map(|id| id.to_string())).join(" ");
+    let endless = format!("{} [{lowest}] []", U256::MAX);
+    let cases = [
+        (vec![log(SINGLE, &[n(9), n(0), ME], &[n(0), n(5)])], "5 [0] [5]", true),
+        (
+            vec![batch(&[64, 160, 2, 7, 3, 2, 4, 6]), log(SINGLE, &[ME, ME, n(9)], &[n(7), n(1)])],
+            "9 [3 7] [6 3]",
+            true,
+        ),
+        (vec![log("Transfer(address,address,address,uint256,uint256)", &[n(0), ME, n(2)], &[n(9), n(8)])], "8 [2] [8]", true),
+        (vec![run(n(3), n(6)), run(n(7), n(8)), transfer(&[ME, n(9), n(3)], &[]), transfer(&[ME, n(9), n(5)], &[])], "4 [4 6 7 8] []", true),
+        (vec![run(n(1), U256::MAX)], &endless, true),
+        (vec![run(n(2), n(1))], "", false),
+        (vec![batch(&[64, 128, 1, 7, 0])], "", false),
+        (vec![log("Deposit(address,uint256)", &[ME], &[n(5)])], "", false),
+        (vec![transfer(&[], &[n(0), ME, n(1)])], "", false),
+        (vec![transfer(&[ME, n(9)], &[n(1)])], "", false),
+        (vec![log("Deposit(address,uint256)", &[n(9)], &[n(5)])], "", true),
+    ];
+    for (logs, tokens, is_covered) in cases {
+        let (stage, _) = after_a_call(Eth { logs, ..Eth::default() }).await;
+        assert_eq!(alices_tokens(&stage).await, (tokens.into(), is_covered));
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_whose_blocks_an_older_release_has_indexed_is_not_covered() {
+    let logs = vec![log(SINGLE, &[ME, U256::ZERO, ME], &[U256::ONE; 2])];
+    let (mut stage, _) = after_a_call(Eth { logs, ..Eth::default() }).await;
+    stage.restart_after("DROP TABLE more_tokens; DROP TABLE counted");
+    stage.gateway.chains().land(&[]);
+    stage.caught_up(0).await;
+    assert_eq!(alices_tokens(&stage).await, (String::new(), false));
 }
 
 #[tokio::test]
