@@ -268,7 +268,7 @@ impl Question for GetAlarms {
 pub enum Alarm {
     /// Bundles are in one ledger's chain, and not in another's.
     Split(Box<Split>),
-    /// A block that the indexer had read is no longer in its chain, so the chains are read again.
+    /// A block that the indexer had read is no longer in its chain, so the chains are read again if they can be.
     Replaced(Tip),
 }
 
@@ -304,7 +304,7 @@ impl std::fmt::Display for Alarm {
         match self {
             Self::Replaced(Tip { ledger, height, .. }) => write!(
                 f,
-                "block {height} of {ledger} is gone, as after a restore or an override, so the index was begun again"
+                "block {height} of {ledger} is gone, as after a restore or an override"
             ),
             Self::Split(split) => {
                 let (Split { ids, missing_from, .. }, header) = (&**split, &split.block.header);

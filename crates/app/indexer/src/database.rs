@@ -118,33 +118,28 @@ pub(crate) fn next_position(database: &Connection) -> Result<u64> {
     Ok(database.query_row(sql, [], |row| row.get(0))?)
 }
 
-/// Stores and logs `alarm`. If a chain was replaced, the index goes back to `mark`, or else begins again. What it had is
-/// set aside, since it may be the only record of what was lost.
-pub(crate) fn raise(
-    connection: &mut Connection,
-    network: &Network,
-    alarm: &Alarm,
-    mark: Option<Mark>,
-) -> Result<()> {
+/// Stores and logs `alarm`, and returns its number.
+pub(crate) fn raise(database: &Connection, alarm: &Alarm) -> Result<i64> {
     tracing::error!("ALARM: {alarm}");
-    let database = connection.transaction()?;
-    execute(&database, "INSERT INTO alarms (json) VALUES (?)", [serde_json::to_string(alarm)?])?;
-    if let Alarm::Replaced(_) = alarm {
-        let (prefix, position) =
-            (format!("replaced_{}", database.last_insert_rowid()), next_position(&database)?);
-        if let Some(mark) = mark {
-            execute(&database, "REPLACE INTO rewinds VALUES (?)", [position])?;
-            rewind::go_back(&database, &mark, &prefix)?;
-        } else {
-            execute(&database, "UPDATE about SET first_position = ?", [position])?;
-            for table in STATE.iter().chain(&LISTS) {
-                database.execute_batch(&format!("ALTER TABLE {table} RENAME TO {prefix}_{table}"))?;
-            }
-            rewind::forget(&database)?;
+    execute(database, "INSERT INTO alarms (json) VALUES (?)", [serde_json::to_string(alarm)?])?;
+    Ok(database.last_insert_rowid())
+}
+
+/// Takes the index back to `mark`, or else to the genesis. What it had is set aside under the number of the `alarm`, since
+/// it may be the only record of what was lost.
+pub(crate) fn go_back(database: &Connection, network: &Network, alarm: i64, mark: Option<Mark>) -> Result<()> {
+    let (prefix, position) = (format!("replaced_{alarm}"), next_position(database)?);
+    if let Some(mark) = mark {
+        execute(database, "REPLACE INTO rewinds VALUES (?)", [position])?;
+        rewind::go_back(database, &mark, &prefix)?;
+    } else {
+        execute(database, "UPDATE about SET first_position = ?", [position])?;
+        for table in STATE.iter().chain(&LISTS) {
+            database.execute_batch(&format!("ALTER TABLE {table} RENAME TO {prefix}_{table}"))?;
         }
-        make_tables(&database, network)?;
+        rewind::forget(database)?;
     }
-    Ok(database.commit()?)
+    make_tables(database, network)
 }
 
 pub(crate) fn alarm(row: &Row) -> Result<Alarm> {

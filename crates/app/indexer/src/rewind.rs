@@ -3,11 +3,12 @@
 //! While a cut is stored, triggers write the statements that undo it, as in <https://sqlite.org/undoredo.html>.
 //! A *mark* then notes where the chains, those statements and the bundles end.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use rusqlite::{Connection, Row, params};
 use sb_client::{ApiError, Client, api};
 use sb_protocol::{Hash, Name, Network, wire};
 
+use crate::Shared;
 use crate::api::Tip;
 use crate::database::{self, LISTS, STATE, execute};
 
@@ -118,8 +119,33 @@ pub(crate) fn forget(database: &Connection) -> Result<()> {
     Ok(database.execute_batch("DELETE FROM marks; DELETE FROM undo")?)
 }
 
+/// The mark to go back to, or `None` to begin again. It fails if there is no mark and the first blocks may be gone.
+pub(crate) async fn way_back(
+    database: &Connection,
+    shared: &Shared,
+    network: &Network,
+    replaced: Tip,
+) -> Result<Option<Mark>> {
+    if let Some(mark) = find(database, &shared.client, network, replaced).await? {
+        return Ok(Some(mark));
+    }
+    let may_be_pruned = shared.retention_s().is_some() || !marks(database)?.is_empty();
+    for ledger in network.ledgers.iter().map(|it| it.name) {
+        match shared.client.call(api::GetEncodedBlock { ledger, height: 1 }).await {
+            Ok(_) | Err(ApiError::NotFound) => {}
+            Err(ApiError::Pruned) => bail!(
+                "it cannot go back so far, nor begin again, since {ledger} has pruned its first block. \
+                 Put back a copy of its directory that is older than the backup which was restored"
+            ),
+            Err(error) if may_be_pruned => bail!("{ledger} does not say whether it has its first block: {error}"),
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
+
 /// The last mark from before the `replaced` block, whose other blocks are still in their chains too.
-pub(crate) async fn find(
+async fn find(
     database: &Connection,
     client: &Client,
     network: &Network,

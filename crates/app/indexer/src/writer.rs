@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::api::Alarm;
+use crate::api::{Alarm, Tip};
 use crate::cut::{Cut, Missing, Waiting, parts};
 use crate::follower::{Event, Follower, NETWORK_FILE, Room, follow_network};
 use crate::pace::Pace;
@@ -82,7 +82,9 @@ struct Chain {
 impl Writer<'_> {
     /// Returns when the indexer stops, or a chain or a ledger has been replaced.
     fn follow(mut self, events: &mpsc::Receiver<Event>) -> Result<()> {
-        self.adopt_network()?;
+        if let Some(replaced) = self.adopt_network()? {
+            return self.go_back(replaced);
+        }
         self.waiting.split = database::split_bundles(self.connection)?;
         self.follow_new_ledgers()?;
         self.tasks.spawn(follow_network(self.shared.clone(), self.sender.clone()));
@@ -101,11 +103,9 @@ impl Writer<'_> {
                         self.network = Arc::new(network);
                         self.follow_new_ledgers()?;
                     }
-                    Event::Alarm(alarm) => {
-                        self.raise(&self.shared.files.network()?, &alarm)?;
-                        let Alarm::Split(split) = alarm else {
-                            return Ok(());
-                        };
+                    Event::Alarm(Alarm::Replaced(tip)) => return self.go_back(tip),
+                    Event::Alarm(Alarm::Split(split)) => {
+                        database::raise(self.connection, &Alarm::Split(split.clone()))?;
                         self.chain(split.missing_from).inquiry.take().inspect(|inquiry| inquiry.abort());
                         self.waiting.split.extend(split.ids);
                     }
@@ -128,17 +128,33 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn raise(&mut self, network: &Network, alarm: &Alarm) -> Result<()> {
-        let mark = match *alarm {
-            Alarm::Replaced(tip) => Handle::current().block_on(rewind::find(
-                self.connection,
-                &self.shared.client,
-                network,
-                tip,
-            ))?,
-            Alarm::Split(_) => None,
-        };
-        database::raise(self.connection, network, alarm, mark)
+    /// Stores the alarm that a chain was `replaced`, and takes the index back. While it could not be built again from there,
+    /// it is kept as it is, with a trouble. Returns once it has gone back, or the indexer stops.
+    fn go_back(&mut self, replaced: Tip) -> Result<()> {
+        self.tasks = JoinSet::new();
+        let mut stored_alarm = None;
+        while !self.shared.is_stopping.load(Relaxed) {
+            let network = self.shared.files.network()?;
+            let way = Handle::current().block_on(rewind::way_back(self.connection, self.shared, &network, replaced));
+            let database = self.connection.transaction()?;
+            let alarm = stored_alarm.map_or_else(|| database::raise(&database, &Alarm::Replaced(replaced)), Ok)?;
+            match way {
+                Ok(mark) => {
+                    database::go_back(&database, &network, alarm, mark)?;
+                    database.commit()?;
+                    self.shared.troubles().remove(&ITSELF);
+                    break;
+                }
+                Err(error) => {
+                    let kept = "it has stopped, and its answers are of chains that have been replaced";
+                    self.shared.complain(ITSELF, &error.context(kept));
+                    database.commit()?;
+                    stored_alarm = Some(alarm);
+                    std::thread::park_timeout(RETRY_AFTER);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn chain(&mut self, ledger: Name) -> &mut Chain {
@@ -153,7 +169,8 @@ impl Writer<'_> {
     }
 
     /// Drops what was taken from an earlier description: a restore can lose a ledger, and another can get its name.
-    fn adopt_network(&mut self) -> Result<()> {
+    /// Returns the tip of a ledger whose kind has changed.
+    fn adopt_network(&mut self) -> Result<Option<Tip>> {
         let network = &*self.network.clone();
         self.shared.opening.forget();
         self.shared
@@ -167,18 +184,14 @@ impl Writer<'_> {
         for (name, kind) in database::rows(self.connection, "SELECT * FROM ledgers", [], read)? {
             match network.ledger(name) {
                 Some(ledger) if ledger.kind == kind => {}
-                Some(ledger) => {
-                    let alarm = Alarm::Replaced(database::tip(self.connection, ledger)?);
-                    self.raise(network, &alarm)?;
-                    return self.adopt_network();
-                }
+                Some(ledger) => return database::tip(self.connection, ledger).map(Some),
                 // The file may only be old. After a restore, the other chains raise the alarm.
                 None => self
                     .shared
                     .complain(name, &anyhow!("the index has its blocks, but network.toml lacks it")),
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn follow_new_ledgers(&mut self) -> Result<()> {

@@ -480,9 +480,7 @@ async fn a_damaged_reserve_is_set_aside_and_the_index_goes_on() {
     }
 }
 
-/// Known issue 160. Journal: journal/bugs/a-restore-to-before-the-first-mark.md.
 #[tokio::test]
-#[should_panic(expected = "the index is emptied")]
 async fn the_index_outlasts_a_restore_to_before_it_began_to_record_the_way_back() {
     // With no retention it records none, as 0.2.0 never did.
     let mut stage = Stage::new().await;
@@ -497,4 +495,13 @@ async fn the_index_outlasts_a_restore_to_before_it_began_to_record_the_way_back(
 
     until("it has noticed", async || stage.ask(GetAlarms::default()).await.alarms > 0).await;
     assert!(stage.history(ALICE).await.contains(&stage.id(&payment(ALICE, 1))), "the index is emptied");
+    let answer = stage.ask(GetAlarms::default()).await;
+    assert!(answer.troubles[&Name::new("indexer")].contains("chains that have been replaced"));
+    assert_eq!((answer.as_of.heights[&MONEY], stage.owns(ALICE).await), (2, [97, 0]));
+
+    // Another restore brings back the first blocks.
+    stage.gateway.chains().pruned_below.clear();
+    assert_eq!(stage.caught_up(1).await.len(), 1);
+    assert_eq!(stage.owns(ALICE).await, [91, 0]);
+    assert!(stage.ask(GetAlarms::default()).await.troubles.is_empty());
 }
