@@ -9,7 +9,6 @@ import { libraries } from './eth/libraries.mjs'
 import { payAtOnce, payThroughOutage, payTwice, payWhilePaying, readReceiptThroughFreeze } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
-import { knownIssue } from './known-issue.mjs'
 
 after(() => Promise.all([checker.stop(), network.stop()]))
 
@@ -20,7 +19,7 @@ describe('an EVM ledger', { concurrency: true }, () => {
   foundry()
   test('two equal payments in a row with the defaults of ethers both arrive', payTwice)
   test('a payment that begins while an equal one waits for its cut arrives too', payWhilePaying)
-  knownIssue('two equal payments at the same moment both arrive', /^1 of 2 confirmed payments arrived/, payAtOnce)
+  test('of two equal payments at the same moment, only one that arrives is confirmed', payAtOnce)
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)

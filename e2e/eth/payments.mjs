@@ -3,9 +3,10 @@
 import assert from 'node:assert/strict'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { ethers } from 'ethers'
+import { http } from 'viem'
 import { replicasOf } from '../network.mjs'
 import { post } from './checker.mjs'
-import { DIRECT_URL, LEDGER, URL, call, freshAccount, freshKey, network, request, sign, stranger } from './ledger.mjs'
+import { DIRECT_URL, LEDGER, URL, call, freshAccount, freshClient, freshKey, network, request, sign, stranger } from './ledger.mjs'
 
 export async function payTwice(t) {
   const provider = new ethers.JsonRpcProvider(URL)
@@ -37,15 +38,21 @@ export async function payWhilePaying() {
   assert.equal(Number(await call('eth_getBalance', to, 'latest')), 4)
 }
 
-/** Both payments ask for their nonce before either is sent. */
-export async function payAtOnce() {
-  const [account, to] = [freshAccount(), stranger()]
-  const prepare = async () => sign(account, { nonce: Number(await call('eth_getTransactionCount', account.address, 'pending')), to, value: 1n })
-  const payments = await Promise.all([prepare(), prepare()])
-  const hashes = await Promise.all(payments.map((raw) => call('eth_sendRawTransaction', raw)))
-  for (const hash of hashes) assert.equal((await call('eth_getTransactionReceipt', hash)).status, '0x1')
-  const arrived = Number(await call('eth_getBalance', to, 'latest'))
-  assert.equal(arrived, 2, `${arrived} of 2 confirmed payments arrived`)
+/** Both payments ask for their nonce before either is sent. They go past the checker, which would repeat a send. */
+export async function payAtOnce(t) {
+  const provider = new ethers.JsonRpcProvider(DIRECT_URL)
+  t.after(() => provider.destroy())
+  const [wallet, to, client] = [new ethers.Wallet(freshKey(), provider), stranger(), freshClient(http(DIRECT_URL))]
+  for (const pay of [() => wallet.sendTransaction({ to, value: 1n }), () => client.sendTransaction({ to, value: 1n })]) {
+    const balance = async () => Number(await call('eth_getBalance', to, 'latest'))
+    const before = await balance()
+    // The last send has ended at a cut, so these two meet at the next.
+    await call('eth_sendRawTransaction', await sign(freshAccount(), { nonce: 0 }))
+    const outcomes = await Promise.allSettled([pay(), pay()])
+    const errors = outcomes.filter((it) => it.status === 'rejected').map((it) => it.reason.message)
+    assert.equal((await balance()) - before, 2 - errors.length, 'each confirmed payment has arrived')
+    assert.ok(errors.length < 2 && errors.every((it) => /another call has just landed these same bytes, as 0x\w{64}/.test(it)), errors.join())
+  }
 }
 
 export async function payThroughOutage(t) {

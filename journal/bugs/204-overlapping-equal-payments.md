@@ -9,11 +9,24 @@ Refusing the second copy, as geth does, was rejected: sending the same bytes aga
 
 **Cost.** The `latest` nonce of an account that is sending takes up to a slot. In a slot in which anyone asks for a nonce, the leader decodes each raw single once more.
 
-**What remains.** Payments that read their nonce before either is saved, or that wait at `latest` for the same cut, still get the same one. A gateway cannot tell those from a repeat.
-
-**No fix is possible for that** (known issue 89). Take two runs. In the first, a wallet reads its nonce twice, signs two equal payments, and sends each. In the second, it reads its nonce twice
-because the first answer was lost, signs one payment, and sends it twice for the same reason. If both reads get the same nonce, the gateways see the same bytes at the same times in both runs, since signatures are deterministic.
-The first run needs two payments or a refusal, and the second needs one payment and its hash. If the reads get different nonces, the second run's payment follows a gap and never lands, and any stranger could open such gaps by reading.
-Only the wallet knows which run it is in, so only its nonce manager can help.
-
 **Test.** `payWhilePaying` in `e2e/eth/payments.mjs`.
+
+## Payments that read their nonce together
+
+Those still get the same nonce, and both got the hash. This was known issue 89.
+
+**A wrong proof.** It was left because a gateway sees the same bytes whether a wallet pays twice or repeats one send, and the repeat was taken to need its hash. It does not: it needs only not to be told that it has failed. geth gives the second sender an error too.
+
+**Fix.** Only the call whose wrapper landed gets the hash. One that waited meanwhile gets an error that carries it. A call that came after the landing gets the hash as before.
+
+| choice | taken | not taken, and why |
+| --- | --- | --- |
+| When did it land? | One more read, and only for a repeat: the sender's nonce at the block before the wrapper's cut, or just after the last that was sealed as the call came. With no answer, the call gets the error. | A read before each send: the usual send costs none. The receipt's block: a receipt can be too long for a short read. The gateway's last pulse alone: it lags, so an honest repeat just after its answer would get the error. |
+| The code | 2001, on which programs already send the same bytes again, and then get the hash. | -32000, as in geth. The manual says that such a send has failed, so a program that repeated a send would pay twice. |
+| The words | Our own. | geth's *already known*, on which viem tells its user to raise the nonce. |
+| Estimates | Up to 511 more gas at random, so that equal calls of a contract differ in 511 cases of 512, and the second hears *nonce too low* however late it comes. | The same for a plain payment of ether: a wallet that empties an account leaves exactly 21,000 gas. |
+
+**What remains.** Equal bytes that are sent after the first have landed, or within the moment that a save takes before their cut, get the hash. So does a program that repeats every 2001 without looking, or viem's `fallback`.
+An account that holds exactly the fee of one estimate may fall short of the next.
+
+**Tests.** `payAtOnce`, `only_one_of_two_calls_that_overlap_gets_the_hash`, `estimates_vary_upwards_…`.

@@ -44,6 +44,13 @@ pub enum EthError {
     /// The transaction with this hash has landed, but its receipt could not be had in time.
     #[error("the transaction has landed, but its receipt is not ready: ask for it by the hash")]
     NoReceiptYet(B256),
+    /// Another call has landed the transaction with this hash while this one waited. On geth's words for that, viem
+    /// would tell its user to raise the nonce.
+    #[error(
+        "another call has just landed these same bytes, as {0}. If this call only repeated that one, it has succeeded. \
+         If it is a second, equal payment, that has not been made: sign it anew"
+    )]
+    LandedByAnother(B256),
     /// There is no such block so far. The words are geth's.
     #[error("header not found")]
     NoSuchBlock,
@@ -79,6 +86,8 @@ impl From<EthError> for ErrorObjectOwned {
             EthError::Reverted(data) => (REVERTED, Some(json!(data))),
             EthError::Failed { reason, .. } => (INVALID_INPUT, Some(json!({ "reason": reason }))),
             EthError::NoReceiptYet(hash) => (NO_RECEIPT_YET, Some(json!(hash))),
+            // A program that sends the same bytes again on this code then gets the hash.
+            EthError::LandedByAnother(hash) => (ApiError::OutcomeUnknown.code(), Some(json!({ "hash": hash }))),
             EthError::Unanswerable(Unanswerable::Pruned { .. }) => (PRUNED, None),
             EthError::BadParameters(_)
             | EthError::Unanswerable(Unanswerable::BadRange | Unanswerable::TooLarge) => {

@@ -61,11 +61,13 @@ impl Gateway {
             EthMethod::Send(transaction) => (transaction, Wanted::Hash),
             EthMethod::SendForReceipt(transaction) => (transaction, Wanted::Receipt),
             read => {
-                self.pursue(host, call, origin, Ok(reads::plan(chain, read)));
+                let plan = reads::plan(host, chain, read);
+                self.pursue(host, call, origin, Ok(plan));
                 return Ok(());
             }
         };
-        self.send_raw(host, call, queued_ms, RawSend { chain, origin, transaction, wanted });
+        let sealed_height = self.caller.pulse(ledger).map(|pulse| pulse.height);
+        self.send_raw(host, call, queued_ms, RawSend { chain, origin, transaction, wanted, sealed_height });
         Ok(())
     }
 }

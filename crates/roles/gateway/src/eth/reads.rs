@@ -1,13 +1,15 @@
 //! Which query each read makes, and what it makes of the answer.
 
+use alloy_eips::eip7825::MAX_TX_GAS_LIMIT_OSAKA;
 use alloy_primitives::{Address, B256, U256};
 use sb_client::{
     ApiError,
     api::Reply,
     eth::{EthError, EthMethod, EthReply, EthResult},
 };
-use sb_eth::{Answer, At, BlockHead, Detail, Located, MAX_HEADS, Outcome, Query, Transactions, Unanswerable};
+use sb_eth::{Answer, At, BlockHead, Call, Detail, Located, MAX_HEADS, Outcome, Query, Transactions, Unanswerable};
 use sb_group::{Request, Response};
+use sb_host::Host;
 use sb_protocol::{format::Format, wire};
 
 use super::{Chain, done, views};
@@ -17,6 +19,10 @@ use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
 const LEDGERS_WAIT_MS: u64 = 500;
 /// A transaction is encoded in fewer than 64 [pieces](wire::decode_within), and fuel keeps a block far below 2^18 of them.
 const MAX_ANSWER_PIECES: usize = 64 << 18;
+/// An estimate is raised by less than this. Gas that is not used costs nothing.
+const GAS_VARIATION: u64 = 512;
+/// That of a plain payment of ether. Wallets count on it to the last wei when they empty an account.
+const PAYMENT_GAS: u64 = 21_000;
 
 /// Makes a result of an answer, or `None` if that is the answer to another kind of query.
 trait Show: FnOnce(Answer) -> Option<EthResult> + Send + 'static {}
@@ -29,7 +35,7 @@ macro_rules! show {
     };
 }
 
-pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
+pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan {
     let known = |reply| done(Ok(reply));
     let word = show!(Answer::Word(word) => Ok(EthReply::Quantity(word)));
     let transaction = show!(Answer::Transaction(it) => views::located_transaction(*it).map(Ok)?);
@@ -70,10 +76,7 @@ pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
             Query::Call { call, at },
             show!(Answer::Ran(it) => returned(it).map(|it| EthReply::Data(it.output))),
         ),
-        EthMethod::EstimateGas(call) => chain.read(
-            Query::Estimate { call },
-            show!(Answer::Ran(it) => returned(it).map(|it| quantity(it.gas))),
-        ),
+        EthMethod::EstimateGas(call) => chain.estimate(call, host.random() % GAS_VARIATION),
         EthMethod::Block { at, detail } => {
             chain.find(Query::Block { at, detail }, show!(Answer::Block(it) => Ok(views::block(*it)?)))
         }
@@ -89,7 +92,7 @@ pub(super) fn plan(chain: Chain, method: EthMethod) -> Plan {
         EthMethod::Logs(filter) => {
             chain.read(Query::Logs(*filter), show!(Answer::Logs(logs) => Ok(views::logs(logs))))
         }
-        EthMethod::AtLength(read) => plan(Chain { is_read_at_length: true, ..chain }, *read),
+        EthMethod::AtLength(read) => plan(host, Chain { is_read_at_length: true, ..chain }, *read),
         EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),
     }
 }
@@ -141,6 +144,13 @@ impl Chain {
             Err(ApiError::NotFound) => Ok(self.read(settled, show)),
             heard => Ok(done(show(answer_in(heard)?).ok_or(MISFIT)?)),
         })
+    }
+
+    /// With a random `extra`, equal calls that are signed with one nonce become two transactions, and one of them fails.
+    fn estimate(self, call: Box<Call>, extra: u64) -> Plan {
+        let most = call.gas.unwrap_or(u64::MAX).min(MAX_TX_GAS_LIMIT_OSAKA);
+        let vary = move |gas: u64| if gas > PAYMENT_GAS { gas + extra.min(most.saturating_sub(gas)) } else { gas };
+        self.read(Query::Estimate { call }, show!(Answer::Ran(it) => returned(it).map(|it| quantity(vary(it.gas)))))
     }
 
     pub(super) fn request(self, query: &Query) -> Request {

@@ -2,7 +2,8 @@
 //!
 //! Each call wraps its transaction in a new single, and waits for that single's outcome. The nonce lets at most one
 //! wrapper of a transaction land. So a wrapper's failure is not yet the transaction's: the ledger is first asked
-//! whether another has landed.
+//! whether another has landed. If that happened while this call waited, the two may be equal payments that got one nonce,
+//! so only the call whose wrapper landed gets the hash.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,6 +17,7 @@ use sb_client::{
     eth::{EthError, EthReply, SignedTransaction},
 };
 use sb_eth::{Answer, At, Call, Query, RawTransaction};
+use sb_group::Response;
 use sb_host::Host;
 use sb_protocol::{Bundle, Name, Reason, Refusal, Salt, SignedBundle, Status};
 
@@ -51,6 +53,8 @@ pub(super) struct RawSend {
     pub(super) origin: Origin,
     pub(super) transaction: Box<SignedTransaction>,
     pub(super) wanted: Wanted,
+    /// The ledger's last sealed block as the call came, as far as the gateway knew.
+    pub(super) sealed_height: Option<u64>,
 }
 
 /// A call whose wrapper has come to an end, and what is left to do for it.
@@ -184,6 +188,18 @@ impl RawSend {
         }
     }
 
+    /// This call's wrapper has failed, at the cut of the block at `height` or before. A transaction that had landed when the
+    /// call came is in an earlier block than that, and at most in the one after the last that was sealed.
+    fn landed_in_another_wrapper(self, height: u64) -> Plan {
+        let RawTransaction { hash, from, .. } = self.transaction.decoded;
+        let before = height.saturating_sub(1).min(self.sealed_height.map_or(u64::MAX, |it| it.saturating_add(1)));
+        let question = request(&Query::Nonce { account: from, at: At::Number(before) });
+        Plan::ask(self.chain.ledger, question, move |heard| match answer_in(heard) {
+            Ok(Answer::Word(next)) if next > self.transaction.decoded.envelope.nonce() => Ok(self.landed()),
+            _ => Ok(done(Err(EthError::LandedByAnother(hash)))),
+        })
+    }
+
     /// Failures behind a gap come by the thousand, and a search for each would keep their senders from filling the gaps.
     /// None is needed while the nonce is known to be unused.
     fn inquire_behind_gap(self) -> Plan {
@@ -212,9 +228,13 @@ impl RawSend {
         let questions = queries.map(|query| (self.chain.ledger, self.chain.request(&query))).collect();
         let judge = move |heard: Vec<Heard>| {
             let bytes = heard.iter().map(encoded_bytes).sum();
+            let height = match heard.first() {
+                Some(Ok(Response::Queried { as_of, .. })) => as_of.height,
+                _ => 0,
+            };
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
             match answers.next().flatten() {
-                Some(Answer::Landed(true)) => return Ok(self.landed()),
+                Some(Answer::Landed(true)) => return Ok(self.landed_in_another_wrapper(height)),
                 Some(Answer::Landed(false)) => {}
                 // It ran, so its nonce was still unused at the cut.
                 _ if reason == Reason::Reverted => {}

@@ -1,5 +1,7 @@
 //! Ethereum's methods, where the ledger's answers are late, lost or wrong. `e2e/eth.test.mjs` has the usual cases.
 
+use std::collections::BTreeSet;
+
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256};
@@ -8,7 +10,7 @@ use sb_client::{
     api::{GetBlock, GetStatuses, Reply},
     eth::{EthCall, EthError, EthMethod, EthReply, EthResult, SignedTransaction},
 };
-use sb_eth::{Answer, At, Detail, LogFilter, Outcome, Query, Unanswerable, chain_id, from_eth};
+use sb_eth::{Answer, At, Call, Detail, LogFilter, Outcome, Query, Unanswerable, chain_id, from_eth};
 use sb_gateway::CallId;
 use sb_group::{Request, Response, Trouble};
 use sb_protocol::{AsOf, Failure, Hash, Name, Reason, Refusal, Status, Wallet, action::kind, wire};
@@ -43,6 +45,11 @@ fn failed(reason: Reason, message: &str) -> Result<EthResult, ApiError> {
 
 fn said(answer: &Answer) -> Response {
     Response::Queried { as_of: AsOf { height: 7, sealed: true }, answer: wire::encode(answer).into() }
+}
+
+/// What a ledger says of a transaction that had landed before the call came.
+fn after_earlier_landing(query: Query) -> Response {
+    said(&if matches!(query, Query::Nonce { .. }) { Answer::Word(U256::MAX) } else { Answer::Landed(true) })
 }
 
 /// One call to a gateway whose ledger `MONEY` is an EVM ledger.
@@ -85,14 +92,12 @@ impl Scene {
     ) -> Result<EthResult, ApiError> {
         let status = Status::Failed(Failure::at(1, MONEY, reason));
         let mut scene = Self::after_cut(EthMethod::Send(transaction().into()), status);
-        let response = |query| match query {
+        let response = |query: Query| match query {
             Query::HasLanded { .. } => has_landed.map(|it| said(&Answer::Landed(it))),
+            Query::Nonce { at: At::Number(_), .. } => Some(after_earlier_landing(query)),
             _ => details.map(said),
         };
-        scene.respond(response);
-        if reason == Reason::NotFound {
-            scene.respond(response);
-        }
+        (0..3).for_each(|_| scene.respond(response));
         scene.stage.pass(2_100);
         scene.answer().unwrap()
     }
@@ -145,6 +150,44 @@ fn a_transaction_that_has_landed_in_another_wrapper_gets_its_hash_whatever_becam
     for &reason in Reason::ALL {
         let next_nonce = (reason == Reason::NotFound).then(|| Answer::Word(U256::from(NONCE + 1)));
         assert_eq!(Scene::of_failure(reason, Some(true), next_nonce.as_ref()), its_hash(), "{reason:?}");
+    }
+}
+
+#[test]
+fn only_one_of_two_calls_that_overlap_gets_the_hash() {
+    let another = Ok(Err(EthError::LandedByAnother(transaction().decoded.hash)));
+    // The block that it landed in, if the ledger can tell. This call's wrapper fails at the cut of block 7.
+    for (landed_in, expected) in [(Some(0), its_hash()), (Some(5), another.clone()), (Some(7), another.clone()), (None, another)] {
+        let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
+        let mut scene = Scene::after_cut(EthMethod::Send(transaction().into()), too_low);
+        let response = |query| match query {
+            Query::Nonce { at: At::Number(number), .. } => {
+                landed_in.map(|it| said(&Answer::Word(U256::from(NONCE + u64::from(number >= it)))))
+            }
+            query => Some(after_earlier_landing(query)),
+        };
+        (0..2).for_each(|_| scene.respond(response));
+        scene.stage.pass(2_100);
+        assert_eq!(scene.answer(), Some(expected));
+    }
+}
+
+#[test]
+fn estimates_vary_upwards_but_not_for_a_plain_payment_nor_beyond_the_callers_limit() {
+    for (gas, limit, allowed, varies) in
+        [(50_000, None, 50_000..50_512, true), (50_000, Some(50_000), 50_000..50_001, false), (21_000, None, 21_000..21_001, false)]
+    {
+        let method = EthMethod::EstimateGas(Call { gas: limit, ..Call::default() }.into());
+        let (mut scene, mut estimates) = (Scene::new(EthMethod::ChainId), BTreeSet::new());
+        for _ in 0..8 {
+            let call = EthCall { ledger: MONEY, method: method.clone() };
+            scene.call = scene.stage.request(0, sb_client::api::Request::Eth(call));
+            scene.stage.pass(10);
+            scene.respond(|_| Some(said(&Answer::Ran(Outcome::Returned { output: Bytes::new(), gas }))));
+            let Some(Ok(Ok(EthReply::Quantity(estimate)))) = scene.answer() else { panic!("no estimate") };
+            estimates.insert(estimate.to::<u64>());
+        }
+        assert!(estimates.iter().all(|it| allowed.contains(it)) && varies == (estimates.len() > 1), "{estimates:?}");
     }
 }
 
@@ -304,7 +347,7 @@ fn each_repeat_gets_its_hash_though_one_cut_ends_more_than_the_queue_of_reads_ho
     }
     let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
     scene.stage.notify(MONEY, ids.into_iter().map(|id| (id, too_low)).collect());
-    (0..20).for_each(|_| scene.respond(|_| Some(said(&Answer::Landed(true)))));
+    (0..40).for_each(|_| scene.respond(|query| Some(after_earlier_landing(query))));
     assert!(calls.into_iter().all(|call| matches!(scene.stage.reply(call), Some(Ok(Reply::Eth(Ok(_)))))));
 }
 
@@ -319,7 +362,7 @@ fn a_send_is_answered_though_others_have_filled_the_queue_of_reads() {
     }
     let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
     scene.stage.notify(MONEY, vec![(id_of(&save.bundles()[0]), too_low)]);
-    (0..3).for_each(|_| scene.respond(|_| Some(said(&Answer::Landed(true)))));
+    (0..6).for_each(|_| scene.respond(|query| Some(after_earlier_landing(query))));
     assert_eq!(scene.answer(), Some(its_hash()));
 }
 

@@ -95,7 +95,7 @@ impl Clients {
 
 fn raw_answer(answer: Result<EthResult, ApiError>) -> RawAnswer {
     match answer {
-        Ok(Ok(_)) => RawAnswer::Landed,
+        Ok(Ok(_) | Err(EthError::LandedByAnother(_))) => RawAnswer::Landed,
         Ok(Err(EthError::Failed { reason, .. })) => RawAnswer::Failed(reason),
         Ok(Err(EthError::Reverted(_) | EthError::Halted(_))) => RawAnswer::Failed(Reason::Reverted),
         Ok(Err(other)) => panic!("{other:?} answers a send"),
