@@ -146,7 +146,8 @@ fn holdings(Holdings { holdings, tokens, not_covered }: &Holdings) -> Vec<String
     let of_contract = |Tokens { ledger, contract, event, amount, ids, amounts }: &Tokens| {
         let name = event.map_or(contract.to_string(), |event| event.to_string());
         let ids = if ids.is_empty() { String::new() } else { format!(" ids [{}]", ids.join(", ")) };
-        let amounts = if amounts.is_empty() { String::new() } else { format!(" amounts [{}]", amounts.join(", ")) };
+        let amounts =
+            if amounts.is_empty() { String::new() } else { format!(" amounts [{}]", amounts.join(", ")) };
         format!("{ledger:<16} {amount:>16} tokens {name}{ids}{amounts}")
     };
     holdings

@@ -302,10 +302,9 @@ pub struct Split {
 impl std::fmt::Display for Alarm {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self::Replaced(Tip { ledger, height, .. }) => write!(
-                f,
-                "block {height} of {ledger} is gone, as after a restore or an override"
-            ),
+            Self::Replaced(Tip { ledger, height, .. }) => {
+                write!(f, "block {height} of {ledger} is gone, as after a restore or an override")
+            }
             Self::Split(split) => {
                 let (Split { ids, missing_from, .. }, header) = (&**split, &split.block.header);
                 let (height, ledger, count) = (header.height, header.ledger, ids.len());

@@ -127,7 +127,12 @@ pub(crate) fn raise(database: &Connection, alarm: &Alarm) -> Result<i64> {
 
 /// Takes the index back to `mark`, or else to the genesis. What it had is set aside under the number of the `alarm`, since
 /// it may be the only record of what was lost.
-pub(crate) fn go_back(database: &Connection, network: &Network, alarm: i64, mark: Option<Mark>) -> Result<()> {
+pub(crate) fn go_back(
+    database: &Connection,
+    network: &Network,
+    alarm: i64,
+    mark: Option<Mark>,
+) -> Result<()> {
     let (prefix, position) = (format!("replaced_{alarm}"), next_position(database)?);
     if let Some(mark) = mark {
         execute(database, "REPLACE INTO rewinds VALUES (?)", [position])?;

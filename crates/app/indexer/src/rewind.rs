@@ -137,7 +137,9 @@ pub(crate) async fn way_back(
                 "it cannot go back so far, nor begin again, since {ledger} has pruned its first block. \
                  Put back a copy of its directory that is older than the backup which was restored"
             ),
-            Err(error) if may_be_pruned => bail!("{ledger} does not say whether it has its first block: {error}"),
+            Err(error) if may_be_pruned => {
+                bail!("{ledger} does not say whether it has its first block: {error}")
+            }
             Err(_) => {}
         }
     }

@@ -33,7 +33,9 @@ pub(crate) fn store(database: &Connection, network: &Network, bundle: &Bundle, p
         sold = min(sold + ?4, ?8), paid = min(paid + ?5, ?8),
         refunded = min(refunded + ?6, ?8), paid_back = min(paid_back + ?7, ?8)";
     for step in &bundle.steps {
-        let Some(payment) = bundle.payment_of(step).filter(|_| sells_tickets(network, step)) else { continue };
+        let Some(payment) = bundle.payment_of(step).filter(|_| sells_tickets(network, step)) else {
+            continue;
+        };
         let [sold, paid, refunded, paid_back] = match step.action {
             BUY_TICKET => [step.amount, payment.amount, 0, 0],
             REFUND_TICKET => [0, 0, step.amount, payment.amount],
@@ -67,7 +69,8 @@ pub(crate) fn review(database: &Connection, opening: &Opening, network: &Network
     let reviewed = rows(database, sql, [first, added + BACKLOG_PER_REVIEW], |row| {
         let (position, steps): (u64, Vec<Step>) = (row.get(0)?, wire::decode(row.get_ref(1)?.as_blob()?)?);
         for Correction { sale, money, paid, paid_back } in corrections(&steps, network, organizer_of)? {
-            let row = params![sale.ledger.as_str(), sale.asset.as_str(), position, money.as_str(), paid, paid_back];
+            let row =
+                params![sale.ledger.as_str(), sale.asset.as_str(), position, money.as_str(), paid, paid_back];
             execute(database, ADD, row)?;
             list(database, sale, position)?;
         }
@@ -137,8 +140,8 @@ pub(crate) fn takings(database: &Connection, ledger: Name, event: Name) -> Resul
     })?;
     let takings = sums.into_iter().map(|(money, [sold, paid, refunded, paid_back])| {
         // Holders who have paid more to return their seats than they got have added to the takings.
-        let [sold, paid, refunded, paid_back] =
-            [sold, paid - paid_back.min(0), refunded, paid_back].map(|it| it.clamp(0, MAX_AMOUNT.into()) as u64);
+        let [sold, paid, refunded, paid_back] = [sold, paid - paid_back.min(0), refunded, paid_back]
+            .map(|it| it.clamp(0, MAX_AMOUNT.into()) as u64);
         Takings { money, sold, paid, refunded, paid_back }
     });
     Ok(takings.collect())

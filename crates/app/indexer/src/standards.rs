@@ -95,13 +95,15 @@ pub(crate) fn moves(topics: &[B256], data: &[u8]) -> Vec<Move> {
             if let Ok((ids, amounts)) = TransferBatch::abi_decode_data(data)
                 && ids.len() == amounts.len()
             {
-                let each = |(id, amount): (U256, _)| (account(from), account(to), Token::Edition(id.into()), amount);
+                let each =
+                    |(id, amount): (U256, _)| (account(from), account(to), Token::Edition(id.into()), amount);
                 return ids.into_iter().zip(amounts).map(each).collect();
             }
         }
         _ => {}
     }
     // Tokens from before ERC-721 name their parties in the data.
-    let parties = if indexed.is_empty() { words.iter().take(2).map(B256::from).collect() } else { indexed.to_vec() };
+    let parties =
+        if indexed.is_empty() { words.iter().take(2).map(B256::from).collect() } else { indexed.to_vec() };
     parties.into_iter().map(|it| (account(it), account(it), Token::Uncounted, U256::ZERO)).collect()
 }

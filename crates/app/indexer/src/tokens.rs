@@ -91,7 +91,8 @@ pub(crate) fn store(database: &Connection, blocks: &[Block], transfers: &[Transf
             Some(_) => ("more_tokens", "account, ledger, contract, id, form", "?, ?, ?, ?, ?", key),
         };
         let row = format!("FROM {table} WHERE ({columns}) = ({places})");
-        let before: Vec<u8> = database::value(database, &format!("SELECT change {row}"), key)?.unwrap_or_default();
+        let before: Vec<u8> =
+            database::value(database, &format!("SELECT change {row}"), key)?.unwrap_or_default();
         let sum = decode(&before).wrapping_add(change);
         if sum.is_zero() {
             execute(database, &format!("DELETE {row}"), key)?;
@@ -147,7 +148,9 @@ impl Sum {
         self.amount = self.amount.wrapping_add(level.wrapping_mul(end - first)).wrapping_add(change);
         let later = std::iter::successors(Some(first + Change::ONE), |&id| Some(id + Change::ONE));
         let later = later.take_while(|&id| id < end && !level.is_zero()).take(MAX_IDS);
-        for (id, count) in [(first, level.wrapping_add(change))].into_iter().chain(later.map(|id| (id, level))) {
+        for (id, count) in
+            [(first, level.wrapping_add(change))].into_iter().chain(later.map(|id| (id, level)))
+        {
             self.is_doubtful |= count.is_negative();
             if count.is_positive() && self.ids.len() < MAX_IDS {
                 self.ids.push((id, count));

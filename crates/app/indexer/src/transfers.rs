@@ -189,7 +189,9 @@ async fn logs_from_receipts(connection: &WsClient, transactions: &[Transaction])
                 receipt => break receipt?,
             }
         };
-        logs.extend(receipt.logs.into_iter().filter(|log| log.topics.first().is_some_and(|it| TOPICS.contains(it))));
+        logs.extend(
+            receipt.logs.into_iter().filter(|log| log.topics.first().is_some_and(|it| TOPICS.contains(it))),
+        );
     }
     Ok(logs)
 }
@@ -197,7 +199,15 @@ async fn logs_from_receipts(connection: &WsClient, transactions: &[Transaction])
 impl Log {
     fn transfers(&self, bundle: BundleId, ledger: Name) -> impl Iterator<Item = Transfer> {
         let (contract, moves) = (self.address, standards::moves(&self.topics, &self.data).into_iter());
-        moves.map(move |(from, to, token, amount)| Transfer { bundle, ledger, contract, from, to, token, amount })
+        moves.map(move |(from, to, token, amount)| Transfer {
+            bundle,
+            ledger,
+            contract,
+            from,
+            to,
+            token,
+            amount,
+        })
     }
 }
 

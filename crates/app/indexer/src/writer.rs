@@ -135,9 +135,15 @@ impl Writer<'_> {
         let mut stored_alarm = None;
         while !self.shared.is_stopping.load(Relaxed) {
             let network = self.shared.files.network()?;
-            let way = Handle::current().block_on(rewind::way_back(self.connection, self.shared, &network, replaced));
+            let way = Handle::current().block_on(rewind::way_back(
+                self.connection,
+                self.shared,
+                &network,
+                replaced,
+            ));
             let database = self.connection.transaction()?;
-            let alarm = stored_alarm.map_or_else(|| database::raise(&database, &Alarm::Replaced(replaced)), Ok)?;
+            let alarm =
+                stored_alarm.map_or_else(|| database::raise(&database, &Alarm::Replaced(replaced)), Ok)?;
             match way {
                 Ok(mark) => {
                     database::go_back(&database, &network, alarm, mark)?;

@@ -76,7 +76,10 @@ impl Stage {
     /// Stops the indexer, runs `sql` on its database, and starts it again.
     fn restart_after(&mut self, sql: &str) {
         self.indexer = None;
-        rusqlite::Connection::open(self.folder.path().join("index.sqlite")).unwrap().execute_batch(sql).unwrap();
+        rusqlite::Connection::open(self.folder.path().join("index.sqlite"))
+            .unwrap()
+            .execute_batch(sql)
+            .unwrap();
         self.indexer = Some(self.start(genesis()).unwrap());
     }
 

@@ -107,7 +107,10 @@ fn log(event: &str, indexed: &[U256], data: &[U256]) -> (Vec<B256>, Vec<U256>) {
 /// Her tokens of the one contract as amount, ids and amounts, and whether its ledger is covered.
 async fn alices_tokens(stage: &Stage) -> (String, bool) {
     let said = stage.ask(GetHoldings { account: ALICE }).await.value;
-    let tokens = said.tokens.iter().map(|it| format!("{} [{}] [{}]", it.amount, it.ids.join(" "), it.amounts.join(" ")));
+    let tokens = said
+        .tokens
+        .iter()
+        .map(|it| format!("{} [{}] [{}]", it.amount, it.ids.join(" "), it.amounts.join(" ")));
     (tokens.collect(), said.not_covered.is_empty())
 }
 
@@ -115,7 +118,9 @@ async fn alices_tokens(stage: &Stage) -> (String, bool) {
 async fn each_standards_tokens_are_counted_or_their_ledger_is_not_covered() {
     let n = |number: u64| U256::from(number);
     let transfer = |indexed: &[U256], data: &[U256]| log("Transfer(address,address,uint256)", indexed, data);
-    let run = |first, last| log("ConsecutiveTransfer(uint256,uint256,address,address)", &[first, n(0), ME], &[last]);
+    let run = |first, last| {
+        log("ConsecutiveTransfer(uint256,uint256,address,address)", &[first, n(0), ME], &[last])
+    };
     let batch = |data: &[u64]| {
         let data = Vec::from_iter(data.iter().map(|&it| n(it)));
         log("TransferBatch(address,address,address,uint256[],uint256[])", &[n(9), n(0), ME], &data)
@@ -129,8 +134,21 @@ async fn each_standards_tokens_are_counted_or_their_ledger_is_not_covered() {
             "9 [3 7] [6 3]",
             true,
         ),
-        (vec![log("Transfer(address,address,address,uint256,uint256)", &[n(0), ME, n(2)], &[n(9), n(8)])], "8 [2] [8]", true),
-        (vec![run(n(3), n(6)), run(n(7), n(8)), transfer(&[ME, n(9), n(3)], &[]), transfer(&[ME, n(9), n(5)], &[])], "4 [4 6 7 8] []", true),
+        (
+            vec![log("Transfer(address,address,address,uint256,uint256)", &[n(0), ME, n(2)], &[n(9), n(8)])],
+            "8 [2] [8]",
+            true,
+        ),
+        (
+            vec![
+                run(n(3), n(6)),
+                run(n(7), n(8)),
+                transfer(&[ME, n(9), n(3)], &[]),
+                transfer(&[ME, n(9), n(5)], &[]),
+            ],
+            "4 [4 6 7 8] []",
+            true,
+        ),
         (vec![run(n(1), U256::MAX)], &endless, true),
         (vec![run(n(2), n(1))], "", false),
         (vec![batch(&[64, 128, 1, 7, 0])], "", false),

@@ -192,7 +192,8 @@ impl RawSend {
     /// call came is in an earlier block than that, and at most in the one after the last that was sealed.
     fn landed_in_another_wrapper(self, height: u64) -> Plan {
         let RawTransaction { hash, from, .. } = self.transaction.decoded;
-        let before = height.saturating_sub(1).min(self.sealed_height.map_or(u64::MAX, |it| it.saturating_add(1)));
+        let before =
+            height.saturating_sub(1).min(self.sealed_height.map_or(u64::MAX, |it| it.saturating_add(1)));
         let question = request(&Query::Nonce { account: from, at: At::Number(before) });
         Plan::ask(self.chain.ledger, question, move |heard| match answer_in(heard) {
             Ok(Answer::Word(next)) if next > self.transaction.decoded.envelope.nonce() => Ok(self.landed()),

@@ -157,7 +157,9 @@ fn a_transaction_that_has_landed_in_another_wrapper_gets_its_hash_whatever_becam
 fn only_one_of_two_calls_that_overlap_gets_the_hash() {
     let another = Ok(Err(EthError::LandedByAnother(transaction().decoded.hash)));
     // The block that it landed in, if the ledger can tell. This call's wrapper fails at the cut of block 7.
-    for (landed_in, expected) in [(Some(0), its_hash()), (Some(5), another.clone()), (Some(7), another.clone()), (None, another)] {
+    for (landed_in, expected) in
+        [(Some(0), its_hash()), (Some(5), another.clone()), (Some(7), another.clone()), (None, another)]
+    {
         let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
         let mut scene = Scene::after_cut(EthMethod::Send(transaction().into()), too_low);
         let response = |query| match query {
@@ -174,9 +176,11 @@ fn only_one_of_two_calls_that_overlap_gets_the_hash() {
 
 #[test]
 fn estimates_vary_upwards_but_not_for_a_plain_payment_nor_beyond_the_callers_limit() {
-    for (gas, limit, allowed, varies) in
-        [(50_000, None, 50_000..50_512, true), (50_000, Some(50_000), 50_000..50_001, false), (21_000, None, 21_000..21_001, false)]
-    {
+    for (gas, limit, allowed, varies) in [
+        (50_000, None, 50_000..50_512, true),
+        (50_000, Some(50_000), 50_000..50_001, false),
+        (21_000, None, 21_000..21_001, false),
+    ] {
         let method = EthMethod::EstimateGas(Call { gas: limit, ..Call::default() }.into());
         let (mut scene, mut estimates) = (Scene::new(EthMethod::ChainId), BTreeSet::new());
         for _ in 0..8 {
@@ -187,7 +191,10 @@ fn estimates_vary_upwards_but_not_for_a_plain_payment_nor_beyond_the_callers_lim
             let Some(Ok(Ok(EthReply::Quantity(estimate)))) = scene.answer() else { panic!("no estimate") };
             estimates.insert(estimate.to::<u64>());
         }
-        assert!(estimates.iter().all(|it| allowed.contains(it)) && varies == (estimates.len() > 1), "{estimates:?}");
+        assert!(
+            estimates.iter().all(|it| allowed.contains(it)) && varies == (estimates.len() > 1),
+            "{estimates:?}"
+        );
     }
 }
 
