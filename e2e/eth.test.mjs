@@ -6,9 +6,11 @@ import { sendThroughFailover } from './eth/failover.mjs'
 import { foundry } from './eth/foundry.mjs'
 import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
+import { listenAtOneGateway, listenBehindProxy, listenThroughLostAnswer, pollFilterThroughRestarts, pollOtherFilters } from './eth/listeners.mjs'
 import { payAtOnce, payThroughOutage, payTwice, payWhilePaying, readReceiptThroughFreeze } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
+import { knownIssue } from './known-issue.mjs'
 
 after(() => Promise.all([checker.stop(), network.stop()]))
 
@@ -20,6 +22,10 @@ describe('an EVM ledger', { concurrency: true }, () => {
   test('two equal payments in a row with the defaults of ethers both arrive', payTwice)
   test('a payment that begins while an equal one waits for its cut arrives too', payWhilePaying)
   test('of two equal payments at the same moment, only one that arrives is confirmed', payAtOnce)
+  test('ethers and viem hear each event once over HTTP', listenAtOneGateway)
+  test('ethers and viem hear each event once behind a proxy with several gateways', listenBehindProxy)
+  knownIssue('ethers hears each event though an answer is lost', /^ethers has heard/, listenThroughLostAnswer)
+  test('a filter keeps to its blocks, gives all its logs, or tells of blocks', pollOtherFilters)
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)
@@ -29,6 +35,8 @@ test('a receipt that is asked for while its ledger is frozen comes as it wakes',
 test('subscriptions outlast an outage of their ledger, and can be made during it', listenThroughOutage)
 
 test('transactions that are sent again while the leader dies land once, and get no wrong answer', sendThroughFailover)
+
+test('a filter tells each log once though its gateway or its ledger restarts, and skips none if both do', pollFilterThroughRestarts)
 
 test("every method has given a result, and every result fits Ethereum's schema", () => {
   assert.deepEqual([checker.breaches, [...checker.unchecked]], [[], []])

@@ -10,13 +10,13 @@ import { postPatiently, startChecker } from './checker.mjs'
 
 export const LEDGER = 'payments-evm'
 export const BASE_FEE = parseGwei('1')
-const ACCOUNTS = 32
+const ACCOUNTS = 48
 
 const built = (file) => readFileSync(join(ROOT, 'crates/core/contracts/out', file), 'utf8')
 export const abiOf = (contract) => JSON.parse(built(`${contract}.abi`))
 export const MONEY = { abi: abiOf('Money'), bytecode: `0x${built('Money.bin')}` }
 
-export const network = await startNetwork(['--ledgers', 'payments=1', '--evm', `${LEDGER},ticketing-evm`])
+export const network = await startNetwork(['--gateways', '2', '--ledgers', 'payments=1', '--evm', `${LEDGER},ticketing-evm`])
 export const checker = await startChecker(network.gateways[0])
 export const URL = `${checker.url}/eth/${LEDGER}`
 export const DIRECT_URL = `${network.gateways[0]}/eth/${LEDGER}`

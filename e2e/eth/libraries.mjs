@@ -7,7 +7,6 @@ import { Status, connect, typedDataOf } from '@superbuilder/sdk'
 import { ethers } from 'ethers'
 import * as viem from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
-import { knownIssue } from '../known-issue.mjs'
 import { until } from '../network.mjs'
 import { BASE_FEE, LEDGER, MONEY, URL, abiOf, call, checker, network } from './ledger.mjs'
 import { deployMoney, freshClient, freshKey, stranger } from './ledger.mjs'
@@ -74,7 +73,7 @@ export function libraries() {
     ])
   })
 
-  test('viem and ethers watch for events, though a gateway keeps no filters', async (t) => {
+  test('viem and ethers watch for events', async (t) => {
     const [client, seenBy] = [freshClient(), new Set()]
     const token = await deployMoney(client)
     const provider = new ethers.JsonRpcProvider(URL, undefined, { pollingInterval: 250 })
@@ -85,18 +84,6 @@ export function libraries() {
       await client.writeContract({ ...token, functionName: 'mint', args: [stranger(), 1n] })
       return seenBy.size === 2
     })
-  })
-
-  knownIssue('ethers hears each event once over HTTP', /^it has heard one again/, async (t) => {
-    const [client, heard] = [freshClient(), []]
-    const token = await deployMoney(client)
-    const contract = new ethers.Contract(token.address, token.abi, new ethers.JsonRpcProvider(URL))
-    await contract.on('Transfer', (from, to, amount) => heard.push(amount))
-    t.after(() => contract.removeAllListeners())
-    for (let amount = 1n; heard.length < 30; amount++) {
-      await client.writeContract({ ...token, functionName: 'mint', args: [stranger(), amount] })
-      assert.equal(heard.length, new Set(heard).size, 'it has heard one again')
-    }
   })
 
   test("MetaMask's code signs a checkout, and viem finds its parts on both ledgers", async () => {

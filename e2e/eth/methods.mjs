@@ -115,7 +115,7 @@ export function methods() {
     await fails(attempt('eth_getBalance'), -32602, /missing value for required argument 0/)
     await fails(attempt('eth_getBalance', stranger(), 'soon'), -32602, /invalid argument 1/)
     await fails(attempt('eth_getLogs', { fromBlock: '0x1', toBlock: '0x0' }), -32602, /invalid block range/)
-    await fails(attempt('eth_newFilter', {}), -32601, /eth_newFilter .* use eth_getLogs/)
+    await fails(attempt('eth_newFilter', { address: stranger() }), -32601, /eth_newFilter .* use eth_getLogs/)
     await fails(attempt('eth_sendTransaction', {}), -32601, /eth_sendTransaction .* no keys/)
     const at = (path) => post(network.gateways[0] + path, request('eth_chainId', []))
     await fails(at('/'), -32601, /\/eth\/LEDGER/)

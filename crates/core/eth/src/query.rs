@@ -69,6 +69,9 @@ pub enum Query {
     /// [`Answer::Word`]: a nonce of `account` that no saved transaction has. If it `is_pending`, it counts on past those.
     /// Otherwise it waits for their cut. From [`Query::ADDITIONS_FORMAT`].
     FreeNonce { account: Address, is_pending: bool },
+    /// [`Answer::Word`]: the cursor of an installed `filter`, which is first raised to `at_least`. Only the replica that
+    /// answers remembers it. From [`since::SHARED_CURSORS`](sb_protocol::format::since::SHARED_CURSORS).
+    RaiseCursor { filter: B256, at_least: U256 },
 }
 
 /// The fields that format 9 lacks. If any is set, they follow the rest of the query.

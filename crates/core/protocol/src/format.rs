@@ -21,6 +21,8 @@ pub mod since {
     pub const WHOLE_MARKS: u16 = 11;
     /// A home refuses a new bundle with an empty name in `accepts`.
     pub const NO_EMPTY_ACCEPTS: u16 = 11;
+    /// Gateways keep the cursors of Ethereum's installed filters at the ledger's leader too.
+    pub const SHARED_CURSORS: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

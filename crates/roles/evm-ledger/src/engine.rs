@@ -23,6 +23,7 @@ use crate::{
     blocks::{Blocks, Closing},
     format::{Checkpoint, HashedBlock, Head, Tip},
     links::Links,
+    queries::Cursors,
     state::{
         Present, State,
         undo::{Author, Undo},
@@ -35,6 +36,7 @@ pub(crate) struct EvmEngine {
     pub(crate) state: State,
     pub(crate) blocks: Blocks,
     pub(crate) links: Links,
+    pub(crate) cursors: Cursors,
     slot_ms: u64,
     /// The hash of a block that this command has stored.
     stored: Option<B256>,
@@ -95,6 +97,7 @@ impl Setup {
             evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held),
             state,
             blocks,
+            cursors: Cursors::default(),
             slot_ms: self.slot_ms,
             stored: None,
         }))

@@ -5,7 +5,11 @@
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use jsonrpsee::types::ErrorObjectOwned;
-use sb_client::{ApiError, api::MAX_REQUEST_BYTES, eth};
+use sb_client::{
+    ApiError,
+    api::MAX_REQUEST_BYTES,
+    eth::{self, FilterCall},
+};
 use tokio::sync::watch;
 
 use super::{
@@ -33,6 +37,10 @@ impl Nature {
             }
             Ok(Action::Eth(it)) => {
                 Self { is_eth: true, is_write: it.method.is_write(), is_long_read: it.method.is_long_read() }
+            }
+            Ok(Action::Filter(it)) => {
+                let is_long_read = matches!(it.1, FilterCall::Changes(_) | FilterCall::Logs(_));
+                Self { is_eth: true, is_write: false, is_long_read }
             }
             _ => Self::default(),
         }

@@ -9,7 +9,7 @@ use sb_client::{
 
 use super::{
     arrival::Arrival,
-    eth_calls,
+    eth_calls, eth_filters,
     json_rpc::{self, Action, Answer, Entry, Json, json},
     outbox::Subscriptions,
     session::{Client, Patience},
@@ -30,6 +30,7 @@ pub(super) async fn run(
             call(client, request, arrival, patience).await.map_err(Into::into)
         }
         Ok(Action::Eth(call)) => Box::pin(eth_calls::carry_out(client, call, arrival)).await,
+        Ok(Action::Filter(call)) => Box::pin(eth_filters::carry_out(client, *call, arrival)).await,
         Ok(Action::Discover) => {
             client.session.until_flowing().await;
             client.check_room_for(&DISCOVERY).map(|()| DISCOVERY.clone()).map_err(Into::into)

@@ -9,7 +9,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use sb_client::{
     ApiError,
     api::{Reply, Request},
-    eth::{self, EthCall, EthMethod},
+    eth::{self, EthCall, EthError, EthMethod},
 };
 
 use super::{
@@ -28,9 +28,24 @@ const OUTAGE_PATIENCE: Duration = Duration::from_millis(7500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Why a call has no result.
-enum CallError {
+pub(super) enum CallError {
     Api(ApiError),
-    Eth(ErrorObjectOwned),
+    Eth(EthError),
+}
+
+impl CallError {
+    pub(super) fn into_object(self, is_write: bool) -> ErrorObjectOwned {
+        match self {
+            Self::Api(error) => eth::error_object(error, is_write),
+            Self::Eth(error) => error.into(),
+        }
+    }
+}
+
+impl From<EthError> for CallError {
+    fn from(error: EthError) -> Self {
+        Self::Eth(error)
+    }
 }
 
 impl From<ApiError> for CallError {
@@ -53,10 +68,7 @@ pub(super) async fn carry_out(client: &Client, call: Box<EthCall>, arrival: Arri
     } else {
         read(client, *call, arrival, Patience::Clients).await
     };
-    answer.map_err(|error| match error {
-        CallError::Api(error) => eth::error_object(error, is_write),
-        CallError::Eth(error) => error,
-    })
+    answer.map_err(|error| error.into_object(is_write))
 }
 
 async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
@@ -68,7 +80,11 @@ async fn send(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, 
 }
 
 /// For the reads that stock tools make beside a send or just after it, and whose failure they report as the send's.
-async fn read_patiently(client: &Client, call: EthCall, arrival: Arrival) -> Result<Json, CallError> {
+pub(super) async fn read_patiently(
+    client: &Client,
+    call: EthCall,
+    arrival: Arrival,
+) -> Result<Json, CallError> {
     let arrived_at = arrival.at;
     let is_final = |answer: &Result<Json, CallError>| {
         !matches!(answer, Err(CallError::Api(ApiError::Unavailable)))
@@ -100,7 +116,9 @@ async fn read(
     match result(client, call.clone(), arrival, patience).await {
         Ok(result) => Ok(client.check_room_for(&result).map(|()| result)?),
         Err(CallError::Eth(error)) => {
-            error.data().map_or(Ok(()), |data| client.check_room_for(data))?;
+            ErrorObjectOwned::from(error.clone())
+                .data()
+                .map_or(Ok(()), |data| client.check_room_for(data))?;
             Err(CallError::Eth(error))
         }
         Err(CallError::Api(ApiError::OverLimit(why))) if why != NO_ROOM => {
@@ -111,7 +129,7 @@ async fn read(
     }
 }
 
-async fn result(
+pub(super) async fn result(
     client: &Client,
     call: EthCall,
     arrival: Arrival,
@@ -121,5 +139,5 @@ async fn result(
 }
 
 fn result_in(reply: Reply) -> Result<Reply, CallError> {
-    if let Reply::Eth(Err(error)) = reply { Err(CallError::Eth(error.into())) } else { Ok(reply) }
+    if let Reply::Eth(Err(error)) = reply { Err(error.into()) } else { Ok(reply) }
 }

@@ -9,7 +9,7 @@ use jsonrpsee::types::{
 use sb_client::{
     ApiError,
     api::{self, MAX_REQUEST_BYTES, Request},
-    eth::{self, EthCall, EthError, EthMethod, EthSubscription},
+    eth::{self, EthCall, EthError, EthMethod, EthSubscription, FilterCall},
 };
 use sb_protocol::{Name, SignatureCode};
 use serde::{
@@ -46,6 +46,7 @@ pub(super) struct Entry {
 pub(super) enum Action {
     Call(Box<Request>),
     Eth(Box<EthCall>),
+    Filter(Box<(Name, FilterCall)>),
     Discover,
     Subscribe(Subscribe),
     Unsubscribe(Unsubscribe),
@@ -146,6 +147,9 @@ impl Action {
     }
 
     fn parse_eth(ledger: Name, method: &str, params: &str) -> Result<Self, EthError> {
+        if let Some(call) = FilterCall::parse(method, params) {
+            return Ok(Self::Filter((ledger, call?).into()));
+        }
         Ok(match method {
             "eth_subscribe" => {
                 Self::Subscribe(Subscribe::Eth { ledger, wanted: EthSubscription::parse(params)? })

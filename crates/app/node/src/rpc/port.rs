@@ -8,6 +8,7 @@ use sb_protocol::SignatureCode;
 
 use super::{
     Limits, RpcConfig,
+    cursors::Cursors,
     errands::BridgeHandle,
     faults::{Cause, Faults},
     json_rpc::Parser,
@@ -42,6 +43,7 @@ pub(super) struct Port {
     /// For asking the gateway's thread how it is.
     pub(super) probes: Arc<Turns>,
     pub(super) lanes: Lanes,
+    pub(super) cursors: Cursors,
     pub(super) faults: Faults,
 }
 
@@ -65,6 +67,7 @@ impl Port {
             writers: Turns::new((cores.get() / 4).max(2), usize::MAX),
             probes: Turns::new(PROBES_AT_A_TIME, MAX_QUEUED_PROBES),
             lanes: Lanes::default(),
+            cursors: Cursors::default(),
             faults: Faults::default(),
         }
     }

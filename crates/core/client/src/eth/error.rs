@@ -63,6 +63,13 @@ pub enum EthError {
     /// The call was not made at a ledger's path.
     #[error("Method not found: Ethereum's methods are served at /eth/LEDGER")]
     NoLedgerInPath,
+    /// A filter names one contract as a text, as viem's watchers do. They then search by themselves, which is safer: an
+    /// answer that is lost costs them no log.
+    #[error("eth_newFilter takes `address` only as a list: write it so, or use eth_getLogs or eth_subscribe")]
+    FilterNotInstalled,
+    /// The id is no filter's, or it has been uninstalled. The words are geth's.
+    #[error("filter not found")]
+    NoSuchFilter,
     /// There is no such method here.
     #[error("the method {method} does not exist/is not available: {why}")]
     LeftOut {
@@ -87,15 +94,20 @@ impl From<EthError> for ErrorObjectOwned {
             EthError::Failed { reason, .. } => (INVALID_INPUT, Some(json!({ "reason": reason }))),
             EthError::NoReceiptYet(hash) => (NO_RECEIPT_YET, Some(json!(hash))),
             // A program that sends the same bytes again on this code then gets the hash.
-            EthError::LandedByAnother(hash) => (ApiError::OutcomeUnknown.code(), Some(json!({ "hash": hash }))),
+            EthError::LandedByAnother(hash) => {
+                (ApiError::OutcomeUnknown.code(), Some(json!({ "hash": hash })))
+            }
             EthError::Unanswerable(Unanswerable::Pruned { .. }) => (PRUNED, None),
             EthError::BadParameters(_)
             | EthError::Unanswerable(Unanswerable::BadRange | Unanswerable::TooLarge) => {
                 (ErrorCode::InvalidParams.code(), None)
             }
-            EthError::LeftOut { .. } | EthError::NoLedgerInPath => (ErrorCode::MethodNotFound.code(), None),
+            EthError::LeftOut { .. } | EthError::NoLedgerInPath | EthError::FilterNotInstalled => {
+                (ErrorCode::MethodNotFound.code(), None)
+            }
             EthError::Halted(_)
             | EthError::NoSuchBlock
+            | EthError::NoSuchFilter
             | EthError::BadTransaction(_)
             | EthError::Unanswerable(_) => (INVALID_INPUT, None),
         };

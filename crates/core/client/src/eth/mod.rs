@@ -3,11 +3,13 @@
 //! These are the server's types. A client uses any stock Ethereum library.
 
 mod error;
+mod filters;
 mod parameters;
 mod replies;
 
 use alloy_primitives::{Address, B256, U256};
 pub use error::{EthError, error_object};
+pub use filters::{Cursor, FilterCall, InstalledFilter};
 pub use parameters::EthSubscription;
 pub use replies::{EthBlock, EthReply, EthTransaction, StepInfo};
 use sb_eth::{At, Call, Detail, LogFilter};
@@ -94,6 +96,16 @@ pub enum EthMethod {
     },
     Receipt(B256),
     Logs(Box<LogFilter>),
+    /// For a filter of blocks.
+    BlockHashes {
+        newest: u64,
+        count: u64,
+    },
+    /// For any filter. See [`sb_eth::Query::RaiseCursor`].
+    RaiseCursor {
+        filter: B256,
+        at_least: U256,
+    },
     /// Any other read, with room for an answer of any length. Without this, one whose answer is unusually long
     /// fails as [over a limit](crate::ApiError::OverLimit).
     AtLength(Box<Self>),
@@ -108,7 +120,7 @@ impl EthMethod {
     /// Whether its result can be far longer than any request.
     pub fn is_long_read(&self) -> bool {
         matches!(self, Self::Block { .. } | Self::BlockReceipts(_) | Self::Logs(_) | Self::AtLength(_))
-            || matches!(self, Self::FeeHistory { count, .. } if *count > SHORT_HISTORY_BLOCKS)
+            || matches!(self, Self::FeeHistory { count, .. } | Self::BlockHashes { count, .. } if *count > SHORT_HISTORY_BLOCKS)
     }
 }
 

@@ -14,7 +14,7 @@ use super::{EthError, EthMethod, SignedTransaction};
 use crate::api::complaint;
 
 /// The longest parameters, as JSON. It leaves a call 128 KiB of data, and a filter some thousands of terms.
-const MAX_PARAMETER_BYTES: usize = 260 << 10;
+pub(super) const MAX_PARAMETER_BYTES: usize = 260 << 10;
 /// As in geth.
 const MAX_PERCENTILES: usize = 100;
 /// So much of an unknown method's name is repeated in the error.
@@ -34,7 +34,6 @@ const LEFT_OUT: &[(&[&str], &str)] = &[
         "a gateway has no keys, so sign in the client and use eth_sendRawTransaction",
     ),
     (&["txpool_", "endingTransaction"], "there is no mempool, since a send is answered with its outcome"),
-    (&["Filter"], "a gateway keeps no filters, so use eth_getLogs or eth_subscribe"),
     (&["debug_", "trace_"], "there are no traces"),
     (&["eth_getProof"], "there are no proofs of state"),
     (&["Uncle"], "there are no uncles"),
@@ -83,7 +82,7 @@ impl EthMethod {
     }
 }
 
-/// What `eth_subscribe` asks for.
+/// What `eth_subscribe` or a filter asks for.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum EthSubscription {
     /// Each new block's header.
@@ -124,7 +123,7 @@ impl EthSubscription {
 /// No method has more than four. One that is left off reads as `null`.
 #[derive(Default, Deserialize)]
 #[serde(default, expecting = "an array of parameters")]
-struct Parameters<'a>(
+pub(super) struct Parameters<'a>(
     #[serde(borrow)] Option<&'a RawValue>,
     #[serde(borrow)] Option<&'a RawValue>,
     #[serde(borrow)] Option<&'a RawValue>,
@@ -132,7 +131,7 @@ struct Parameters<'a>(
 );
 
 impl<'a> Parameters<'a> {
-    fn split(json: &'a str) -> Result<Self, EthError> {
+    pub(super) fn split(json: &'a str) -> Result<Self, EthError> {
         if json.len() > MAX_PARAMETER_BYTES {
             return Err(bad(format!("oversized data: they may have {MAX_PARAMETER_BYTES} bytes of JSON")));
         }
@@ -143,7 +142,7 @@ impl<'a> Parameters<'a> {
         [self.0, self.1, self.2, self.3][place].map_or("null", RawValue::get)
     }
 
-    fn get<T: DeserializeOwned>(&self, place: usize) -> Result<T, EthError> {
+    pub(super) fn get<T: DeserializeOwned>(&self, place: usize) -> Result<T, EthError> {
         serde_json::from_str(self.json(place)).map_err(|error| match self.json(place) {
             "null" => bad(format!("missing value for required argument {place}")),
             _ => bad(format!("invalid argument {place}: {}", complaint(&error))),
@@ -165,7 +164,7 @@ impl<'a> Parameters<'a> {
         U256::from_str_radix(digits, 16).map_err(|error| bad(format!("invalid argument {place}: {error}")))
     }
 
-    fn filter(&self, place: usize) -> Result<Box<LogFilter>, EthError> {
+    pub(super) fn filter(&self, place: usize) -> Result<Box<LogFilter>, EthError> {
         /// Alloy's filter forgets how many it was given.
         #[derive(Deserialize)]
         struct Places {
@@ -277,6 +276,6 @@ fn left_out(method: &str) -> EthError {
     }
 }
 
-fn bad(why: impl ToString) -> EthError {
+pub(super) fn bad(why: impl ToString) -> EthError {
     EthError::BadParameters(why.to_string())
 }

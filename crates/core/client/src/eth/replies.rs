@@ -22,6 +22,7 @@ pub enum EthReply {
     Word(B256),
     Data(Bytes),
     Accounts(Vec<Address>),
+    Hashes(Vec<B256>),
     FeeHistory(Box<FeeHistory>),
     Header(Box<Header>),
     Block(Box<EthBlock>),

@@ -5,9 +5,11 @@
 //! about the present, by a hash or at `latest` or `finalized`, waits until no such part could change its answer.
 //! A question about a numbered block never waits: that block will not change.
 
+mod cursors;
 mod history;
 mod state;
 
+pub(crate) use cursors::Cursors;
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
 use sb_evm::Key;
 use sb_ledger::engine::{Queried, Reply};
@@ -44,6 +46,9 @@ impl EvmEngine {
             Query::TransactionAt { at, index } => self.transaction_at(store, at, index),
             Query::Logs(filter) => self.logs(store, filter),
             Query::FreeNonce { account, is_pending } => self.free_nonce(account, is_pending),
+            Query::RaiseCursor { filter, at_least } => {
+                now(Answer::Word(self.cursors.raise(filter, at_least)))
+            }
             Query::HasLanded { hash } => self.has_landed(store, hash),
         };
         Queried { reply, work_us: 0 }

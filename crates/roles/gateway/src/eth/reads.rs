@@ -7,10 +7,15 @@ use sb_client::{
     api::Reply,
     eth::{EthError, EthMethod, EthReply, EthResult},
 };
-use sb_eth::{Answer, At, BlockHead, Call, Detail, Located, MAX_HEADS, Outcome, Query, Transactions, Unanswerable};
+use sb_eth::{
+    Answer, At, BlockHead, Call, Detail, Located, MAX_HEADS, Outcome, Query, Transactions, Unanswerable,
+};
 use sb_group::{Request, Response};
 use sb_host::Host;
-use sb_protocol::{format::Format, wire};
+use sb_protocol::{
+    format::{Format, since},
+    wire,
+};
 
 use super::{Chain, done, views};
 use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
@@ -92,6 +97,14 @@ pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan
         EthMethod::Logs(filter) => {
             chain.read(Query::Logs(*filter), show!(Answer::Logs(logs) => Ok(views::logs(logs))))
         }
+        EthMethod::BlockHashes { newest, count } => chain.read(
+            Query::BlockHeads { newest: At::Number(newest), count },
+            show!(Answer::BlockHeads(heads) => Ok(EthReply::Hashes(heads.iter().map(|it| it.hash).collect()))),
+        ),
+        EthMethod::RaiseCursor { at_least, .. } if chain.format < since::SHARED_CURSORS => {
+            known(EthReply::Quantity(at_least))
+        }
+        EthMethod::RaiseCursor { filter, at_least } => chain.read(Query::RaiseCursor { filter, at_least }, word),
         EthMethod::AtLength(read) => plan(host, Chain { is_read_at_length: true, ..chain }, *read),
         EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),
     }
@@ -149,8 +162,12 @@ impl Chain {
     /// With a random `extra`, equal calls that are signed with one nonce become two transactions, and one of them fails.
     fn estimate(self, call: Box<Call>, extra: u64) -> Plan {
         let most = call.gas.unwrap_or(u64::MAX).min(MAX_TX_GAS_LIMIT_OSAKA);
-        let vary = move |gas: u64| if gas > PAYMENT_GAS { gas + extra.min(most.saturating_sub(gas)) } else { gas };
-        self.read(Query::Estimate { call }, show!(Answer::Ran(it) => returned(it).map(|it| quantity(vary(it.gas)))))
+        let vary =
+            move |gas: u64| if gas > PAYMENT_GAS { gas + extra.min(most.saturating_sub(gas)) } else { gas };
+        self.read(
+            Query::Estimate { call },
+            show!(Answer::Ran(it) => returned(it).map(|it| quantity(vary(it.gas)))),
+        )
     }
 
     pub(super) fn request(self, query: &Query) -> Request {

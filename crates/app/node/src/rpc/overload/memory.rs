@@ -26,6 +26,8 @@ pub(crate) struct Memory {
     pub(crate) unread: Pool,
     /// Subscriptions to blocks or headers, each of which costs two calls and a notification in every slot.
     pub(crate) followers: Pool,
+    /// The bytes of installed filters' cursors. They outlast their connections, so those have no reserve.
+    pub(crate) filters: Pool,
 }
 
 impl Default for Memory {
@@ -40,6 +42,7 @@ impl Default for Memory {
             fetched: Pool::new(bytes(256 << 20, 64)),
             unread: Pool::new(bytes(256 << 20, 192)),
             followers: Pool::new(Space::new(16_384, 0)),
+            filters: Pool::new(Space::new(16 << 20, 0)),
         }
     }
 }

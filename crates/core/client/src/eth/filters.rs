@@ -1,0 +1,119 @@
+//! Installed filters. An id holds its whole filter, so that any gateway can serve it.
+
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use sb_eth::{At, LogFilter};
+use sb_protocol::wire;
+use serde::Deserialize;
+
+use super::{
+    EthError, EthSubscription,
+    parameters::{MAX_PARAMETER_BYTES, Parameters, bad},
+};
+
+/// An id must fit, as hexadecimal digits, in the parameters of a call.
+const MAX_ID_BYTES: usize = MAX_PARAMETER_BYTES / 2 - 64;
+/// The first byte of an id. Some libraries take an id for a number, and would drop a leading zero.
+const ID_TAG: u8 = 0xf1;
+
+/// A call about an installed filter.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FilterCall {
+    /// `eth_newFilter` or `eth_newBlockFilter`.
+    Install(EthSubscription),
+    /// `eth_getFilterChanges`.
+    Changes(InstalledFilter),
+    /// `eth_getFilterLogs`.
+    Logs(InstalledFilter),
+    /// `eth_uninstallFilter`, with `None` if the id is no filter's.
+    Uninstall(Option<InstalledFilter>),
+}
+
+impl FilterCall {
+    /// The call of `method` with these parameters in JSON, if it is one of these.
+    pub fn parse(method: &str, parameters: &str) -> Option<Result<Self, EthError>> {
+        let read: fn(Parameters<'_>) -> Result<Self, EthError> = match method {
+            "eth_newFilter" => new_filter,
+            "eth_newBlockFilter" => return Some(Ok(Self::Install(EthSubscription::Heads))),
+            "eth_getFilterChanges" => |it| named(&it)?.map(Self::Changes).ok_or(EthError::NoSuchFilter),
+            "eth_getFilterLogs" => |it| named(&it)?.map(Self::Logs).ok_or(EthError::NoSuchFilter),
+            "eth_uninstallFilter" => |it| named(&it).map(Self::Uninstall),
+            _ => return None,
+        };
+        Some(Parameters::split(parameters).and_then(read))
+    }
+}
+
+fn new_filter(parameters: Parameters<'_>) -> Result<FilterCall, EthError> {
+    #[derive(Deserialize)]
+    struct Form {
+        address: Option<serde_json::Value>,
+    }
+    let filter = parameters.filter(0)?;
+    if parameters.get::<Form>(0)?.address.is_some_and(|it| it.is_string()) {
+        return Err(EthError::FilterNotInstalled);
+    }
+    if matches!(filter.from, At::Hash(_)) {
+        return Err(bad("a filter cannot name a block by its hash, so use eth_getLogs"));
+    }
+    Ok(FilterCall::Install(EthSubscription::Logs(filter)))
+}
+
+fn named(parameters: &Parameters<'_>) -> Result<Option<InstalledFilter>, EthError> {
+    Ok(parameters.get::<String>(0)?.parse::<Bytes>().ok().and_then(|id| InstalledFilter::with_id(&id)))
+}
+
+/// A block up to which a filter has told: its number, and then the start of its hash. So a later one is greater.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cursor(pub U256);
+
+impl Cursor {
+    /// That of a filter which has been uninstalled.
+    pub const END: Self = Self(U256::MAX);
+
+    /// That of a block.
+    pub fn new(number: u64, hash: B256) -> Self {
+        Self(U256::from(number) << 192 | U256::from_be_slice(&hash[..24]))
+    }
+
+    /// Its block's number.
+    pub fn number(self) -> u64 {
+        self.0.as_limbs()[3]
+    }
+}
+
+/// What the id of a filter says.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct InstalledFilter {
+    /// The hashes of new blocks, or their logs.
+    pub wanted: EthSubscription,
+    /// The newest block when it was installed.
+    pub start: Cursor,
+    /// Keeps it apart from another client's equal filter.
+    pub salt: u128,
+}
+
+impl InstalledFilter {
+    /// What a client names it by.
+    pub fn id(&self) -> Result<Bytes, EthError> {
+        let logs = match &self.wanted {
+            EthSubscription::Heads => None,
+            EthSubscription::Logs(filter) => Some((filter, filter.min_topics)),
+        };
+        let id = wire::encode(&(ID_TAG, self.salt, self.start.0, logs));
+        if id.len() > MAX_ID_BYTES { Err(bad("the filter has too many terms")) } else { Ok(id.into()) }
+    }
+
+    fn with_id(id: &[u8]) -> Option<Self> {
+        let (ID_TAG, salt, start, logs): (_, _, _, Option<(LogFilter, _)>) = wire::decode(id).ok()? else {
+            return None;
+        };
+        let logs = logs.map(|(filter, min_topics)| LogFilter { min_topics, ..filter });
+        let wanted = logs.map_or(EthSubscription::Heads, |filter| EthSubscription::Logs(filter.into()));
+        Some(Self { wanted, start: Cursor(start), salt })
+    }
+
+    /// What its cursor is kept under. Only who has the id can work it out.
+    pub fn key(&self) -> B256 {
+        keccak256(self.salt.to_be_bytes())
+    }
+}
