@@ -84,9 +84,9 @@ impl Chain<'_> {
                 break nothing.clone();
             };
             match self.result(search).await {
-                Err(CallError::Eth(EthError::Unanswerable(Unanswerable::TooLarge))) if blocks > 1 => {
-                    blocks /= 2
-                }
+                Err(CallError::Eth(
+                    EthError::TooManyLogs { .. } | EthError::Unanswerable(Unanswerable::TooLarge),
+                )) if blocks > 1 => blocks /= 2,
                 found => break found?,
             }
         };

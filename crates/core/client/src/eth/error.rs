@@ -3,7 +3,7 @@
 use alloy_primitives::{B256, Bytes};
 use alloy_sol_types::{Panic, Revert, SolError};
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned};
-use sb_eth::{BadTransaction, Unanswerable};
+use sb_eth::{BadTransaction, MAX_LOG_BLOCKS, MAX_LOGS, Unanswerable};
 use sb_protocol::{Reason, Refusal};
 use serde::{Serialize, Serializer};
 use serde_json::json;
@@ -54,6 +54,19 @@ pub enum EthError {
     /// There is no such block so far. The words are geth's.
     #[error("header not found")]
     NoSuchBlock,
+    /// A search of logs spans too many blocks. Indexers know these words from reth, and then ask for fewer.
+    #[error("query exceeds max block range {MAX_LOG_BLOCKS}")]
+    TooManyBlocks,
+    /// A search of logs finds or reads too much. Indexers know the second sentence from Infura.
+    #[error(
+        "query returned more than {MAX_LOGS} results, or must read too much. Try with this block range [{first:#x}, {last:#x}]."
+    )]
+    TooManyLogs {
+        /// The first block that was asked for.
+        first: u64,
+        /// The last block of a shorter search, which may be too large too.
+        last: u64,
+    },
     /// The ledger cannot answer that.
     #[error(transparent)]
     Unanswerable(#[from] Unanswerable),
@@ -99,6 +112,8 @@ impl From<EthError> for ErrorObjectOwned {
             }
             EthError::Unanswerable(Unanswerable::Pruned { .. }) => (PRUNED, None),
             EthError::BadParameters(_)
+            | EthError::TooManyBlocks
+            | EthError::TooManyLogs { .. }
             | EthError::Unanswerable(Unanswerable::BadRange | Unanswerable::TooLarge) => {
                 (ErrorCode::InvalidParams.code(), None)
             }

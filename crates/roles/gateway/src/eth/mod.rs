@@ -1,5 +1,6 @@
 //! Ethereum's JSON-RPC for EVM ledgers. A read is one query of the ledger's leader, and a send is a single.
 
+mod logs;
 mod reads;
 mod sends;
 mod views;

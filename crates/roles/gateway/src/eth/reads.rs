@@ -17,7 +17,7 @@ use sb_protocol::{
     wire,
 };
 
-use super::{Chain, done, views};
+use super::{Chain, done, logs, views};
 use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
 
 /// A ledger waits at least this long for a block that is yet to come, before it has a query asked again.
@@ -30,7 +30,7 @@ const GAS_VARIATION: u64 = 512;
 const PAYMENT_GAS: u64 = 21_000;
 
 /// Makes a result of an answer, or `None` if that is the answer to another kind of query.
-trait Show: FnOnce(Answer) -> Option<EthResult> + Send + 'static {}
+pub(super) trait Show: FnOnce(Answer) -> Option<EthResult> + Send + 'static {}
 
 impl<F: FnOnce(Answer) -> Option<EthResult> + Send + 'static> Show for F {}
 
@@ -94,9 +94,7 @@ pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan
             Query::Transaction { hash },
             show!(Answer::Transaction(it) => Ok(views::located_receipt(*it)?)),
         ),
-        EthMethod::Logs(filter) => {
-            chain.read(Query::Logs(*filter), show!(Answer::Logs(logs) => Ok(views::logs(logs))))
-        }
+        EthMethod::Logs(filter) => logs::search(chain, *filter),
         EthMethod::BlockHashes { newest, count } => chain.read(
             Query::BlockHeads { newest: At::Number(newest), count },
             show!(Answer::BlockHeads(heads) => Ok(EthReply::Hashes(heads.iter().map(|it| it.hash).collect()))),
@@ -129,18 +127,8 @@ pub(super) fn receipt_of_landed(chain: Chain, hash: B256) -> Plan {
 impl Chain {
     /// A read of something that is there whenever its block is.
     fn read(self, query: Query, show: impl Show) -> Plan {
-        let conclude = |heard| {
-            let result = match answer_in(heard)? {
-                missing @ Answer::Unanswerable(Unanswerable::NotFound) => {
-                    show(missing).unwrap_or(Err(EthError::NoSuchBlock))
-                }
-                Answer::Unanswerable(why) => Err(why.into()),
-                answer => show(answer).ok_or(MISFIT)?,
-            };
-            Ok(Reply::Eth(result))
-        };
         self.ask_patiently(self.request(&query), self.attempts(), |heard| {
-            Plan::compute(encoded_bytes(&heard), || conclude(heard))
+            Plan::compute(encoded_bytes(&heard), || result_in(heard, show).map(Reply::Eth))
         })
     }
 
@@ -191,12 +179,12 @@ impl Chain {
     }
 
     /// Enough to wait for two slots.
-    fn attempts(self) -> u64 {
+    pub(super) fn attempts(self) -> u64 {
         (2 * self.slot_ms).div_ceil(LEDGERS_WAIT_MS).max(2)
     }
 
     /// Asks again while the answer hangs on a block that is yet to come. That must never be told as absent.
-    fn ask_patiently(
+    pub(super) fn ask_patiently(
         self,
         request: Request,
         attempts: u64,
@@ -236,6 +224,16 @@ fn cost_of(query: &Query) -> u16 {
         &Query::BlockHeads { count, .. } => Request::LOOK_UP_COST + count.min(MAX_HEADS) as u16,
         _ => Request::LOOK_UP_COST,
     }
+}
+
+pub(super) fn result_in(heard: Heard, show: impl Show) -> Result<EthResult, ApiError> {
+    Ok(match answer_in(heard)? {
+        missing @ Answer::Unanswerable(Unanswerable::NotFound) => {
+            show(missing).unwrap_or(Err(EthError::NoSuchBlock))
+        }
+        Answer::Unanswerable(why) => Err(why.into()),
+        answer => show(answer).ok_or(MISFIT)?,
+    })
 }
 
 pub(crate) fn answer_in(heard: Heard) -> Result<Answer, ApiError> {

@@ -10,7 +10,7 @@ use sb_client::{
     api::{GetBlock, GetStatuses, Reply},
     eth::{EthCall, EthError, EthMethod, EthReply, EthResult, SignedTransaction},
 };
-use sb_eth::{Answer, At, Call, Detail, LogFilter, Outcome, Query, Unanswerable, chain_id, from_eth};
+use sb_eth::{Answer, At, Call, Detail, Heads, LogFilter, Outcome, Query, Unanswerable, chain_id, from_eth};
 use sb_gateway::CallId;
 use sb_group::{Request, Response, Trouble};
 use sb_protocol::{AsOf, Failure, Hash, Name, Reason, Refusal, Status, Wallet, action::kind, wire};
@@ -441,5 +441,34 @@ fn a_denial_is_told_only_of_a_transaction_that_is_known_not_to_have_landed() {
         scene.respond(|_| has_landed.map(|it| said(&Answer::Landed(it))));
         scene.stage.pass(2_100);
         assert_eq!(scene.answer(), Some(expected));
+    }
+}
+
+/// What a search comes to, if the ledger answers each of its ranges so.
+fn search(filter: LogFilter, answer: impl Fn(At) -> Answer) -> Result<EthReply, String> {
+    let mut scene = Scene::new(EthMethod::Logs(filter.into()));
+    for _ in 0..10 {
+        scene.respond(|query| match query {
+            Query::Logs(filter) => Some(said(&answer(filter.from))),
+            _ => Some(said(&Answer::Heads(Heads { latest: 0x30, finalized: 0x20, oldest: 0x10 }))),
+        });
+    }
+    scene.answer().unwrap().unwrap().map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_search_that_is_too_large_is_refused_in_words_that_indexers_know() {
+    for (to, words) in [
+        (
+            At::Number(0x11),
+            "more than 20000 results, or must read too much. Try with this block range [0x10, 0x10].",
+        ),
+        (At::Latest, "Try with this block range [0x10, 0x20]."),
+        (At::Number(0x10 + 10_000), "query exceeds max block range 10000"),
+        (At::Number(0x10), "fewer kinds of log"),
+    ] {
+        let filter = LogFilter { from: At::Number(0x10), to, ..LogFilter::default() };
+        let refusal = search(filter, |_| Answer::Unanswerable(Unanswerable::TooLarge)).unwrap_err();
+        assert!(refusal.ends_with(words), "{refusal}");
     }
 }

@@ -1,0 +1,10 @@
+# Searches of logs that stock tools gave up on
+
+**Found by** an independent test with Ponder, a stock indexer, and with a retention.
+
+## A search that is too large
+
+Ponder exited on a token with 24,000 transfers in twelve blocks. It asks for fewer blocks only if it knows the refusal's words, and ours were our own.
+
+The refusal now has reth's words for too many blocks, and Infura's for too many logs. The code stays -32602: Infura's -32005 here means *call again*, which would never end.
+The range that it suggests is the first half of what was asked. The ledger could name the exact block, but that needs a new answer, and so a new format, to save a few calls.
