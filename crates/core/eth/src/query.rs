@@ -159,6 +159,9 @@ pub struct LogFilter {
     /// A log must have so many topics, even if any will do in the last places.
     #[serde(skip)]
     pub min_topics: u8,
+    /// Whether the search begins at the oldest block that is kept, if `from` is pruned. The gateway sees to that.
+    #[serde(skip)]
+    pub skips_pruned: bool,
 }
 
 impl LogFilter {

@@ -149,5 +149,6 @@ fn search(wanted: &EthSubscription, first: u64, last: u64) -> Option<EthMethod> 
     let first = if let At::Number(from) = filter.from { from.max(first) } else { first };
     let last = if let At::Number(to) = filter.to { to.min(last) } else { last };
     let (from, to) = (At::Number(first), At::Number(last));
-    (first <= last).then(|| EthMethod::Logs(LogFilter { from, to, ..(**filter).clone() }.into()))
+    (first <= last)
+        .then(|| EthMethod::Logs(LogFilter { from, to, skips_pruned: false, ..(**filter).clone() }.into()))
 }

@@ -97,17 +97,18 @@ impl InstalledFilter {
     pub fn id(&self) -> Result<Bytes, EthError> {
         let logs = match &self.wanted {
             EthSubscription::Heads => None,
-            EthSubscription::Logs(filter) => Some((filter, filter.min_topics)),
+            EthSubscription::Logs(filter) => Some((filter, filter.min_topics, filter.skips_pruned)),
         };
         let id = wire::encode(&(ID_TAG, self.salt, self.start.0, logs));
         if id.len() > MAX_ID_BYTES { Err(bad("the filter has too many terms")) } else { Ok(id.into()) }
     }
 
     fn with_id(id: &[u8]) -> Option<Self> {
-        let (ID_TAG, salt, start, logs): (_, _, _, Option<(LogFilter, _)>) = wire::decode(id).ok()? else {
+        let (ID_TAG, salt, start, logs): (_, _, _, Option<(LogFilter, _, _)>) = wire::decode(id).ok()? else {
             return None;
         };
-        let logs = logs.map(|(filter, min_topics)| LogFilter { min_topics, ..filter });
+        let logs =
+            logs.map(|(filter, min_topics, skips_pruned)| LogFilter { min_topics, skips_pruned, ..filter });
         let wanted = logs.map_or(EthSubscription::Heads, |filter| EthSubscription::Logs(filter.into()));
         Some(Self { wanted, start: Cursor(start), salt })
     }

@@ -113,9 +113,9 @@ impl EthSubscription {
         let at = At::Number(number);
         match self {
             Self::Heads => EthMethod::Header(at),
-            Self::Logs(filter) => {
-                EthMethod::Logs(LogFilter { from: at, to: at, ..(**filter).clone() }.into())
-            }
+            Self::Logs(filter) => EthMethod::Logs(
+                LogFilter { from: at, to: at, skips_pruned: false, ..(**filter).clone() }.into(),
+            ),
         }
     }
 }
@@ -247,7 +247,8 @@ fn log_filter(Filter { block_option, address, topics }: Filter, min_topics: u8) 
         FilterBlockOption::Range { from_block, to_block } => (end(from_block), end(to_block)),
         FilterBlockOption::AtBlockHash(hash) => (At::Hash(hash), At::Hash(hash)),
     };
-    LogFilter { from, to, addresses: sorted(address), topics: topics.map(sorted), min_topics }
+    let skips_pruned = block_option.get_from_block() == Some(&BlockNumberOrTag::Earliest);
+    LogFilter { from, to, addresses: sorted(address), topics: topics.map(sorted), min_topics, skips_pruned }
 }
 
 /// Alloy's sets have a random order, and equal filters should make equal queries.

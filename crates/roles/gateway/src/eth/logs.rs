@@ -1,4 +1,4 @@
-//! `eth_getLogs`, whose refusals say which blocks to ask for instead.
+//! `eth_getLogs`, which may begin at the oldest block that is kept, and whose refusals say which blocks to ask for instead.
 
 use sb_client::{
     api::Reply,
@@ -16,18 +16,40 @@ use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
 
 /// A refusal is encoded in fewer bytes than this. A longer answer is not decoded on the gateway's thread.
 const MAX_REFUSAL_BYTES: usize = 32;
+/// A search from the oldest block begins again so often at most, if that block is pruned under it.
+const MAX_RESTARTS: u8 = 3;
 
 pub(super) fn search(chain: Chain, filter: LogFilter) -> Plan {
-    let range = [filter.from, filter.to];
-    chain.ask_patiently(chain.request(&Query::Logs(filter)), chain.attempts(), move |heard| match refusal_in(
-        &heard,
-    ) {
-        Some(Unanswerable::TooLarge) => Ok(explain_too_large(chain, range)),
-        _ => Plan::compute(encoded_bytes(&heard), || {
-            let show =
-                |answer| if let Answer::Logs(logs) = answer { Some(Ok(views::logs(logs))) } else { None };
-            result_in(heard, show).map(Reply::Eth)
-        }),
+    if !filter.skips_pruned {
+        return search_from(chain, filter, 0);
+    }
+    with_heads(chain, move |heads| {
+        search_from(chain, from_oldest(filter, heads.oldest.min(heads.latest)), MAX_RESTARTS)
+    })
+}
+
+/// A range that ends before the `oldest` block stays pruned.
+fn from_oldest(filter: LogFilter, oldest: u64) -> LogFilter {
+    let first = if let At::Number(last) = filter.to { oldest.min(last) } else { oldest };
+    LogFilter { from: At::Number(first), ..filter }
+}
+
+fn with_heads(chain: Chain, sequel: impl FnOnce(Heads) -> Plan + Send + 'static) -> Plan {
+    Plan::ask(chain.ledger, chain.request(&Query::Heads), move |heard| match answer_in(heard)? {
+        Answer::Heads(heads) => Ok(sequel(heads)),
+        _ => Err(MISFIT),
+    })
+}
+
+fn search_from(chain: Chain, filter: LogFilter, restarts: u8) -> Plan {
+    let request = chain.request(&Query::Logs(filter.clone()));
+    let show = |answer| if let Answer::Logs(logs) = answer { Some(Ok(views::logs(logs))) } else { None };
+    chain.ask_patiently(request, chain.attempts(), move |heard| match refusal_in(&heard) {
+        Some(Unanswerable::Pruned { oldest }) if restarts > 0 => {
+            Ok(search_from(chain, from_oldest(filter, oldest), restarts - 1))
+        }
+        Some(Unanswerable::TooLarge) => Ok(explain_too_large(chain, [filter.from, filter.to])),
+        _ => Plan::compute(encoded_bytes(&heard), move || result_in(heard, show).map(Reply::Eth)),
     })
 }
 
@@ -44,15 +66,14 @@ fn explain_too_large(chain: Chain, range: [At; 2]) -> Plan {
     if let [At::Number(first), At::Number(last)] = range {
         return done(too_large(first, last));
     }
-    Plan::ask(chain.ledger, chain.request(&Query::Heads), move |heard| {
-        let Answer::Heads(Heads { latest, finalized, .. }) = answer_in(heard)? else { return Err(MISFIT) };
+    with_heads(chain, move |Heads { latest, finalized, .. }| {
         let [first, last] = range.map(|at| match at {
             At::Number(number) => number,
             At::Finalized => finalized,
             // A hash names both ends.
             At::Latest | At::Hash(_) => latest,
         });
-        Ok(done(too_large(first, last)))
+        done(too_large(first, last))
     })
 }
 

@@ -472,3 +472,21 @@ fn a_search_that_is_too_large_is_refused_in_words_that_indexers_know() {
         assert!(refusal.ends_with(words), "{refusal}");
     }
 }
+
+#[test]
+fn a_search_from_earliest_begins_at_the_oldest_block_that_is_kept_though_that_moves_on() {
+    let kept_from_0x11 = |from| match from {
+        At::Number(0x11) => Answer::Logs(Vec::new()),
+        _ => Answer::Unanswerable(Unanswerable::Pruned { oldest: 0x11 }),
+    };
+    let search = |range: &str| {
+        let Ok(EthMethod::Logs(filter)) = EthMethod::parse("eth_getLogs", &format!("[{{{range}}}]")) else {
+            panic!()
+        };
+        search(*filter, kept_from_0x11)
+    };
+    assert_eq!(search(r#""fromBlock": "earliest""#), Ok(EthReply::Logs(Vec::new())));
+    for range in [r#""fromBlock": "0x0""#, r#""fromBlock": "earliest", "toBlock": "0x5""#] {
+        assert!(search(range).unwrap_err().starts_with("pruned"));
+    }
+}
