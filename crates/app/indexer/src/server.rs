@@ -2,12 +2,14 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
-use jsonrpsee::RpcModule;
-use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig};
+use jsonrpsee::server::{BatchRequestConfig, PingConfig, Server, ServerConfig, ServerHandle};
 use jsonrpsee::types::{ErrorCode, ErrorObjectOwned};
+use jsonrpsee::{Methods, RpcModule};
 use rusqlite::{Connection, OpenFlags};
+use rustix::net::sockopt;
 use sb_client::ApiError;
 
 use crate::answers::Snapshot;
@@ -19,6 +21,7 @@ pub(crate) const READERS: usize = 4;
 const MAX_CONNECTIONS: u32 = 256;
 const MAX_REQUEST_BYTES: u32 = 16 << 10;
 const MAX_BATCH: u32 = 20;
+const SILENCE: Duration = Duration::from_secs(60);
 
 type Reader<Q> = fn(&Snapshot, Q) -> Result<<Q as Question>::Value>;
 
@@ -29,15 +32,25 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     register(&mut methods, |snapshot, question| snapshot.orders(question));
     register(&mut methods, |snapshot, question| snapshot.sales(question));
     register(&mut methods, |snapshot, question| snapshot.alarms(question));
+    match start(listener, methods, SILENCE) {
+        Ok(server) => server.stopped().await,
+        Err(error) => tracing::error!("the indexer cannot serve: {error}"),
+    }
+}
+
+/// A client that is gone would keep its place for ever. So a WebSocket is pinged, and closed after so much `silence`.
+/// The system probes every other connection.
+fn start(listener: TcpListener, methods: impl Into<Methods>, silence: Duration) -> Result<ServerHandle> {
+    sockopt::set_socket_keepalive(&listener, true)?;
+    sockopt::set_tcp_keepidle(&listener, SILENCE)?;
+    sockopt::set_tcp_keepintvl(&listener, SILENCE / 12)?;
     let config = ServerConfig::builder()
         .max_connections(MAX_CONNECTIONS)
+        .enable_ws_ping(PingConfig::new().ping_interval(silence / 4).inactive_limit(silence).max_failures(1))
         .max_request_body_size(MAX_REQUEST_BYTES)
         .max_response_body_size(MAX_ANSWER_BYTES)
         .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH));
-    match Server::builder().set_config(config.build()).build_from_tcp(listener) {
-        Ok(server) => server.start(methods).stopped().await,
-        Err(error) => tracing::error!("the indexer cannot serve: {error}"),
-    }
+    Ok(Server::builder().set_config(config.build()).build_from_tcp(listener)?.start(methods))
 }
 
 fn register<Q: Question + 'static>(methods: &mut RpcModule<Shared>, read: Reader<Q>) {
@@ -67,4 +80,30 @@ fn answer<Q: Question>(shared: &Shared, parameters: &str, read: Reader<Q>) -> Re
         alarms: database.query_row("SELECT count(*) FROM alarms", [], |row| row.get(0))?,
         troubles: shared.troubles().clone(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::{net::TcpStream, time::timeout};
+
+    use super::*;
+
+    const HELLO: &[u8] =
+        b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+
+    #[tokio::test]
+    async fn a_websocket_that_answers_no_ping_is_closed() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _server = start(listener, RpcModule::new(()), Duration::from_millis(40)).unwrap();
+        let (mut mute, mut heard) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+        mute.write_all(HELLO).await.unwrap();
+
+        timeout(Duration::from_secs(60), mute.read_to_end(&mut heard)).await.unwrap().unwrap();
+
+        assert!(heard.starts_with(b"HTTP/1.1 101"));
+    }
 }
