@@ -89,7 +89,7 @@ export async function pollOtherFilters() {
   const { token, mint } = await deployMint()
   const blocks = await call('eth_newBlockFilter')
   const { blockNumber, blockHash } = await call('eth_getTransactionReceipt', await mint(1n))
-  const install = (range) => call('eth_newFilter', { address: [token.address], ...range })
+  const install = (range) => call('eth_newFilter', { address: [token.address], topics: [ethers.id('Transfer(address,address,uint256)')], ...range })
   const [open, closed] = [await install({ fromBlock: '0x0' }), await install({ fromBlock: '0x0', toBlock: blockNumber })]
   await mint(2n)
   const amounts = async (method) => [amountsIn(await call(method, open)), amountsIn(await call(method, closed))]

@@ -1,7 +1,5 @@
 //! Ethereum's methods, where the ledger's answers are late, lost or wrong. `e2e/eth.test.mjs` has the usual cases.
 
-use std::collections::BTreeSet;
-
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256};
@@ -97,8 +95,11 @@ impl Scene {
             Query::Nonce { at: At::Number(_), .. } => Some(after_earlier_landing(query)),
             _ => details.map(said),
         };
-        (0..3).for_each(|_| scene.respond(response));
-        scene.stage.pass(2_100);
+        // Details that do not come hold the next question up until they time out.
+        for _ in 0..25 {
+            scene.respond(response);
+            scene.stage.pass(100);
+        }
         scene.answer().unwrap()
     }
 
@@ -174,27 +175,15 @@ fn only_one_of_two_calls_that_overlap_gets_the_hash() {
     }
 }
 
+/// The stage's random number is always 42.
 #[test]
 fn estimates_vary_upwards_but_not_for_a_plain_payment_nor_beyond_the_callers_limit() {
-    for (gas, limit, allowed, varies) in [
-        (50_000, None, 50_000..50_512, true),
-        (50_000, Some(50_000), 50_000..50_001, false),
-        (21_000, None, 21_000..21_001, false),
-    ] {
-        let method = EthMethod::EstimateGas(Call { gas: limit, ..Call::default() }.into());
-        let (mut scene, mut estimates) = (Scene::new(EthMethod::ChainId), BTreeSet::new());
-        for _ in 0..8 {
-            let call = EthCall { ledger: MONEY, method: method.clone() };
-            scene.call = scene.stage.request(0, sb_client::api::Request::Eth(call));
-            scene.stage.pass(10);
-            scene.respond(|_| Some(said(&Answer::Ran(Outcome::Returned { output: Bytes::new(), gas }))));
-            let Some(Ok(Ok(EthReply::Quantity(estimate)))) = scene.answer() else { panic!("no estimate") };
-            estimates.insert(estimate.to::<u64>());
-        }
-        assert!(
-            estimates.iter().all(|it| allowed.contains(it)) && varies == (estimates.len() > 1),
-            "{estimates:?}"
-        );
+    for (gas, limit, expected) in
+        [(50_000, None, 50_042), (50_000, Some(50_007), 50_007), (21_000, None, 21_000)]
+    {
+        let mut scene = Scene::new(EthMethod::EstimateGas(Call { gas: limit, ..Call::default() }.into()));
+        scene.respond(|_| Some(said(&Answer::Ran(Outcome::Returned { output: Bytes::new(), gas }))));
+        assert_eq!(scene.answer(), Some(Ok(Ok(EthReply::Quantity(U256::from(expected))))));
     }
 }
 
