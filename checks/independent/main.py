@@ -172,7 +172,7 @@ def main():
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these instead of all")
     parser.add_argument("--stories", nargs="+", help="of wipeouts, archives, unprotected, restores or retention: tell only these")
     parser.add_argument("--previous", type=Path, help="the superbuilder command of a release without archives, for the trial upgrade")
-    parser.add_argument("--next", type=Path, help="the program next-release of checks/upgrade, to which the trial sites then upgrades")
+    parser.add_argument("--next", type=Path, help="a program with a later format, to which the trial sites then upgrades")
     parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")

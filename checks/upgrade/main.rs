@@ -1,4 +1,6 @@
-//! Upgrades across a change of format, by the steps of `docs/operating/upgrade.md`.
+//! Upgrades from the last release, by the steps of `docs/operating/upgrade.md`.
+//!
+//! `scripts/build-last-release` builds that release's program.
 
 #![allow(clippy::print_stdout, reason = "a test may panic")]
 
@@ -7,24 +9,18 @@ mod traffic;
 
 use std::fs;
 
+use hosts::Release::{New, Old};
 use hosts::{
-    NEW, OLD, boot, files_in_next_format, found, install, machine, roll, until_all, until_logged,
-    until_status_says,
+    assert_no_node_has_panicked, boot, found, install, lead_all_from, machine, refill, roll, until_all,
+    until_checkpoints, until_logged, until_status_says,
 };
 use sb_node::NetworkFile;
 use sb_protocol::Address;
 use sb_testkit::{ARCHIVES, GIVE_UP, PAYMENTS, assert_refused, copy, eventually, files_in};
 use sb_testkit::{fleet::Fleet, indexer::Indexer, load::Load};
-use sb_upgrade_check::{FIRST_MESSAGE, NEXT};
 use traffic::Traffic;
 
 const NO_WAY_BACK: &str = "has been switched to format 11, and this program's newest is 10";
-
-async fn lead_all_from(fleet: &Fleet, host: u8) {
-    for id in fleet.nodes_on(host).into_iter().filter(|&id| fleet.file().is_replica(id)) {
-        fleet.run_admin(&format!("lead {id}")).await.unwrap();
-    }
-}
 
 async fn keeps_up(indexer: &Indexer, fleet: &Fleet) {
     let height = fleet.leader(PAYMENTS).await.role.gauges["height"] as u64;
@@ -50,7 +46,7 @@ async fn try_to_switch(fleet: &Fleet, flags: &str) -> Result<String, String> {
 
 /// Runs a command of the old release, which must refuse it.
 async fn assert_too_old(fleet: &mut Fleet, command: &str) {
-    let operators = std::mem::replace(&mut fleet.binary, OLD.into());
+    let operators = std::mem::replace(&mut fleet.binary, Old.program());
     assert_refused(tokio::time::timeout(GIVE_UP, fleet.run(command)).await.expect(command), NO_WAY_BACK);
     fleet.binary = operators;
 }
@@ -66,78 +62,108 @@ async fn assert_no_way_back(fleet: &mut Fleet, host: u8) {
     assert!(files_in(folder.path()) == before);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the_switch() {
-    let mut fleet = found(OLD).await;
-    let (indexer, traffic) = (Indexer::start(&fleet, "machine-1").await, Traffic::start(&fleet).await);
-    let (nodes, on_first) = (fleet.file().members(), fleet.nodes_on(0).len());
+/// Starts the indexer again with the operator's program, on the same index.
+async fn restart(indexer: Indexer, fleet: &Fleet) -> Indexer {
+    indexer.kill().await;
+    let indexer = Indexer::start(fleet, "machine-1").await;
+    keeps_up(&indexer, fleet).await;
+    indexer
+}
 
-    roll(&fleet, 0, NEW).await;
+async fn roll_all(fleet: &mut Fleet, traffic: &Traffic, release: hosts::Release) {
+    for host in 0..3 {
+        roll(fleet, host, release).await;
+        traffic.flows(fleet).await;
+    }
+    fleet.binary = release.program();
+}
+
+/// Each release follows the other's leaders, compares its states with the other's, and is filled from its checkpoints.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn both_releases_work_side_by_side_under_load() {
+    let mut fleet = found(Old).await;
+    let traffic = Traffic::start(&fleet).await;
+    let on_first = fleet.nodes_on(0).len();
+
+    roll(&fleet, 0, New).await;
+    lead_all_from(&fleet, 1).await;
+    until_checkpoints(&fleet).await;
+    until_status_says(&fleet, &format!("format 10 is in use, and {on_first} of 20 nodes have format 11"))
+        .await;
+    refill(&mut fleet, 0, New).await;
     lead_all_from(&fleet, 0).await;
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, &format!("format 10 is in use, and {on_first} of 14 nodes have format 11"))
-        .await;
-    fleet.binary = NEW.into();
+    fleet.binary = New.program();
     assert_refused(try_to_switch(&fleet, "").await, "run a program that lacks format 11");
 
-    roll(&fleet, 0, OLD).await;
+    roll(&fleet, 1, New).await;
+    lead_all_from(&fleet, 1).await;
+    until_checkpoints(&fleet).await;
+    fleet.all_is_well().await;
+    refill(&mut fleet, 2, Old).await;
+    lead_all_from(&fleet, 2).await;
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, "format 10 is in use on 14 of 14 nodes").await;
 
-    for host in 0..3 {
-        roll(&fleet, host, NEW).await;
-        traffic.flows(&fleet).await;
-    }
-    until_status_says(&fleet, "14 of 14 nodes have format 11: run `superbuilder admin switch-format`").await;
-    keeps_up(&indexer, &fleet).await;
+    traffic.audit(&fleet).await;
+    assert_no_node_has_panicked(&fleet);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the_switch() {
+    let mut fleet = found(Old).await;
+    let (indexer, traffic) = (Indexer::start(&fleet, "machine-1").await, Traffic::start(&fleet).await);
     fleet.run("backup backups").await.unwrap();
-    assert!(nodes.iter().all(|&id| files_in_next_format(&fleet, id).is_empty()));
 
+    // The old release then takes over logs, checkpoints, old history, a backup and an index that the new one has written.
+    roll_all(&mut fleet, &traffic, New).await;
+    let indexer = restart(indexer, &fleet).await;
+    until_checkpoints(&fleet).await;
+    fleet.run("backup backups").await.unwrap();
+    roll_all(&mut fleet, &traffic, Old).await;
+    until_status_says(&fleet, "format 10 is in use on 20 of 20 nodes").await;
+    let indexer = restart(indexer, &fleet).await;
+    fleet.run("restore backups --out restored-by-old --accept-data-loss").await.unwrap();
+
+    roll_all(&mut fleet, &traffic, New).await;
+    until_status_says(&fleet, "20 of 20 nodes have format 11: run `superbuilder admin switch-format`").await;
+    let indexer = restart(indexer, &fleet).await;
     try_to_switch(&fleet, "").await.unwrap();
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, "format 11 is in use on 14 of 14 nodes").await;
-    for &id in &nodes {
-        until_logged(&fleet, id, FIRST_MESSAGE).await;
-    }
-    for &id in nodes.iter().filter(|&&id| fleet.file().is_replica(id)) {
-        for kind in ["log", "store-manifest"] {
-            let find = async || files_in_next_format(&fleet, id).into_iter().find(|it| it.starts_with(kind));
-            eventually(&format!("{id} has a {kind} in the next format"), find).await;
-        }
-    }
+    until_status_says(&fleet, "format 11 is in use on 20 of 20 nodes").await;
+    until_checkpoints(&fleet).await;
 
     assert_too_old(&mut fleet, "status").await;
     fleet.stop(0).await;
     assert_no_way_back(&mut fleet, 0).await;
-    let archive = fleet.node_on(0, ARCHIVES);
-    let data = fleet.path_of(archive, "data");
+    let data = fleet.path_of(fleet.node_on(0, ARCHIVES), "data");
     assert_too_old(&mut fleet, &format!("restore {} --out restored", data.display())).await;
     // One replica starts from its peers' checkpoint, and the others from their own.
     let emptied = fleet.node_on(0, PAYMENTS);
     fs::remove_dir_all(fleet.path_of(emptied, "data")).unwrap();
-    boot(&mut fleet, 0, NEW, "");
+    boot(&mut fleet, 0, New, "");
     lead_all_from(&fleet, 0).await;
     traffic.flows(&fleet).await;
 
     fleet.run("backup backups").await.unwrap();
     assert_too_old(&mut fleet, "restore backups --out restored").await;
-    for number in [1, 2] {
+    for number in [1, 2, 3] {
         let restore = format!("restore backups --number {number} --out restored-{number} --accept-data-loss");
         fleet.run(&restore).await.unwrap();
     }
 
+    assert!(fleet.leader(PAYMENTS).await.role.gauges["history_objects"] > 0.0);
     traffic.audit(&fleet).await;
-    indexer.kill().await;
-    keeps_up(&Indexer::start(&fleet, "machine-1").await, &fleet).await;
+    restart(indexer, &fleet).await;
+    assert_no_node_has_panicked(&fleet);
 }
 
 #[tokio::test]
 async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_release() {
-    let mut fleet = found(OLD).await;
+    let mut fleet = found(Old).await;
     let load = Load::start(fleet.client()).await;
-    fleet.binary = NEW.into();
-    roll(&fleet, 0, NEW).await;
-    roll(&fleet, 1, NEW).await;
+    fleet.binary = New.program();
+    roll(&fleet, 0, New).await;
+    roll(&fleet, 1, New).await;
     assert_refused(try_to_switch(&fleet, "--without h2").await, "run a program that lacks format 11");
     fleet.stop(2).await;
     copy(&fleet.path("machine-2"), &fleet.path("as-it-was"));
@@ -146,9 +172,8 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
     load.flows().await;
 
     // Only their peers tell its nodes of the switch.
-    boot(&mut fleet, 2, NEW, "");
-    until_all(&fleet, "all are ready in the next format", |it| it.role.ready && it.format == NEXT.number)
-        .await;
+    boot(&mut fleet, 2, New, "");
+    until_all(&fleet, "all are ready in format 11", |it| it.role.ready && it.format == 11).await;
     fleet.stop(2).await;
     assert_eq!(
         NetworkFile::load(&machine(&fleet, 2).network_file()).unwrap().format.map(|it| it.number),
@@ -159,17 +184,16 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
     // Had it come back with the old release, that would have stopped as soon as it heard.
     fs::remove_dir_all(fleet.path("machine-2")).unwrap();
     fs::rename(fleet.path("as-it-was"), fleet.path("machine-2")).unwrap();
-    boot(&mut fleet, 2, OLD, "");
+    boot(&mut fleet, 2, Old, "");
     for id in fleet.nodes_on(2) {
         until_logged(&fleet, id, NO_WAY_BACK).await;
-        assert!(files_in_next_format(&fleet, id).is_empty());
     }
     load.flows().await;
-    install(&fleet, 2, NEW);
+    install(&fleet, 2, New);
     fleet.all_is_well().await;
 
     // Every supervisor is still of the old release.
-    fleet.change("add-ledger payments-1 --kind payments").await;
+    fleet.change("add-ledger payments-2 --kind payments").await;
     fleet.stop(0).await;
     load.flows().await;
     load.check().await;
@@ -177,7 +201,7 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
 
 #[tokio::test]
 async fn a_new_network_begins_in_the_newest_format() {
-    let fleet = found(NEW).await;
+    let fleet = found(New).await;
     fleet.pay(true).await;
-    until_status_says(&fleet, "format 11 is in use on 14 of 14 nodes").await;
+    until_status_says(&fleet, "format 11 is in use on 20 of 20 nodes").await;
 }
