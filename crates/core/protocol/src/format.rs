@@ -4,14 +4,8 @@
 //! stores only what the network's format allows. So two releases work side by side, and either can take the other's
 //! place, until the operator switches the network to a format that only the newer has.
 
-use std::{borrow::Cow, sync::OnceLock};
-
-use crate::wire::NO_NUMBER;
-
 /// Oldest first. A release keeps the newest format of the release before it.
-const BUILT_IN: &[Format] = &[Format::plain(Format::FIRST), Format::plain(10), Format::plain(11)];
-
-static OF_THIS_PROGRAM: OnceLock<Vec<Format>> = OnceLock::new();
+const BUILT_IN: &[Format] = &[Format { number: Format::FIRST }, Format { number: 10 }, Format { number: 11 }];
 
 /// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
 pub mod since {
@@ -30,28 +24,6 @@ pub mod since {
 pub struct Format {
     /// One more than that of the format before it.
     pub number: u16,
-    /// For messages between nodes.
-    pub sent: Option<Packing>,
-    /// For the commands in a group's log, and the heads of its checkpoints.
-    pub stored: Option<Packing>,
-}
-
-/// What a format does to the [wire](crate::wire)'s encoding as a whole, such as compressing it.
-#[derive(Debug, Clone, Copy)]
-pub struct Packing {
-    /// Must give the same bytes on every node.
-    pub pack: fn(&[u8]) -> Vec<u8>,
-    /// Undoes that. `None` for bytes that it cannot have given.
-    pub unpack: fn(&[u8]) -> Option<Vec<u8>>,
-}
-
-/// Which of a format's packings applies.
-#[derive(Debug, Clone, Copy)]
-pub enum Medium {
-    /// [`Format::sent`].
-    Sent,
-    /// [`Format::stored`].
-    Stored,
 }
 
 /// This program does not have the network's format.
@@ -77,14 +49,9 @@ impl Format {
     /// That of a network whose file names none.
     pub const FIRST: u16 = 9;
 
-    /// One with no packing.
-    pub const fn plain(number: u16) -> Self {
-        Self { number, sent: None, stored: None }
-    }
-
     /// This program's, oldest first.
     pub fn all() -> &'static [Self] {
-        OF_THIS_PROGRAM.get_or_init(|| BUILT_IN.to_vec())
+        BUILT_IN
     }
 
     /// The last of those.
@@ -98,33 +65,6 @@ impl Format {
             Some(&format) => Ok(format),
             None if number > Self::newest().number => Err(MissingFormat::Later(number)),
             None => Err(MissingFormat::Earlier(number)),
-        }
-    }
-
-    /// Makes it this program's newest, after the built-in ones. Only `main` may, before it does anything else.
-    pub fn add_to_program(self) {
-        assert_eq!(BUILT_IN.last().map(|last| last.number + 1), Some(self.number));
-        OF_THIS_PROGRAM.set([BUILT_IN, &[self]].concat()).expect("no format has been used yet");
-    }
-
-    /// Packed bytes begin with the format's number, after a lead that no `plain` ones have.
-    pub fn pack<B: AsRef<[u8]> + From<Vec<u8>>>(&self, medium: Medium, plain: B) -> B {
-        let Some(packing) = self.packing(medium) else { return plain };
-        [&NO_NUMBER[..], &self.number.to_le_bytes(), &(packing.pack)(plain.as_ref())].concat().into()
-    }
-
-    /// What [`Self::pack`] was given, in any of this program's formats.
-    pub fn unpack(medium: Medium, bytes: &[u8]) -> Option<Cow<'_, [u8]>> {
-        let Some(tagged) = bytes.strip_prefix(&NO_NUMBER) else { return Some(bytes.into()) };
-        let (&number, packed) = tagged.split_first_chunk()?;
-        let packing = Self::numbered(u16::from_le_bytes(number)).ok()?.packing(medium)?;
-        (packing.unpack)(packed).map(Cow::Owned)
-    }
-
-    fn packing(&self, medium: Medium) -> Option<Packing> {
-        match medium {
-            Medium::Sent => self.sent,
-            Medium::Stored => self.stored,
         }
     }
 }

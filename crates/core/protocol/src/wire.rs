@@ -49,9 +49,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
     }
 }
 
-/// Ten bytes that are no valid number, so that no plain encoding of ours begins with them.
-pub(crate) const NO_NUMBER: [u8; 10] = [0xff; 10];
-/// Those, and then the format.
+/// Ten bytes that are no valid number, so that no plain encoding of ours begins with them, and then the format.
 const FORMAT_TAG: [u8; 11] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 9];
 
 /// A value to store, with the format that it is in.
@@ -67,7 +65,7 @@ pub fn decode_tagged<'a, T: Deserialize<'a>>(
     bytes.strip_prefix(&FORMAT_TAG).map_or_else(|| from_format_8(bytes), decode)
 }
 
-/// No valid number either, and not [`NO_NUMBER`], with which a packed head begins.
+/// No valid number either, and not the start of [`FORMAT_TAG`].
 const VERSION_LEAD: [u8; 10] = [0xfe; 10];
 
 /// A checkpoint's head, after the number of the `format` that says what shape it has. A head of a format before

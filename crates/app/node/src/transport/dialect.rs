@@ -1,14 +1,11 @@
 //! The format that a node sends in, and the notice by which it tells its peers so.
 
-use std::borrow::Cow;
-
 use sb_host::Bytes;
-use sb_protocol::format::{Format, Medium};
 use sb_protocol::{PublicKey, wire};
 
 use crate::FormatSwitch;
 
-/// Opens a notice, in every format. No message begins so, whether it is packed or not.
+/// Opens a notice, in every format. No message begins so.
 const NOTICE_LEAD: [u8; 12] = [0xff; 12];
 
 #[derive(Clone, Copy)]
@@ -40,24 +37,13 @@ impl Dialect {
         Some(notice_of(self.switch?))
     }
 
-    pub(super) fn pack(&self, message: Bytes) -> Bytes {
-        match Format::numbered(self.number()) {
-            Ok(format) => format.pack(Medium::Sent, message),
-            // This node is about to stop.
-            Err(_) => message,
-        }
-    }
-
-    /// The message in a `frame`, unless it is a notice or cannot be unpacked.
+    /// The message in a `frame`, unless it is a notice.
     pub(super) fn read(&mut self, frame: Bytes) -> Option<Bytes> {
         if let Some(notice) = frame.strip_prefix(&NOTICE_LEAD) {
             self.follow(wire::decode(notice).ok()?);
             return None;
         }
-        Some(match Format::unpack(Medium::Sent, &frame)? {
-            Cow::Owned(message) => message.into(),
-            Cow::Borrowed(_) => frame,
-        })
+        Some(frame)
     }
 }
 

@@ -98,7 +98,6 @@ impl Sending {
     }
 
     pub(super) fn send(&mut self, Envelope { peer, channel, message }: Envelope) {
-        let message = self.dialect.pack(message);
         if message.len() > MAX_MESSAGE_BYTES {
             // The roles' bounds rule this out. If they were wrong, a panic would stop each new leader in turn.
             tracing::error!(%peer, bytes = message.len(), "dropped a message that is too long to send");

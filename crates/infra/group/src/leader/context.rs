@@ -227,7 +227,7 @@ impl<L: Leader> Context<'_, L> {
         &mut self,
         command: &Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
-        let proposal_id = self.replica.propose(self.machine().0.entry(command, self.time_ms()));
+        let proposal_id = self.replica.propose(command.entry(self.time_ms()));
         if command.own().is_some() {
             self.replica.hurry_archives();
         }
@@ -244,7 +244,7 @@ impl<L: Leader> Context<'_, L> {
         command: Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
         let time_ms = self.time_ms();
-        let entry = self.machine().0.entry(&command, time_ms);
+        let entry = command.entry(time_ms);
         let proposed = ProposedBundles { entry: entry.clone(), time_ms, command };
         self.machine().0.proposed.borrow_mut().push_back(proposed);
         self.replica.propose(entry)

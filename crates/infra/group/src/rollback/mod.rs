@@ -86,8 +86,8 @@ impl<C: RoleState> Scope<'_, C> {
 
     /// Writes `command` to the log, if it leads.
     fn propose(&mut self, command: &Command<C::Command>) {
-        if let Some((clock, (machine, _))) = self.clock.zip(self.replica.machine()) {
-            let entry = machine.entry(command, clock.time_at(self.replica, self.host.uptime_ms()));
+        if let Some(clock) = self.clock.filter(|_| self.replica.machine().is_some()) {
+            let entry = command.entry(clock.time_at(self.replica, self.host.uptime_ms()));
             self.replica.propose(entry);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sb_protocol::format::{Format, Medium, since};
+use sb_protocol::format::since;
 use sb_protocol::{BundleId, CheckedBundle, wire};
 use sb_replica::archive::Incarnations;
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,7 @@ pub enum Command<C> {
 
 /// The time at which a leader gave a logged `command`, if that is used.
 pub(crate) fn time_of(command: &[u8]) -> Option<u64> {
-    wire::decode_start(&Format::unpack(Medium::Stored, command)?).ok().filter(|&time_ms| time_ms > 0)
+    wire::decode_start(command).ok().filter(|&time_ms| time_ms > 0)
 }
 
 /// Shorter commands are not worth compressing.

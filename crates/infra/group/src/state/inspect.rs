@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use sb_host::HistoryObject;
-use sb_protocol::format::{Format, Medium};
 use sb_protocol::wire;
 
 use crate::{Command, Configuration, time::running::RunningTime};
@@ -25,12 +24,10 @@ pub struct Reached {
 impl Reached {
     /// By the `head` of a checkpoint, and the encoded `commands` after it.
     pub fn by<'a>(head: &[u8], commands: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let head = &Format::unpack(Medium::Stored, head).unwrap_or_default();
         let (time_ms, _, configuration): (_, RunningTime, Option<Arc<Configuration>>) =
             wire::split_version(head).and_then(|(_, head)| wire::decode_start(head)).unwrap_or_default();
         let mut reached = Self { time_ms, revisions: Vec::from_iter(configuration), moved: Vec::new() };
         for command in commands {
-            let command = &Format::unpack(Medium::Stored, command).unwrap_or_default();
             let Ok((time_ms, place)) = wire::decode_start::<(u64, u32)>(command) else { continue };
             match (place != SAVE).then(|| wire::decode::<(u64, Command<()>)>(command)) {
                 Some(Ok((_, Command::Configure(next)))) => reached.revisions.push(next),

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque, mem, sync::Arc};
 
 use sb_host::{HistoryStore, HistoryUse, Host};
-use sb_protocol::format::{Format, Medium};
+use sb_protocol::format::Format;
 use sb_protocol::{BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine, archive::Incarnations};
 use sb_store::{Needed, Store, StoreError};
@@ -301,11 +301,6 @@ impl<C: RoleState> GroupMachine<C> {
         })
     }
 
-    /// The entry by which a leader gives `command` at `time_ms`.
-    pub(crate) fn entry(&self, command: &Command<C::Command>, time_ms: u64) -> Vec<u8> {
-        self.format.pack(Medium::Stored, command.entry(time_ms))
-    }
-
     /// No id that expires later has been saved here, has a status, or has been told that it never will.
     pub(crate) fn latest_expiry_s(&self) -> u32 {
         self.latest_saved_s.max(self.statuses.latest_expiry_s())
@@ -507,7 +502,6 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     }
 
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
-        let head = &Format::unpack(Medium::Stored, head).expect("a head that passed its checksum");
         Self::open(setup, store, Head::decode(head).expect("a head that passed its checksum"))
     }
 
@@ -519,8 +513,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         if let Some(own) = self.proposed.get_mut().pop_front_if(|it| it.entry == command) {
             return self.run(store, own.time_ms, own.command);
         }
-        let command = Format::unpack(Medium::Stored, command).expect("a command that a leader packed");
-        let (time_ms, mut command) = wire::decode(&command).expect("a command that a leader wrote");
+        let (time_ms, mut command) = wire::decode(command).expect("a command that a leader wrote");
         if let Command::Compressed(bytes) = &command {
             let plain = lz4_flex::block::decompress_size_prepended(bytes).expect("a leader compressed it");
             command = wire::decode(&plain).expect("a command that a leader wrote");
@@ -549,7 +542,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         };
         Box::new(move || {
             let head = Head { core: Some(wire::encode(&core).into()), ..head };
-            format.pack(Medium::Stored, head.encode(format.number))
+            head.encode(format.number)
         })
     }
 
