@@ -8,9 +8,9 @@ import { delimiter, dirname, join } from 'node:path'
 import { after, test } from 'node:test'
 import { promisify } from 'node:util'
 import { signTypedData } from '@metamask/eth-sig-util'
-import { Status, connect, typedDataOf } from '@superbuilder/sdk'
+import { Status, connect, expectLog, typedDataOf } from '@superbuilder/sdk'
 import { encodeErrorResult, encodeFunctionData, keccak256, parseAbi, parseEther, slice, toHex } from 'viem'
-import { createPublicClient, getContractAddress, http } from 'viem'
+import { createPublicClient, encodeEventTopics, getContractAddress, http, zeroAddress } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { openPage, startBrowser } from './browser.mjs'
 import { BINARY, PATIENCE_MS, ROOT, replicasOf, startNetwork, until } from './network.mjs'
@@ -59,6 +59,24 @@ async function buys(count, work) {
   await work()
   assert.deepEqual(await holdings(), [money - 120 * count, seats + count])
 }
+
+test('a bundle lands only if its call finds a contract, and emits the log that it expects', async () => {
+  const [pay, buy] = checkout().steps
+  const events = parseAbi(['event Transfer(address indexed from, address indexed to, uint256 indexed tokenId)'])
+  const mintTo = (to) => expectLog(buy, { address: tickets, topics: encodeEventTopics({ abi: events, args: { from: zeroAddress, to } }) })
+  const outcomeOf = async (...steps) => {
+    const bundle = client.build(steps)
+    const { failure } = await client.simulate(bundle)
+    const { status, reason, step } = await client.sendAndWait(await client.sign(bundle, bob))
+    assert.deepEqual([failure?.reason, failure?.step], [reason, step])
+    return [status, reason, step]
+  }
+  await buys(1, async () => {
+    assert.deepEqual(await outcomeOf(pay, { ...buy, ledger: 'payments-evm', to: organizer, payment: 0 }), [400, 'not_found', 2])
+    assert.deepEqual(await outcomeOf(pay, buy, mintTo(alice.address)), [400, 'reverted', 3])
+    assert.deepEqual(await outcomeOf(pay, buy, mintTo(bob.address)), [200, undefined, undefined])
+  })
+})
 
 const skip = `${process.platform}-${process.arch}` !== 'linux-x64' && 'these builds of Foundry do not run here'
 

@@ -87,6 +87,26 @@ function buildStep({ data = '0x', ...step }: StepInput): Step {
   }
 }
 
+/** The beginning of a log, as viem's `encodeEventTopics` and `encodeAbiParameters` give it. */
+export type ExpectedLog = {
+  /** The contract that emits it. */
+  address: Address
+  /** Its first topics. Those at the end may be `null`, which stands for any. */
+  topics: readonly (Hex | Hex[] | null)[]
+  /** The first words of its data. All its topics must then be given. */
+  data?: Hex
+}
+
+/** The step that fails the bundle unless `call`, which must come straight before it, emits such a log. */
+export function expectLog({ ledger, from }: StepInput, { address, topics, data = '0x' }: ExpectedLog): StepInput {
+  const words = [...topics]
+  while (data === '0x' && words.at(-1) === null) words.pop()
+  if (!words.every((word): word is Hex => typeof word === 'string' && word.length === 66)) {
+    throw new Error('topics: each must be one word of 32 bytes, and only the last ones may be left open')
+  }
+  return { ledger, action: 'expect-log', from, to: address, data: concat([...words, data]) }
+}
+
 /** viem would pad an odd digit, and hash any other text as text. */
 function checkedData(data: Hex): Hex {
   if (/^0x([0-9a-fA-F]{2})*$/.test(data)) return data

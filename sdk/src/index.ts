@@ -1,9 +1,11 @@
 export type * as Api from './api.js'
 export {
   type BuildOptions,
+  type ExpectedLog,
   type Signer,
   buildBundle,
   bundleId,
+  expectLog,
   signBundle,
   signCancellation,
   signatureOf,

@@ -45,6 +45,10 @@ pub enum Fault {
     TransferNotTrue,
     #[error("the step names a payment that its target did not claim")]
     PaymentNotClaimed,
+    #[error("there is no contract at {0:#x} on this ledger")]
+    NoContract(Address),
+    #[error("the call did not emit the expected log")]
+    LogMissing,
     #[error("it needs more fuel than one transaction may have")]
     OutOfFuel,
     #[error("a part of a bundle may not run {}", OpCode::name_by_op(*opcode))]
@@ -83,6 +87,7 @@ impl Fault {
             | Self::Halted(_)
             | Self::TransferNotTrue
             | Self::PaymentNotClaimed
+            | Self::LogMissing
             | Self::OutOfFuel
             | Self::NoRandomness
             | Self::NotInPart { .. }
@@ -94,7 +99,7 @@ impl Fault {
             Self::NoGrant => Reason::NotAuthorised,
             Self::NotIssuer => Reason::NotIssuer,
             Self::StateFull => Reason::StateFull,
-            Self::NoMoney => Reason::NotFound,
+            Self::NoMoney | Self::NoContract(_) => Reason::NotFound,
         }
     }
 }

@@ -174,7 +174,8 @@ impl Rulebook {
                 BadStep::Unpaid => Refusal::NoPayment { step: number },
                 BadStep::Invalid(detail) => Refusal::InvalidStep { step: number, detail },
             })
-        })
+        })?;
+        bundle.check_expected_logs(ledger)
     }
 }
 

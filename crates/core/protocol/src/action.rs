@@ -51,6 +51,9 @@ pub const CALL: Name = Name::new("call");
 /// EVM: `data` is an Ethereum transaction that `from` has signed, to `to` or else to no one. It is always a bundle's only
 /// step, and that bundle has no signatures of its own.
 pub const RAW: Name = Name::new("raw");
+/// EVM: fails unless the contract `to` has logged, during the [`CALL`] or [`TRANSFER`] just before it, an event whose topics
+/// and then data begin with the 32-byte words in `data`. Several in a row need one log each, in their order.
+pub const EXPECT_LOG: Name = Name::new("expect-log");
 
 /// Any kind: `from`, who must be the ledger's issuer, lets `to` create events, items, programmes and contracts.
 /// With [`ANYONE`] for `to`, every key may.

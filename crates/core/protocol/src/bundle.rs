@@ -84,7 +84,7 @@ pub struct Step {
     /// The money that a seller takes: ledgers (`payments-0`) or families of them (`payments`).
     #[serde(default)]
     pub accepts: Vec<Name>,
-    /// What a contract is called with, or the text of a reference. If any step has some, each step is signed with this field.
+    /// What a contract is called with, the words of an expected log, or the text of a reference. If any step has some, each step is signed with this field.
     #[serde(default, skip_serializing_if = "Data::is_empty")]
     pub data: Data,
 }
@@ -224,6 +224,7 @@ impl Bundle {
     /// The further rules for a bundle that has never been saved, on a network of this `format`. Only its home knows
     /// that, so nobody else may refuse a bundle by them.
     pub fn check_new(&self, format: u16) -> Result<(), Refusal> {
+        self.check_format(format)?;
         let has_empty_name = |step: &Step| step.accepts.iter().any(|name| name.is_empty());
         match (1..).zip(&self.steps).find(|(_, step)| has_empty_name(step)) {
             Some((step, _)) if format >= since::NO_EMPTY_ACCEPTS => {

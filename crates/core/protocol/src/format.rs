@@ -17,6 +17,10 @@ pub mod since {
     pub const NO_EMPTY_ACCEPTS: u16 = 11;
     /// Gateways keep the cursors of Ethereum's installed filters at the ledger's leader too.
     pub const SHARED_CURSORS: u16 = 11;
+    /// A `call` with data fails if it finds neither code nor a precompile.
+    pub const CALLS_NEED_CODE: u16 = 11;
+    /// A bundle may have `expect-log` steps.
+    pub const EXPECTED_LOGS: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -14,6 +14,7 @@ mod bundle;
 mod check;
 mod data;
 pub mod eip712;
+mod expected_log;
 pub mod format;
 mod genesis;
 mod group_key;

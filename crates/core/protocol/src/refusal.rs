@@ -38,6 +38,8 @@ pub enum Refusal {
     Denied,
     #[error("overloaded: send it again in {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u64 },
+    #[error("step {step} needs format {format}, and the operator has yet to switch the network to that")]
+    NotSwitched { step: u8, format: u16 },
 }
 
 impl Refusal {
@@ -57,13 +59,17 @@ impl Refusal {
             Self::LivesTooLong => 1011,
             Self::Denied => 1012,
             Self::Overloaded { .. } => 1013,
+            Self::NotSwitched { .. } => 1014,
         }
     }
 
     /// Whether every node would have refused the same bytes at any other time too. If not, an earlier
-    /// attempt whose answer was lost may have been saved. A node cannot know that it has missed a new ledger.
+    /// attempt whose answer was lost may have been saved. A node cannot know that it has missed a new ledger or format.
     pub fn is_timeless(&self) -> bool {
-        use Refusal::{Denied, Expired, LivesTooLong, Overloaded, UnknownLedger};
-        !matches!(self, UnknownLedger { .. } | Expired | LivesTooLong | Denied | Overloaded { .. })
+        use Refusal::{Denied, Expired, LivesTooLong, NotSwitched, Overloaded, UnknownLedger};
+        !matches!(
+            self,
+            UnknownLedger { .. } | Expired | LivesTooLong | Denied | Overloaded { .. } | NotSwitched { .. }
+        )
     }
 }

@@ -143,6 +143,8 @@ pub enum Bug {
     EvmTransferResultVaries,
     /// A part is settled with another block's number and time than it was held with.
     EvmPartSeesLaterBlock,
+    /// The words of a log that a step expects may differ when the part is settled.
+    EvmExpectedLogVaries,
 }
 
 impl Bug {
@@ -189,7 +191,7 @@ impl Bug {
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.
-    pub const IN_EVM_GUARDS: [Self; 29] = [
+    pub const IN_EVM_GUARDS: [Self; 30] = [
         Self::EvmMinusAsPlus,
         Self::EvmTwoWaysToOneKey,
         Self::EvmTornWordIsPlain,
@@ -219,6 +221,7 @@ impl Bug {
         Self::EvmEmptinessIsNotHeld,
         Self::EvmTransferResultVaries,
         Self::EvmPartSeesLaterBlock,
+        Self::EvmExpectedLogVaries,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

@@ -50,7 +50,7 @@ reasons! {
     SeatTaken = "seat_taken",
     /// The event has no such seat, or the step and the event disagree on whether seats are numbered.
     NoSuchSeat = "no_such_seat",
-    /// There is no such event or programme, or an earlier nonce of an Ethereum transaction's sender has not landed.
+    /// There is no such event, programme or contract, or an earlier nonce of an Ethereum transaction's sender has not landed.
     NotFound = "not_found",
     /// An event or item of that name exists already, or an Ethereum transaction's nonce has been used.
     AlreadyExists = "already_exists",
@@ -88,7 +88,7 @@ reasons! {
     SaleClosed = "sale_closed",
     /// The account would hold more of the event's tickets than its organizer allows.
     OverLimit = "over_limit",
-    /// A contract reverted, or ran out of gas. `sb_simulate` gives the revert data.
+    /// A contract reverted, ran out of gas, or did not emit an expected log. `sb_simulate` gives the revert data.
     Reverted = "reverted",
     /// Another bundle of this signer has landed with the same reference. `sb_getReference` gives its id.
     ReferenceUsed = "reference_used",

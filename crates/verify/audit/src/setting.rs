@@ -54,6 +54,14 @@ pub struct Allowances {
     /// gap in nonces.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_format_9: bool,
+    /// Some blocks may be from before format 11, and so from before the rules that it gave EVM ledgers. That holds for
+    /// any record that does not say.
+    #[serde(default = "yes")]
+    pub before_format_11: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 /// A period in which one group's time may have been wrong.

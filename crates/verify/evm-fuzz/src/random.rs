@@ -7,13 +7,17 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, TxKind, U256};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use sb_eth::{Call, STEP_GAS, to_eth};
+use sb_eth::{Call, STEP_GAS, from_eth, to_eth};
 use sb_evm::Key;
-use sb_protocol::{CheckedBundle, Step, action};
+use sb_protocol::{
+    CheckedBundle, Step, action,
+    format::{Format, since},
+};
 
 use crate::{
     Breach, History, Stock, Tally,
     steps::{self, GWEI, SIGNERS, signer},
+    stock::words_of,
     workloads::{self, Dice, Setup, Workload, generated::child_creation_code},
 };
 
@@ -24,13 +28,20 @@ pub fn run_seed(seed: u64) -> Result<Tally, Breach> {
     let mut dice = Dice(ChaCha8Rng::seed_from_u64(seed));
     let Setup { mut opening, workload } = workloads::draw(&mut dice);
     draw_fees(&mut opening, &mut dice);
+    let mut of_format = Dice(ChaCha8Rng::seed_from_u64(seed));
+    of_format.0.set_stream(1);
+    let switch_at = of_format.pick(&[Some(0), Some(COMMANDS / 2), None, None]);
     let mut player = Player {
+        of_format,
         history: History::new(opening, 1 + dice.below(8)),
         most_actions: dice.pick(&[1, 1, 2, 2, 3]),
         dice,
         workload,
     };
-    for _ in 0..COMMANDS {
+    for command in 0..COMMANDS {
+        if switch_at == Some(command) {
+            player.history.switch_to(Format::newest().number);
+        }
         player.command()?;
     }
     player.settle(player.history.open().len())?;
@@ -53,6 +64,8 @@ struct Player {
     /// In one bundle.
     most_actions: u64,
     dice: Dice,
+    /// Draws the format, and what only a later one has.
+    of_format: Dice,
     workload: Box<dyn Workload>,
 }
 
@@ -120,12 +133,30 @@ impl Player {
                 ..step
             };
             steps.extend(self.workload.action(&mut self.dice).into_iter().map(renumber));
+            self.expect_logs(&mut steps);
         }
         if self.dice.one_in(2) {
             let from = steps[0].from;
             steps.iter_mut().for_each(|step| step.from = from);
         }
         steps
+    }
+
+    /// Mostly expects the beginnings of some logs that the last step emits now, and now and then one that it does not.
+    fn expect_logs(&mut self, steps: &mut Vec<Step>) {
+        let (dice, from) = (&mut self.of_format, steps[0].from);
+        let is_here = steps.last().is_some_and(|step| step.ledger == steps::LEDGER);
+        if self.history.format() < since::EXPECTED_LOGS || !is_here || dice.one_in(3) {
+            return;
+        }
+        for log in self.history.logs_of_last(steps).iter().take(3) {
+            let mut words = words_of(log).as_chunks().0.to_vec();
+            words.truncate(dice.pick(&[0, 1, 2, 3, 8, 8]));
+            let Some(last) = words.last_mut() else { continue };
+            last[31] ^= u8::from(dice.one_in(8));
+            let step = Step::expect_log(steps::LEDGER, from, from_eth(log.address), &words);
+            steps.extend(std::iter::repeat_n(step, 1 + usize::from(dice.one_in(16))));
+        }
     }
 
     fn call(&mut self) -> Call {

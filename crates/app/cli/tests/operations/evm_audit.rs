@@ -2,13 +2,13 @@
 
 use std::{fs, io, path::Path, process::Command, sync::Arc};
 
-use alloy_sol_types::SolCall;
+use alloy_sol_types::{SolCall, SolEvent};
 use sb_audit::{
     BothChains, Call, Chains, EthRead, EthSeen, Options, RawAnswer, Record, SavedChains, Seen, Sent, Setting,
 };
 use sb_contracts::{Tickets, tickets_address};
 use sb_eth::{Included, Transactions, from_eth};
-use sb_protocol::{CheckedBundle, Failure, Name, Reason, Status};
+use sb_protocol::{CheckedBundle, Failure, Name, Reason, Status, Step};
 
 const MONEY: Name = Name::new("payments-0");
 const TICKETS: Name = Name::new("ticketing-0");
@@ -60,6 +60,14 @@ const LIES: &[(&str, Lie)] = &[
     ("after it was seen to have landed", |it| it.send_again(MONEY, RawAnswer::Failed(Reason::AlreadyExists))),
     ("was never true", |it| it.fail_another_checkout(Reason::Reverted)),
     ("was never true", |it| it.fail_another_checkout(Reason::InsufficientFunds)),
+    ("was never true", |it| it.fail_another_checkout(Reason::NotFound)),
+    ("was never true", History::miss_a_log_that_is_emitted),
+    ("lacks a log that the bundle expects", |it| {
+        it.rewrite_checkout(|steps| steps.push(expectation(&steps[1], [1; 32])))
+    }),
+    ("found no contract", |it| {
+        it.rewrite_checkout(|steps| (steps[1].to, steps[1].payment) = (steps[1].from, 0))
+    }),
     ("was never true", History::hold_another_payment),
 ];
 
@@ -74,6 +82,11 @@ fn the_audit_catches_each_lie_about_an_evm_ledger() {
         let verdict = sb_audit::check(&history.setting, &history.record, &history.chains, &options).unwrap();
         assert!(verdict.to_string().contains(complaint), "lie {number}: {verdict}");
     }
+}
+
+fn expectation(purchase: &Step, topic: [u8; 32]) -> Step {
+    let tickets = from_eth(tickets_address(Name::new("premiere")));
+    Step::expect_log(TICKETS, purchase.from, tickets, &[topic])
 }
 
 impl History {
@@ -143,6 +156,28 @@ impl History {
 
     fn fail_another_checkout(&mut self, reason: Reason) {
         self.fail_afterwards(self.checkout().to_signed(), Failure::at(2, TICKETS, reason));
+    }
+
+    fn miss_a_log_that_is_emitted(&mut self) {
+        let mut signed = self.checkout().to_signed();
+        signed.bundle.steps.push(expectation(&signed.bundle.steps[1], Tickets::Transfer::SIGNATURE_HASH.0));
+        self.fail_afterwards(signed, Failure::at(3, TICKETS, Reason::Reverted));
+    }
+
+    /// Changes the first checkout that has landed, and its transaction to match.
+    fn rewrite_checkout(&mut self, change: fn(&mut Vec<Step>)) {
+        let sections = self.chains.blocks.get_mut(&TICKETS).unwrap().iter_mut().flat_map(|it| &mut it.linked);
+        let checkout = sections.flat_map(|section| &mut section.committed).next().unwrap();
+        let mut bundle = checkout.bundle.clone();
+        change(&mut bundle.steps);
+        *checkout = Arc::new(CheckedBundle::new(checkout.id, bundle, checkout.signatures.clone()));
+        let (id, step, settings) =
+            (checkout.id, checkout.bundle.steps[1].clone(), sb_eth::Settings::default());
+        let chain_id = sb_eth::chain_id(self.setting.network.name, TICKETS);
+        let (call, form) = (sb_eth::StepCall::of(&step, &settings).unwrap(), sb_eth::StepSignature::One);
+        let executed = &mut self.first(TICKETS).executed;
+        executed.transaction = call.transaction(id, 2, chain_id, &settings, form);
+        executed.step.as_mut().unwrap().payment.take_if(|_| step.payment == 0);
     }
 
     /// Its payer has sent nothing else, so no part has held anything of theirs.

@@ -76,6 +76,7 @@ impl ApiError {
             Refusal::LivesTooLong,
             Refusal::Denied,
             Refusal::Overloaded { retry_after_ms: 500 },
+            Refusal::NotSwitched { step, format: 11 },
         ];
         let others = [
             Self::OutcomeUnknown,

@@ -1,5 +1,6 @@
 //! Runs transactions on stock revm. It knows nothing of holds.
 
+pub(crate) mod expected_log;
 pub(crate) mod fuel;
 mod handler;
 mod mint;
@@ -9,8 +10,8 @@ mod watch;
 
 use std::mem;
 
-use alloy_primitives::{Address, B256, Bytes, U256};
-use fuel::Budget;
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
+use fuel::{Budget, Callee};
 use handler::WatchedHandler;
 use revm::{
     ExecuteEvm, MainBuilder, MainContext, MainnetEvm,
@@ -23,7 +24,7 @@ use revm::{
 };
 use sb_eth::{BLOCK_GAS_LIMIT, BlockTime, Executed, StepCall, StepContext, payments};
 use sb_execution::unless_it_panics;
-use sb_protocol::CheckedBundle;
+use sb_protocol::{CheckedBundle, format::since};
 use state::{State, Writes};
 use transaction::{Form, Message, Role, Transaction};
 use watch::Watch;
@@ -212,6 +213,7 @@ impl<'w> Machine<'w> {
             }
             let result =
                 self.conclude(message, result).map_err(|fault| Rejection { step: message.step, fault })?;
+            expected_log::check(&message.expected_logs, result.logs())?;
             self.results.push(result);
         }
         transaction.dead_end.clone().map_or(Ok(()), Err)
@@ -240,6 +242,7 @@ impl<'w> Machine<'w> {
             watch.tank.burn(fuel::of_access_list(&message.env.access_list));
         }
         if watch.is_tracking {
+            watch.expected_logs.clone_from(&message.expected_logs);
             watch.tracker.begin_step(&message.env, &self.evm.ctx.journaled_state.database);
         }
         self.evm.ctx.tx = message.env.clone();
@@ -253,6 +256,10 @@ impl<'w> Machine<'w> {
         // Otherwise a call to a wrong address would take the money and give nothing.
         if watch.is_payment_left {
             return Err(Fault::PaymentNotClaimed);
+        }
+        // Only a watched run looks, so a part that was held before this rule still settles. Code never goes away.
+        if watch.config.format >= since::CALLS_NEED_CODE {
+            require_contract(message, &self.evm.ctx.journaled_state.database)?;
         }
         if watch.is_tracking {
             watch.tracker.end_step(&message.env, result.gas(), message.form.must_return_true());
@@ -299,7 +306,7 @@ impl<'w> Machine<'w> {
         self.evm.ctx.journaled_state.database.land();
         let (block, config) = (&self.evm.ctx.block, self.evm.inspector.config);
         let ran_with = BlockTime { number: block.number.to(), timestamp: block.timestamp.to() };
-        for (Message { step: number, env, form }, result) in
+        for (Message { step: number, env, form, .. }, result) in
             transaction.messages.into_iter().zip(self.results.drain(..))
         {
             let from = env.caller;
@@ -331,6 +338,18 @@ fn new_revm<'w>(config: &'w Config, state: State<'w>, block: BlockEnv) -> Revm<'
     let cfg = CfgEnv::new_with_spec(FORK).with_chain_id(config.chain_id);
     let context = revm::Context::mainnet().with_db(state).with_cfg(cfg).with_block(block);
     context.build_mainnet_with_inspector(Watch::new(config))
+}
+
+/// On Ethereum, data that is sent to an account without code is a success. The rest of a bundle would then be paid
+/// for nothing.
+fn require_contract(Message { env, form, .. }: &Message, state: &State) -> Result<(), Fault> {
+    let Some(&target) = env.kind.to().filter(|_| matches!(form, Form::Call(_)) && !env.data.is_empty())
+    else {
+        return Ok(());
+    };
+    let is_precompile = !matches!(Callee::at(target, 0), Callee::Account);
+    let is_found = is_precompile || state.account(target).code_hash != KECCAK256_EMPTY;
+    is_found.then_some(()).ok_or(Fault::NoContract(target))
 }
 
 /// The result of a message, if it counts as a success.

@@ -4,9 +4,12 @@ use alloy_consensus::{Transaction as _, TxEnvelope, TxType, Typed2718};
 use alloy_primitives::{Address, TxKind};
 use revm::context::TxEnv;
 use sb_eth::{Call, RawTransaction, STEP_GAS, StepCall, to_eth};
-use sb_protocol::{Bundle, Payment, Step, action};
+use sb_protocol::{Bundle, Payment, Step, action, format::since};
 
-use super::fuel::{FUEL_PER_WEIGHT, MAX_PART_FUEL, MAX_SINGLE_FUEL, Ration};
+use super::{
+    expected_log::ExpectedLog,
+    fuel::{FUEL_PER_WEIGHT, MAX_PART_FUEL, MAX_SINGLE_FUEL, Ration},
+};
 use crate::{Config, Fault, Rejection};
 
 /// Why a transaction is being run.
@@ -27,6 +30,13 @@ pub(crate) struct Message {
     pub(crate) step: u8,
     pub(crate) env: TxEnv,
     pub(crate) form: Form,
+    pub(super) expected_logs: Vec<ExpectedLog>,
+}
+
+impl Message {
+    fn new(step: u8, env: TxEnv, form: Form) -> Self {
+        Self { step, env, form, expected_logs: Vec::new() }
+    }
 }
 
 /// What a message was made from.
@@ -74,7 +84,7 @@ impl Transaction {
         };
         let envelope = RawTransaction::check_form(&step.data, config.chain_id)
             .map_err(|bad| Rejection { step: 1, fault: Fault::Invalid(bad.to_string()) })?;
-        let message = Message { step: 1, env: env_of_raw(&envelope, to_eth(step.from)), form: Form::Raw };
+        let message = Message::new(1, env_of_raw(&envelope, to_eth(step.from)), Form::Raw);
         Ok(Self { role: Role::Single, messages: vec![message], dead_end: None, weight: step.weight() as u64 })
     }
 
@@ -93,18 +103,20 @@ impl Transaction {
             access_list: call.access_list.clone(),
             ..TxEnv::default()
         };
-        Self {
-            role,
-            messages: vec![Message { step: 1, env, form: Form::Unsigned }],
-            dead_end: None,
-            weight: 1,
-        }
+        Self { role, messages: vec![Message::new(1, env, Form::Unsigned)], dead_end: None, weight: 1 }
     }
 
     fn of_steps(bundle: &Bundle, role: Role, config: &Config) -> Result<Self, Rejection> {
         let weight = bundle.weight_on(config.ledger) as u64;
-        let mut messages = Vec::with_capacity(bundle.part(config.ledger).count());
+        let mut messages = Vec::<Message>::with_capacity(bundle.part(config.ledger).count());
         for (number, step) in bundle.part(config.ledger) {
+            if step.expects_log()
+                && config.format >= since::EXPECTED_LOGS
+                && let Some(message) = messages.last_mut()
+            {
+                message.expected_logs.push(ExpectedLog::new(number, step));
+                continue;
+            }
             let form = match step.action {
                 action::CALL => Form::Call(bundle.payment_of(step)),
                 action::TRANSFER => Form::Transfer,
@@ -119,7 +131,7 @@ impl Transaction {
                 }
                 return Ok(Self { role, messages, dead_end: Some(rejection), weight });
             };
-            messages.push(Message { step: number, env: env_of_step(call, config), form });
+            messages.push(Message::new(number, env_of_step(call, config), form));
         }
         Ok(Self { role, messages, dead_end: None, weight })
     }

@@ -14,6 +14,7 @@ use sb_eth::{authority, payments};
 
 use super::{
     Context,
+    expected_log::ExpectedLog,
     fuel::{self, Callee, Tank},
     mint,
     state::State,
@@ -31,6 +32,8 @@ pub(super) struct Watch<'w> {
     pub(super) refusal: Option<Fault>,
     pub(super) tracker: Tracker,
     pub(super) is_tracking: bool,
+    /// Those of the message that is being tracked.
+    pub(super) expected_logs: Vec<ExpectedLog>,
     /// Whether the last message named a payment, and ended without having claimed it.
     pub(super) is_payment_left: bool,
 }
@@ -45,6 +48,7 @@ impl<'w> Watch<'w> {
             refusal: None,
             tracker,
             is_tracking: false,
+            expected_logs: Vec::new(),
             is_payment_left: false,
         }
     }
@@ -90,6 +94,10 @@ impl<'w> Watch<'w> {
             op::CALL if !operand(2).is_zero() => state.reads.push(named(1)),
             op::SELFBALANCE | op::CREATE | op::CREATE2 => state.reads.push(own()),
             op::SELFDESTRUCT => state.reads.extend([own(), named(0)]),
+            op::LOG0..=op::LOG4 if self.is_tracking && !self.expected_logs.is_empty() => {
+                return fuel::of_opcode(code, interpreter)
+                    + self.tracker.keep_log(interpreter, &self.expected_logs);
+            }
             _ => {}
         }
         fuel::of_opcode(code, interpreter)

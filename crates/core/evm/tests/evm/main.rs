@@ -3,6 +3,7 @@
 mod bounds;
 mod costs;
 mod holding;
+mod idle_calls;
 mod ledger;
 mod loops;
 mod raw;

@@ -2,7 +2,7 @@
 
 use sb_protocol::{
     Payment, Step,
-    action::{CALL, RAW, TRANSFER},
+    action::{CALL, EXPECT_LOG, RAW, TRANSFER},
 };
 
 use super::unknown_action;
@@ -17,6 +17,7 @@ impl Rules for Evm {
         match step.action {
             CALL => Field::check(step, &[Field::To], &[Field::Amount, Field::Payment, Field::Data]),
             TRANSFER => Field::check(step, &[Field::To, Field::Amount], &[]),
+            EXPECT_LOG => Field::check(step, &[Field::To, Field::Data], &[]),
             RAW => Field::check(step, &[Field::Data], &[Field::To]),
             _ => Err(unknown_action(step)),
         }

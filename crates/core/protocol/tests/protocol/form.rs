@@ -251,3 +251,22 @@ fn a_wallet_gives_the_hint_that_recovery_finds() {
     );
     assert_eq!(signed.check(&network()).unwrap().ledgers(), &bundle.ledgers()[..]);
 }
+
+#[test]
+fn an_expected_log_follows_a_call_on_its_ledger_and_needs_format_11() {
+    let [pay, buy] = &checkout().steps[..] else { panic!("a checkout has two steps") };
+    let call = Step::call(buy.ledger, buy.from, pay.to, vec![1]);
+    let log = Step::expect_log(buy.ledger, buy.from, pay.to, &[[1; 32]]);
+    let ragged = Step { data: vec![1; 33].into(), ..log.clone() };
+    let bundle = |steps: &[&Step]| Bundle { steps: steps.iter().copied().cloned().collect(), ..checkout() };
+    let good = bundle(&[pay, &call, &log, &log]);
+    assert_eq!((good.check_expected_logs(buy.ledger), good.check_new(11)), (Ok(()), Ok(())));
+    assert_eq!(good.check_new(10), Err(NotSwitched { step: 3, format: 11 }));
+    for steps in [&[&log][..], &[&call, pay, &log], &[pay, buy, &log], &[&call, &ragged]] {
+        let refusal = bundle(steps).check_expected_logs(buy.ledger);
+        assert!(
+            matches!(refusal, Err(InvalidStep { step, .. }) if usize::from(step) == steps.len()),
+            "{steps:?}"
+        );
+    }
+}

@@ -21,7 +21,7 @@ use revm::{
 use sb_eth::{
     BLOCK_GAS_LIMIT, BlockTime, Executed, RawTransaction, STEP_GAS, Settings, StepCall, payments, to_eth,
 };
-use sb_protocol::{Bundle, Reason, Step, action};
+use sb_protocol::{Bundle, Name, Reason, Step, action};
 
 use super::{Chain, history::Key};
 use crate::Map;
@@ -29,6 +29,11 @@ use crate::Map;
 /// The precompiles that a ledger refuses: all that Ethereum has, but the first four and P-256.
 const PRECOMPILES_LEFT_OUT: std::ops::RangeInclusive<Address> =
     Address::with_last_byte(5)..=Address::with_last_byte(0x11);
+
+/// With [`P256`], all that Ethereum has.
+const PRECOMPILES: std::ops::RangeInclusive<Address> =
+    Address::with_last_byte(1)..=Address::with_last_byte(0x11);
+const P256: Address = alloy_primitives::address!("0000000000000000000000000000000000000100");
 
 /// The gas of `PREVRANDAO`.
 const RANDOMNESS_GAS: u16 = 2;
@@ -46,6 +51,8 @@ pub(crate) struct Message {
     /// Only a raw transaction uses its sender's nonce.
     is_raw: bool,
     pub(super) payment: Option<[U256; 4]>,
+    /// It is a `call` with data.
+    needs_code: bool,
 }
 
 impl Message {
@@ -54,7 +61,7 @@ impl Message {
         let (caller, chain_id) = (to_eth(step.from), Some(rules.chain_id));
         if step.action == action::RAW {
             let raw = RawTransaction::check_form(&step.data, rules.chain_id).or(Err(Reason::RuleBroken))?;
-            return Ok(Self { env: env_of(&raw, caller), is_raw: true, payment: None });
+            return Ok(Self { env: env_of(&raw, caller), is_raw: true, payment: None, needs_code: false });
         }
         let StepCall { to, value, input: data, .. } =
             StepCall::of(step, &rules.settings).ok_or(Reason::NotFound)?;
@@ -63,6 +70,7 @@ impl Message {
             env: TxEnv { caller, gas_limit, gas_price, kind, value, data, chain_id, ..TxEnv::default() },
             is_raw: false,
             payment: bundle.payment_of(step).map(|payment| payments::transient_words(to, &payment)),
+            needs_code: step.action == action::CALL && !step.data.is_empty(),
         })
     }
 
@@ -73,8 +81,28 @@ impl Message {
             env,
             is_raw: step.is_none(),
             payment: step.and_then(|it| it.payment.as_deref().copied()),
+            needs_code: false,
         })
     }
+}
+
+/// The steps of `bundle` on `ledger` that are transactions.
+pub(crate) fn transactions_of(bundle: &Bundle, ledger: Name) -> impl Iterator<Item = (u8, &Step)> {
+    bundle.part(ledger).filter(|(_, step)| step.action != action::EXPECT_LOG)
+}
+
+/// The first `expect-log` after the step with this `number` that its `logs` do not satisfy.
+pub(crate) fn unmet_expectation(bundle: &Bundle, number: u8, mut logs: &[Log]) -> Option<u8> {
+    let later = (1..).zip(&bundle.steps).skip(number.into());
+    for (number, step) in later.take_while(|(_, step)| step.expects_log()) {
+        let is_it = |log: &Log| {
+            let words = [log.topics().concat(), log.data.data.to_vec()].concat();
+            log.address == to_eth(step.to) && words.starts_with(&step.data)
+        };
+        let Some(place) = logs.iter().position(is_it) else { return Some(number) };
+        logs = &logs[place + 1..];
+    }
+    None
 }
 
 fn env_of(envelope: &TxEnvelope, caller: Address) -> TxEnv {
@@ -114,6 +142,8 @@ pub(crate) struct Liberties {
     pub(crate) used_what_is_left_out: bool,
     /// It named a payment, and never called the predeploy to claim it.
     pub(crate) left_a_payment: bool,
+    /// The last one was a `call` with data, and found neither code nor a precompile.
+    pub(crate) found_no_code: bool,
 }
 
 pub(crate) struct Machine<'a>(MainnetEvm<Context<BlockEnv, TxEnv, CfgEnv, Overlay<'a>>>);
@@ -155,7 +185,10 @@ impl<'a> Machine<'a> {
     }
 
     /// Runs `message`, and keeps its changes if it succeeds.
-    pub(crate) fn send(&mut self, Message { env, is_raw, payment }: Message) -> End {
+    pub(crate) fn send(&mut self, Message { env, is_raw, payment, needs_code }: Message) -> End {
+        let target = env.kind.to().filter(|it| needs_code && !PRECOMPILES.contains(*it) && **it != P256);
+        self.overlay_mut().liberties.found_no_code =
+            target.is_some_and(|&it| self.overlay_mut().read(Key::Code(it)).is_zero());
         // Rule 11 of docs/internals/evm.md: a transaction after a gap is not run.
         if is_raw && U256::from(env.nonce) > self.overlay_mut().read(Key::Nonce(env.caller)) {
             return End::Failed(Reason::NotFound);
@@ -186,7 +219,7 @@ impl<'a> Machine<'a> {
     pub(super) fn call(&mut self, to: Address, data: Bytes) -> Option<Bytes> {
         self.0.ctx.cfg.disable_base_fee = true;
         let env = TxEnv { kind: to.into(), data, gas_limit: STEP_GAS, chain_id: None, ..TxEnv::default() };
-        match self.send(Message { env, is_raw: false, payment: None }) {
+        match self.send(Message { env, is_raw: false, payment: None, needs_code: false }) {
             End::Succeeded { output, .. } => Some(output),
             End::Failed(_) => None,
         }

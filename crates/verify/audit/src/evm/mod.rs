@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use alloy_primitives::B256;
 pub(crate) use history::History;
 pub(crate) use holds::Footprint;
-pub(crate) use machine::{End, Machine, Message, Rules};
+pub(crate) use machine::{End, Machine, Message, Rules, transactions_of, unmet_expectation};
 pub(crate) use reads::Read;
 pub(crate) use replay::{Mint, Replay};
 use sb_eth::BlockTime;

@@ -8,7 +8,7 @@ use sb_contracts::{Tickets, tickets_address, write_genesis_in};
 use sb_eth::{BlockHead, BlockTime, Included, Transactions, chain_id, genesis};
 use sb_protocol::{Block, Bundle, BundleId, Hasher, Name};
 
-use super::{Chain, End, History, Landed, Machine, Mark, Message, Rules, roots, ties::Ties};
+use super::{Chain, End, History, Landed, Machine, Mark, Message, Rules, roots, ties::Ties, transactions_of};
 use crate::{EthBlocks, Map, Promise, audit::Audit, files::damaged, findings::Gap, index::Watch};
 
 /// The state root is worked out from nothing. Up to so many words that is done for every block that changes any.
@@ -201,6 +201,9 @@ impl<'a> Replay<'a> {
             self.note_reverted(id);
             return self.broken(Promise::NoReverts, Some(id), "has a transaction of it that fails on replay");
         };
+        if machine.liberties().found_no_code && !self.audit.setting.allowances.before_format_11 {
+            self.broken(Promise::NeverHalf, Some(id), "has a call of it that found no contract");
+        }
         let state = machine.overlay_mut();
         let (writes, codes) = (std::mem::take(&mut state.writes), std::mem::take(&mut state.codes));
         drop(machine);
@@ -224,7 +227,7 @@ impl<'a> Replay<'a> {
     fn note_hold(&mut self, bundle: &Bundle) {
         let mut footprint = self.chain.holds.remove(&self.sealed_height).unwrap_or_default();
         let mut machine = self.chain.machine_at(self.position());
-        let has_succeeded = bundle.part(self.ledger).all(|(_, step)| {
+        let has_succeeded = transactions_of(bundle, self.ledger).all(|(_, step)| {
             let end = Message::of_step(bundle, step, &self.chain.rules).map(|message| machine.send(message));
             matches!(end, Ok(End::Succeeded { .. }))
         });

@@ -7,7 +7,7 @@ use indexmap::IndexMap;
 use sb_eth::{Executed, StepCall, StepSignature, to_eth};
 use sb_protocol::{BundleId, CheckedBundle, Name, action};
 
-use super::{Message, Rules};
+use super::{Message, Rules, transactions_of, unmet_expectation};
 
 /// A part or a single of the sealed chain, of which some steps have not been met in an `eth_` block.
 struct Awaited {
@@ -44,7 +44,7 @@ impl Ties {
         }
         let awaited = self.awaited.get_mut(&id).ok_or("is void, repeated or not yet in the sealed chain")?;
         let (part, height) = (Arc::clone(&awaited.bundle), awaited.height);
-        let mut steps = part.bundle.part(ledger).skip(awaited.steps_met);
+        let mut steps = transactions_of(&part.bundle, ledger).skip(awaited.steps_met);
         let (step_number, step) = steps.next().ok_or("has no step on this ledger")?;
         awaited.steps_met += 1;
         match steps.next() {
@@ -69,6 +69,9 @@ impl Ties {
             }
             (Some(_), None) => false,
         };
+        if unmet_expectation(&part.bundle, step_number, &executed.logs).is_some() {
+            return Err("lacks a log that the bundle expects");
+        }
         (is_as_signed && executed.from == to_eth(step.from))
             .then_some(message)
             .ok_or("is not what was signed")

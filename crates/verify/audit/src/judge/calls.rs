@@ -40,6 +40,10 @@ impl Judge<'_> {
         let Some(body) = known.body.filter(|_| !known.is_refusable) else { return Ok(()) };
         let is_true = match refusal {
             Refusal::Overloaded { .. } => true,
+            Refusal::NotSwitched { .. } => {
+                audit.setting.allowances.before_format_11
+                    && audit.record.sent.get(body)?.signed.bundle.steps.iter().any(|it| it.expects_log())
+            }
             Refusal::Denied => audit.setting.allowances.never_policy,
             Refusal::Expired => {
                 let ahead_ms = audit.ahead_ms(&id, call.asked_ms, call.answered_ms);

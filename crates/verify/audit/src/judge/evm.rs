@@ -9,7 +9,7 @@ use sb_protocol::{Bundle, Failure, Name, Reason, Step, action};
 use super::Judge;
 use crate::{
     Call, EthSeen, Promise, RawAnswer,
-    evm::{Chain, End, Machine, Message},
+    evm::{Chain, End, Machine, Message, transactions_of, unmet_expectation},
 };
 
 /// A step that takes more gas than this, beside that for its data, may have run out of fuel.
@@ -135,7 +135,8 @@ fn fails_as_blamed(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &B
     };
     let stop = first_failure(machine, chain, ledger, blame);
     let is_reached = stop.is_none_or(|stop| stop.step >= failure.step);
-    let is_issuers = ![action::CALL, action::TRANSFER, action::RAW].contains(&step.action);
+    let is_issuers =
+        ![action::CALL, action::TRANSFER, action::RAW, action::EXPECT_LOG].contains(&step.action);
     match failure.reason {
         _ if stop == Some(failure) => true,
         Reason::NotIssuer => is_issuers && stop == Some(Failure { reason: Reason::Reverted, ..failure }),
@@ -159,7 +160,7 @@ fn fails_as_blamed(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &B
 
 /// Runs the blamed part until a step fails.
 fn first_failure(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &Blame) -> Option<Failure> {
-    blame.bundle.part(ledger).find_map(|(number, step)| {
+    transactions_of(blame.bundle, ledger).find_map(|(number, step)| {
         let end = Message::of_step(blame.bundle, step, &chain.rules).map(|mut message| {
             if blame.failure == Failure::at(number, ledger, Reason::Reverted) {
                 let heavy_gas = HEAVY_GAS + MOST_GAS_PER_BYTE * message.env.data.len() as u64;
@@ -167,8 +168,14 @@ fn first_failure(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &Bla
             }
             machine.send(message)
         });
+        let no_code = Failure::at(number, ledger, Reason::NotFound);
         match end {
-            Ok(End::Succeeded { .. }) => None,
+            // Whether that is a failure depends on the format, so it counts only where it is blamed.
+            Ok(End::Succeeded { .. }) if machine.liberties().found_no_code && blame.failure == no_code => {
+                Some(no_code)
+            }
+            Ok(End::Succeeded { logs, .. }) => unmet_expectation(blame.bundle, number, &logs)
+                .map(|it| Failure::at(it, ledger, Reason::Reverted)),
             Ok(End::Failed(reason)) | Err(reason) => Some(Failure::at(number, ledger, reason)),
         }
     })

@@ -4,7 +4,7 @@ use sb_protocol::{
     Address, Bundle, Name, Network, Step,
     action::{
         BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CALL, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
-        CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
+        CREATE_NUMBERED_EVENT, DELIST, EARN, EXPECT_LOG, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
         NAME_ISSUER, OPEN_SALE, RAW, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT,
         SET_PRICE, TRANSFER,
         kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
@@ -41,7 +41,9 @@ pub(crate) fn defect(bundle: &Bundle, network: &Network) -> Option<(Promise, &'s
     if bundle.steps.iter().any(|step| step.is_reference() && !is_on_its_keeper(step, network)) {
         return Some((Promise::Once, "has a reference on another ledger than its keeper"));
     }
-    if bundle.check_form(network).is_err() {
+    if bundle.check_form(network).is_err()
+        || bundle.ledgers().into_iter().any(|it| bundle.check_expected_logs(it).is_err())
+    {
         return Some((Promise::Validity, "is malformed"));
     }
     let breaks_rules = |step: &Step| {
@@ -75,6 +77,7 @@ fn fits(step: &Step, kind: Name) -> bool {
     let fields = match (kind, step.action) {
         (EVM, CALL) if step.payment != 0 => TO | DATA | PAYMENT,
         (EVM, CALL | RAW) => TO | DATA,
+        (EVM, EXPECT_LOG) if !step.data.is_empty() => TO | DATA,
         (PAYMENTS | LOYALTY, TRANSFER | ISSUE) | (EVM, TRANSFER) => TO,
         (PAYMENTS | LOYALTY, RUN_PROGRAMME) => TERMS,
         (PAYMENTS | LOYALTY, EARN) => PAYMENT,
@@ -100,7 +103,7 @@ fn fits(step: &Step, kind: Name) -> bool {
         && uses(ACCEPTS) != step.accepts.is_empty()
         && match step.action {
             GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE | RAW
-            | REFERENCE => step.amount == 0,
+            | REFERENCE | EXPECT_LOG => step.amount == 0,
             EARN | SET_LIMIT | CALL => true,
             _ => step.amount != 0,
         }

@@ -6,7 +6,7 @@ mod singles;
 
 use std::{collections::BTreeMap, mem::replace};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, Log};
 use sb_eth::{BlockTime, Executed};
 use sb_evm::{Changes, Config, Evm, Fault, Held, MemoryWorld, Verdict, World};
 use sb_protocol::{BundleId, CheckedBundle, Step, wire};
@@ -86,6 +86,24 @@ impl History {
         self.open.iter().map(|part| part.bundle.id).collect()
     }
 
+    /// The format that the ledger's log has come to.
+    pub fn format(&self) -> u16 {
+        self.evm.config().format
+    }
+
+    /// Switches the ledger to a later format.
+    pub fn switch_to(&mut self, format: u16) {
+        self.evm.set_format(format);
+        self.twin.iter_mut().for_each(|twin| twin.set_format(format));
+        self.tally.add("switches beside open parts", !self.open.is_empty());
+    }
+
+    /// What the last of these steps would log in the next block, if they were all that ran.
+    pub(crate) fn logs_of_last(&self, steps: &[Step]) -> Vec<Log> {
+        let mut run = self.settled.run(&steps::single(0, steps.to_vec()), self.block);
+        run.after.ok().and(run.receipts.pop()).map(|receipt| receipt.logs).unwrap_or_default()
+    }
+
     /// Restarts the ledger from the bytes of its claims.
     pub fn restart(&mut self) {
         let stored = self
@@ -140,7 +158,13 @@ impl History {
             }
             Verdict::No(rejection) if rejection.fault != Fault::OutOfFuel => {
                 self.tally.add("sure failures beside open parts", !self.open.is_empty());
-                let failures = self.fates.iter().map(|fate| fate.run(bundle, self.block).after.err());
+                self.tally
+                    .add("calls that find no contract", matches!(rejection.fault, Fault::NoContract(_)));
+                self.tally.add("logs that are missing", rejection.fault == Fault::LogMissing);
+                let failures = self
+                    .fates
+                    .iter()
+                    .map(|fate| fate.run(bundle, self.block).in_format(self.format()).after.err());
                 let failures: Vec<_> = failures.collect::<Option<_>>().ok_or(Breach::SureFailureSucceeds)?;
                 let data = match &rejection.fault {
                     Fault::Reverted(data) => Some(data.clone()),

@@ -1,7 +1,7 @@
 //! Checks, holds and settlings.
 
 use sb_evm::{Decided, Verdict};
-use sb_protocol::{BundleId, CheckedBundle};
+use sb_protocol::{BundleId, CheckedBundle, Step};
 
 use super::History;
 use crate::{Breach, fates::Open};
@@ -14,11 +14,11 @@ impl History {
         for (part, verdict) in parts.iter().zip(&verdicts) {
             if *verdict == Verdict::Yes {
                 self.count_hold(part.id);
-                self.open.push(Open {
-                    bundle: part.clone(),
-                    block,
-                    path: self.settled.run(part, block).path.digest,
-                });
+                let run = self.settled.run(part, block).in_format(self.format());
+                Breach::HeldPartFails.unless(run.after.is_ok())?;
+                self.tally
+                    .add("parts held that expect a log", part.bundle.steps.iter().any(Step::expects_log));
+                self.open.push(Open { bundle: part.clone(), block, path: run.path.digest });
                 self.try_fates()?;
             } else {
                 self.check_refusal(part, verdict)?;

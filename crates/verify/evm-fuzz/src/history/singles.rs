@@ -45,7 +45,7 @@ impl History {
     }
 
     fn land(&mut self, single: &CheckedBundle) -> Result<Vec<Receipt>, Breach> {
-        let Run { path, receipts, after } = self.settled.run(single, self.block);
+        let Run { path, receipts, after, .. } = self.settled.run(single, self.block).in_format(self.format());
         let after = after.map_err(|_| Breach::WrongReceipts)?;
         Breach::CapPassed.unless(!self.settled.is_outgrown_by(&after))?;
         // A single needs no margin of gas. So in another fate it may run out, or pay another fee before a later step.

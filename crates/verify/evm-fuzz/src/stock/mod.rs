@@ -11,7 +11,7 @@ use revm::{
     bytecode::Bytecode,
     state::{AccountInfo, EvmState},
 };
-pub(crate) use run::{Receipt, Run, raw_fields};
+pub(crate) use run::{Receipt, Run, raw_fields, words_of};
 use sb_eth::{
     Settings, authority,
     genesis::{self, Entry},

@@ -8,11 +8,12 @@ use alloy_primitives::{Address, B256, Bytes, Log, TxKind, U256};
 use revm::{
     Context, InspectEvm, MainBuilder, MainContext,
     context::{BlockEnv, CfgEnv, TxEnv, result::ExecutionResult},
+    precompile::Precompiles,
     primitives::hardfork::SpecId,
 };
 use sb_eth::{BLOCK_GAS_LIMIT, BlockTime, Call, Executed, STEP_GAS, StepCall, authority, payments, to_eth};
 use sb_evm::Key;
-use sb_protocol::{BundleId, CheckedBundle, Payment, Step, action};
+use sb_protocol::{BundleId, CheckedBundle, Payment, Step, action, format::since};
 
 use super::{Stock, path::Path};
 use crate::steps::{CHAIN_ID, GWEI, LEDGER, solidity_data, word};
@@ -24,6 +25,18 @@ pub(crate) struct Run {
     pub(crate) receipts: Vec<Receipt>,
     /// The state after them all.
     pub(crate) after: Result<Stock, Failed>,
+    /// The first `call` that has succeeded only because its data found neither code nor a precompile.
+    idle_step: Option<u8>,
+}
+
+impl Run {
+    /// As a ledger in this `format` judges a bundle that it has not held yet.
+    pub(crate) fn in_format(self, format: u16) -> Self {
+        match self.idle_step.filter(|_| format >= since::CALLS_NEED_CODE) {
+            Some(step) => Self { after: Err(Failed { step, revert_data: None }), ..self },
+            None => self,
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -37,7 +50,7 @@ pub(crate) struct Receipt {
     bundle: BundleId,
     from: Address,
     gas_used: u64,
-    logs: Vec<Log>,
+    pub(crate) logs: Vec<Log>,
 }
 
 impl From<Executed> for Receipt {
@@ -79,7 +92,23 @@ impl Stock {
     pub(crate) fn run(&self, checked: &CheckedBundle, block: BlockTime) -> Run {
         let (mut after, mut path, mut receipts) = (self.clone(), Path::default(), Vec::new());
         let is_part = checked.bundle.only_ledger().is_none();
+        let (mut idle_step, mut unmatched_logs) = (None, Vec::new().into_iter());
         for (number, step) in checked.bundle.part(LEDGER) {
+            if step.action == action::EXPECT_LOG {
+                if unmatched_logs
+                    .any(|log: Log| log.address == to_eth(step.to) && words_of(&log).starts_with(&step.data))
+                {
+                    continue;
+                }
+                return Run {
+                    path,
+                    receipts,
+                    after: Err(Failed { step: number, revert_data: None }),
+                    idle_step,
+                };
+            }
+            let is_idle =
+                step.action == action::CALL && !step.data.is_empty() && !after.can_run(to_eth(step.to));
             let (payment, has_nonce) = (checked.bundle.payment_of(step), step.action == action::RAW);
             let result = after.send(Message { env: self.env_of(step), payment, has_nonce }, block, &mut path);
             let is_true = |output: &Bytes| output[..] == B256::with_last_byte(1)[..];
@@ -94,16 +123,27 @@ impl Stock {
                         && (step.action != action::TRANSFER || it.output().is_some_and(is_true)) =>
                 {
                     let (bundle, from, gas_used) = (checked.id, to_eth(step.from), it.tx_gas_used());
+                    idle_step = idle_step.or(is_idle.then_some(number));
+                    unmatched_logs = it.logs().to_vec().into_iter();
                     receipts.push(Receipt { bundle, from, gas_used, logs: it.into_logs() });
                 }
                 other => {
                     let revert_data =
                         other.filter(|it| !it.is_success()).and_then(ExecutionResult::into_output);
-                    return Run { path, receipts, after: Err(Failed { step: number, revert_data }) };
+                    return Run {
+                        path,
+                        receipts,
+                        after: Err(Failed { step: number, revert_data }),
+                        idle_step,
+                    };
                 }
             }
         }
-        Run { path, receipts, after: Ok(after) }
+        Run { path, receipts, after: Ok(after), idle_step }
+    }
+
+    fn can_run(&self, account: Address) -> bool {
+        !self.get(Key::Code(account)).is_zero() || Precompiles::osaka().contains(&account)
     }
 
     fn may_deploy(&self, account: Address) -> bool {
@@ -183,6 +223,11 @@ impl Stock {
         self.commit(done.state);
         Some(done.result)
     }
+}
+
+/// A log's topics, and then its data.
+pub(crate) fn words_of(log: &Log) -> Vec<u8> {
+    log.topics().iter().flat_map(|topic| topic.0).chain(log.data.data.iter().copied()).collect()
 }
 
 /// The transaction of a `raw` step.

@@ -28,5 +28,13 @@ mod slow {
         ] {
             assert!(tally.0[event] >= 300, "too few {event}: {tally:?}");
         }
+        for event in [
+            "switches beside open parts",
+            "parts held that expect a log",
+            "logs that are missing",
+            "calls that find no contract",
+        ] {
+            assert!(tally.0[event] >= 50, "too few {event}: {tally:?}");
+        }
     }
 }

@@ -162,6 +162,8 @@ fn setting(network: Arc<Network>, genesis: Arc<Genesis>, share: Share, clock_err
     let allowances = Allowances {
         client_clocks_ms: if share.count > 1 { clock_error_ms } else { 0 },
         group_clocks_ms: GROUP_CLOCK_ERROR_MS + clock_error_ms + network.delay_ms,
+        // A gateway does not tell its clients which formats the network has used.
+        before_format_11: true,
         ..Allowances::default()
     };
     Setting { network, genesis, allowances }

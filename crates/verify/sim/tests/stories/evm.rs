@@ -343,7 +343,9 @@ fn a_backlog_that_is_too_large_for_one_check_lands_in_order() {
 fn singles_beyond_what_the_engine_can_run_in_a_cut_are_refused_before_they_are_saved() {
     let mut story = Story::start(0, network(), genesis(2, 1));
     // Such a one weighs 101, so those like it have room for a fiftieth of the bound. A built-in ledger would take all.
-    let heavy = vec![Step::call(CASH, address(1), SHOP, vec![0; 100 * 256])];
+    let mut question = Money::totalSupplyCall {}.abi_encode();
+    question.resize(100 * 256, 0);
+    let heavy = vec![Step::call(CASH, address(1), from_eth(MONEY), question)];
     let singles = Vec::from_iter((0..30).map(|_| story.sign(&Story::user(1), 60, heavy.clone())));
     story.wait_until_slot_age(300);
     let saved = story.send_all(&singles);

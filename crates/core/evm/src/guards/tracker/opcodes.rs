@@ -1,6 +1,6 @@
 //! What each opcode does to the tags. One that is not named here pins all its operands.
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, B256, U256};
 use revm::{
     bytecode::opcode::{self as op, OPCODE_INFO},
     interpreter::{
@@ -15,7 +15,11 @@ use super::{
     memory::{Piece, Shadow, Span},
     words::{Comparison, Tag, Word, Words},
 };
-use crate::{Key, guards::claims::KeyOp, machine::state::State};
+use crate::{
+    Key,
+    guards::claims::KeyOp,
+    machine::{expected_log::ExpectedLog, state::State},
+};
 
 /// How many words of the stack each opcode reads.
 const OPERANDS: [u8; 256] = {
@@ -153,6 +157,32 @@ impl Tracker {
         FOLLOWING_FUEL + (self.frame.pieces() / PIECES_PER_FUEL) as u64
     }
 
+    /// Pins the words that are compared, if the log that is about to be emitted may be one of the `expected`. It then
+    /// is so in every fate, or in none. Returns the fuel for that.
+    pub(crate) fn keep_log(&mut self, interpreter: &Interpreter, expected: &[ExpectedLog]) -> u64 {
+        let (operands, count) =
+            (Operands(interpreter.stack.data()), usize::from(interpreter.bytecode.opcode() - op::LOG0));
+        let height = operands.0.len();
+        // With too few operands the frame halts.
+        if height < 2 + count || Bug::EvmExpectedLogVaries.is_planted() {
+            return 0;
+        }
+        let topics = Vec::from_iter((0..count).map(|topic| B256::from(operands.value(2 + topic))));
+        let candidates =
+            expected.iter().filter(|it| it.data_after(interpreter.input.target_address, &topics).is_some());
+        let bytes = candidates.map(|it| it.words.len()).max().unwrap_or(0);
+        self.words.cause = Cause::ExpectedLog;
+        for topic in 0..count.min(bytes / 32) {
+            self.words.pin(self.frame.stack.get(height - 3 - topic).copied().unwrap_or_default());
+        }
+        let data = operands.span(0, 1);
+        let compared = Span::at(data.start, data.len().min(bytes.saturating_sub(32 * count) as u64));
+        for piece in self.frame.memory.pieces(compared) {
+            self.words.pin(piece.tag);
+        }
+        FOLLOWING_FUEL * expected.len() as u64 + (self.frame.pieces() / PIECES_PER_FUEL) as u64
+    }
+
     /// Follows the opcodes that write memory, or pass it to another frame.
     fn copy_bytes(&mut self, code: u8, operands: &Operands, stored: Tag) {
         let frame = &mut self.frame;
@@ -275,7 +305,7 @@ fn calculate(words: &mut Words, code: u8, a: Word, b: Word) -> Tag {
         op::EQ => words.compare(Comparison::Equal(a, b)),
         op::ISZERO => words.keep_side(a, U256::ZERO),
         op::JUMPI => words.keep_side(b, U256::ZERO),
-        // Logs may vary.
+        // Logs may vary, but for those that a step expects.
         op::LOG0..=op::LOG4 => {}
         _ => {
             words.pin(a.tag);

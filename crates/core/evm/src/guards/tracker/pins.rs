@@ -41,6 +41,8 @@ pub enum Cause {
     BalanceAfterFee,
     /// It paid an account whose balance might overflow.
     HugeBalance,
+    /// It put the word in a log that a step expects.
+    ExpectedLog,
 }
 
 impl fmt::Display for Pin {
@@ -69,6 +71,7 @@ impl fmt::Display for Pin {
             Cause::LittleMoney => "a signer has barely enough for the fees.",
             Cause::BalanceAfterFee => "it reads a balance from which an earlier step paid its fee.",
             Cause::HugeBalance => "it pays an account whose balance might overflow.",
+            Cause::ExpectedLog => "an `expect-log` step names a word that depends on the exact value.",
         })
     }
 }
