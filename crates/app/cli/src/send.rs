@@ -188,6 +188,7 @@ async fn simulate(client: &Client, bundle: Bundle, format: Format) -> Result<Exi
         None => ("it would succeed".into(), ExitCode::SUCCESS),
         Some(failure) => (format!("it would fail: {}", failure_in_words(failure)), ExitCode::FAILURE),
     };
+    text.extend(simulation.cause.iter().map(|cause| format!("\ncause: {cause}")));
     text.extend(simulation.revert_data.iter().map(|data| format!("\nrevert data: {data}")));
     for (ledger, reasons) in &simulation.not_shared {
         text += &format!("\nonly one such bundle can land on {ledger} in a slot: {}", reasons.join("; "));

@@ -202,6 +202,8 @@ pub enum Answer {
     Logs(Vec<LocatedLog>),
     Landed(bool),
     Unanswerable(Unanswerable),
+    /// From format 11: an [`Answer::Simulated`] that has a [`Simulation::cause`].
+    SimulatedWithCause(Simulation, String),
 }
 
 /// Why a query has no other answer.
@@ -281,6 +283,31 @@ pub struct Simulation {
     pub revert_data: Bytes,
     /// Why two parts like it could not be open at once, in words for the contract's author. Empty if they could.
     pub not_shared: Vec<String>,
+    /// Why it would fail, in words, unless a contract reverts. Format 10 has no room for it, so it travels beside the rest.
+    #[serde(skip)]
+    pub cause: Option<String>,
+}
+
+impl From<Simulation> for Answer {
+    fn from(mut simulation: Simulation) -> Self {
+        match simulation.cause.take() {
+            Some(cause) => Self::SimulatedWithCause(simulation, cause),
+            None => Self::Simulated(simulation),
+        }
+    }
+}
+
+impl Answer {
+    /// The simulation that it was made from, if any.
+    pub fn into_simulation(self) -> Option<Simulation> {
+        match self {
+            Self::Simulated(simulation) => Some(simulation),
+            Self::SimulatedWithCause(simulation, cause) => {
+                Some(Simulation { cause: Some(cause), ..simulation })
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A block.

@@ -7,7 +7,7 @@ use revm::{
     bytecode::opcode::OpCode,
     context::result::{EVMError, InvalidTransaction},
 };
-use sb_protocol::Reason;
+use sb_protocol::{Reason, format::since};
 
 /// The answer for a single or a part.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -80,18 +80,24 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// The reason that a status gives.
-    pub fn reason(&self) -> Reason {
+    /// The reason that a status gives in this `format`.
+    pub fn reason(&self, format: u16) -> Reason {
         match self {
             Self::Reverted(_)
             | Self::Halted(_)
             | Self::TransferNotTrue
             | Self::PaymentNotClaimed
-            | Self::LogMissing
-            | Self::OutOfFuel
+            | Self::LogMissing => Reason::Reverted,
+            Self::OutOfFuel
             | Self::NoRandomness
             | Self::NotInPart { .. }
-            | Self::UnsupportedPrecompile(_) => Reason::Reverted,
+            | Self::UnsupportedPrecompile(_) => {
+                if format >= since::EVM_CAUSES {
+                    Reason::RuleBroken
+                } else {
+                    Reason::Reverted
+                }
+            }
             Self::InsufficientFunds => Reason::InsufficientFunds,
             Self::NonceTooLow { .. } => Reason::AlreadyExists,
             Self::NonceTooHigh { .. } | Self::Invalid(_) | Self::Panicked => Reason::RuleBroken,

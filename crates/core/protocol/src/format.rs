@@ -17,6 +17,8 @@ pub mod since {
     pub const NO_EMPTY_ACCEPTS: u16 = 11;
     /// Gateways keep the cursors of Ethereum's installed filters at the ledger's leader too.
     pub const SHARED_CURSORS: u16 = 11;
+    /// What an EVM ledger refuses to run fails as `rule_broken`, and a simulation gives the cause of a failure.
+    pub const EVM_CAUSES: u16 = 11;
     /// A `call` with data fails if it finds neither code nor a precompile.
     pub const CALLS_NEED_CODE: u16 = 11;
     /// A bundle may have `expect-log` steps.

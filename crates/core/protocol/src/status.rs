@@ -67,7 +67,7 @@ reasons! {
     MoneyNotAccepted = "money_not_accepted",
     /// A balance would pass 2^53 - 1.
     Overflow = "overflow",
-    /// A rule of a ledger's own kind said no, or an EVM ledger cannot run such a transaction or part.
+    /// A rule of a ledger's own kind said no, or an EVM ledger cannot run such a transaction or part. `sb_simulate` then gives the cause.
     RuleBroken = "rule_broken",
     /// The ledger's issuer has not granted the signer the right to create events, items, programmes and contracts.
     NotAuthorised = "not_authorised",

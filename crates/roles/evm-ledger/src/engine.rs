@@ -243,8 +243,8 @@ impl Engine for EvmEngine {
     }
 
     fn tells_of_state(&self, answer: &[u8]) -> bool {
-        use sb_eth::Answer::{Code, Ran, Simulated, Word};
-        matches!(wire::decode(answer), Ok(Word(_) | Code(_) | Ran(_) | Simulated(_)))
+        use sb_eth::Answer::{Code, Ran, Simulated, SimulatedWithCause, Word};
+        matches!(wire::decode(answer), Ok(Word(_) | Code(_) | Ran(_) | Simulated(_) | SimulatedWithCause(..)))
     }
 
     fn has_forgotten(&self, question: &[u8]) -> bool {
@@ -355,7 +355,9 @@ impl EvmEngine {
         let failed = |step, reason| Some(Failure::at(step, self.evm.config().ledger, reason));
         match verdict {
             Verdict::Yes => None,
-            Verdict::No(rejection) => failed(rejection.step, rejection.fault.reason()),
+            Verdict::No(rejection) => {
+                failed(rejection.step, rejection.fault.reason(self.evm.config().format))
+            }
             _ if single.may_wait => None,
             Verdict::Depends if is_early => failed(1, Reason::NotFound),
             Verdict::Depends => failed(1, Reason::Held),
@@ -366,9 +368,10 @@ impl EvmEngine {
     fn for_builder(&self, parts: &[&CheckedBundle], verdicts: Vec<Verdict>) -> Vec<PartVerdict> {
         let convert = |(part, verdict): (&&CheckedBundle, Verdict)| match verdict {
             Verdict::Yes => PartVerdict::Yes,
-            Verdict::No(rejection) => {
-                PartVerdict::No { step: rejection.step, reason: rejection.fault.reason() }
-            }
+            Verdict::No(rejection) => PartVerdict::No {
+                step: rejection.step,
+                reason: rejection.fault.reason(self.evm.config().format),
+            },
             Verdict::Depends => {
                 let first = part.bundle.part(self.evm.config().ledger).next();
                 first.map_or(PartVerdict::Untried, |(step, _)| PartVerdict::Depends { step })

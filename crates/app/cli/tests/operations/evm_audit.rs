@@ -61,6 +61,7 @@ const LIES: &[(&str, Lie)] = &[
     ("was never true", |it| it.fail_another_checkout(Reason::Reverted)),
     ("was never true", |it| it.fail_another_checkout(Reason::InsufficientFunds)),
     ("was never true", |it| it.fail_another_checkout(Reason::NotFound)),
+    ("was never true", |it| it.fail_another_checkout(Reason::RuleBroken)),
     ("was never true", History::miss_a_log_that_is_emitted),
     ("lacks a log that the bundle expects", |it| {
         it.rewrite_checkout(|steps| steps.push(expectation(&steps[1], [1; 32])))

@@ -3,7 +3,7 @@
 use alloy_primitives::{Bytes, U256};
 use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 use sb_eth::{BlockTime, Call, Outcome, Simulation};
-use sb_protocol::{Bundle, CheckedBundle, Failure};
+use sb_protocol::{Bundle, CheckedBundle, Failure, format::since};
 
 use super::{Evm, fit, singles::admit, verdict_on_stop};
 use crate::{
@@ -101,6 +101,7 @@ impl Evm {
         bundle: &Bundle,
         max_work_us: u64,
     ) -> Reading<Simulation> {
+        let format = self.config.format;
         self.read(world, block, max_work_us, |machine, budget| {
             match self.try_alone(machine, bundle, budget).map_err(|verdict| with_cause(machine, verdict)) {
                 Ok(pins) => Some(Simulation {
@@ -108,7 +109,13 @@ impl Evm {
                     ..Simulation::default()
                 }),
                 Err(Verdict::No(rejection)) => Some(Simulation {
-                    failure: Some(Failure::at(rejection.step, self.config.ledger, rejection.fault.reason())),
+                    failure: Some(Failure::at(
+                        rejection.step,
+                        self.config.ledger,
+                        rejection.fault.reason(format),
+                    )),
+                    cause: (format >= since::EVM_CAUSES && !matches!(rejection.fault, Fault::Reverted(_)))
+                        .then(|| rejection.fault.to_string()),
                     revert_data: if let Fault::Reverted(data) = rejection.fault {
                         data
                     } else {

@@ -103,3 +103,26 @@ fn a_read_with_too_little_time_gives_no_answer_rather_than_another() {
         assert_eq!(reading.answer, whole.answer.clone().filter(|_| !reading.needs_longer));
     }
 }
+
+#[test]
+fn what_the_ledger_refuses_to_run_has_broken_a_rule_and_a_simulation_says_which() {
+    use alloy_primitives::hex;
+    use sb_protocol::Reason::{Reverted, RuleBroken};
+    for (code, cause) in [
+        (&hex!("5f 40")[..], "may not run BLOCKHASH"),
+        (&hex!("5f5f5f f0"), "may not run CREATE"),
+        (&hex!("5f5f5f5f 6005 5a fa"), "is not supported"),
+        (&hex!("5b 5f54 50 5f 56"), "more fuel"),
+    ] {
+        let mut ledger = Ledger::small();
+        ledger.world.set_code(CONTRACT, code.to_vec().into());
+        let part = ledger.part([ledger.poke(0, &[])]);
+        for (format, reason) in [(10, Reverted), (11, RuleBroken)] {
+            ledger.evm.set_format(format);
+            let simulation =
+                ledger.evm.simulate(&ledger.world, ledger.block, &part.bundle, u64::MAX).answer.unwrap();
+            assert_eq!(simulation.failure.unwrap().reason, reason, "{cause}");
+            assert_eq!(simulation.cause.map(|it| it.contains(cause)), (format == 11).then_some(true));
+        }
+    }
+}

@@ -76,7 +76,7 @@ impl EvmEngine {
     }
 
     pub(super) fn simulate(&self, bundle: &Bundle, max_work_us: u64) -> Queried {
-        queried(self.evm.simulate(&self.present(), self.next_block(), bundle, max_work_us), Answer::Simulated)
+        queried(self.evm.simulate(&self.present(), self.next_block(), bundle, max_work_us), Answer::from)
     }
 
     fn read_at(&self, store: &Store, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {

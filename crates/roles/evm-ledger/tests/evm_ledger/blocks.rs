@@ -251,7 +251,7 @@ fn no_read_of_the_present_sees_the_time_while_that_is_behind() {
     assert!(is_refused(&ledger, Query::Call { call: call(), at: At::Finalized }));
     assert!(is_refused(&ledger, Query::Estimate { call: call() }));
     assert!(!is_refused(&ledger, Query::Call { call: call(), at: At::Number(2) }));
-    let Ok(sb_eth::Answer::Simulated(simulated)) = ledger.ask(Query::Simulate { bundle }) else { panic!() };
+    let simulated = ledger.ask(Query::Simulate { bundle }).unwrap().into_simulation().unwrap();
     assert_eq!(simulated.failure, Some(sb_protocol::Failure::at(3, LEDGER, sb_protocol::Reason::TooBusy)));
 
     ledger.max_leap_ms = u64::MAX;

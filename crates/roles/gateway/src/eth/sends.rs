@@ -289,7 +289,9 @@ fn words_for(reason: Reason) -> &'static str {
         Reason::AlreadyExists => "nonce too low",
         Reason::NotFound => "nonce too high: send the same bytes again once the earlier nonces have landed",
         Reason::InsufficientFunds => "insufficient funds for gas * price + value",
-        Reason::RuleBroken => "invalid transaction: check its gas limit and its fees",
+        Reason::RuleBroken => {
+            "the ledger cannot run it: check its gas limit and its fees, or ask `eth_call` for the cause"
+        }
         Reason::NotAuthorised => "the sender has no grant to deploy contracts",
         Reason::StateFull => "the ledger's state is at its cap",
         Reason::Held => {

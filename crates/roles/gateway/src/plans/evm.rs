@@ -41,7 +41,8 @@ pub(super) fn simulation(
     ledger: Name,
     response: Response,
 ) -> Result<(AsOf, Simulation), ApiError> {
-    let (as_of, Answer::Simulated(simulation)) = decode(response)? else { return Err(MISFIT) };
+    let (as_of, answer) = decode(response)?;
+    let simulation = answer.into_simulation().ok_or(MISFIT)?;
     let is_own = simulation.failure.is_none_or(|failure| {
         failure.ledger == Some(ledger) && bundle.part(ledger).any(|(number, _)| failure.step == Some(number))
     });

@@ -85,7 +85,7 @@ fn judge(
 /// The bundle fails as its earliest failing step does.
 fn add(whole: &mut Simulation, ledger: Name, part: sb_eth::Simulation) {
     if let Some(failure) = part.failure.filter(|it| whole.failure.is_none_or(|known| it.step < known.step)) {
-        whole.failure = Some(failure);
+        (whole.failure, whole.cause) = (Some(failure), part.cause);
         let has_reverted = failure.reason == Reason::Reverted || !part.revert_data.is_empty();
         whole.revert_data = has_reverted.then(|| part.revert_data.0.into());
     }

@@ -142,6 +142,8 @@ pub(crate) struct Liberties {
     pub(crate) used_what_is_left_out: bool,
     /// It named a payment, and never called the predeploy to claim it.
     pub(crate) left_a_payment: bool,
+    /// It halted for lack of gas, or reverted with less than a sixteenth left, as it does when an inner call has run out.
+    pub(crate) ran_out_of_gas: bool,
     /// The last one was a `call` with data, and found neither code nor a precompile.
     pub(crate) found_no_code: bool,
 }
@@ -193,7 +195,7 @@ impl<'a> Machine<'a> {
         if is_raw && U256::from(env.nonce) > self.overlay_mut().read(Key::Nonce(env.caller)) {
             return End::Failed(Reason::NotFound);
         }
-        let (context, sender) = (&mut self.0.ctx, env.caller);
+        let (context, sender, gas_limit) = (&mut self.0.ctx, env.caller, env.gas_limit);
         context.cfg.disable_nonce_check = !is_raw;
         for (slot, word) in payment.into_iter().flatten().enumerate() {
             let storage = &mut context.journaled_state.inner.transient_storage;
@@ -202,6 +204,8 @@ impl<'a> Machine<'a> {
         let mut ran = match self.0.transact(env) {
             Ok(ran) if ran.result.is_success() => ran,
             Ok(ran) => {
+                self.overlay_mut().liberties.ran_out_of_gas |=
+                    ran.result.tx_gas_used() > gas_limit - gas_limit / 16;
                 self.overlay_mut().note_liberties(&ran.state);
                 return End::Failed(Reason::Reverted);
             }

@@ -114,7 +114,7 @@ impl Judge<'_> {
                 let open = Vec::from_iter(open.filter_map(|block| chain.holds.get(&block.height)));
                 self.audit.setting.allowances.other_clients
                     || chain.at_some_point(&window, |machine| {
-                        let stop = first_failure(machine, chain, trace.ledger, blame);
+                        let stop = first_failure(machine, chain, trace.ledger, blame, false);
                         let is_raw = blame.bundle.steps[0].action == action::RAW;
                         if is_raw && stop.is_some_and(|stop| stop.reason == Reason::NotFound) {
                             // Only format 9 gives `held` for a gap in nonces.
@@ -123,29 +123,44 @@ impl Judge<'_> {
                         open.iter().any(|it| it.meets(machine) || it.changes_authority())
                     })
             }
-            _ => chain.at_some_point(&window, |machine| fails_as_blamed(machine, chain, trace.ledger, blame)),
+            reason => {
+                let is_old = reason == Reason::Reverted && self.audit.setting.allowances.before_format_11;
+                let may_be_refusal = is_old || reason == Reason::RuleBroken;
+                chain.at_some_point(&window, |machine| {
+                    fails_as_blamed(machine, chain, trace.ledger, blame, may_be_refusal)
+                })
+            }
         }
     }
 }
 
-fn fails_as_blamed(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &Blame) -> bool {
+/// `may_be_refusal` says whether the blamed reason is one that a ledger gives for what it refuses to run.
+fn fails_as_blamed(
+    machine: &mut Machine,
+    chain: &Chain,
+    ledger: Name,
+    blame: &Blame,
+    may_be_refusal: bool,
+) -> bool {
     let Blame { bundle, failure, .. } = *blame;
     let Some((_, step)) = bundle.part(ledger).find(|&(number, _)| failure.step == Some(number)) else {
         return false;
     };
-    let stop = first_failure(machine, chain, ledger, blame);
+    let stop = first_failure(machine, chain, ledger, blame, may_be_refusal);
     let is_reached = stop.is_none_or(|stop| stop.step >= failure.step);
     let is_issuers =
         ![action::CALL, action::TRANSFER, action::RAW, action::EXPECT_LOG].contains(&step.action);
     match failure.reason {
         _ if stop == Some(failure) => true,
         Reason::NotIssuer => is_issuers && stop == Some(Failure { reason: Reason::Reverted, ..failure }),
-        Reason::Reverted => {
+        Reason::Reverted | Reason::RuleBroken => {
             let liberties = machine.liberties();
+            let is_refused = liberties.used_what_is_left_out
+                || liberties.ran_out_of_gas
+                || liberties.deployed && bundle.only_ledger().is_none();
             is_reached
-                && (liberties.used_what_is_left_out
-                    || liberties.left_a_payment
-                    || liberties.deployed && bundle.only_ledger().is_none())
+                && (may_be_refusal && is_refused
+                    || failure.reason == Reason::Reverted && liberties.left_a_payment)
         }
         Reason::NotAuthorised => {
             let deploys =
@@ -158,11 +173,17 @@ fn fails_as_blamed(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &B
     }
 }
 
-/// Runs the blamed part until a step fails.
-fn first_failure(machine: &mut Machine, chain: &Chain, ledger: Name, blame: &Blame) -> Option<Failure> {
+/// Runs the blamed part until a step fails. If the blamed step `may_lack_fuel`, it gets only the gas of a light one.
+fn first_failure(
+    machine: &mut Machine,
+    chain: &Chain,
+    ledger: Name,
+    blame: &Blame,
+    may_lack_fuel: bool,
+) -> Option<Failure> {
     transactions_of(blame.bundle, ledger).find_map(|(number, step)| {
         let end = Message::of_step(blame.bundle, step, &chain.rules).map(|mut message| {
-            if blame.failure == Failure::at(number, ledger, Reason::Reverted) {
+            if may_lack_fuel && blame.failure.step == Some(number) {
                 let heavy_gas = HEAVY_GAS + MOST_GAS_PER_BYTE * message.env.data.len() as u64;
                 message.env.gas_limit = message.env.gas_limit.min(heavy_gas);
             }
