@@ -13,15 +13,16 @@ A checkpoint of format 10 now notes that the time is stale, so that a replica wh
 
 **Test.** `no_read_of_the_present_sees_the_time_while_that_is_behind`.
 
-## What is left
+## Before the first cut
 
-Known issue 150. An independent test of this fix found it on real processes, too late for a change to the nodes. **No fix was tried.**
+An independent test of this fix found a second case on real processes.
 
 **How it showed.** Every node, or only the EVM ledger, was down for 40 s. Calls at `latest` and `finalized`, and estimates, then passed a deadline 35 s after it.
 That lasts only until the ledger's first cut, but every call that waits at a gateway is answered then: up to 42 at one restart.
 
 **Cause.** Only a cut or a batch sets `is_time_stale`. A new leader answers queries before its first cut, with the flag as it was at the crash.
 
-**To try.** Hold or refuse such runs while the last cut is over 10 s behind the leader's clock.
+**Fix.** The engine says whether a run has read the time. If so, and the last cut is over two slots and 2 s behind the leader's clock, the leader keeps the query until the next cut, or says *unavailable* when its patience ends.
+Holding every call would have been simpler, but would take balances out of service whenever a ledger cannot cut. The bound is not the 10 s that block time may leap, since waiting for a cut costs little.
 
-**Expected failure.** `no_call_runs_at_the_time_of_the_crash_before_a_ledgers_first_cut`.
+**Test.** `no_call_runs_at_the_time_of_the_crash_before_a_ledgers_first_cut`, which was an expected failure.

@@ -50,6 +50,8 @@ pub struct Timing {
     pub at_work_ms: u64,
     /// How long a ledger's leader that is elected after the grace gives the builders to find it and offer again.
     pub offer_again_ms: u64,
+    /// For how long after the start of its last cut's slot a ledger lets a read take that for the present time.
+    pub present_ms: u64,
 }
 
 impl Timing {
@@ -132,6 +134,7 @@ impl Network {
             first_pongs_ms: 100 + 2 * delay_ms,
             at_work_ms: 150,
             offer_again_ms: 60 + 2 * delay_ms,
+            present_ms: 2 * slot_ms + 2000 + 8 * delay_ms,
         }
     }
 }

@@ -33,6 +33,8 @@ pub struct Reading<T> {
     pub needs_longer: bool,
     /// About how long it took, by its fuel.
     pub work_us: u64,
+    /// Whether a contract has run `TIMESTAMP`.
+    pub has_read_time: bool,
 }
 
 impl Evm {
@@ -178,12 +180,14 @@ impl Evm {
     ) -> Reading<T> {
         let fuel = (max_work_us.saturating_mul(1000) / NS_PER_FUEL).min(SHARED_BY_SINGLES);
         let mut budget = Budget::new(fuel);
-        let answer = work(&mut Machine::for_read(&self.config, world, block), &mut budget);
+        let mut machine = Machine::for_read(&self.config, world, block);
+        let answer = work(&mut machine, &mut budget);
         let needs_longer = fuel < SHARED_BY_SINGLES && budget.shared < TRACKED_RATE;
         Reading {
             answer: answer.filter(|_| !needs_longer),
             needs_longer,
             work_us: budget.spent * NS_PER_FUEL / 1000,
+            has_read_time: machine.has_read_time(),
         }
     }
 }

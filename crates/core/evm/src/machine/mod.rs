@@ -139,6 +139,11 @@ impl<'w> Machine<'w> {
         self.evm.inspector.tracker.pins(claims)
     }
 
+    /// Whether any watched run has read the time.
+    pub(crate) fn has_read_time(&self) -> bool {
+        self.evm.inspector.has_read_time
+    }
+
     /// The contracts that have logged in the last run.
     pub(crate) fn loggers(&self) -> Vec<Address> {
         let mut loggers: Vec<_> =

@@ -36,6 +36,7 @@ pub(super) struct Watch<'w> {
     pub(super) expected_logs: Vec<ExpectedLog>,
     /// Whether the last message named a payment, and ended without having claimed it.
     pub(super) is_payment_left: bool,
+    pub(super) has_read_time: bool,
 }
 
 impl<'w> Watch<'w> {
@@ -50,6 +51,7 @@ impl<'w> Watch<'w> {
             is_tracking: false,
             expected_logs: Vec::new(),
             is_payment_left: false,
+            has_read_time: false,
         }
     }
 
@@ -89,6 +91,7 @@ impl<'w> Watch<'w> {
             }
             op::DIFFICULTY if !self.config.has_zero_as_randomness() => self.refuse(Fault::NoRandomness),
             op::TIMESTAMP if self.config.is_time_stale => self.refuse(Fault::StaleTime),
+            op::TIMESTAMP => self.has_read_time = true,
             op::BALANCE | op::EXTCODEHASH => state.reads.push(named(0)),
             // Its gas depends on whether the payee is empty, and may run out before the callee's frame starts.
             op::CALL if !operand(2).is_zero() => state.reads.push(named(1)),

@@ -21,7 +21,7 @@ use crate::engine::EvmEngine;
 impl EvmEngine {
     pub(crate) fn answer(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
         let Some(query) = Query::decode(question) else {
-            return Queried { reply: refuse(Unanswerable::Malformed), work_us: 0 };
+            return Queried::from(refuse(Unanswerable::Malformed));
         };
         let reply = match query {
             Query::Info => {
@@ -51,7 +51,7 @@ impl EvmEngine {
             }
             Query::HasLanded { hash } => self.has_landed(store, hash),
         };
-        Queried { reply, work_us: 0 }
+        Queried::from(reply)
     }
 
     /// A link comes after the block of its own height, since that closed at the cut.

@@ -35,7 +35,7 @@ impl EvmEngine {
                 Key::Nonce(address) => Answer::Word(U256::from(account(address).nonce)),
                 Key::Code(address) => Answer::Code(world.code(account(address).code_hash).bytes()),
             };
-            Queried { reply: if evm.may_change(key) { Reply::InDoubt } else { now(answer) }, work_us: 0 }
+            Queried::from(if evm.may_change(key) { Reply::InDoubt } else { now(answer) })
         })
     }
 
@@ -56,7 +56,7 @@ impl EvmEngine {
 
     pub(super) fn money_balance(&self, account: Address, max_work_us: u64) -> Queried {
         let Some(money) = self.evm.config().settings.money else {
-            return Queried { reply: refuse(Unanswerable::NoMoney), work_us: 0 };
+            return Queried::from(refuse(Unanswerable::NoMoney));
         };
         let input = [&BALANCE_OF, &account.into_word()[..]].concat().into();
         let call = Call { to: Some(money.token), input, ..Call::default() };
@@ -95,9 +95,9 @@ impl EvmEngine {
             Some((past, block)) => {
                 // The time of a block that the caller has named is not taken for the present.
                 let config = Config { is_time_stale: false, ..self.evm.config().clone() };
-                read_past(&Evm::new(config), &past, block, read)
+                Queried { has_read_time: false, ..read_past(&Evm::new(config), &past, block, read) }
             }
-            None => Queried { reply: self.refuse_state(store, at), work_us: 0 },
+            None => Queried::from(self.refuse_state(store, at)),
         }
     }
 
@@ -106,7 +106,7 @@ impl EvmEngine {
         let heads = self.heads();
         let wait = if heads.finalized < heads.latest { Reply::InDoubt } else { Reply::NotYet };
         let Some((past, block)) = self.finalized_past() else {
-            return Queried { reply: wait, work_us: 0 };
+            return Queried::from(wait);
         };
         let queried = read_past(&self.evm, &past, block, read);
         if past.is_in_doubt() { Queried { reply: wait, ..queried } } else { queried }
@@ -133,11 +133,15 @@ impl EvmEngine {
 }
 
 fn read_past(evm: &Evm, past: &Past, block: BlockTime, read: impl FnOnce(Scene) -> Queried) -> Queried {
-    let Queried { reply, work_us } = read(Scene { evm, world: past, block });
-    Queried { reply, work_us: work_us * (1 + past.depth() / BLOCKS_PER_LOOKUP) }
+    let queried = read(Scene { evm, world: past, block });
+    Queried { work_us: queried.work_us * (1 + past.depth() / BLOCKS_PER_LOOKUP), ..queried }
 }
 
 fn queried<T>(reading: Reading<T>, answer: impl FnOnce(T) -> Answer) -> Queried {
     let otherwise = if reading.needs_longer { Reply::NeedsLonger } else { Reply::InDoubt };
-    Queried { reply: reading.answer.map(answer).map_or(otherwise, now), work_us: reading.work_us }
+    Queried {
+        reply: reading.answer.map(answer).map_or(otherwise, now),
+        work_us: reading.work_us,
+        has_read_time: reading.has_read_time,
+    }
 }

@@ -104,7 +104,7 @@ pub trait Engine: Send {
 
     /// Answers a gateway's question, which may be any bytes. It gives up after about so much [work](Queried::work_us).
     fn query(&self, _store: &Store, _question: &[u8], _max_work_us: u64) -> Queried {
-        Queried { reply: Reply::Rejected, work_us: 0 }
+        Queried::from(Reply::Rejected)
     }
 
     /// Whether that `answer` to a query tells of its state, so that a follower must give the same before it is sent.
@@ -191,6 +191,14 @@ pub struct Queried {
     /// About how long running contracts or searching has kept the node's thread, by a count of steps and never by a clock.
     /// Queries share a budget of that. A plain look-up counts as 0.
     pub work_us: u64,
+    /// Whether a contract has taken the time of the last cut for the present.
+    pub has_read_time: bool,
+}
+
+impl From<Reply> for Queried {
+    fn from(reply: Reply) -> Self {
+        Self { reply, work_us: 0, has_read_time: false }
+    }
 }
 
 /// An engine's reply to a question.

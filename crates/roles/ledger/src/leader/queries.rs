@@ -110,8 +110,13 @@ impl Queries {
 
     fn ask(&mut self, cx: &mut Context, query: Query) {
         let max_work_us = if query.is_slow { u64::MAX } else { FIRST_TRY_US };
-        let Queried { reply, work_us } = cx.core().engine().query(cx.store(), &query.question, max_work_us);
+        let Queried { reply, work_us, has_read_time } =
+            cx.core().engine().query(cx.store(), &query.question, max_work_us);
         self.owed_us += work_us;
+        // It could pass a deadline that ended during an outage. The next cut brings the time up to date, or marks it stale.
+        if has_read_time && is_last_cut_old(cx) {
+            return self.waiting.push((query, Trouble::Unavailable));
+        }
         if let Reply::Now(answer) = &reply
             && cx.core().engine().tells_of_state(answer)
         {
@@ -171,4 +176,9 @@ impl Queries {
         let is_idle = self.queued.is_empty() && self.waiting.is_empty();
         self.due_ms = (!is_idle).then_some(now_ms + SWEEP_MS);
     }
+}
+
+fn is_last_cut_old(cx: &Context) -> bool {
+    let slot = cx.core().base().map_or(cx.core().sealed_slot(), |base| base.slot);
+    cx.time_ms() > slot * cx.network.slot_ms + cx.network.timing().present_ms
 }

@@ -58,9 +58,9 @@ impl Engine for Reader<Box<dyn Engine>> {
 
     fn query(&self, _: &Store, question: &[u8], _: u64) -> Queried {
         if self.has_forgotten(question) {
-            return Queried { reply: Reply::Rejected, work_us: 0 };
+            return Queried::from(Reply::Rejected);
         }
-        Queried { reply: Reply::Now(if self.is_faulty { "wrong" } else { "right" }.into()), work_us: 0 }
+        Queried::from(Reply::Now(if self.is_faulty { "wrong" } else { "right" }.into()))
     }
 
     fn judge(&self, parts: &[&CheckedBundle]) -> Vec<PartVerdict> {

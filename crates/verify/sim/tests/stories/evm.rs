@@ -485,9 +485,7 @@ fn a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction
     story.ask_eth(CASH, pay(nonce.to(), 1)).unwrap().unwrap();
 }
 
-/// Known issue 150. Journal: journal/bugs/reads-saw-a-stale-time.md.
 #[test]
-#[should_panic(expected = "a call runs at the time of the crash")]
 fn no_call_runs_at_the_time_of_the_crash_before_a_ledgers_first_cut() {
     // Code that returns `TIMESTAMP`.
     let call = Call { input: [0x42, 0x60, 0, 0x52, 0x60, 32, 0x60, 0, 0xf3].into(), ..Call::default() };
