@@ -67,10 +67,16 @@ pub struct EvmGenesis {
 
 impl EvmGenesis {
     /// Checks all of the file at `source`, and keeps a copy of it in the operator's `folder`.
-    pub(crate) fn import(source: &Path, ledger: Name, folder: &Path) -> Result<Self, SetupError> {
+    pub(crate) fn import(
+        source: &Path,
+        network: Name,
+        ledger: Name,
+        folder: &Path,
+    ) -> Result<Self, SetupError> {
         let mut reader = Hashing::open(source, None)?;
         let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let settings = sb_eth::genesis::check(&mut reader, now_s).in_file(source)?;
+        let settings =
+            sb_eth::genesis::check(&mut reader, sb_eth::chain_id(network, ledger), now_s).in_file(source)?;
         if settings.issuer.is_none() {
             tracing::warn!(
                 "{ledger} has no `config.superbuilder.issuer`: nobody can ever grant or raise its cap"

@@ -256,7 +256,7 @@ impl Deployment {
             let genesis = genesis.map(|it| self.file.genesis_of(ledger.name, it));
             genesis.context("without the network's genesis, an EVM ledger needs a file of its own")
         };
-        let prepared = ledger.prepare(&self.operator, self.file.format_number(), genesis)?;
+        let prepared = ledger.prepare(&self.operator, &self.file, genesis)?;
         self.file.evm.insert(ledger.name, prepared);
         self.save_new_ledger(ledger.name).map(|()| added)
     }

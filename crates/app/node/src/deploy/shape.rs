@@ -78,13 +78,15 @@ impl EvmLedger {
     pub(super) fn prepare<G: Borrow<Genesis>>(
         &self,
         operator: &OperatorFolder,
-        format: u16,
+        file: &NetworkFile,
         genesis: impl FnOnce() -> Result<G>,
     ) -> Result<EvmGenesis> {
         Ok(match &self.opening {
-            EvmOpening::File(path) => EvmGenesis::import(path, self.name, operator.path())?,
+            EvmOpening::File(path) => {
+                EvmGenesis::import(path, file.network.name, self.name, operator.path())?
+            }
             EvmOpening::Shop { base_fee } => {
-                EvmGenesis::of_shop(genesis()?.borrow(), self.name, *base_fee, format)?
+                EvmGenesis::of_shop(genesis()?.borrow(), self.name, *base_fee, file.format_number())?
             }
         })
     }
@@ -127,7 +129,7 @@ impl Shape {
         for LedgerInfo { name, .. } in file.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
             let ledger =
                 self.evm.iter().find(|it| it.name == *name).cloned().unwrap_or(EvmLedger::shop(*name));
-            let prepared = ledger.prepare(operator, file.format_number(), || Ok(genesis))?;
+            let prepared = ledger.prepare(operator, &file, || Ok(genesis))?;
             file.evm.insert(*name, prepared);
         }
         for (&name, path) in &self.balances {

@@ -13,7 +13,7 @@
 //! ```
 //!
 //! `coinbase`, `timestamp` and `extraData` are read too. The rest of geth's fields are allowed, and mean nothing here: the
-//! chain id comes from the ledger's name, and the rules are always Osaka's.
+//! rules are always Osaka's. The chain id comes from the ledger's name, so a new ledger's genesis may name no other.
 
 mod read;
 mod values;

@@ -48,13 +48,13 @@ pub struct BadGenesis(serde_json::Error);
 ///
 /// To find repeats, it holds every address, and the keys of one account.
 pub fn read(source: impl Read, mut take: impl FnMut(Entry)) -> Result<Settings, BadGenesis> {
-    read_from(Box::new(source), &mut take, false).map_err(BadGenesis)
+    read_from(Box::new(source), &mut take, None).map_err(BadGenesis)
 }
 
-/// Checks the genesis of a new ledger. Unlike [`read`], which must open existing ones, it refuses what would not work
+/// Checks the genesis of a new ledger with this `chain_id`. Unlike [`read`], which must open existing ones, it refuses what would not work
 /// as it does on Ethereum. `now_s` is the Unix time.
-pub fn check(source: impl Read, now_s: u64) -> Result<Settings, BadGenesis> {
-    let settings = read_from(Box::new(source), &mut drop, true).map_err(BadGenesis)?;
+pub fn check(source: impl Read, chain_id: u64, now_s: u64) -> Result<Settings, BadGenesis> {
+    let settings = read_from(Box::new(source), &mut drop, Some(chain_id)).map_err(BadGenesis)?;
     if settings.timestamp > now_s {
         return Err(BadGenesis(serde_json::Error::custom(format!(
             "`timestamp` is {} s in the future, and block time would stand still until then",
@@ -67,14 +67,14 @@ pub fn check(source: impl Read, now_s: u64) -> Result<Settings, BadGenesis> {
 fn read_from(
     source: Box<dyn Read + '_>,
     take: &mut dyn FnMut(Entry),
-    is_new: bool,
+    new_chain_id: Option<u64>,
 ) -> serde_json::Result<Settings> {
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(source);
     let source = BufReader::with_capacity(1 << 16, text);
     let mut json = serde_json::Deserializer::from_reader(source);
     let mut state = State {
         take,
-        is_new,
+        new_chain_id,
         addresses: Default::default(),
         contracts: Default::default(),
         wei: U256::ZERO,
@@ -91,8 +91,8 @@ fn read_from(
 
 struct State<'a> {
     take: &'a mut dyn FnMut(Entry),
-    /// Whether no ledger has opened with it yet.
-    is_new: bool,
+    /// That of its ledger, if none has opened with it yet.
+    new_chain_id: Option<u64>,
     addresses: AddressSet,
     contracts: AddressSet,
     /// The sum of the balances.
@@ -149,9 +149,26 @@ fn next_field<'de, M: MapAccess<'de>>(
     Ok(Some(name))
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Config {
     superbuilder: Option<Ours>,
+    /// An existing ledger's may be anything.
+    chain_id: Option<serde_json::Value>,
+}
+
+impl Config {
+    fn check_chain_id(&self, chain_id: u64) -> Result<(), String> {
+        match &self.chain_id {
+            Some(named) if !Quantity::<u64>::deserialize(named).is_ok_and(|it| it.0 == chain_id) => {
+                Err(format!(
+                    "`config.chainId` is {named}, but the names of the network and the ledger make it {chain_id}: \
+                 remove the key, or give it that value"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -190,8 +207,15 @@ impl Fields for Top<'_, '_> {
         while let Some(name) = next_field(&mut map, &mut seen)? {
             match name.as_str() {
                 "config" => {
-                    let ours = map.next_value::<Option<Config>>()?.and_then(|it| it.superbuilder);
-                    ours.map_or(Ok(()), |it| it.fill(&mut settings)).map_err(M::Error::custom)?;
+                    let config = map.next_value::<Option<Config>>()?.unwrap_or_default();
+                    self.0
+                        .new_chain_id
+                        .map_or(Ok(()), |it| config.check_chain_id(it))
+                        .map_err(M::Error::custom)?;
+                    config
+                        .superbuilder
+                        .map_or(Ok(()), |it| it.fill(&mut settings))
+                        .map_err(M::Error::custom)?;
                 }
                 "alloc" => map.next_value_seed(Object(Alloc(self.0)))?,
                 "baseFeePerGas" => {
@@ -202,7 +226,7 @@ impl Fields for Top<'_, '_> {
                 // Block time never falls, so a time in milliseconds would stop it for good.
                 "timestamp" => settings.timestamp = map.next_value::<Quantity<u32>>()?.0.into(),
                 "extraData" | "extradata" => settings.extra_data = map.next_value::<Bytes>()?,
-                "number" if self.0.is_new => {
+                "number" if self.0.new_chain_id.is_some() => {
                     if map.next_value::<Option<Quantity<u64>>>()?.is_some_and(|it| it.0 > 0) {
                         return Err(M::Error::custom(
                             "`number` must be 0: a ledger starts at block 0, so contracts that have stored later \
@@ -299,7 +323,7 @@ impl State<'_> {
         {
             return Err(format!("{address} is kept for the ledger's own contract"));
         }
-        if self.is_new && address == BLOCK_HASH_HISTORY && !account.code.is_empty() {
+        if self.new_chain_id.is_some() && address == BLOCK_HASH_HISTORY && !account.code.is_empty() {
             return Err(format!(
                 "EIP-2935's history of block hashes is not kept: leave {address} out of `alloc`"
             ));

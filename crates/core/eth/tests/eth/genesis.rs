@@ -128,17 +128,25 @@ fn a_genesis_may_be_in_utf_16() {
 fn what_would_not_work_as_on_ethereum_is_refused_by_name_but_an_existing_ledger_still_opens() {
     let history =
         r#"{"alloc": {"0x0000F90827F1C53a10cb7A02335B175320002935": {"balance": "0", "code": "0x00"}}}"#;
-    for (text, name) in [(r#"{"number": "0x5", "alloc": {}}"#, "`number`"), (history, "EIP-2935")] {
-        assert!(genesis::check(text.as_bytes(), u64::MAX).unwrap_err().to_string().contains(name));
+    for (text, name) in [
+        (r#"{"number": "0x5", "alloc": {}}"#, "`number`"),
+        (r#"{"config": {"chainId": 1337}, "alloc": {}}"#, "`config.chainId` is 1337"),
+        (history, "EIP-2935"),
+    ] {
+        assert!(genesis::check(text.as_bytes(), 7, u64::MAX).unwrap_err().to_string().contains(name));
         assert!(read(text).is_ok());
     }
-    assert!(genesis::check(&br#"{"number": "0x0", "alloc": {}}"#[..], 0).is_ok());
+    assert!(
+        genesis::check(&br#"{"number": "0x0", "config": {"chainId": 7}, "alloc": {}}"#[..], 7, 0).is_ok()
+    );
 }
 
 #[test]
 fn a_timestamp_in_the_future_is_refused_by_name_but_an_existing_ledger_still_opens() {
     let file = &br#"{"timestamp": 1800000060, "alloc": {}}"#[..];
-    let refusal = sb_eth::genesis::check(file, 1_800_000_000).unwrap_err().to_string();
+    let refusal = sb_eth::genesis::check(file, 7, 1_800_000_000).unwrap_err().to_string();
     assert!(refusal.contains("`timestamp` is 60 s in the future"), "{refusal}");
-    assert!(sb_eth::genesis::check(file, 1_800_000_060).is_ok() && sb_eth::genesis::read(file, drop).is_ok());
+    assert!(
+        sb_eth::genesis::check(file, 7, 1_800_000_060).is_ok() && sb_eth::genesis::read(file, drop).is_ok()
+    );
 }
