@@ -4,7 +4,7 @@
 //! so a token gets its number only then, and a void part costs those after it nothing.
 //!
 //! [`Evm`] makes all the decisions. It reads the settled state from a [`World`], and returns the [`Changes`] to it.
-//! Its caller stores those, and the [`Held`] of each open part. `docs/internals/evm.md` gives the rules.
+//! Its caller stores those, the [`Reverts`], and the [`Held`] of each open part. `docs/internals/evm.md` gives the rules.
 //!
 //! | folder | job |
 //! | --- | --- |
@@ -18,7 +18,9 @@ mod machine;
 mod outcome;
 mod world;
 
-pub use evm::{Config, Decided, Evm, Held, Landed, Owed, Reading, Settled};
+pub use evm::{
+    Config, Decided, Evm, Held, Landed, MAX_REVERTS, MAX_REVERTS_PER_SENDER, Owed, Reading, Reverts, Settled,
+};
 pub use guards::{
     claims::{Claim, Claims, Column, KeyOp},
     tracker::{Cause, Pin},

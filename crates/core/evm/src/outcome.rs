@@ -39,6 +39,8 @@ pub enum Fault {
     /// Only a read gets all of long revert data.
     #[error("execution reverted")]
     Reverted(Bytes),
+    #[error("these very bytes have reverted before, so they can never land")]
+    RevertedBefore,
     #[error("{0}")]
     Halted(String),
     #[error("the token's transfer did not return true")]
@@ -84,6 +86,7 @@ impl Fault {
     pub fn reason(&self, format: u16) -> Reason {
         match self {
             Self::Reverted(_)
+            | Self::RevertedBefore
             | Self::Halted(_)
             | Self::TransferNotTrue
             | Self::PaymentNotClaimed

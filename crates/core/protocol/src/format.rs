@@ -9,6 +9,8 @@ const BUILT_IN: &[Format] = &[Format { number: Format::FIRST }, Format { number:
 
 /// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
 pub mod since {
+    /// A raw transaction that has reverted is refused until its sender's nonce moves.
+    pub const REVERTS_ARE_FINAL: u16 = 11;
     /// A checkpoint's head begins with the number of its format. See [`wire::versioned`](crate::wire::versioned).
     pub const VERSIONED_HEADS: u16 = 11;
     /// A group logs the marks that it has witnessed with all their fields.

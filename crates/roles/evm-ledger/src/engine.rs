@@ -55,7 +55,13 @@ impl EngineKind for Setup {
         let tip = Tip::of_genesis(&settings, root);
         let latest = Arc::clone(&tip.genesis);
         let head = Head { settings, tip, links: Vec::new(), held: Vec::new(), owed: Vec::new() };
-        let checkpoint = Checkpoint { head, new_signatures_from: None, undo: None, is_time_stale: false };
+        let checkpoint = Checkpoint {
+            head,
+            new_signatures_from: None,
+            undo: None,
+            is_time_stale: false,
+            reverts: Default::default(),
+        };
         self.assemble(ledger, store, checkpoint, latest, state, trie)
     }
 
@@ -81,7 +87,7 @@ impl Setup {
         state: State,
         trie: StateTrie,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        let Checkpoint { head, new_signatures_from, is_time_stale, .. } = checkpoint;
+        let Checkpoint { head, new_signatures_from, is_time_stale, reverts, .. } = checkpoint;
         let Head { settings, tip, links, held, owed } = head;
         let config = Config {
             ledger,
@@ -94,7 +100,7 @@ impl Setup {
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
             links: Links::restore(links, owed, &config),
-            evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held),
+            evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held, reverts),
             state,
             blocks,
             cursors: Cursors::default(),
@@ -217,7 +223,13 @@ impl Engine for EvmEngine {
             .filter(|&from| from <= finalized + 1)
             .and_then(|_| self.state.undo.back_to(finalized));
         let is_time_stale = is_time_stale && new_signatures_from.is_some();
-        let checkpoint = Checkpoint { head, new_signatures_from, undo, is_time_stale };
+        let checkpoint = Checkpoint {
+            head,
+            new_signatures_from,
+            undo,
+            is_time_stale,
+            reverts: self.evm.reverts().clone(),
+        };
         Box::new(move || checkpoint.encode(latest.get(), format))
     }
 

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use alloy_primitives::{B256, KECCAK256_EMPTY, U256};
 use bytes::Bytes;
 use sb_eth::{BlockTime, Executed, Settings};
-use sb_evm::{Account, Code, Held, Owed};
+use sb_evm::{Account, Code, Held, Owed, Reverts};
 use sb_protocol::{BundleId, LinkAt, format::since, wire};
 use sb_store::{StreamId, Value};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,7 @@ pub(crate) struct Checkpoint {
     pub(crate) new_signatures_from: Option<u64>,
     pub(crate) undo: Option<Undo>,
     pub(crate) is_time_stale: bool,
+    pub(crate) reverts: Reverts,
 }
 
 impl Checkpoint {
@@ -55,7 +56,7 @@ impl Checkpoint {
         let (head, latest) = wire::take(&mut bytes)?;
         let (new_signatures_from, undo) = wire::take_or_default(&mut bytes)?;
         let is_time_stale = wire::decode_or_default(bytes)?;
-        Ok((Self { head, new_signatures_from, undo, is_time_stale }, latest))
+        Ok((Self { head, new_signatures_from, undo, is_time_stale, reverts: Reverts::default() }, latest))
     }
 }
 

@@ -12,6 +12,8 @@ pub enum Breach {
     SingleStrays,
     #[error("a single has grown the state beyond its cap")]
     CapPassed,
+    #[error("a raw transaction has landed after it had reverted")]
+    RevertedLands,
     #[error("a sure failure succeeds in some fate")]
     SureFailureSucceeds,
     #[error("a failure names another step or other revert data than stock revm")]

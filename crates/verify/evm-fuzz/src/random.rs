@@ -120,6 +120,9 @@ impl Player {
     }
 
     fn single(&mut self) -> CheckedBundle {
+        if let Some(again) = self.history.reverted().last().filter(|_| self.of_format.one_in(4)).cloned() {
+            return self.history.single([again]);
+        }
         let steps = if self.dice.one_in(4) { vec![self.raw()] } else { self.steps() };
         self.history.single(steps)
     }

@@ -58,6 +58,7 @@ const LIES: &[(&str, Lie)] = &[
     }),
     ("which is in no block", |it| it.send_again(TICKETS, RawAnswer::Landed)),
     ("after it was seen to have landed", |it| it.send_again(MONEY, RawAnswer::Failed(Reason::AlreadyExists))),
+    ("though it had reverted", |it| it.send_again(MONEY, RawAnswer::Failed(Reason::Reverted))),
     ("was never true", |it| it.fail_another_checkout(Reason::Reverted)),
     ("was never true", |it| it.fail_another_checkout(Reason::InsufficientFunds)),
     ("was never true", |it| it.fail_another_checkout(Reason::NotFound)),

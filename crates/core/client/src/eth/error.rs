@@ -27,6 +27,11 @@ pub enum EthError {
     /// A call or a transaction reverted with this data.
     #[error("execution reverted{}", words_in(.0))]
     Reverted(Bytes),
+    /// A transaction has reverted at a cut, though the same call would succeed now.
+    #[error(
+        "execution reverted when it first ran, though it would succeed now: sign it again, with another gas limit"
+    )]
+    RevertedEarlier,
     /// A call halted, or could not start.
     #[error("{0}")]
     Halted(String),
@@ -104,6 +109,7 @@ impl From<EthError> for ErrorObjectOwned {
     fn from(error: EthError) -> Self {
         let (code, data) = match &error {
             EthError::Reverted(data) => (REVERTED, Some(json!(data))),
+            EthError::RevertedEarlier => (REVERTED, Some(json!(Bytes::new()))),
             EthError::Failed { reason, .. } => (INVALID_INPUT, Some(json!({ "reason": reason }))),
             EthError::NoReceiptYet(hash) => (NO_RECEIPT_YET, Some(json!(hash))),
             // A program that sends the same bytes again on this code then gets the hash.

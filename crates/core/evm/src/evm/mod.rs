@@ -2,6 +2,7 @@
 
 mod parts;
 mod reads;
+mod reverts;
 mod sharing;
 mod singles;
 
@@ -10,8 +11,9 @@ use std::collections::BTreeMap;
 use alloy_primitives::Address;
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
+pub use reverts::{MAX_REVERTS, MAX_REVERTS_PER_SENDER, Reverts};
 use sb_eth::{BlockTime, Settings, StepSignature, authority};
-use sb_protocol::{BundleId, Intact, Name, sabotage::Bug};
+use sb_protocol::{Bundle, BundleId, Intact, Name, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 pub use singles::Landed;
 
@@ -22,6 +24,7 @@ use crate::{
         Stop,
         fuel::{Budget, Ration, Tank},
         state::State,
+        transaction::Transaction,
     },
 };
 
@@ -80,24 +83,33 @@ pub struct Held {
     pub loggers: Vec<Address>,
 }
 
-/// The open parts of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
+/// The open parts and the reverts of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
 #[derive(Debug, Clone)]
 pub struct Evm {
     config: Config,
     open: BTreeMap<BundleId, Held>,
     holds: Holds,
+    reverts: Reverts,
 }
 
 impl Evm {
     /// One with nothing open.
     pub fn new(config: Config) -> Self {
-        Self { config, open: BTreeMap::new(), holds: Holds::default() }
+        Self { config, open: BTreeMap::new(), holds: Holds::default(), reverts: Reverts::default() }
     }
 
     /// One with these parts open, in any order.
-    pub fn restore(config: Config, world: &dyn World, open: impl IntoIterator<Item = Held>) -> Self {
-        let mut evm =
-            Self { open: open.into_iter().map(|held| (held.id, held)).collect(), ..Self::new(config) };
+    pub fn restore(
+        config: Config,
+        world: &dyn World,
+        open: impl IntoIterator<Item = Held>,
+        reverts: Reverts,
+    ) -> Self {
+        let mut evm = Self {
+            open: open.into_iter().map(|held| (held.id, held)).collect(),
+            reverts,
+            ..Self::new(config)
+        };
         evm.holds = holds_of(&evm.open, &State::new(world));
         evm
     }
@@ -133,6 +145,19 @@ impl Evm {
     /// All open parts, by id.
     pub fn open(&self) -> impl ExactSizeIterator<Item = &Held> {
         self.open.values()
+    }
+
+    /// The raw transactions that can never land.
+    pub fn reverts(&self) -> &Reverts {
+        &self.reverts
+    }
+
+    /// What is to be run for a single, unless it fails on any state.
+    fn transaction_of(&self, bundle: &Bundle) -> Result<Transaction, Rejection> {
+        if self.reverts.has(bundle) {
+            return Err(Rejection { step: 1, fault: Fault::RevertedBefore });
+        }
+        Transaction::of_single(bundle, &self.config)
     }
 
     /// How many words the open parts hold.

@@ -84,7 +84,9 @@ impl Evm {
                 if matches!(key, Key::Slot(..)) { STORE_SLACK_GAS } else { NEW_ACCOUNT_SLACK_GAS }
             };
             let slack: u64 = held.map(|write| slack(&write.key)).sum();
-            let gas = (least_gas(machine, &mut transaction, budget) + slack).min(most);
+            // A wallet that tries again after a revert would otherwise sign the same bytes, which are refused.
+            let slack_for_new_bytes = self.reverts.count(call.from);
+            let gas = (least_gas(machine, &mut transaction, budget) + slack + slack_for_new_bytes).min(most);
             transaction.messages[0].env.gas_limit = gas;
             match admit(machine, &self.holds, &transaction, slack > 0, budget) {
                 // Its output may differ between the fates of the open parts.
@@ -140,7 +142,7 @@ impl Evm {
     ) -> Reading<bool> {
         self.read(world, block, max_work_us, |machine, budget| {
             for single in singles {
-                let transaction = Transaction::of_single(&single.bundle, &self.config).ok()?;
+                let Ok(transaction) = self.transaction_of(&single.bundle) else { return Some(true) };
                 match machine.run(&transaction, budget) {
                     Ok(()) => machine.land(single, transaction, &mut Vec::new()),
                     Err(Stop::Failed(_)) => return Some(true),
@@ -159,7 +161,7 @@ impl Evm {
         budget: &mut Budget,
     ) -> Result<Vec<Pin>, Verdict> {
         if bundle.only_ledger().is_some() {
-            let single = Transaction::of_single(bundle, &self.config).map_err(Verdict::No)?;
+            let single = self.transaction_of(bundle).map_err(Verdict::No)?;
             return admit(machine, &self.holds, &single, false, budget).map(|_| Vec::new());
         }
         let (part, holds) =

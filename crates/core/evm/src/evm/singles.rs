@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::Address;
 use sb_eth::{BlockTime, Executed};
-use sb_protocol::{CheckedBundle, sabotage::Bug};
+use sb_protocol::{CheckedBundle, format::since, sabotage::Bug};
 
 use super::{Evm, fit, holds_of, sharing::Sharing, verdict_on_stop};
 use crate::{
@@ -60,7 +60,7 @@ impl Evm {
         let mut last_met_holds = false;
         while let Some(place) = line.pop() {
             let bundle = singles[place];
-            let transaction = match Transaction::of_single(&bundle.bundle, &self.config) {
+            let transaction = match self.transaction_of(&bundle.bundle) {
                 Ok(transaction) => transaction,
                 Err(rejection) => {
                     verdicts[place] = Verdict::No(rejection);
@@ -85,6 +85,13 @@ impl Evm {
                         // Otherwise each endless loop of a flood would get a tracked run before its plain one.
                         last_met_holds &= verdict == Verdict::Depends;
                     }
+                    if matches!(
+                        verdict,
+                        Verdict::No(Rejection { fault: Fault::Reverted(_) | Fault::Halted(_), .. })
+                    ) && self.config.format >= since::REVERTS_ARE_FINAL
+                    {
+                        self.reverts.add(&bundle.bundle);
+                    }
                     verdicts[place] = verdict;
                 }
                 Ok(beside) => {
@@ -95,6 +102,7 @@ impl Evm {
                     machine.land(bundle, transaction, &mut landed);
                     verdicts[place] = Verdict::Yes;
                     order.push(place);
+                    turn.inspect(|turn| self.reverts.clear(turn.sender));
                     let next = turn.and_then(|turn| early.remove(&Turn { nonce: turn.nonce + 1, ..turn }));
                     line.extend(next.into_iter().flatten().rev());
                 }

@@ -1,8 +1,9 @@
 //! Transactions that stock wallets sign.
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, U256};
-use sb_evm::{Fault, Verdict::*, World};
+use alloy_primitives::{Address, U256, hex};
+use sb_eth::{Call, Outcome};
+use sb_evm::{Fault, MAX_REVERTS, MAX_REVERTS_PER_SENDER, Verdict::*, World};
 use sb_protocol::Step;
 
 use crate::ledger::{CONTRACT, HERE, Ledger, SELLER, fault};
@@ -56,12 +57,92 @@ fn what_is_not_a_transaction_for_this_ledger_fails() {
     }
 }
 
-/// No fix is possible: see journal/bugs/failed-raw-transaction-lands-later.md.
+/// One in this format, whose contract reverts while its slot 0 is empty.
+fn with_closed_contract(format: u16) -> Ledger {
+    let mut ledger = Ledger::small();
+    ledger.evm.set_format(format);
+    ledger.world.set_code(CONTRACT, hex!("5f54 6008 57 5f5f fd 5b").into());
+    ledger
+}
+
+fn open_contract(ledger: &mut Ledger) {
+    ledger.world.set_slot(CONTRACT, U256::ZERO, U256::ONE);
+}
+
+#[test]
+fn a_raw_transaction_that_has_reverted_never_lands_but_another_with_its_nonce_does() {
+    let mut ledger = with_closed_contract(11);
+    let single = [ledger.raw(1, gift(0))];
+    assert!(matches!(fault(&ledger.land(&single)[0]), Fault::Reverted(_)));
+    open_contract(&mut ledger);
+    assert_eq!(fault(&ledger.land(&single)[0]), Fault::RevertedBefore);
+    let simulation =
+        ledger.evm.simulate(&ledger.world, ledger.block, &single[0].bundle, u64::MAX).answer.unwrap();
+    assert!(simulation.cause.unwrap().contains("reverted before"));
+
+    assert_eq!(ledger.land(&[ledger.raw(1, TxEip1559 { value: U256::ONE, ..gift(0) })]), [Yes]);
+    assert_eq!(*ledger.evm.reverts(), Default::default());
+    assert_eq!(fault(&ledger.land(&single)[0]), Fault::NonceTooLow { next: 1, found: 0 });
+}
+
+#[test]
+fn a_log_of_format_10_replays_with_a_revert_that_lands_later() {
+    let mut ledger = with_closed_contract(10);
+    let single = [ledger.raw(1, gift(0))];
+    assert_ne!(ledger.land(&single), [Yes]);
+    open_contract(&mut ledger);
+    assert_eq!(ledger.land(&single), [Yes]);
+}
+
+#[test]
+fn an_estimate_after_a_revert_gives_a_wallet_new_bytes() {
+    let mut ledger = with_closed_contract(11);
+    let call = Call { from: ledger.user(1), to: Some(CONTRACT), ..Call::default() };
+    let estimates = [0, 1].map(|_| {
+        ledger.world.set_slot(CONTRACT, U256::ZERO, U256::ZERO);
+        ledger.land(&[ledger.raw(1, TxEip1559 { value: U256::from(ledger.block.number), ..gift(0) })]);
+        ledger.block.number += 1;
+        open_contract(&mut ledger);
+        let estimate = ledger.evm.estimate(&ledger.world, ledger.block, &call, u64::MAX).answer;
+        let Some(Outcome::Returned { gas, .. }) = estimate else { panic!("{estimate:?}") };
+        gas
+    });
+    assert_eq!(estimates[0] + 1, estimates[1]);
+}
+
+/// Lands singles that revert, one for each of `numbers`. The ledger checks no signature, so any sender will do.
+fn revert_many(ledger: &mut Ledger, numbers: std::ops::Range<usize>, per_sender: usize) {
+    let steps = Vec::from_iter((0..per_sender).map(|number| {
+        ledger.raw(0, TxEip1559 { value: U256::from(number), ..gift(0) }).bundle.steps.remove(0)
+    }));
+    let singles = Vec::from_iter(numbers.map(|number| {
+        let sender = Address::from_word(U256::from((1 << 20) + number / per_sender).into());
+        ledger.world.set_balance(sender, U256::from(u64::MAX));
+        ledger.single([Step { from: sb_eth::from_eth(sender), ..steps[number % per_sender].clone() }])
+    }));
+    assert!(ledger.land(&singles).iter().all(|it| matches!(fault(it), Fault::Reverted(_))));
+}
+
+#[test]
+fn one_sender_cannot_push_out_the_reverts_of_others_and_all_are_bounded() {
+    let mut ledger = with_closed_contract(11);
+    let single = [ledger.raw(1, gift(0))];
+    ledger.land(&single);
+    revert_many(&mut ledger, 0..3 * MAX_REVERTS_PER_SENDER, 3 * MAX_REVERTS_PER_SENDER);
+    let kept = 1 + MAX_REVERTS_PER_SENDER;
+    revert_many(&mut ledger, kept..MAX_REVERTS, 1);
+    assert_eq!(fault(&ledger.land(&single)[0]), Fault::RevertedBefore);
+
+    revert_many(&mut ledger, MAX_REVERTS..MAX_REVERTS + 1, 1);
+    assert!(matches!(fault(&ledger.land(&single)[0]), Fault::Reverted(_)), "the oldest is forgotten");
+}
+
+/// What is left of known issue 120, as on Ethereum: see journal/bugs/failed-raw-transaction-lands-later.md.
 #[test]
 #[should_panic(expected = "a transaction that had failed has landed")]
-fn a_raw_transaction_that_has_failed_never_lands() {
+fn a_raw_transaction_that_could_not_pay_never_lands() {
     let mut ledger = Ledger::small();
-    ledger.evm.set_format(10);
+    ledger.evm.set_format(11);
     let (single, balance) = ([ledger.raw(1, gift(0))], ledger.account(1).balance);
     ledger.world.set_balance(ledger.user(1), U256::ONE);
     assert_eq!(fault(&ledger.land(&single)[0]), Fault::InsufficientFunds);

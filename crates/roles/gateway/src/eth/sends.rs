@@ -16,7 +16,7 @@ use sb_client::{
     api::Reply,
     eth::{EthError, EthReply, SignedTransaction},
 };
-use sb_eth::{Answer, At, Call, Query, RawTransaction};
+use sb_eth::{Answer, At, Call, Outcome, Query, RawTransaction};
 use sb_group::Response;
 use sb_host::Host;
 use sb_protocol::{Bundle, Name, Reason, Refusal, Salt, SignedBundle, Status};
@@ -265,6 +265,9 @@ impl RawSend {
         let nonce = self.transaction.decoded.envelope.nonce();
         let (next, rerun) = match details {
             Some(Answer::Word(next)) => (Some(next.saturating_to::<u64>()), None),
+            Some(Answer::Ran(Outcome::Returned { .. })) if reason == Reason::Reverted => {
+                return EthError::RevertedEarlier;
+            }
             Some(Answer::Ran(outcome)) => (None, returned(outcome).err()),
             _ => (None, None),
         };

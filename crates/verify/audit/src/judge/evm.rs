@@ -49,6 +49,11 @@ impl Judge<'_> {
                 match (answer, chain.places.contains_key(&hash)) {
                     (RawAnswer::Landed, false) => wrong(Promise::Saved, "which is in no block"),
                     (_, true) if !may_land => wrong(Promise::HonestFailure, "which is in a block"),
+                    (RawAnswer::Failed(Reason::Reverted), true)
+                        if !self.audit.setting.allowances.before_format_11 =>
+                    {
+                        wrong(Promise::HonestFailure, "which has landed though it had reverted");
+                    }
                     (RawAnswer::Failed(_), true) if self.was_seen_landed(call, place, &hash) => {
                         wrong(Promise::ForwardOnly, "after it was seen to have landed");
                     }
@@ -102,7 +107,11 @@ impl Judge<'_> {
         let seen =
             self.progress[blame.place].reached_before(self.audit.surely_before(*blame.during_ms.start()));
         let height = seen.map_or(0, |seen| seen.height);
-        let window = chain.window(height, self.audit.surely_after(*blame.during_ms.end()));
+        // A revert of the same bytes stands, so it may have come at any time since the sender reached that nonce.
+        let is_raw_revert =
+            blame.failure.reason == Reason::Reverted && blame.bundle.raw_transaction().is_some();
+        let window = chain
+            .window(if is_raw_revert { 0 } else { height }, self.audit.surely_after(*blame.during_ms.end()));
         match blame.failure.reason {
             // The fuel that others burnt in vain leaves no trace in a chain.
             Reason::TooBusy => true,

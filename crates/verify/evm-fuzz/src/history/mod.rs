@@ -48,6 +48,8 @@ pub struct History {
     /// That of the next cut.
     block: BlockTime,
     bundles_made: u64,
+    /// The raw steps that have reverted for good, at any nonce.
+    reverted: Vec<Step>,
     /// What has happened so far.
     pub tally: Tally,
 }
@@ -72,6 +74,7 @@ impl History {
             open: Vec::new(),
             block: BlockTime { number: height, timestamp: 1000 + height },
             bundles_made: 0,
+            reverted: Vec::new(),
             tally: Tally::default(),
         }
     }
@@ -84,6 +87,11 @@ impl History {
     /// The open parts, in the order that they were held.
     pub fn open(&self) -> Vec<BundleId> {
         self.open.iter().map(|part| part.bundle.id).collect()
+    }
+
+    /// The raw steps that can never land, since they have reverted.
+    pub fn reverted(&self) -> &[Step] {
+        &self.reverted
     }
 
     /// The format that the ledger's log has come to.
@@ -112,7 +120,8 @@ impl History {
             .rev()
             .map(|part| wire::encode(self.evm.held(part.bundle.id).expect("it is open")));
         let read = stored.map(|bytes| wire::decode::<Held>(&bytes).expect("it was just encoded"));
-        let restarted = Evm::restore(self.evm.config().clone(), &self.world, read);
+        let reverts = wire::decode(&wire::encode(self.evm.reverts())).expect("it was just encoded");
+        let restarted = Evm::restore(self.evm.config().clone(), &self.world, read, reverts);
         self.twin.get_or_insert(replace(&mut self.evm, restarted));
         self.tally.add("restarts beside open parts", !self.open.is_empty());
     }
@@ -149,6 +158,10 @@ impl History {
             Verdict::Depends => {
                 self.tally.add("transactions that depend", true);
                 Breach::DependsOnNothing.unless(!self.open.is_empty())
+            }
+            Verdict::No(rejection) if rejection.fault == Fault::RevertedBefore => {
+                self.tally.add("raw transactions refused for an earlier revert", true);
+                Breach::WrongFailure.unless(self.reverted.contains(&bundle.bundle.steps[0]))
             }
             // The cap is on the settled state, whatever room an open part may make.
             Verdict::No(rejection) if rejection.fault == Fault::StateFull => {

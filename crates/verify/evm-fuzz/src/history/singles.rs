@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use alloy_consensus::Transaction;
 use sb_eth::to_eth;
 use sb_evm::Verdict;
-use sb_protocol::CheckedBundle;
+use sb_protocol::{CheckedBundle, Reason, format::since};
 
 use super::History;
 use crate::{
@@ -29,6 +29,7 @@ impl History {
                 early.drain(..).rev().for_each(|place| line.push_front(place));
             } else {
                 self.check_refusal(&singles[place], &landed.verdicts[place])?;
+                self.note_revert(&singles[place], &landed.verdicts[place]);
             }
         }
         Breach::WrongFailure.unless(early.iter().all(|&place| landed.verdicts[place] == Verdict::Depends))?;
@@ -44,7 +45,19 @@ impl History {
         raw_fields(step).is_some_and(|raw| raw.nonce() > self.settled.nonce(to_eth(step.from)))
     }
 
+    fn note_revert(&mut self, single: &CheckedBundle, verdict: &Verdict) {
+        let has_reverted =
+            matches!(verdict, Verdict::No(it) if it.fault.reason(self.format()) == Reason::Reverted);
+        if has_reverted
+            && single.bundle.raw_transaction().is_some()
+            && self.format() >= since::REVERTS_ARE_FINAL
+        {
+            self.reverted.push(single.bundle.steps[0].clone());
+        }
+    }
+
     fn land(&mut self, single: &CheckedBundle) -> Result<Vec<Receipt>, Breach> {
+        Breach::RevertedLands.unless(!self.reverted.contains(&single.bundle.steps[0]))?;
         let Run { path, receipts, after, .. } = self.settled.run(single, self.block).in_format(self.format());
         let after = after.map_err(|_| Breach::WrongReceipts)?;
         Breach::CapPassed.unless(!self.settled.is_outgrown_by(&after))?;

@@ -32,6 +32,7 @@ mod slow {
             "switches beside open parts",
             "parts held that expect a log",
             "logs that are missing",
+            "raw transactions refused for an earlier revert",
             "calls that find no contract",
         ] {
             assert!(tally.0[event] >= 50, "too few {event}: {tally:?}");

@@ -97,7 +97,9 @@ fn raw_answer(answer: Result<EthResult, ApiError>) -> RawAnswer {
     match answer {
         Ok(Ok(_) | Err(EthError::LandedByAnother(_))) => RawAnswer::Landed,
         Ok(Err(EthError::Failed { reason, .. })) => RawAnswer::Failed(reason),
-        Ok(Err(EthError::Reverted(_) | EthError::Halted(_))) => RawAnswer::Failed(Reason::Reverted),
+        Ok(Err(EthError::Reverted(_) | EthError::RevertedEarlier | EthError::Halted(_))) => {
+            RawAnswer::Failed(Reason::Reverted)
+        }
         Ok(Err(other)) => panic!("{other:?} answers a send"),
         Err(ApiError::OutcomeUnknown) => RawAnswer::Unknown,
         Err(_) => RawAnswer::Refused,
