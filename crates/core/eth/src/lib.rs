@@ -21,7 +21,7 @@ pub use query::{
 };
 pub use raw::{BadTransaction, RawTransaction};
 pub use settings::{BLOCK_GAS_LIMIT, Money, Settings, chain_id};
-pub use step::{STEP_GAS, StepCall, StepSignature, step_hash};
+pub use step::{STEP_GAS, StepCall, StepForm, step_hash};
 
 /// One of our addresses, as alloy has it.
 pub fn to_eth(address: sb_protocol::Address) -> alloy_primitives::Address {

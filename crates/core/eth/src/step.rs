@@ -1,37 +1,50 @@
 //! How a `call` or `transfer` step appears as an Ethereum transaction.
 //!
 //! It is an ordinary EIP-1559 transaction, so that stock tools read it, hash it and find the block's roots. Its `r` is
-//! the bundle's id, and its nonce is 2^48 plus the step's number, which no account's nonce reaches. So nobody can land a
-//! signed transaction with the same hash.
+//! the bundle's id, and its nonce is 2^30 plus the step's number. Nobody has the key that its signature
+//! recovers, so that account's nonce stays 0, and nobody can land a raw transaction with the same hash. The nonce is high
+//! so that no wallet takes a step for the replacement of its own transaction.
 
 use alloy_consensus::{Signed, TxEip1559, TxEnvelope};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, hex, keccak256};
-use sb_protocol::{BundleId, Step, action};
+use sb_protocol::{BundleId, Step, action, format::since};
 
 use crate::{Settings, authority, to_eth};
 
 /// The gas of each `call` and `transfer`.
 pub const STEP_GAS: u64 = 2_000_000;
 
-const FIRST_STEP_NONCE: u64 = 1 << 48;
 const WEI_PER_GWEI: u64 = 1_000_000_000;
 /// Of `transfer(address,uint256)`.
 const TRANSFER_SELECTOR: [u8; 4] = hex!("a9059cbb");
 
-/// The `s` in a step's signature, which no key has made.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum StepSignature {
-    /// go-ethereum refuses a whole block that has this.
-    Zero = 0,
-    /// From format 10.
-    One = 1,
+/// The fields of a step's transaction that no signer has chosen. A form is never changed, since blocks have it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StepForm {
+    /// Its `s` is 0. go-ethereum refuses a whole block that has this.
+    Format9,
+    /// Its `s` is 1. Its nonce is still above 2^48, and indexers that keep nonces in 32 bits stop at it.
+    Format10,
+    /// Its nonce is above 2^30 instead.
+    Format11,
 }
 
-impl StepSignature {
+impl StepForm {
+    /// Every form, oldest first.
+    pub const ALL: [Self; 3] = [Self::Format9, Self::Format10, Self::Format11];
+
     /// That of the steps which a ledger begins in this `format`, after its first cut there.
     pub fn in_format(format: u16) -> Self {
-        if format >= 10 { Self::One } else { Self::Zero }
+        match format {
+            since::LOW_STEP_NONCES.. => Self::Format11,
+            10.. => Self::Format10,
+            _ => Self::Format9,
+        }
+    }
+
+    fn nonce(self, number: u8) -> u64 {
+        (if self >= Self::Format11 { 1 << 30 } else { 1 << 48 }) + u64::from(number)
     }
 }
 
@@ -72,11 +85,11 @@ impl StepCall {
         number: u8,
         chain_id: u64,
         settings: &Settings,
-        s: StepSignature,
+        form: StepForm,
     ) -> Bytes {
         let fields = TxEip1559 {
             chain_id,
-            nonce: FIRST_STEP_NONCE + u64::from(number),
+            nonce: form.nonce(number),
             gas_limit: STEP_GAS,
             max_fee_per_gas: settings.base_fee.into(),
             max_priority_fee_per_gas: 0,
@@ -85,7 +98,8 @@ impl StepCall {
             access_list: Default::default(),
             input: self.input.clone(),
         };
-        let signature = Signature::new(U256::from_be_bytes(id.0), U256::from(s as u8), false);
+        let signature =
+            Signature::new(U256::from_be_bytes(id.0), U256::from(form >= StepForm::Format10), false);
         TxEnvelope::Eip1559(Signed::new_unhashed(fields, signature)).encoded_2718().into()
     }
 }
@@ -97,10 +111,10 @@ pub fn step_hash(
     number: u8,
     chain_id: u64,
     settings: &Settings,
-    s: StepSignature,
+    form: StepForm,
 ) -> Option<B256> {
     if step.action == action::RAW {
         return Some(keccak256(&step.data[..]));
     }
-    Some(keccak256(StepCall::of(step, settings)?.transaction(id, number, chain_id, settings, s)))
+    Some(keccak256(StepCall::of(step, settings)?.transaction(id, number, chain_id, settings, form)))
 }

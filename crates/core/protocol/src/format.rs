@@ -9,6 +9,8 @@ const BUILT_IN: &[Format] = &[Format { number: Format::FIRST }, Format { number:
 
 /// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
 pub mod since {
+    /// The nonce of a step, as a transaction, fits in 31 bits.
+    pub const LOW_STEP_NONCES: u16 = 11;
     /// A raw transaction that has reverted is refused until its sender's nonce moves.
     pub const REVERTS_ARE_FINAL: u16 = 11;
     /// A checkpoint's head begins with the number of its format. See [`wire::versioned`](crate::wire::versioned).

@@ -58,6 +58,7 @@ impl EngineKind for Setup {
         let checkpoint = Checkpoint {
             head,
             new_signatures_from: None,
+            low_nonces_from: None,
             undo: None,
             is_time_stale: false,
             reverts: Default::default(),
@@ -87,13 +88,15 @@ impl Setup {
         state: State,
         trie: StateTrie,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        let Checkpoint { head, new_signatures_from, is_time_stale, reverts, .. } = checkpoint;
+        let Checkpoint { head, new_signatures_from, low_nonces_from, is_time_stale, reverts, .. } =
+            checkpoint;
         let Head { settings, tip, links, held, owed } = head;
         let config = Config {
             ledger,
             chain_id: chain_id(self.network, ledger),
             settings,
             format: Format::FIRST,
+            low_nonces_from,
             new_signatures_from,
             is_time_stale,
         };
@@ -216,7 +219,7 @@ impl Engine for EvmEngine {
             owed: self.links.owed().to_vec(),
         };
         let latest = self.blocks.latest().clone();
-        let Config { format, new_signatures_from, is_time_stale, .. } = *self.evm.config();
+        let Config { format, new_signatures_from, low_nonces_from, is_time_stale, .. } = *self.evm.config();
         // Before the first cut of format 10, a restart may have cost one replica what another still has.
         let finalized = self.heads().finalized;
         let undo = new_signatures_from
@@ -226,6 +229,7 @@ impl Engine for EvmEngine {
         let checkpoint = Checkpoint {
             head,
             new_signatures_from,
+            low_nonces_from,
             undo,
             is_time_stale,
             reverts: self.evm.reverts().clone(),

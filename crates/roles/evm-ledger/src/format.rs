@@ -29,6 +29,7 @@ pub(crate) struct Checkpoint {
     pub(crate) undo: Option<Undo>,
     pub(crate) is_time_stale: bool,
     pub(crate) reverts: Reverts,
+    pub(crate) low_nonces_from: Option<u64>,
 }
 
 impl Checkpoint {
@@ -56,7 +57,17 @@ impl Checkpoint {
         let (head, latest) = wire::take(&mut bytes)?;
         let (new_signatures_from, undo) = wire::take_or_default(&mut bytes)?;
         let is_time_stale = wire::decode_or_default(bytes)?;
-        Ok((Self { head, new_signatures_from, undo, is_time_stale, reverts: Reverts::default() }, latest))
+        Ok((
+            Self {
+                head,
+                new_signatures_from,
+                undo,
+                is_time_stale,
+                reverts: Reverts::default(),
+                low_nonces_from: None,
+            },
+            latest,
+        ))
     }
 }
 

@@ -113,8 +113,8 @@ impl Links {
 }
 
 fn hashes_of(part: &CheckedBundle, block: BlockTime, config: &Config) -> impl Iterator<Item = B256> {
-    let (steps, s) = (part.bundle.part(config.ledger), config.step_signature(block.number));
+    let (steps, form) = (part.bundle.part(config.ledger), config.step_form(block.number));
     steps.filter_map(move |(number, step)| {
-        step_hash(step, part.id, number, config.chain_id, &config.settings, s)
+        step_hash(step, part.id, number, config.chain_id, &config.settings, form)
     })
 }

@@ -176,7 +176,7 @@ impl History {
         let (id, step, settings) =
             (checkout.id, checkout.bundle.steps[1].clone(), sb_eth::Settings::default());
         let chain_id = sb_eth::chain_id(self.setting.network.name, TICKETS);
-        let (call, form) = (sb_eth::StepCall::of(&step, &settings).unwrap(), sb_eth::StepSignature::One);
+        let (call, form) = (sb_eth::StepCall::of(&step, &settings).unwrap(), sb_eth::StepForm::Format11);
         let executed = &mut self.first(TICKETS).executed;
         executed.transaction = call.transaction(id, 2, chain_id, &settings, form);
         executed.step.as_mut().unwrap().payment.take_if(|_| step.payment == 0);

@@ -1,6 +1,6 @@
 use alloy_consensus::Transaction;
 use alloy_primitives::{Address, U256, address, hex, keccak256};
-use sb_eth::{BadTransaction, Money, RawTransaction, Settings, StepCall, StepSignature, chain_id, step_hash};
+use sb_eth::{BadTransaction, Money, RawTransaction, Settings, StepCall, StepForm, chain_id, step_hash};
 use sb_protocol::{BundleId, Name, Step, action};
 
 /// The example of EIP-155.
@@ -31,12 +31,12 @@ fn a_step_is_a_stock_transaction_that_nobody_can_send() {
     for byte in 1..20 {
         let id = BundleId([byte; 32]);
         let bytes =
-            StepCall::of(&step, &settings).unwrap().transaction(id, 2, 7, &settings, StepSignature::Zero);
+            StepCall::of(&step, &settings).unwrap().transaction(id, 2, 7, &settings, StepForm::Format9);
         let envelope = RawTransaction::check_form(&bytes, 7).unwrap();
         assert_eq!(envelope.to(), Some(money.token));
         assert_eq!(U256::from_be_slice(&envelope.input()[36..]), U256::from(300));
-        assert_eq!(step_hash(&step, id, 2, 7, &settings, StepSignature::Zero), Some(keccak256(&bytes)));
-        assert_ne!(step_hash(&step, id, 3, 7, &settings, StepSignature::Zero), Some(keccak256(&bytes)));
+        assert_eq!(step_hash(&step, id, 2, 7, &settings, StepForm::Format9), Some(keccak256(&bytes)));
+        assert_ne!(step_hash(&step, id, 3, 7, &settings, StepForm::Format9), Some(keccak256(&bytes)));
         assert_eq!(RawTransaction::decode(&bytes, 7), Err(BadTransaction::BadSignature));
     }
     assert_eq!(StepCall::of(&step, &Settings::default()), None);

@@ -12,7 +12,7 @@ use alloy_primitives::Address;
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
 pub use reverts::{MAX_REVERTS, MAX_REVERTS_PER_SENDER, Reverts};
-use sb_eth::{BlockTime, Settings, StepSignature, authority};
+use sb_eth::{BlockTime, Settings, StepForm, authority};
 use sb_protocol::{Bundle, BundleId, Intact, Name, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 pub use singles::Landed;
@@ -42,9 +42,11 @@ pub struct Config {
     pub settings: Settings,
     /// The number of the format that its log has come to.
     pub format: u16,
-    /// The first block whose steps have [`StepSignature::One`], once that is known. A part that is open while the
+    /// The first block whose steps have [`StepForm::Format10`], once that is known. A part that is open while the
     /// format changes must keep its hashes.
     pub new_signatures_from: Option<u64>,
+    /// The same for [`StepForm::Format11`].
+    pub low_nonces_from: Option<u64>,
     /// Whether block time has yet to follow a step of the clocks. No deadline may then be judged by it.
     pub is_time_stale: bool,
 }
@@ -62,9 +64,14 @@ impl Config {
     }
 
     /// That of the steps which see the block with this `number`.
-    pub fn step_signature(&self, number: u64) -> StepSignature {
-        let is_new = self.new_signatures_from.is_some_and(|first| number >= first);
-        if is_new { StepSignature::One } else { StepSignature::Zero }
+    pub fn step_form(&self, number: u64) -> StepForm {
+        match [self.low_nonces_from, self.new_signatures_from]
+            .map(|it| it.is_some_and(|first| number >= first))
+        {
+            [true, _] => StepForm::Format11,
+            [_, true] => StepForm::Format10,
+            _ => StepForm::Format9,
+        }
     }
 }
 
@@ -131,9 +138,14 @@ impl Evm {
 
     /// Comes before the cut of the block with this `number`.
     pub fn begin_cut(&mut self, number: u64) {
-        if StepSignature::in_format(self.config.format) == StepSignature::One {
-            // Parts that were held after the last cut have seen this block already.
-            self.config.new_signatures_from.get_or_insert(if number == 1 { 1 } else { number + 1 });
+        // Parts that were held after the last cut have seen this block already.
+        let (first, form) =
+            (if number == 1 { 1 } else { number + 1 }, StepForm::in_format(self.config.format));
+        if form >= StepForm::Format10 {
+            self.config.new_signatures_from.get_or_insert(first);
+        }
+        if form >= StepForm::Format11 {
+            self.config.low_nonces_from.get_or_insert(first);
         }
     }
 

@@ -322,8 +322,9 @@ impl<'w> Machine<'w> {
                 let call = StepCall { from, to, value: env.value, input: env.data };
                 let payment = if let Form::Call(payment) = form { payment } else { None };
                 let payment = payment.map(|payment| Box::new(payments::transient_words(to, &payment)));
-                let s = config.step_signature(ran_with.number);
-                let encoded = call.transaction(bundle.id, number, config.chain_id, &config.settings, s);
+                let step_form = config.step_form(ran_with.number);
+                let encoded =
+                    call.transaction(bundle.id, number, config.chain_id, &config.settings, step_form);
                 (encoded, Some(StepContext { number, ran_with, payment }))
             };
             let gas_used = result.tx_gas_used();

@@ -74,6 +74,7 @@ impl Ledger {
                 settings,
                 format: sb_protocol::format::Format::FIRST,
                 new_signatures_from: None,
+                low_nonces_from: None,
                 is_time_stale: false,
             }),
             BlockTime { number: 1, timestamp: 100 },

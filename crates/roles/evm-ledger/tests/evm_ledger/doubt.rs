@@ -3,7 +3,7 @@
 use alloy_primitives::{Address, B256, keccak256};
 use bytes::Bytes;
 use sb_contracts::{MONEY, tickets_address};
-use sb_eth::{Answer, At, LogFilter, Query, StepSignature, Unanswerable};
+use sb_eth::{Answer, At, LogFilter, Query, StepForm, Unanswerable};
 use sb_store::{StreamId, Table};
 
 use crate::{ledger::*, shop::*};
@@ -157,7 +157,7 @@ fn steps_get_an_s_that_go_ethereum_takes_but_a_part_that_is_open_at_the_switch_k
     let new_link = ledger.link(&[&new]);
     ledger.settle(old_link, &[committed(0, &old)]);
     ledger.settle(new_link, &[committed(0, &new)]);
-    let new_hash = hashes_with(&new, StepSignature::One)[0];
+    let new_hash = hashes_with(&new, StepForm::Format10)[0];
     assert_eq!(block_of(&ledger, new_hash), Err(No::NotYet));
     ledger.cut(&[&pay(2, SELLER, 3)]);
 
@@ -165,4 +165,25 @@ fn steps_get_an_s_that_go_ethereum_takes_but_a_part_that_is_open_at_the_switch_k
     let (_, steps) = ledger.block(At::Latest).unwrap();
     let all_s = steps.iter().map(|it| it.executed.envelope().unwrap().signature().s().to::<u8>());
     assert_eq!(Vec::from_iter(all_s), [0, 0, 1, 1, 1]);
+}
+
+#[test]
+fn steps_get_a_nonce_that_indexers_can_store_but_a_part_that_is_open_at_the_switch_keeps_its_hashes() {
+    let (mut ledger, old, new) = (Ledger::found(), checkout(0), checkout(1));
+    ledger.format = Some(10);
+    ledger.cut(&[]);
+    let old_link = ledger.link(&[&old]);
+    ledger.format = Some(11);
+    ledger.cut(&[]);
+    let new_link = ledger.link(&[&new]);
+    ledger.settle(old_link, &[committed(0, &old)]);
+    ledger.settle(new_link, &[committed(0, &new)]);
+    let hashes = [hashes_with(&old, StepForm::Format10)[0], hashes_with(&new, StepForm::Format11)[0]];
+    assert_eq!(hashes.map(|hash| block_of(&ledger, hash)), [Err(No::NotYet), Err(No::NotYet)]);
+    ledger.cut(&[&pay(2, SELLER, 3)]);
+
+    assert_eq!(hashes.map(|hash| block_of(&ledger, hash)), [Ok(3), Ok(3)]);
+    let (_, steps) = ledger.block(At::Latest).unwrap();
+    let nonces = steps.iter().map(|it| alloy_consensus::Transaction::nonce(&it.executed.envelope().unwrap()));
+    assert_eq!(Vec::from_iter(nonces.map(|it| i32::try_from(it).is_ok())), [false, false, true, true, true]);
 }

@@ -6,7 +6,7 @@ use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope, TxLegacy};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Address, B256, Signature, TxKind, U256, keccak256};
 use sb_contracts::{MONEY, box_office_address, buy_data, write_genesis};
-use sb_eth::{Money, Settings, StepSignature, chain_id, from_eth, step_hash, to_eth};
+use sb_eth::{Money, Settings, StepForm, chain_id, from_eth, step_hash, to_eth};
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Genesis, Name, ScarceEvent, Step, Wallet};
 
 pub(crate) const NETWORK: Name = Name::new("test");
@@ -104,10 +104,10 @@ pub(crate) fn raw(from: u64, nonce: u64, to: TxKind, input: &[u8]) -> CheckedBun
 
 /// The hashes of its steps on this ledger.
 pub(crate) fn hashes(bundle: &CheckedBundle) -> Vec<B256> {
-    hashes_with(bundle, StepSignature::Zero)
+    hashes_with(bundle, StepForm::Format9)
 }
 
-pub(crate) fn hashes_with(bundle: &CheckedBundle, s: StepSignature) -> Vec<B256> {
+pub(crate) fn hashes_with(bundle: &CheckedBundle, s: StepForm) -> Vec<B256> {
     let money = Some(Money { token: MONEY, scale: U256::ONE });
     let (chain_id, settings) =
         (chain_id(NETWORK, LEDGER), Settings { base_fee: BASE_FEE, money, ..Settings::default() });

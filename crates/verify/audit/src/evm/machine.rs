@@ -19,7 +19,8 @@ use revm::{
     state::{AccountInfo, EvmState},
 };
 use sb_eth::{
-    BLOCK_GAS_LIMIT, BlockTime, Executed, RawTransaction, STEP_GAS, Settings, StepCall, payments, to_eth,
+    BLOCK_GAS_LIMIT, BlockTime, Executed, RawTransaction, STEP_GAS, Settings, StepCall, StepForm, payments,
+    to_eth,
 };
 use sb_protocol::{Bundle, Name, Reason, Step, action};
 
@@ -38,11 +39,12 @@ const P256: Address = alloy_primitives::address!("000000000000000000000000000000
 /// The gas of `PREVRANDAO`.
 const RANDOMNESS_GAS: u16 = 2;
 
-/// What a ledger's name and genesis fix.
+/// What a ledger's name, genesis and first format fix.
 #[derive(Debug)]
 pub(crate) struct Rules {
     pub(crate) chain_id: u64,
     pub(crate) settings: Settings,
+    pub(crate) oldest_step_form: StepForm,
 }
 
 /// One transaction, or one read.

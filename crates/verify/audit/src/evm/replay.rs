@@ -5,7 +5,7 @@ use std::io;
 use alloy_primitives::{Address, B256, Log};
 use alloy_sol_types::SolEvent;
 use sb_contracts::{Tickets, tickets_address, write_genesis_in};
-use sb_eth::{BlockHead, BlockTime, Included, Transactions, chain_id, genesis};
+use sb_eth::{BlockHead, BlockTime, Included, StepForm, Transactions, chain_id, genesis};
 use sb_protocol::{Block, Bundle, BundleId, Hasher, Name};
 
 use super::{Chain, End, History, Landed, Machine, Mark, Message, Rules, roots, ties::Ties, transactions_of};
@@ -65,7 +65,9 @@ impl<'a> Replay<'a> {
             skip("its block 0 does not have the state of the network's genesis");
             return Ok(None);
         };
-        let rules = Rules { chain_id: chain_id(audit.network.name, ledger), settings };
+        let oldest_step_form =
+            if audit.setting.allowances.before_format_11 { StepForm::Format9 } else { StepForm::Format11 };
+        let rules = Rules { chain_id: chain_id(audit.network.name, ledger), settings, oldest_step_form };
         let (marks, transactions, places, holds) = Default::default();
         let events = audit.setting.genesis.events.iter().filter(|event| event.ledger == ledger);
         let mut replay = Self {

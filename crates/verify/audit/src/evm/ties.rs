@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use sb_eth::{Executed, StepCall, StepSignature, to_eth};
+use sb_eth::{Executed, StepCall, StepForm, to_eth};
 use sb_protocol::{BundleId, CheckedBundle, Name, action};
 
 use super::{Message, Rules, transactions_of, unmet_expectation};
@@ -59,10 +59,10 @@ impl Ties {
         let is_as_signed = match (&executed.step, StepCall::of(step, &rules.settings)) {
             (None, _) => step.action == action::RAW && executed.transaction[..] == step.data[..],
             (Some(context), Some(call)) => {
-                let encoded = |s| call.transaction(id, step_number, rules.chain_id, &rules.settings, s);
-                [StepSignature::One, StepSignature::Zero]
-                    .into_iter()
-                    .any(|s| executed.transaction == encoded(s))
+                let encoded = |form| call.transaction(id, step_number, rules.chain_id, &rules.settings, form);
+                let mut forms =
+                    StepForm::ALL.into_iter().rev().filter(|form| *form >= rules.oldest_step_form);
+                forms.any(|form| executed.transaction == encoded(form))
                     && (context.number, context.ran_with.number)
                         == (step_number, height + u64::from(!is_single))
                     && context.payment.as_deref() == message.payment.as_ref()

@@ -63,6 +63,7 @@ impl History {
             settings: (*opening.settings).clone(),
             format: sb_protocol::format::Format::FIRST,
             new_signatures_from: None,
+            low_nonces_from: None,
             is_time_stale: false,
         };
         Self {

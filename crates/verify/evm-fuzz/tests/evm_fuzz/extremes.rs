@@ -125,6 +125,7 @@ fn no_code_stops_a_replica_or_fails_once_it_is_held() {
             settings: settings.clone(),
             format: sb_protocol::format::Format::FIRST,
             new_signatures_from: None,
+            low_nonces_from: None,
             is_time_stale: false,
         });
         let is_held = evm.hold(&world, block, &[&part]) == [Verdict::Yes];

@@ -23,6 +23,7 @@ fn held_together(sample: &Sample, sold: u64) -> u64 {
         settings: Settings::default(),
         format: sb_protocol::format::Format::FIRST,
         new_signatures_from: None,
+        low_nonces_from: None,
         is_time_stale: false,
     });
     let verdicts = evm.hold(&world, block, &Vec::from_iter(&parts));

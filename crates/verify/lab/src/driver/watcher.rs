@@ -14,7 +14,7 @@ use rand::Rng;
 use sb_audit::{EthSeen, Fact, Seen, Sent};
 use sb_client::{Connection, Method, api};
 use sb_contracts::{BoxOffice, MONEY, Money};
-use sb_eth::{StepSignature, chain_id, step_hash, to_eth};
+use sb_eth::{StepForm, chain_id, step_hash, to_eth};
 use sb_protocol::{Address, Name, Step, action};
 use tokio::{
     sync::mpsc,
@@ -124,7 +124,7 @@ impl Reader<'_> {
             number,
             chain_id(network, ledger),
             &shop_settings(),
-            StepSignature::One,
+            StepForm::in_format(sb_protocol::format::Format::newest().number),
         )?;
         tokio::join!(
             self.note_eth(ledger, socket.read(token, input.clone(), true)),

@@ -9,7 +9,7 @@ use sb_client::{
     eth::{EthCall, EthError, EthMethod, EthReply, EthResult, SignedTransaction},
 };
 use sb_contracts::{MONEY, Tickets, box_office_address, events, has_money, tickets_address};
-use sb_eth::{At, Call, Money, Settings, StepSignature, chain_id, from_eth, step_hash, to_eth};
+use sb_eth::{At, Call, Money, Settings, StepForm, chain_id, from_eth, step_hash, to_eth};
 use sb_protocol::{BundleId, Name, Reason, Step};
 
 use super::{Clients, Errand, OpenCall};
@@ -32,8 +32,8 @@ impl Clients {
         let (number, step) = self.transactions[&id].signed.bundle.part(ledger).next()?;
         let money = has_money(ledger).then_some(Money { token: MONEY, scale: U256::ONE });
         let settings = Settings { base_fee: world.plan.base_fee, money, ..Settings::default() };
-        let s = StepSignature::in_format(world.format);
-        let hash = step_hash(step, id, number, chain_id(world.network.name, ledger), &settings, s)?;
+        let form = StepForm::in_format(world.format);
+        let hash = step_hash(step, id, number, chain_id(world.network.name, ledger), &settings, form)?;
         Some(Request::Eth(EthCall { ledger, method: EthMethod::Receipt(hash) }))
     }
 
