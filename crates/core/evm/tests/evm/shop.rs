@@ -92,7 +92,12 @@ fn stored_claims_give_the_same_holds() {
         ledger.evm.open().map(|held| wire::decode(&wire::encode(held)).unwrap()).collect();
     assert!(ledger.evm.open().eq(&stored));
     let keys_held = ledger.evm.keys_held();
-    ledger.evm = Evm::restore(ledger.evm.config().clone(), &ledger.world, stored.into_iter().rev());
+    ledger.evm = Evm::restore(
+        ledger.evm.config().clone(),
+        &ledger.world,
+        stored.into_iter().rev(),
+        Default::default(),
+    );
     assert_eq!(ledger.evm.keys_held(), keys_held);
     assert_eq!(ledger.check(&[ledger.part([ledger.buy(3)])]), [Depends]);
     ledger.settle(&parts, true);

@@ -187,3 +187,18 @@ fn steps_get_a_nonce_that_indexers_can_store_but_a_part_that_is_open_at_the_swit
     let nonces = steps.iter().map(|it| alloy_consensus::Transaction::nonce(&it.executed.envelope().unwrap()));
     assert_eq!(Vec::from_iter(nonces.map(|it| i32::try_from(it).is_ok())), [false, false, true, true, true]);
 }
+
+#[test]
+fn a_revert_is_remembered_across_restarts() {
+    use sb_ledger::engine::{Landing, Single};
+    let mut ledger = Ledger::found();
+    ledger.format = Some(11);
+    let words = [crate::shop::address(2).into_word(), alloy_primitives::U256::from(OPENING_MONEY + 1).into()];
+    let data = [&alloy_primitives::hex!("a9059cbb")[..], &words.concat()].concat();
+    let overdraft = crate::shop::raw(0, 0, sb_contracts::MONEY.into(), &data);
+    for _ in 0..2 {
+        let landings = ledger.try_cut(&[Single { bundle: &overdraft, may_wait: false }], usize::MAX);
+        assert!(matches!(landings[..], [Landing::Failed(it)] if it.reason == sb_protocol::Reason::Reverted));
+        ledger.cut(&[&pay(1, 0, 1)]);
+    }
+}
