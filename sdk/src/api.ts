@@ -126,6 +126,12 @@ export type Refusal =
         retryAfterMs: number
       }
     }
+  | {
+      not_switched: {
+        step: number
+        format: number
+      }
+    }
 /**
  * Names an order, in 1 to 100 characters of ASCII without spaces. One that begins with `@LEDGER/` is kept by that
  * ledger, and any other by the network's first payments, loyalty, ticketing or marketplace ledger.
@@ -904,7 +910,7 @@ export interface Step {
    */
   accepts?: Name[]
   /**
-   * What a contract is called with, or the text of a reference. If any step has some, each step is signed with this field.
+   * What a contract is called with, the words of an expected log, or the text of a reference. If any step has some, each step is signed with this field.
    */
   data?: Data
 }
@@ -987,6 +993,10 @@ export interface Simulation {
    * What the failing step would revert with, if it is on an EVM ledger.
    */
   revertData?: Data | null
+  /**
+   * Why it would fail, in words, if that is on an EVM ledger and no contract reverts.
+   */
+  cause?: string | null
   /**
    * For each EVM ledger on which only one such bundle could land in a slot, the reasons.
    */
