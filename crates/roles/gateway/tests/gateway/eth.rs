@@ -268,7 +268,12 @@ fn a_failure_has_the_details_that_the_ledger_adds() {
 fn a_revert_stands_though_a_second_run_succeeds_or_cannot_be_had() {
     let success = Answer::Ran(Outcome::Returned { output: Bytes::new(), gas: 21_000 });
     let bare = Ok(Err(EthError::Reverted(Bytes::new())));
-    assert_eq!(Scene::of_failure(Reason::Reverted, Some(false), Some(&success)), bare);
+    assert_eq!(
+        Scene::of_failure(Reason::Reverted, Some(false), Some(&success)),
+        Ok(Err(EthError::RevertedEarlier))
+    );
+    let json = serde_json::to_value(EthError::RevertedEarlier).unwrap();
+    assert_eq!((&json["code"], &json["data"]), (&3.into(), &"0x".into()));
     assert_eq!(Scene::of_failure(Reason::Reverted, None, None), bare);
 }
 
