@@ -12,7 +12,7 @@ in each way that it should notice.
 | --- | --- | --- | --- |
 | 1. Saved | Whatever was acknowledged becomes final, is never unknown afterwards, and is in the blocks that its status names | `replica`: power loss, and empty, old and damaged disks | `acknowledge-before-fsync`, `vote-on-old-disk` |
 | 2. Never half | Each bundle is in all its chains, in one link and slot, or in none. No reader hears *absent* for a part whose place had been seen | the model check; `ledger`: forged and replayed offers and certificates | `commit-on-any-vote`, `ledger-times-out-link`, `absent-for-open-part`, `inclusion-only` |
-| 3. No reverts | Every chain replays without a failure, and every read matches the replay at its point | the model check; `execution`: any subset of the admitted parts replays | `singles-ignore-holds`, `commit-without-credit`, `spend-open-credit` |
+| 3. No reverts | Every chain replays without a failure, and every read matches the replay at its point. Each builder group's section does the same without the others of its block | the model check; `execution`: any subset of the admitted parts replays | `singles-ignore-holds`, `commit-without-credit`, `spend-open-credit` |
 | 4. Forward only | Across all gateways, no status is pending, or another outcome, once an outcome has been seen | `gateway`: lost notices and changes of leader | `vote-on-old-disk` |
 | 5. Isolation | The simulator times every single on a healthy ledger; most scenarios bound the longest healthy single. `bad-disks` and `rough-weather` do not, and `overload` misses that bound | `replica`: how long an election takes | `ledger-waits-for-builder` |
 | 6. Sovereignty | One signed chain that agrees with every block seen earlier, with at most one block a slot, by the clients' clock too. Its time goes back, or differs from the clients', only as far as that ledger's clocks were wrong | `ledger`: policies; the simulator: planned changes miss no slot | `vote-on-old-disk` |
@@ -151,7 +151,7 @@ Those kill, pause or cut off either leader, restart its group, and destroy all i
 | --- | --- | --- | --- |
 | B1, B2 | A batch is logged at any moment, also after a vote. | A new leader at each step | `grow-after-vote` |
 | B3 | Every run of a candidate's places is offered, and logged in any order. | Lost, repeated and altered offers | `hold-any-batch` |
-| B4, B5 | Two groups' batches are mixed in every order. | Two rivals, each nearer to another ledger | |
+| B4, B5 | Two groups' batches are mixed in every order, which may differ between ledgers. | Two rivals, each nearer to another ledger; a group that only one ledger has heard. In every run, the audit replays each group's section without the others. | |
 | B6, B7 | A ledger seals at any moment. | Later batches that are lost; a liar that never ends its link | `commit-beyond-vote` |
 | B8 | Certificates and readers come between batches. | A read while a hold is not sealed | |
 | B9 | Two batches want one credit. | A chain that spans batches | `lend-twice` |

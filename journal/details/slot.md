@@ -49,7 +49,7 @@ Each of these rules keeps one invariant. [The checks](checks.md#batches) say how
 | B2 | **A link stops growing before anything of it is decided.** Once the log has a vote or a miss, a batch changes nothing. A leader keeps early votes until its last batch is logged. | A certificate always lists the whole candidate, and no bundle is in one link twice. |
 | B3 | **A ledger holds the start of a candidate, with no gap.** It skips the places that it has, and answers a gap with the number of places that it has. | An offer is safe to repeat, to reorder, and to send with other bounds. |
 | B4 | **A block lists its parts in the order in which they were admitted.** Only its last section can grow. A policy reorders only within a batch. | The chain replays in the order in which it was run. |
-| B5 | **All ledgers take the builder groups in one order**, which rotates with the slot. A group's batches wait until the groups ahead of it have ended. | Two rivals cannot each win on one ledger. |
+| B5 | **A ledger takes the builder groups that it waits for in one order**, which rotates with the slot. A group's batches wait until the groups ahead of it have ended. One that was silent or has passed, and then offers, goes after those that are held already. | Two rivals do not each win on one ledger, slot after slot. [No promise rests on the order](../bugs/opposite-orders.md). |
 | B6 | **A ledger seals all that it holds, before its next cut.** It waits for no last batch beyond its grace. | Singles never meet a hold that is not sealed. |
 | B7 | **A vote says nothing for the places beyond those that it covers.** Their bundles are void, and may be linked again. | A late batch costs only its own bundles their slot. |
 | B8 | **A hold is invisible until it is sealed**, to all but the reads for later batches. | No bundle can be committed before the seal, so no reader needs to wait for one, and no certificate can settle one. |

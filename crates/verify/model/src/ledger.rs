@@ -296,7 +296,13 @@ impl Role for Ledger {
             let groups = |offers: &[Rc<Message>]| {
                 BTreeSet::from_iter(offers.iter().map(|it| batch(it, Stance::AsOffered).group))
             };
-            subsets(&due).filter(|offers| groups(offers).len() == offers.len()).collect()
+            let offers = subsets(&due).filter(|offers| groups(offers).len() == offers.len());
+            // Rule B5 only spares rivals a slot, so each ledger may take the two groups in either order.
+            let both_ways = |offers: Vec<_>| {
+                let reversed = (offers.len() > 1).then(|| offers.iter().rev().cloned().collect());
+                [offers].into_iter().chain(reversed)
+            };
+            offers.flat_map(both_ways).collect()
         };
         for offers in with_the_seal {
             moves.extend(stances.iter().map(|&stance| Move::Seal { offers: offers.clone(), stance }));
@@ -314,12 +320,8 @@ impl Role for Ledger {
                 (next, Sent::new())
             }
             Move::Seal { offers, stance } => {
-                let mut batches: Vec<_> = offers.iter().map(|offer| batch(offer, *stance)).collect();
+                let batches = offers.iter().map(|offer| batch(offer, *stance)).collect();
                 let groups: Vec<_> = scenario.network.builders.iter().map(|builder| builder.name).collect();
-                // As real leaders do, take the groups in an order that rotates with the slot.
-                batches.sort_by_key(|it| {
-                    groups.iter().cycle().skip(slot as usize).position(|&group| group == it.group)
-                });
                 let (log, Sealed { entries, votes }) = self.seal(batches);
                 let vote = |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).cloned() };
                 (

@@ -9,7 +9,7 @@
 //!   delivered at any time, any number of times, or never.
 //! - **Leaders** are replaced by choice. A builder links any of its free bundles without simulating
 //!   them, and closes a link or fails a bundle at any moment. A ledger seals with any of the offers
-//!   that it has. So the real leaders' behaviours are among those checked.
+//!   that it has, in any order. So the real leaders' behaviours are among those checked.
 //! - **Batches**, where a scenario has them, are logged at any moment, also after a vote. Every run of a candidate's
 //!   places is offered, as new leaders may, and a ledger logs any of them in any order.
 //!

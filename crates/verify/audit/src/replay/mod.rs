@@ -3,6 +3,7 @@
 mod references;
 mod sales;
 mod seal;
+mod sections;
 mod trace;
 
 use std::io;
@@ -62,6 +63,8 @@ struct Replay<'a> {
     /// What the parts that fail would have added to each count. They are left out of `state`, so
     /// that one of them does not make all that follow look wrong.
     unbacked: Map<Key, i128>,
+    /// The values that the present section has overwritten, in a block with several.
+    overwritten: Option<Map<Key, Value>>,
     position: u64,
     references: References,
     sales: Sales,
@@ -78,6 +81,7 @@ impl<'a> Replay<'a> {
             watch,
             state: Map::default(),
             unbacked: Map::default(),
+            overwritten: None,
             position: 0,
             references: References::default(),
             sales: Sales::default(),
@@ -97,14 +101,9 @@ impl<'a> Replay<'a> {
             self.audit.findings.broken(Promise::Sovereignty, None, detail);
         }
         self.trace.is_replayed &= header.height == self.trace.blocks.len() as u64 + 1;
-        block.own.iter().for_each(|single| self.part(single, block, None));
+        block.own.iter().for_each(|single| _ = self.part(single, block, None));
         let own_end = self.position;
-        for section in &block.linked {
-            if self.watch.holds {
-                self.note_holds(section)?;
-            }
-            section.committed.iter().for_each(|part| self.part(part, block, Some(section.group)));
-        }
+        self.sections(block)?;
         self.note_links(header);
         let was_seen_whole = self.watch.whole_blocks_ms.contains_key(&header.height);
         self.trace.blocks.push(Mark {
@@ -129,8 +128,8 @@ impl<'a> Replay<'a> {
         weights.fold((0, 0), |(parts, weight), more| (parts + 1, weight + more))
     }
 
-    /// Takes in one transaction of `block`, from the own section or from the link of `group`.
-    fn part(&mut self, part: &CheckedBundle, block: &Block, group: Option<Name>) {
+    /// Takes in one transaction of `block`, from the own section or from the link of `group`. Says whether it succeeds.
+    fn part(&mut self, part: &CheckedBundle, block: &Block, group: Option<Name>) -> bool {
         let header = &block.seal.header;
         let whole_block_ms = self.watch.whole_blocks_ms.get(&header.height).copied().unwrap_or(NEVER);
         let at = group.and_then(|group| header.link_of(group)).map_or(header.height, |(link, _)| link.number);
@@ -145,6 +144,7 @@ impl<'a> Replay<'a> {
             self.audit.index.with(part.id, |known| known.reverted = known.reverted.saturating_add(1));
         }
         self.sales.count(self.audit, part, self.ledger.name, succeeded);
+        succeeded
     }
 
     /// An honest group's links come in the order of their numbers. What pruning excuses rests on that.
@@ -273,6 +273,10 @@ impl<'a> Replay<'a> {
                     .index
                     .with(writer, |known| known.seen_landed_ms = known.seen_landed_ms.min(read_ms));
             }
+        }
+        if let Some(mut overwritten) = self.overwritten.take() {
+            overwritten.entry(key).or_insert_with(|| self.value(&key));
+            self.overwritten = Some(overwritten);
         }
         self.state.insert(key, value);
     }

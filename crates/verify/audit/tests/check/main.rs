@@ -8,4 +8,5 @@ mod mutations;
 mod references;
 mod rules;
 mod saved;
+mod sections;
 mod story;

@@ -18,6 +18,7 @@ pub(crate) const POINTS: Name = Name::new("loyalty-0");
 pub(crate) const GIG: Name = Name::new("gig");
 pub(crate) const OPERA: Name = Name::new("opera");
 pub(crate) const BUILDER: Name = Name::new("builder-0");
+pub(crate) const RIVAL: Name = Name::new("builder-1");
 pub(crate) const START_S: u64 = 1_800_000_000;
 const SLOTS: u64 = 12;
 
@@ -67,6 +68,10 @@ pub(crate) struct Story {
     pub(crate) alter_chains: fn(&mut ChainsByName),
     /// The expiry of what is sent from now on.
     pub(crate) expiry_s: u64,
+    /// The home of the bundles that are sent from now on.
+    pub(crate) home: Name,
+    /// A ledger that lists the last builder group first.
+    pub(crate) reverses_groups: Option<Name>,
 }
 
 pub(crate) fn time_ms(since_start_ms: u64) -> u64 {
@@ -147,14 +152,27 @@ impl Story {
             alter_header: |_| {},
             alter_chains: |_| {},
             expiry_s: 60,
+            home: BUILDER,
+            reverses_groups: None,
         }
+    }
+
+    /// With [`RIVAL`] as a second builder group.
+    pub(crate) fn with_a_rival() -> Self {
+        let mut story = Self::new();
+        let rival = BuilderInfo { name: RIVAL, key: key(RIVAL).public(), members: vec![0], from_expiry_s: 0 };
+        Arc::make_mut(&mut story.setting.network).builders.push(rival);
+        story
     }
 
     /// Signs and sends a bundle, with one attempt.
     pub(crate) fn send(&mut self, at_ms: u64, steps: Vec<Step>, answer: Answer) -> BundleId {
         let (network, expires_at) = (&self.setting.network, (START_S + self.expiry_s) as u32);
         let salt = Salt((self.sent.len() as u64).to_be_bytes());
-        let bundle = Bundle { network: network.name, steps, expires_at, salt };
+        let mut bundle = Bundle { network: network.name, steps, expires_at, salt };
+        if network.builders.len() > 1 && bundle.only_ledger().is_none() {
+            bundle.choose_home(self.home, network);
+        }
         let wallet = |address| Who::ALL.into_iter().find(|who| who.address() == address).unwrap().wallet();
         let digest = eip712::bundle_digest(&bundle);
         let signatures = bundle.signers().into_iter().map(|who| wallet(who).sign_digest(&digest)).collect();
@@ -229,19 +247,32 @@ impl Story {
 
     fn block(&self, ledger: Name, slot: u64, parent: Hash) -> Block {
         let here = self.places.iter().filter(|place| (place.ledger, place.slot) == (ledger, slot));
-        let (own, linked): (Vec<_>, Vec<_>) =
+        let (own, linked): (Vec<&Place>, Vec<&Place>) =
             here.partition(|place| place.is_in_own_section || place.part.id.single_on().is_some());
-        let settled_at_ms = time_ms(slot * 1000 + 60);
-        let mut section =
-            LinkedSection { group: BUILDER, committed: Vec::new(), void: Vec::new(), settled_at_ms };
-        for (index, place) in (0..).zip(linked) {
-            if let Some(until_ms) = place.void_until_ms {
-                section.void.push((index, place.part.id));
-                section.settled_at_ms = time_ms(until_ms);
-            } else {
-                section.committed.push(place.part.clone().into());
+        let network = &self.setting.network;
+        let section = |group| {
+            let settled_at_ms = time_ms(slot * 1000 + 60);
+            let mut section = LinkedSection { group, committed: Vec::new(), void: Vec::new(), settled_at_ms };
+            let at_home = linked.iter().filter(|place| network.home(&place.part.id) == Some(group));
+            for (index, place) in (0..).zip(at_home) {
+                if let Some(until_ms) = place.void_until_ms {
+                    section.void.push((index, place.part.id));
+                    section.settled_at_ms = time_ms(until_ms);
+                } else {
+                    section.committed.push(place.part.clone().into());
+                }
             }
+            section
+        };
+        let mut sections = Vec::from_iter(network.builders.iter().map(|builder| section(builder.name)));
+        if self.reverses_groups == Some(ledger) {
+            sections.reverse();
         }
+        let link = |section: &LinkedSection| SealedLink {
+            group: section.group,
+            number: link_number(slot),
+            accepted: root(section.accepted()),
+        };
         let mut header = Header {
             network: self.setting.network.name,
             ledger,
@@ -250,21 +281,13 @@ impl Story {
             sealed_at_ms: time_ms(slot * 1000 + 40),
             parent,
             own: root(own.iter().map(|place| place.part.id)),
-            links: vec![SealedLink {
-                group: BUILDER,
-                number: link_number(slot),
-                accepted: root(section.accepted()),
-            }],
+            links: sections.iter().map(link).collect(),
             settled: Hash::default(),
             effects: Hash::default(),
         };
         (self.alter_header)(&mut header);
         let seal = SignedHeader { hash: header.hash(), signature: key(ledger).sign(&header.hash()), header };
-        Block {
-            seal,
-            own: own.iter().map(|place| Arc::new(place.part.clone())).collect(),
-            linked: vec![section],
-        }
+        Block { seal, own: own.iter().map(|place| Arc::new(place.part.clone())).collect(), linked: sections }
     }
 
     pub(crate) fn verdict(&self) -> Verdict {

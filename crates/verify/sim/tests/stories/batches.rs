@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sb_client::api::{Cancel, GetReceipt, GetStatus, WaitForOutcome};
+use sb_client::api::{Cancel, GetHead, GetHeader, GetReceipt, GetStatus, WaitForOutcome};
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Network, Status, Step};
 use sb_sim::{Auditor, Story};
@@ -396,4 +396,47 @@ fn one_of_two_rivals_lands_at_once_though_their_batches_arrive_in_opposite_order
     assert_eq!(story.tally(&rivals).get("applied"), Some(&1));
     story.wait_ms(2000);
     assert_eq!(story.tally(&rivals), [("applied", 1), ("insufficient_funds", 1)].into());
+}
+
+/// Rule B5: [`CASH`] has not heard the group whose turn it is, and holds the other's batch first. [`FEES`] waits for it.
+#[test]
+fn ledgers_that_take_two_groups_in_opposite_orders_land_all_that_fits_and_one_of_two_rivals() {
+    let mut network = Story::network(&THREE_LEDGERS);
+    network.builders.push(Story::builder(1, 0));
+    // The close is early, so that a group can stage its bundles and then be silent for long enough.
+    let mut story = Story::start_with_close(0, network.clone(), genesis(3, BALANCE), CLOSE_MS / 4);
+    let mut auditor = Auditor::default();
+    let head = |story: &mut Story, ledger| {
+        let height = story.ask(0, GetHead { ledger }).unwrap().height;
+        story.ask(0, GetHeader { ledger, height }).unwrap().header
+    };
+    story.wait_ms(2000);
+    story.wait_past_close(50);
+    let next_slot = head(&mut story, CASH).slot + 1;
+    let [first, second] = [next_slot, next_slot + 1].map(|slot| network.builders[slot as usize % 2].name);
+    let mut send_to_both = |story: &mut Story, payer, amount| {
+        let steps = [CASH, FEES].map(|it| Step::transfer(it, Story::user(payer).address(), SHOP, amount));
+        [true, false].map(|is_first| {
+            let sign = || story.sign(&Story::user(payer), 60, steps.to_vec());
+            let bundle = at_home(&network, is_first, sign);
+            auditor.send(story, bundle)
+        })
+    };
+    let (rivals, friends) = (send_to_both(&mut story, 1, BALANCE), send_to_both(&mut story, 2, BALANCE / 2));
+    story.wait_past_close(200);
+    // The ledger's last answers are slow, so the group still counts it as alive when the slot begins.
+    story.delay_by(move |from, to| if (from.group, to.group) == (CASH, first) { 400 } else { 1 });
+    story.wait_ms(90);
+    story.lose(move |_, from, to, _| (from.group, to.group) == (first, CASH));
+    story.wait_until_slot_age(990);
+    story.heal();
+    story.delay_by(move |from, to| if (from.group, to.group) == (first, CASH) { 40 } else { 1 });
+    story.wait_ms(900);
+
+    let groups = |ledger| Vec::from_iter(head(&mut story, ledger).links.iter().map(|link| link.group));
+    assert_eq!([CASH, FEES].map(groups), [[second, first], [first, second]]);
+    assert_eq!(story.tally(&friends), [("applied", 2)].into());
+    assert_eq!(story.tally(&rivals), [("applied", 1), ("insufficient_funds", 1)].into());
+    rivals.into_iter().chain(friends).for_each(|id| auditor.ask_status(&mut story, id));
+    assert_eq!(auditor.check(&mut story), []);
 }

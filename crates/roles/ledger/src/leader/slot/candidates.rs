@@ -1,7 +1,9 @@
 //! The builder groups' candidates for the open block, from the offers to the batches that the log gets.
 //!
-//! Every ledger takes the groups in the same order, so that two bundles which want the same things do not each win on
-//! one ledger. So only the first group that has not ended gets its batches held as they come. The others' wait here.
+//! Every ledger takes the groups that it waits for in the same order, so that two bundles which want the same things do
+//! not each win on one ledger. So only the first group that has not ended gets its batches held as they come. The
+//! others' wait here. A group that comes unexpectedly goes after those that are held already, so ledgers can differ
+//! (rule B5). Journal: journal/bugs/opposite-orders.md.
 
 use std::collections::BTreeMap;
 
