@@ -193,7 +193,7 @@ class History:
         def unsure_s(loss): return EARLY_EXPIRY_S + sum(fault["end"] - fault["start"] for fault in self.faults
                                                         if fault["group"] == loss["group"] and 0 < fault["start"] < loss["start"])
 
-        def lifetime_s(loss): return LONGEST_LIFETIME_S if any(it["start"] <= loss["start"] for it in restores) else self.network["maxLifetimeS"]
+        def lifetime_s(loss): return LONGEST_LIFETIME_S if loss.get("follows_a_restore") or any(it["start"] <= loss["start"] for it in restores) else self.network["maxLifetimeS"]
 
         expiry, restores = self.bundles[id]["bundle"]["expiresAt"], [fault for fault in self.doubts if fault.get("restored")]
         return any(fault["doubted"][0] - unsure_s(fault) < expiry < fault["end"] + lifetime_s(fault) + EARLY_EXPIRY_S

@@ -151,9 +151,15 @@ def run_one(options):
 
 def run_all(options):
     """Some side by side, each trial in a process and on a network of its own."""
+    def run_on_a_network(output, name, folder, *more):
+        return subprocess.call([sys.executable, "-u", *sys.argv, "--only", name, "--out", options.out / folder, *more], stdout=output, stderr=output)
+
     def run(name):
+        alone = [] if options.stories else [story.__name__ for story in getattr(TRIALS[name], "ALSO_TOLD_ALONE", [])]
         with open(options.out / f"{name}.txt", "w") as output:
-            return subprocess.call([sys.executable, "-u", *sys.argv, "--only", name, "--out", options.out / name], stdout=output, stderr=output)
+            statuses = {run_on_a_network(output, name, name)}
+            statuses |= {run_on_a_network(output, name, f"{name}-{story}", "--stories", story) for story in alone}
+        return 1 if statuses - {0, 2} else max(statuses)
 
     statuses = {}
     for name, status in zip(options.trials, ThreadPoolExecutor(options.at_once).map(run, options.trials)):

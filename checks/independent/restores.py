@@ -1,6 +1,7 @@
 """The trial of `backup` and `restore`, and of machines that are put back with their archives, under a load that never stops."""
 
 import asyncio
+import math
 import re
 import shutil
 import time
@@ -19,7 +20,7 @@ from cables import both_ways
 from changes import NEW
 from clients import Clients
 from crashes import bad_moment
-from history import CLOCK_SLACK_S
+from history import CLOCK_SLACK_S, LONGEST_LIFETIME_S
 from hosts import on
 from mixes import running
 from nemesis import Nemesis
@@ -217,7 +218,8 @@ async def the_backup_is_taken_while_a_ledger_is_added(scene: Scene) -> Faults:
     scene.clients.ledgers.append(NEW)
     await asyncio.sleep(3)
     await wipeouts.lose_and_recover(scene, NEW)
-    return faults | {NEW: {"start": 0}}
+    # A group that is added after a restore may have existed in the time that was given up, so it starts with the same doubt.
+    return faults | {NEW: {"start": 0, "doubted": faults["builder-0"]["doubted"], "follows_a_restore": True}}
 
 
 async def backups_are_damaged(scene: Scene) -> Faults:
@@ -260,6 +262,9 @@ STORIES = [
     the_backup_is_taken_while_a_ledger_is_added,
 ]
 
+# For ten minutes after a restore every unknown id reads as in doubt, which hides whatever a later story would deny.
+ALSO_TOLD_ALONE = STORIES
+
 
 async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
     clients.record |= {"backups": [], "damages": []}
@@ -279,9 +284,19 @@ def a_damaged_backup_is_refused(history: History) -> Iterator[str]:
             yield f"with {damage['what']}, a restore ends with {damage['status']}: {damage['said']}"
 
 
+def could_be_denied(history: History, loss: Fault) -> set[str]:
+    """The ids that the story of `loss` gave up for good, that were asked about again, and that no earlier restore had put in doubt."""
+    restores = [fault["end"] for fault in history.doubts if fault.get("restored") and fault["start"] < loss["start"]]
+    doubted_until = max(restores, default=-math.inf) + LONGEST_LIFETIME_S
+    told = (report for fault in given_up.losses(history) if fault["start"] == loss["start"] for report in given_up.saved_in(fault))
+    gone = {report["id"] for report in told if history.last.get(report["id"], {}).get("status") == 0}
+    return {id for id in gone if history.bundles[id]["bundle"]["expiresAt"] > doubted_until}
+
+
 def notes(history: History) -> list[str]:
     return [
-        f"{fault['what']}: {fault['given_up'][1] - fault['given_up'][0]:.1f} s were given up{', unnoticed' * ('unnoticed' in fault)}"
+        f"{fault['what']}: {fault['given_up'][1] - fault['given_up'][0]:.1f} s were given up{', unnoticed' * ('unnoticed' in fault)}, "
+        f"with {len(could_be_denied(history, fault))} ids of which a denial would show"
         for fault in given_up.losses(history)
         if fault["group"] == "builder-0"
     ]

@@ -44,7 +44,8 @@ async def go_unprotected_and_die(scene: Scene, ledger: str, is_copied: bool = Fa
 
 def but_for(fault: Fault, gateways: list[Node]) -> Fault:
     """Only what these told at the very end may have no other copy."""
-    return fault | {"through": ids(gateways), "given_up": [fault["down"][1] - FOLLOWED_S, fault["given_up"][1]], "may_ask": True}
+    times = [fault["down"][1] - FOLLOWED_S, fault["given_up"][1]]
+    return fault | {"through": ids(gateways), "given_up": times, "may_ask": True, "lacks_notes": True}
 
 
 async def empty(scene: Scene, ledger: str) -> None:
@@ -192,7 +193,8 @@ async def the_old_majority_serves_on_with_a_gateway(scene: Scene) -> Faults:
     await asyncio.sleep(UNPROTECTED_S)
     for node in side:
         node.pause()
-    faults = await consent(scene, chosen.id, {"began": began, "given_up": [began], "through": ids(side[:1]), "may_ask": True})
+    fault = {"began": began, "given_up": [began], "through": ids(side[:1]), "may_ask": True, "lacks_notes": True}
+    faults = await consent(scene, chosen.id, fault)
     for node in side:
         node.resume()
     await asyncio.sleep(UNPROTECTED_S)
@@ -228,15 +230,18 @@ async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
 
 
 def each_loss_is_listed(history: History) -> Iterator[str]:
-    """A single ends as it was told, or is listed and fails as `lost`, or the list says that it is incomplete. Either takes consent."""
+    """A single ends as it was told, or is listed and fails as `lost`, which takes consent.
+
+    A list may omit one only if it says that it is incomplete, and the story has kept the notes of that gateway from it."""
     listed = set()
     for fault in given_up.losses(history):
         listed |= set(fault["listed"])
+        may_omit = "doubted" in fault and fault.get("lacks_notes")
         for report in given_up.saved_in(fault):
             last = history.last.get(report["id"], {"status": 0})
             is_kept = last == report or report["status"] == 100 and last["status"] >= 200 and last.get("reason") != "lost"
-            if not is_kept and report["id"] not in listed and "doubted" not in fault:
-                yield f"{fault['what']}: {report} ends as {last}, and is not in a list that was called complete"
+            if not is_kept and report["id"] not in listed and not may_omit:
+                yield f"{fault['what']}: {report} ends as {last}, and is not listed, though the list was called complete or had its note"
         for id in fault["listed"]:
             if history.last.get(id, {}).get("reason") != "lost":
                 yield f"{fault['what']}: {id} was listed as lost, and ends as {history.last.get(id)}"
@@ -260,13 +265,19 @@ def notes(history: History) -> list[str]:
 
 
 def the_longest_list(history: History) -> Fault:
-    return max(given_up.losses(history), key=lambda fault: len(fault["listed"]))
+    return max((fault for fault in given_up.losses(history) if not fault.get("lacks_notes")), key=lambda fault: len(fault["listed"]))
 
 
 def a_loss_is_not_listed(history: History) -> None:
     fault = the_longest_list(history)
     fault.pop("doubted", None)
     fault["listed"].remove(next(report["id"] for report in given_up.saved_in(fault) if report["id"] in fault["listed"]))
+
+
+def an_incomplete_list_omits_most_losses(history: History) -> None:
+    fault = the_longest_list(history)
+    fault.setdefault("doubted", fault["given_up"])
+    del fault["listed"][1:]
 
 
 def a_listed_single_lands(history: History) -> None:
@@ -290,5 +301,6 @@ LIES = [
     (promises.never_half, mutations.never_half),
     (promises.forward_only, mutations.forward_only),
     (nothing_is_given_up_needlessly, singles_are_listed_for_no_reason),
-    *((each_loss_is_listed, lie) for lie in (a_loss_is_not_listed, a_listed_single_lands, nobody_was_asked)),
+    *((each_loss_is_listed, lie) for lie in (a_loss_is_not_listed, an_incomplete_list_omits_most_losses)),
+    *((each_loss_is_listed, lie) for lie in (a_listed_single_lands, nobody_was_asked)),
 ]
