@@ -298,7 +298,7 @@ fn check(opening: &Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
         1 => any::<(Index, bool)>().prop_map(|(which, committed)| Move::Settle { which, committed }),
     ];
     let tallies = RefCell::new(<[Tally; 2]>::default());
-    let outcome = TestRunner::default().run(&vec(next, 1..60), |moves| {
+    let outcome = TestRunner::new(ProptestConfig::with_cases(768)).run(&vec(next, 1..60), |moves| {
         for (may_chain, tally) in [false, true].into_iter().zip(&mut *tallies.borrow_mut()) {
             let mut history = History::new(opening, &moves, may_chain);
             history.check_copy();
