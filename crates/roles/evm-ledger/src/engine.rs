@@ -263,6 +263,10 @@ impl Engine for EvmEngine {
         matches!(wire::decode(answer), Ok(Word(_) | Code(_) | Ran(_) | Simulated(_) | SimulatedWithCause(..)))
     }
 
+    fn denial(&self, question: &[u8]) -> Option<bytes::Bytes> {
+        crate::queries::denial(question)
+    }
+
     fn has_forgotten(&self, question: &[u8]) -> bool {
         use sb_eth::Query::{self, Balance, Call, Code, Nonce, Storage};
         matches!(

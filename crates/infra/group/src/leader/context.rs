@@ -16,7 +16,7 @@ use crate::{
     history::jobs::HistoryDone,
     leader::{checker::Checkers, saving::Checking},
     overload::reads::DiskReads,
-    rollback::{Rollback, signed_mark::Tellable},
+    rollback::{MayTell, Rollback, signed_mark::Tellable},
     rpc::responder::Responder,
     state::machine::ProposedBundles,
     time::{leader::LeaderClock, outside::Readings},
@@ -156,6 +156,7 @@ pub struct Context<'a, L: Leader> {
     pub(crate) readings: &'a Readings,
     pub(crate) key: &'a GroupKey,
     pub(crate) rollback: &'a Rollback,
+    pub(crate) may_tell: MayTell,
 }
 
 impl<L: Leader> Context<'_, L> {
@@ -263,7 +264,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// Whether the group may have been rolled back with its archives, and so must deny nothing.
     pub fn may_have_gone_back(&self) -> bool {
-        self.rollback.is_in_doubt()
+        self.may_tell != MayTell::All
     }
 
     /// Answers a call, as soon as the present state may be told.

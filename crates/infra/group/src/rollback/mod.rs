@@ -149,15 +149,11 @@ impl Rollback {
     pub(crate) fn may_tell(&self, file: (&Network, &ArchiveSets), now_ms: u64) -> MayTell {
         if self.warnings.warned_by(file, now_ms).is_some() {
             MayTell::Nothing
-        } else if self.is_in_doubt() {
+        } else if self.lead.as_ref().is_some_and(|lead| lead.is_in_doubt) {
             MayTell::NoDenials
         } else {
             MayTell::All
         }
-    }
-
-    pub(crate) fn is_in_doubt(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| lead.is_in_doubt)
     }
 
     /// The last witness to remind it of a mark that it had not applied, and that mark.

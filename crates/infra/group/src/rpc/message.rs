@@ -298,7 +298,8 @@ pub enum PartVerdict {
 }
 
 impl Response {
-    /// Takes out whatever says that the group has never had a transaction or a part.
+    /// Takes out whatever says that the group has never had a transaction or a part. It names every response, so that a
+    /// new one must say whether it does.
     pub(crate) fn withhold_denials(&mut self) {
         match self {
             Self::Statuses(statuses) => statuses
@@ -309,7 +310,33 @@ impl Response {
             | Self::Cancelled(CancelOutcome::Status(Status::Unknown | Status::Never)) => {
                 *self = Self::Trouble(Trouble::Unavailable);
             }
-            _ => {}
+            // Whether one of these denies something depends on the question, so the ledger withholds that itself: an
+            // unused reference, a receipt that is not found, and its engine's denials.
+            Self::Seen { .. } | Self::Trouble(_) | Self::Queried { .. } => {}
+            // Nor is a single refused as expired meanwhile: see `Leadership::acknowledge`.
+            Self::Saved(_) => {}
+            // These tell of what the group has.
+            Self::Cancelled(CancelOutcome::Status(_) | CancelOutcome::NotSigner)
+            | Self::Part(_)
+            | Self::Header(_)
+            | Self::Block(_)
+            | Self::Summaries(_)
+            | Self::PartProof(_)
+            | Self::Certificate(_)
+            | Self::CommitProof(_)
+            | Self::CommittedInLostLink
+            | Self::AskLedgerAt(_) => {}
+            // Only a builder group hears these, for its links.
+            Self::Staged(_)
+            | Self::Base { .. }
+            | Self::Vote { .. }
+            | Self::Held { .. }
+            | Self::Missed
+            | Self::Done
+            | Self::OpenLinks(_)
+            | Self::Reran(_)
+            | Self::Checked { .. }
+            | Self::Judged(_) => {}
         }
     }
 

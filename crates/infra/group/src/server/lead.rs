@@ -28,6 +28,7 @@ impl<L: Leader> Server<L> {
 
     pub(super) fn take_lead(&mut self, host: &mut dyn Host) {
         let network = &self.network().expect("a leader has committed a revision");
+        let may_tell = self.may_tell();
         let Self {
             group,
             settings,
@@ -62,6 +63,7 @@ impl<L: Leader> Server<L> {
             readings,
             key,
             rollback,
+            may_tell,
         };
         cx.keep_time();
         let lead = Leadership::new(cx, unlogged_ms);
@@ -79,6 +81,10 @@ impl<L: Leader> Server<L> {
         self.complaints.end_lead();
     }
 
+    fn may_tell(&self) -> MayTell {
+        self.rollback.may_tell((&self.newest.network, &self.archive_sets), self.replica.turn_at_ms())
+    }
+
     /// Runs `act` if this replica leads.
     pub(super) fn as_leader<T>(
         &mut self,
@@ -86,6 +92,7 @@ impl<L: Leader> Server<L> {
         act: impl FnOnce(&mut Leadership<L>, &mut Context<L>) -> T,
     ) -> Option<T> {
         let network = &self.network()?;
+        let may_tell = self.may_tell();
         let Self {
             group, settings, replica, lead, time: Timekeeping { readings, .. }, key, rollback, ..
         } = self;
@@ -102,6 +109,7 @@ impl<L: Leader> Server<L> {
                 readings,
                 key,
                 rollback,
+                may_tell,
             },
         ))
     }
@@ -111,16 +119,13 @@ impl<L: Leader> Server<L> {
         if !self.with_rollback(host, |rollback, scope| rollback.admits(scope, &route, &message)) {
             return;
         }
-        let may_tell =
-            self.rollback.may_tell((&self.newest.network, &self.archive_sets), self.replica.turn_at_ms());
-        let is_turned_away = from.is_gateway() && may_tell == MayTell::Nothing;
         self.as_leader(host, |lead, cx| match message {
             Message::Call { serial, request, .. } => {
                 if route.relays() > 0 {
                     cx.host.reach(Point::RelayedCall);
                 }
                 cx.resources.responder.accept(Call { from, serial }, route, &request);
-                if is_turned_away {
+                if from.is_gateway() && cx.may_tell == MayTell::Nothing {
                     return cx.answer(Call { from, serial }, Response::Trouble(Trouble::Unavailable));
                 }
                 lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))

@@ -9,6 +9,7 @@ mod cursors;
 mod history;
 mod state;
 
+use bytes::Bytes;
 pub(crate) use cursors::Cursors;
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
 use sb_evm::Key;
@@ -60,6 +61,33 @@ impl EvmEngine {
         let latest = tip.latest.number;
         Heads { latest, finalized: self.links.oldest_height().unwrap_or(latest), oldest: tip.oldest() }
     }
+}
+
+/// See [`Engine::denial`](sb_ledger::engine::Engine::denial). It names every query, so that a new one must say whether it has any.
+pub(crate) fn denial(question: &[u8]) -> Option<Bytes> {
+    let answer = match Query::decode(question)? {
+        Query::Transaction { .. } => Answer::Unanswerable(Unanswerable::NotFound),
+        // A gateway asks this only to explain why a single has just failed, and singles go on in a ledger that is in doubt.
+        Query::HasLanded { .. } => return None,
+        // These read its state or its blocks, and ask after no transaction.
+        Query::Info
+        | Query::Heads
+        | Query::Balance { .. }
+        | Query::Nonce { .. }
+        | Query::FreeNonce { .. }
+        | Query::Code { .. }
+        | Query::Storage { .. }
+        | Query::MoneyBalance { .. }
+        | Query::Call { .. }
+        | Query::Estimate { .. }
+        | Query::Simulate { .. }
+        | Query::Block { .. }
+        | Query::BlockHeads { .. }
+        | Query::TransactionAt { .. }
+        | Query::RaiseCursor { .. }
+        | Query::Logs(_) => return None,
+    };
+    Some(wire::encode(&answer).into())
 }
 
 fn now(answer: Answer) -> Reply {

@@ -112,6 +112,12 @@ pub trait Engine: Send {
         true
     }
 
+    /// The answer to `question` which says that the ledger has never had some transaction or part, if there is one.
+    /// A ledger that may have been rolled back does not give it.
+    fn denial(&self, _question: &[u8]) -> Option<Bytes> {
+        None
+    }
+
     /// Whether `question` reads old state that it lacks, though a replica that has run for longer may have it.
     fn has_forgotten(&self, _question: &[u8]) -> bool {
         false

@@ -130,13 +130,15 @@ impl Queries {
     fn act_on(&mut self, cx: &mut Context, query: Query, reply: Reply) {
         let as_of = cx.core().as_of();
         let most_bytes = Request::answer_bytes_for(query.cost);
+        let denial = cx.may_have_gone_back().then(|| cx.core().engine().denial(&query.question)).flatten();
         let response = move |answer: Bytes| match answer.len() <= most_bytes {
+            _ if denial.as_ref() == Some(&answer) => Response::Trouble(Trouble::Unavailable),
             true => Response::Queried { as_of, answer },
             false => Response::Trouble(Trouble::TooLong),
         };
         match reply {
             Reply::Now(answer) => cx.answer(query.call, response(answer)),
-            Reply::FromDisk(read) => cx.answer_from_disk(query.call, move || read().map(response)),
+            Reply::FromDisk(read) => cx.answer_from_disk(query.call, move || read().map(&response)),
             Reply::InDoubt => self.waiting.push((query, Trouble::InDoubt)),
             Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),
             Reply::NeedsLonger => self.start(cx, Query { is_slow: true, ..query }),

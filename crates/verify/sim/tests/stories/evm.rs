@@ -25,8 +25,8 @@ use sb_protocol::{
 use sb_sim::{RawCall, Story};
 
 use crate::{
-    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS,
-    machines::{boot, switch_off},
+    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS,
+    machines::{back_up, boot, kill, put_back, switch_off, vouch_for},
     messages::{is_offer, is_read, is_vote, request},
 };
 
@@ -553,4 +553,37 @@ fn recent_state_is_read_though_no_follower_that_runs_still_has_it() {
             (leader, false)
         );
     }
+}
+
+/// Rule 17. `FEES` is down, so the builder group cannot tell `CASH` that nothing was rolled back.
+#[test]
+fn an_evm_ledger_that_may_have_been_rolled_back_denies_no_transaction() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    story.wait_ms(2000);
+    let call = |input| raw(0, CASH, RawCall { nonce: 0, to: Some(SHOP), input: vec![input] });
+    let send = |story: &mut Story, call| match story.ask_eth(CASH, call) {
+        Ok(Ok(EthReply::Word(hash))) => hash,
+        other => panic!("{other:?} answers a transaction"),
+    };
+    let has = |story: &mut Story, hash| {
+        [EthMethod::Receipt(hash), EthMethod::Transaction(hash)]
+            .map(|read| story.ask_eth(CASH, read).map(|reply| !matches!(reply.unwrap(), EthReply::Null)))
+    };
+    let groups = [CASH, TICKETS, BUILDER, ARCHIVES, GATEWAYS];
+    let backups = back_up(&story, &groups);
+    let forgotten = send(&mut story, call(1));
+    assert_eq!(has(&mut story, forgotten), [Ok(true), Ok(true)]);
+    kill(&mut story, &[FEES]);
+    switch_off(&mut story, &groups);
+    put_back(&mut story, &backups);
+    boot(&mut story, &groups);
+    story.wait_ms(5000);
+
+    let later = send(&mut story, call(2));
+    assert_eq!(has(&mut story, later), [Ok(true), Ok(true)]);
+    assert_eq!(has(&mut story, forgotten), [Err(ApiError::Unavailable), Err(ApiError::Unavailable)]);
+    assert!(matches!(story.ask_eth(CASH, call(1)), Ok(Err(_))), "a single that fails still hears why");
+    vouch_for(&mut story, BUILDER);
+    story.wait_ms(3000);
+    assert_eq!(has(&mut story, Default::default()), [Ok(false), Ok(false)]);
 }
