@@ -17,6 +17,8 @@ pub mod since {
     pub const VERSIONED_HEADS: u16 = 11;
     /// A group logs the marks that it has witnessed with all their fields.
     pub const WHOLE_MARKS: u16 = 11;
+    /// An archive tells its groups which of its incarnations only a pause has ended.
+    pub const TOLD_PAUSES: u16 = 11;
     /// A home refuses a new bundle with an empty name in `accepts`.
     pub const NO_EMPTY_ACCEPTS: u16 = 11;
     /// Gateways keep the cursors of Ethereum's installed filters at the ledger's leader too.

@@ -8,7 +8,7 @@ use std::{
 
 use sb_group::{Configuration, HistoryMessage, Message, SealCheck, WitnessMessage};
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
-use sb_protocol::{ArchiveSets, Name, NodeId, wire};
+use sb_protocol::{ArchiveSets, Name, NodeId, format::since, wire};
 use sb_replica::{
     Heard,
     archive::{FromArchive, ToArchive},
@@ -25,6 +25,7 @@ use crate::{
     job::{self, Finished},
     message::{Exchange, Hello, PeerMessage},
     other_sets::OtherSets,
+    pauses::Pauses,
     peers::Peers,
     witnessing::Witnessing,
 };
@@ -58,6 +59,7 @@ pub struct Archive {
     witnessing: Witnessing,
     /// The uptime and the wall clock at the last input.
     clocks_ms: [u64; 2],
+    pauses: Pauses,
     tick_at_ms: u64,
     prune_at_ms: u64,
     /// While its disk is nearly full, when it next tells its groups so.
@@ -99,6 +101,7 @@ impl Archive {
             other_sets: OtherSets::default(),
             witnessing: Witnessing::default(),
             clocks_ms: [host.uptime_ms(), host.wall_ms()],
+            pauses: Pauses::default(),
             tick_at_ms: 0,
             prune_at_ms: 0,
             warn_at_ms: None,
@@ -223,6 +226,11 @@ impl Archive {
         let before_ms = mem::replace(&mut self.clocks_ms, [host.uptime_ms(), host.wall_ms()]);
         let has_paused =
             self.clocks_ms.iter().zip(before_ms).any(|(now_ms, then_ms)| *now_ms > then_ms + LEAST_PAUSE_MS);
+        if self.shared.must_renew {
+            self.pauses = Pauses::default();
+        } else if has_paused {
+            self.pauses.add(self.shared.peers.incarnation(), before_ms);
+        }
         if mem::take(&mut self.shared.must_renew) || has_paused {
             tracing::warn!(node = %self.shared.id, has_paused, "the archive compares its logs with the others' again");
             self.shared.peers.renew(host.random());
@@ -277,9 +285,12 @@ impl Archive {
                 return host.send(from, Channel::Replication, wire::encode(&answer).into());
             }
             ToArchive::WantSources => {
-                let answer = self.groups.get(&from.group).and_then(Group::sources).map(FromArchive::Sources);
-                return answer
+                let sources = self.groups.get(&from.group).and_then(Group::sources).map(FromArchive::Sources);
+                let paused = self.pauses.told(self.shared.peers.incarnation(), self.clocks_ms);
+                let paused = paused.filter(|_| host.format() >= since::TOLD_PAUSES).map(FromArchive::Paused);
+                return sources
                     .iter()
+                    .chain(&paused)
                     .for_each(|it| host.send(from, Channel::Replication, wire::encode(it).into()));
             }
             ToArchive::WantEntries(wanted) => Exchange::WantEntries(wanted),

@@ -8,6 +8,7 @@
 //! | `group` | one group's log: appends and fences, catching up, checkpoints, repair and pruning |
 //! | `disk` | the journal that all groups share, the checkpoints' files, and the index of both |
 //! | `peers`, `other_sets`, [`message`] | what archives say to each other |
+//! | `pauses` | which of its incarnations only a pause has ended |
 //! | `witnessing` | warning the ledgers that the set has been put back |
 //! | [`cut`] | the greatest consistent cut |
 //! | [`export`], `exporting`, `laying_out` | how a backup reads an archive, and how a restore writes one |
@@ -21,7 +22,8 @@
 //!    other archives, taken their highest fence, and copied the log that a recovery would choose. Its reports name
 //!    the others' incarnations, so a report from before a start never counts with one from after it.
 //! 5. **A pause of two seconds begins a new incarnation too**, since the machine may be on a snapshot. If another
-//!    archive is silent, it takes appends again after a second, but grants no fence.
+//!    archive is silent, it takes appends again after a second, but grants no fence. A leader that has led through the
+//!    pause goes on trusting it.
 //! 6. **An archive that falls behind copies from the others.** If they have dropped the entries, it begins anew at
 //!    their checkpoint. If two of them share another branch, it gives up its own.
 //! 7. **It takes a later checkpoint only if that is archived and matches its hash.** It drops an older one, and the
@@ -47,6 +49,7 @@ mod job;
 mod laying_out;
 pub mod message;
 mod other_sets;
+mod pauses;
 mod peers;
 pub mod restore;
 mod status;

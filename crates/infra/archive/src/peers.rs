@@ -54,6 +54,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn incarnation(&self) -> u64 {
+        self.stamp.incarnation
+    }
+
     /// Begins a new incarnation, which has heard nobody.
     pub(crate) fn renew(&mut self, incarnation: u64) {
         self.stamp = Stamp { incarnation, count: 0 };

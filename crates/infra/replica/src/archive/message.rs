@@ -48,6 +48,18 @@ pub enum FromArchive {
     Configuration(Bytes),
     /// Its own incarnation, and those of the others with whose logs of this group it has caught up as that began.
     Sources(Incarnations),
+    /// From format 11, a second answer to [`ToArchive::WantSources`].
+    Paused(Paused),
+}
+
+/// Says that nothing but pauses lies between some earlier incarnations of an archive and its present one: its process
+/// has gone on, and its uptime and its wall clock have moved alike. Each of those pauses may still have been a rollback.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Paused {
+    /// The present one.
+    pub incarnation: u64,
+    /// The earlier ones.
+    pub earlier: Vec<u64>,
 }
 
 /// Which entries are wanted. The answer runs on to the next end that the group has signed, and stops short if it

@@ -21,6 +21,6 @@ mod message;
 pub use choice::{Choice, choose};
 pub use end::{End, Run, SignedEnd, SignedFence};
 pub use message::{
-    Ask, FromArchive, Holding, Incarnations, MAX_GENERATION_STEP, Report, Request, ToArchive, WINDOW_BYTES,
-    Wanted,
+    Ask, FromArchive, Holding, Incarnations, MAX_GENERATION_STEP, Paused, Report, Request, ToArchive,
+    WINDOW_BYTES, Wanted,
 };

@@ -307,7 +307,7 @@ impl Consensus {
     }
 
     /// For how long this leader has not heard a majority, if it has ever heard one.
-    fn quorum_silence_ms(&self, now_ms: u64) -> Option<u64> {
+    pub(super) fn quorum_silence_ms(&self, now_ms: u64) -> Option<u64> {
         let followers = &self.lead.as_ref()?.followers;
         self.for_quorum(|voter| Some(now_ms.saturating_sub(followers.get(&voter)?.heard_at_ms?)))
     }

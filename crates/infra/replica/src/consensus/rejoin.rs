@@ -81,6 +81,9 @@ impl Consensus {
             tracing::warn!(node = %self.config.id, "it has slept, or its clock has leapt forward");
             self.doubt_after_sleep();
         }
+        if clocks_ms != before_ms {
+            self.follow_own_lead(clocks_ms[0], has_slept);
+        }
         has_slept
     }
 

@@ -25,7 +25,8 @@ impl<M: Machine> Replica<M> {
         self.consensus.restarted_archives()
     }
 
-    /// Those of them that have caught up with a trusted majority, by that majority's word or by their own.
+    /// Those of them that have caught up with a trusted majority, by that majority's word or by their own, and those
+    /// that have only been paused while it led.
     pub fn rejoined_archives(&self) -> Incarnations {
         self.consensus.rejoined_archives()
     }

@@ -40,6 +40,7 @@ mod other_rules;
 mod outages;
 mod partitions;
 mod passed_over;
+mod paused_archives;
 mod prepared_overrides;
 mod pruned_links;
 mod pruned_parts;

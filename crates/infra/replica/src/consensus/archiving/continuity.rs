@@ -95,6 +95,11 @@ impl Consensus {
         self.archives().is_some_and(|archives| archives.by_majority_of(figure).is_some())
     }
 
+    /// The incarnation that the state names for the archive `number`.
+    pub(super) fn named(&self, number: u16) -> Option<u64> {
+        self.archiving.trust.incarnations.0.get(&number).copied()
+    }
+
     /// The number and the incarnation of each archive whose last report shows another than the state names.
     fn unnamed(&self) -> impl Iterator<Item = (u16, u64)> {
         let reports = self.archives().into_iter().flat_map(|it| it.reports());
@@ -130,7 +135,8 @@ impl Consensus {
     pub(crate) fn rejoined_archives(&self) -> Incarnations {
         let was_seen =
             |(number, it): &(u16, u64)| self.most_trusted(|report| report.archives.0.get(number) == Some(it));
-        let mut rejoined = Incarnations(self.unnamed().filter(was_seen).collect());
+        let mut rejoined =
+            Incarnations(self.unnamed().filter(|it| was_seen(it) || self.has_only_paused(it.0)).collect());
         while let Some((number, heir)) = self
             .unnamed()
             .find(|&it| !rejoined.0.contains_key(&it.0) && self.has_sound_sources(it, &rejoined))

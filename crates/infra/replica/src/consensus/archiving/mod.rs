@@ -3,6 +3,7 @@
 mod continuity;
 mod later_generations;
 mod orders;
+mod pauses;
 mod protection;
 mod recovery;
 mod reports;
@@ -21,7 +22,7 @@ use sb_protocol::{ArchiveSet, GroupKey, Name};
 pub use self::continuity::Continuity;
 pub(crate) use self::seats::Archives;
 pub use self::tail::{Stretch, are_tails_kept};
-use self::{continuity::Trust, protection::Fences, recovery::Attempt, trail::Trail};
+use self::{continuity::Trust, pauses::SteadyLead, protection::Fences, recovery::Attempt, trail::Trail};
 use super::Consensus;
 use crate::{Heard, Recovery, archive::End};
 
@@ -31,6 +32,7 @@ pub(super) struct Archiving {
     archives: Option<Archives>,
     trail: Trail,
     trust: Trust,
+    steady_lead: Option<SteadyLead>,
     /// Most archives have this log up to here. It is 0 until that is known of any entry.
     archived: u64,
     /// Since when this replica has been sending entries to the archives, as leader or to help one.

@@ -112,6 +112,7 @@ impl Consensus {
             FromArchive::Entries { wanted, run } => self.hear_run(host, from, wanted, run.as_deref()),
             FromArchive::Configuration(file) => self.archiving.configuration = Some(file),
             FromArchive::Sources(sources) => self.hear_sources(from, sources),
+            FromArchive::Paused(paused) => self.hear_paused(from, paused),
             FromArchive::Transfer(_) => unreachable!("the applier takes these"),
         }
         None
@@ -146,6 +147,7 @@ impl Consensus {
         }
         self.count_archived();
         self.note_sureness(now_ms);
+        self.follow_clock_of(from);
         self.consider_vouching(host);
         self.judge(&holding, relation).into_iter().chain(heard).max_by_key(|it| it.progress)
     }

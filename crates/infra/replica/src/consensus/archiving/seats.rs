@@ -7,7 +7,7 @@ use sb_host::{Channel, Host};
 use sb_protocol::{ArchiveSet, GroupKey, NodeId, PublicKey, wire};
 
 use super::stream::Stream;
-use crate::archive::{Ask, Incarnations, Report, Request, SignedFence, ToArchive};
+use crate::archive::{Ask, Incarnations, Paused, Report, Request, SignedFence, ToArchive};
 
 /// An archive that has not answered for this long is taken to be away. It is asked more than twice meanwhile.
 const SILENCE_MS: u64 = 2_500;
@@ -35,7 +35,9 @@ pub(super) struct Seat {
     pub(super) report: Option<Report>,
     /// The last [`Sources`](crate::archive::FromArchive::Sources) that it has told.
     pub(super) sources: Incarnations,
-    heard_at_ms: u64,
+    /// The last that it has told.
+    pub(super) paused: Paused,
+    pub(super) heard_at_ms: u64,
     /// Whether it has restarted since [`Archives::have_restarted`] last said so.
     has_restarted: bool,
     /// `None` if it is to be asked at once.
