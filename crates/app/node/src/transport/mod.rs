@@ -3,16 +3,16 @@
 //! A node dials one connection for each peer and [`Channel`] that it sends on, when it first does, and
 //! only ever writes to it. Dialing and handshakes happen on the side thread. From then on the
 //! connection belongs to the core thread, which writes a message the moment it is sent and sleeps in
-//! `epoll` on the sockets themselves. Only while it is busy does a [deputy] encode, encrypt and write for it.
+//! `epoll` on the sockets themselves. Only while it is busy does a [sender thread](sender_thread) encode, encrypt and write for it.
 //!
 //! Nothing is ever sent twice: what a lost connection or a full queue drops, the protocol retries.
 
-mod deputy;
 mod dialect;
 mod failures;
 mod handshake;
 mod inbound;
 mod outbound;
+mod sender_thread;
 mod sending;
 mod strain;
 #[cfg(test)]
@@ -24,7 +24,6 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy::Deputy;
 use dialect::Dialect;
 use failures::Reach;
 use handshake::{Handshakes, Shaken};
@@ -33,6 +32,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use outbound::Outbound;
 use sb_host::{Bytes, Channel, Encode};
 use sb_protocol::NodeId;
+use sender_thread::SenderThread;
 use sending::Sending;
 use strain::Strain;
 
@@ -42,8 +42,8 @@ use crate::{Credentials, FormatSwitch, NetworkFile};
 const HEADER_BYTES: usize = 4;
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_EVENTS: usize = 1024;
-/// With fewer processors, a deputy would only take the core thread's.
-const LEAST_CORES_FOR_DEPUTY: usize = 4;
+/// With fewer processors, a sender thread would only take the core thread's.
+const LEAST_CORES_FOR_SENDER_THREAD: usize = 4;
 const WAKE: Token = Token(usize::MAX);
 
 /// A message, and the peer that it is from or for.
@@ -77,7 +77,7 @@ pub(crate) struct Transport {
     waker: Arc<Waker>,
     handshakes: Arc<Handshakes>,
     shaken: Mailbox<Shaken>,
-    sending: Deputy<Sending>,
+    sending: SenderThread<Sending>,
     dialect: Dialect,
     /// `None` on a small machine.
     strain: Option<Strain>,
@@ -108,9 +108,13 @@ impl Transport {
         let handshakes = Arc::new(Handshakes::start(credentials, file, listener, shaken.clone(), side));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
-            sending: Deputy::new(Sending::new(poll.registry().try_clone()?, handshakes.clone(), dialect)),
+            sending: SenderThread::new(Sending::new(
+                poll.registry().try_clone()?,
+                handshakes.clone(),
+                dialect,
+            )),
             dialect,
-            strain: (cores >= LEAST_CORES_FOR_DEPUTY).then(|| Strain::new(Instant::now())),
+            strain: (cores >= LEAST_CORES_FOR_SENDER_THREAD).then(|| Strain::new(Instant::now())),
             poll,
             events: Events::with_capacity(MAX_EVENTS),
             waker,
@@ -181,7 +185,7 @@ impl Transport {
         self.sending.ask(move |sending| sending.connect(peer, channel));
     }
 
-    /// Leaves an `errand` that wakes another thread to the deputy, if that is on duty.
+    /// Leaves an `errand` that wakes another thread to the sender thread, if that is on duty.
     pub(crate) fn delegate(&mut self, errand: impl FnOnce() + Send + 'static) {
         self.sending.ask(|_| errand());
     }

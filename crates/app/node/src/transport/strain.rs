@@ -1,4 +1,4 @@
-//! Whether the core thread is so busy that it needs its [deputy](super::deputy).
+//! Whether the core thread is so busy that it needs its [sender thread](super::sender_thread).
 
 use std::time::{Duration, Instant};
 

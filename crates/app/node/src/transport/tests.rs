@@ -134,10 +134,10 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
     [false, true].into_iter().for_each(send_messages_of_every_size);
 }
 
-fn send_messages_of_every_size(by_deputy: bool) {
+fn send_messages_of_every_size(by_sender_thread: bool) {
     let bench = Bench::new();
     let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
-    (sender.strain, sender.sending.is_on_duty) = (None, by_deputy);
+    (sender.strain, sender.sending.is_on_duty) = (None, by_sender_thread);
     let mut random = StdRng::seed_from_u64(1);
     let lengths = [0, 1, 16_380, 16_384, 0, READ_BUFFER_BYTES, 3 << 20, 7, MAX_MESSAGE_BYTES, 0];
     let messages = lengths.map(|length| {

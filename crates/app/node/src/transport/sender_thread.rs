@@ -1,6 +1,6 @@
 //! A second thread that runs the core thread's errands, while that is busy.
 //!
-//! Most of what a message costs its sender is waking the receiver, and waking the deputy would cost as much. So it
+//! Most of what a message costs its sender is waking the receiver, and waking the sender thread would cost as much. So it
 //! *dozes* between errands: it looks for more by its own timer. That costs processor time, and so a core thread that has
 //! time to spare runs its errands itself. Journal: journal/the-on-sale.md.
 
@@ -18,7 +18,7 @@ const MAX_ERRANDS: usize = 1024;
 type Errand<T> = Box<dyn FnOnce(&mut T) + Send>;
 
 /// Keeps a `T`, on which errands run one at a time and in order, whichever thread runs them.
-pub(super) struct Deputy<T> {
+pub(super) struct SenderThread<T> {
     shared: Arc<Shared<T>>,
     /// It is started when it is first needed.
     thread: Option<Thread>,
@@ -35,7 +35,7 @@ struct Queue<T> {
     is_asleep: bool,
 }
 
-impl<T: Send + 'static> Deputy<T> {
+impl<T: Send + 'static> SenderThread<T> {
     pub(super) fn new(subject: T) -> Self {
         let queue = Mutex::new(Queue { errands: Vec::new(), is_asleep: true });
         Self {
@@ -67,7 +67,7 @@ impl<T: Send + 'static> Deputy<T> {
     }
 }
 
-impl<T> Drop for Deputy<T> {
+impl<T> Drop for SenderThread<T> {
     fn drop(&mut self) {
         self.thread.iter().for_each(Thread::unpark);
     }
@@ -105,7 +105,7 @@ fn start<T: Send + 'static>(shared: Weak<Shared<T>>) -> Thread {
         }
     };
     thread::Builder::new()
-        .name("deputy".into())
+        .name("sender".into())
         .spawn(work)
         .expect("a thread can be started")
         .thread()
@@ -123,23 +123,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn errands_keep_their_order_as_the_deputy_comes_and_goes() {
-        let mut deputy = Deputy::new(Vec::new());
+    fn errands_keep_their_order_as_the_sender_thread_comes_and_goes() {
+        let mut sender = SenderThread::new(Vec::new());
         for number in 0..100_000 {
-            deputy.is_on_duty = number % 5000 > 2 && number % 1777 > 0;
-            deputy.ask(move |numbers| numbers.push(number));
+            sender.is_on_duty = number % 5000 > 2 && number % 1777 > 0;
+            sender.ask(move |numbers| numbers.push(number));
         }
-        assert!(deputy.caught_up().iter().copied().eq(0..100_000));
+        assert!(sender.caught_up().iter().copied().eq(0..100_000));
     }
 
     #[test]
-    fn a_deputy_that_has_gone_to_sleep_is_woken() {
-        let (mut deputy, (tell, told)) = (Deputy::new(()), mpsc::channel());
-        deputy.is_on_duty = true;
+    fn a_sender_thread_that_has_gone_to_sleep_is_woken() {
+        let (mut sender, (tell, told)) = (SenderThread::new(()), mpsc::channel());
+        sender.is_on_duty = true;
         for tell in vec![tell; 3] {
-            deputy.ask(move |()| tell.send(thread::current().id()).unwrap());
+            sender.ask(move |()| tell.send(thread::current().id()).unwrap());
             assert_ne!(told.recv().unwrap(), thread::current().id());
-            while !lock(&deputy.shared.queue).is_asleep {
+            while !lock(&sender.shared.queue).is_asleep {
                 thread::sleep(DOZE);
             }
         }
