@@ -56,10 +56,13 @@ fn first_unreviewed(database: &Connection) -> Result<Option<u64>> {
 }
 
 /// Reviews the oldest bundles that are left: so many as a cut has `added`, and some more.
-pub(crate) fn review(database: &Connection, opening: &Opening, network: &Network, added: u64) -> Result<()> {
+pub(crate) fn review(database: &Connection, opening: &Opening, added: u64) -> Result<()> {
     const ADD: &str = "INSERT INTO corrections VALUES (?1, ?2, ?3, ?4, ?5, ?6)
         ON CONFLICT DO UPDATE SET paid = paid + ?5, paid_back = paid_back + ?6";
     let Some(first) = first_unreviewed(database)? else { return Ok(()) };
+    // The network's file may be old, and lack a ledger that the index has.
+    let sql = "SELECT ledger FROM ledgers WHERE kind = ?";
+    let sellers = rows(database, sql, [kind::TICKETING.as_str()], |row| name(row, "ledger"))?;
     let organizer_of = |step: &Step| -> Result<Address> {
         let opening = opening.of(step.ledger, kind::TICKETING)?;
         let event = replay::stored(database, &opening, step.ledger, &Ticketing::event(step.asset))?;
@@ -68,7 +71,7 @@ pub(crate) fn review(database: &Connection, opening: &Opening, network: &Network
     let sql = "SELECT position, steps FROM bundles WHERE position >= ? ORDER BY position LIMIT ?";
     let reviewed = rows(database, sql, [first, added + BACKLOG_PER_REVIEW], |row| {
         let (position, steps): (u64, Vec<Step>) = (row.get(0)?, wire::decode(row.get_ref(1)?.as_blob()?)?);
-        for Correction { sale, money, paid, paid_back } in corrections(&steps, network, organizer_of)? {
+        for Correction { sale, money, paid, paid_back } in corrections(&steps, &sellers, organizer_of)? {
             let row =
                 params![sale.ledger.as_str(), sale.asset.as_str(), position, money.as_str(), paid, paid_back];
             execute(database, ADD, row)?;
@@ -90,14 +93,14 @@ struct Correction<'a> {
 
 fn corrections<'a>(
     steps: &'a [Step],
-    network: &Network,
+    sellers: &[Name],
     organizer_of: impl Fn(&Step) -> Result<Address>,
 ) -> Result<Vec<Correction<'a>>> {
     let is_named = |number: u8| steps.iter().any(|it| it.payment == number && it.action != EARN);
     let transfers = (1..).zip(steps).filter(|&(number, step)| step.action == TRANSFER && !is_named(number));
     let mut unnamed = Vec::from_iter(transfers.map(|(_, step)| step).filter(|it| it.from != it.to));
     let mut found = Vec::new();
-    for sale in steps.iter().filter(|step| sells_tickets(network, step)) {
+    for sale in steps.iter().filter(|step| sellers.contains(&step.ledger)) {
         let mut correct = |transfer: &Step, paid: i64, paid_back: i64| {
             let (money, amount) = (transfer.ledger, transfer.amount.cast_signed());
             found.push(Correction { sale, money, paid: paid * amount, paid_back: paid_back * amount });

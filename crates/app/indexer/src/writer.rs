@@ -118,7 +118,7 @@ impl Writer<'_> {
                 self.store(&cut.blocks)?;
             } else {
                 let database = self.connection.transaction()?;
-                sales::review(&database, &self.shared.opening, &self.network, 0)?;
+                sales::review(&database, &self.shared.opening, 0)?;
                 database.commit()?;
             }
             while let Some(ended) = self.tasks.try_join_next() {
@@ -266,7 +266,7 @@ impl Writer<'_> {
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
         let added = blocks.iter().flat_map(parts).count() as u64;
-        sales::review(&database, &self.shared.opening, &self.network, added)?;
+        sales::review(&database, &self.shared.opening, added)?;
         database.commit()?;
         self.shared.troubles().remove(&ITSELF);
         Ok(())

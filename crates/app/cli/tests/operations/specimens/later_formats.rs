@@ -60,6 +60,10 @@ impl Specimen {
 async fn opens_whole(format: u16, name: &str) {
     let mut specimen = Specimen::unpack(format, name);
     let indexer = Indexer::start(&specimen.fleet, "operator").await;
+    // Those releases did not count every standard's tokens, so their index must now say that.
+    for answer in specimen.told.indexed.iter_mut().filter(|it| it.method == "sb_getHoldings") {
+        answer.result["notCovered"] = serde_json::json!([EVM]);
+    }
     assert_answers(indexer.url(), specimen.told.indexed.iter().collect(), |answer| &answer["value"]).await;
 
     specimen.boot();
