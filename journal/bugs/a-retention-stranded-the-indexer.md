@@ -28,6 +28,17 @@ The stopped ledger's own block is still there, since its outage does not count t
 
 **Test.** `the_index_outlasts_a_ledgers_outage_that_is_longer_than_the_retention`, with and without a restart.
 
-**What is left.** An independent test kept an EVM part open for 60 s, with a retention of 20 s and the indexer 80 ms away. The search for that part's logs went through every block of the outage, and they were pruned meanwhile. No fix was tried.
-A block that needs over 40 s never comes either. That is the Rust client's timeout for any call, which also ends those that a proxy has lost. Its connection cannot tell which call's answer is arriving, so no fix was tried.
-`a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_are_pruned` and `an_answer_comes_though_it_keeps_arriving_for_over_40_s` are expected to fail.
+## On a slow or far line
+
+These were the rest of known issue 123.
+
+**A block that needs over 40 s** never came. That is the Rust client's timeout for any call, which also ends those that a proxy has lost, and its connection cannot tell which call's answer is arriving.
+It need not: a WebSocket's answers come one after another. So when a call is overdue and bytes are coming, the client sends a ping, and gives up only once that is answered or the line falls silent.
+To wait while any bytes come was rejected, since a busy connection would then never notice a lost call. An overdue call costs one more round trip, and a second if its gateway has only just frozen.
+
+**An EVM part that stayed open** for 60 s, with a retention of 20 s and the indexer 80 ms away, stranded the index. The search for its logs took three round trips for each block of the outage, and those blocks were pruned meanwhile.
+Blocks of both sorts are now fetched eight at a time while the indexer catches up, and it no longer asks for the ledger's height, or reads an unpinned block again, before each. The search passes over a pruned `eth_` block, and fails if the part is in none that is kept.
+
+**What is left.** A block with linked parts is still read a second time, by itself, so the indexer catches up by at most one such block in a round trip. One that needs longer than the retention to catch up is stranded as before.
+
+**Tests.** `an_answer_comes_though_it_keeps_arriving_for_over_40_s`, `a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_are_pruned`.

@@ -98,8 +98,8 @@ impl Follower {
         let replaced =
             |tip: Tip| reserve.forget_from(ledger, tip.height).map(|()| Event::Alarm(Alarm::Replaced(tip)));
         let (block, reserved, sealed) = loop {
-            let sealed = client.call(api::WaitForHeight { ledger, height }).await?;
-            match self.source.block(height, patience).await? {
+            let sealed = self.source.sealed_by(height).await?;
+            match self.source.next_block(height, sealed, patience).await? {
                 Fetched::Block(block) => break (block, None, sealed),
                 Fetched::Pruned => {
                     let (block, transfers) = reserve.get(ledger, height)?.ok_or(ApiError::Pruned)?;
@@ -117,14 +117,16 @@ impl Follower {
         if block.seal.header.parent != self.tip.hash {
             return replaced(self.tip);
         }
-        if let Some(changed) = self.find_changed(patience).await? {
+        let has_more = sealed > height;
+        // While it catches up, a block is read again only for the last time, as this one pins it.
+        let due = self.unpinned.iter().filter(|it| !has_more || it.is_pinned_by(&block));
+        if let Some(changed) = self.find_changed(Vec::from_iter(due), patience).await? {
             return replaced(changed);
         }
         let transfers = match reserved {
             Some(transfers) => transfers,
-            None => self.source.transfers(&block, patience).await?,
+            None => self.source.transfers(&block, sealed, patience).await?,
         };
-        let has_more = sealed > height;
         if !has_more {
             *filler = JoinSet::new();
             let Room { after, .. } = *self.room.borrow();
@@ -134,9 +136,9 @@ impl Follower {
         Ok(Event::Block { block, transfers, has_more })
     }
 
-    /// Reads the unpinned blocks again, and returns the first that is no longer as it was.
-    async fn find_changed(&self, patience: Duration) -> Result<Option<Tip>> {
-        for known @ &Unpinned { height, hash, .. } in &self.unpinned {
+    /// Reads these `unpinned` blocks again, and returns the first that is no longer as it was.
+    async fn find_changed(&self, unpinned: Vec<&Unpinned>, patience: Duration) -> Result<Option<Tip>> {
+        for known @ &Unpinned { height, hash, .. } in unpinned {
             match self.source.block(height, patience).await? {
                 Fetched::Block(block) if !known.matches(&block) => {
                     return Ok(Some(Tip { height, hash, ..self.tip }));

@@ -1,24 +1,31 @@
 //! Gets one ledger's blocks and their transfers, and checks that it has signed them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sb_client::{ApiError, api};
 use sb_protocol::{Block, Name, Network, SignedHeader, action::kind, root};
-use tokio::time::sleep;
+use tokio::{task::JoinSet, time::sleep};
 
 use crate::Shared;
 use crate::cut::parts;
 use crate::transfers::{Transfer, TransferReader};
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How many blocks are fetched at once while it catches up.
+pub(crate) const AT_ONCE: u64 = 8;
 
 pub(crate) struct Source {
     pub(crate) shared: Arc<Shared>,
     network: Arc<Network>,
     ledger: Name,
     logs: TransferReader,
+    /// The fetch of each block that is on its way before it is needed.
+    ahead: BTreeMap<u64, JoinSet<Result<Fetched>>>,
+    /// The ledger's last block, when it was last asked.
+    sealed: u64,
 }
 
 /// What a ledger has at one height.
@@ -30,7 +37,14 @@ pub(crate) enum Fetched {
 
 impl Source {
     pub(crate) fn new(shared: Arc<Shared>, network: Arc<Network>, ledger: Name) -> Self {
-        Self { logs: TransferReader::new(shared.clone(), ledger), shared, network, ledger }
+        Self {
+            logs: TransferReader::new(shared.clone(), ledger),
+            shared,
+            network,
+            ledger,
+            ahead: BTreeMap::new(),
+            sealed: 0,
+        }
     }
 
     pub(crate) async fn block(&self, height: u64, patience: Duration) -> Result<Fetched> {
@@ -43,10 +57,50 @@ impl Source {
         self.check(&block, height).map(|()| Fetched::Block(block.into()))
     }
 
-    pub(crate) async fn transfers(&mut self, block: &Block, patience: Duration) -> Result<Vec<Transfer>> {
+    /// Waits a while for the ledger to seal the block at `height`, and returns how many it has sealed at least.
+    pub(crate) async fn sealed_by(&mut self, height: u64) -> Result<u64> {
+        if self.sealed <= height {
+            self.sealed = self.shared.client.call(api::WaitForHeight { ledger: self.ledger, height }).await?;
+        }
+        Ok(self.sealed)
+    }
+
+    /// As [`Self::block`], but it fetches those that follow up to the `sealed` one meanwhile. So the block may be as it was a while ago.
+    pub(crate) async fn next_block(
+        &mut self,
+        height: u64,
+        sealed: u64,
+        patience: Duration,
+    ) -> Result<Fetched> {
+        self.ahead = self.ahead.split_off(&height);
+        for later in height + 1..=sealed.min(height + AT_ONCE - 1) {
+            self.ahead.entry(later).or_insert_with(|| {
+                let source = Self::new(self.shared.clone(), self.network.clone(), self.ledger);
+                JoinSet::from_iter([async move { source.block(later, patience).await }])
+            });
+        }
+        match self.ahead.remove(&height).unwrap_or_default().join_next().await {
+            Some(Ok(Ok(block @ Fetched::Block(_)))) => Ok(block),
+            _ => {
+                let fetched = self.block(height, patience).await;
+                if matches!(fetched, Err(_) | Ok(Fetched::NotFound)) {
+                    // The chain may have been replaced by a shorter one.
+                    (self.sealed, self.ahead) = Default::default();
+                }
+                fetched
+            }
+        }
+    }
+
+    pub(crate) async fn transfers(
+        &mut self,
+        block: &Block,
+        sealed: u64,
+        patience: Duration,
+    ) -> Result<Vec<Transfer>> {
         let is_evm = self.network.ledger(self.ledger).is_some_and(|it| it.kind == kind::EVM);
         if is_evm && self.shared.files.has_shop(self.ledger)? {
-            self.logs.read(block, patience).await
+            self.logs.read(block, sealed, patience).await
         } else {
             Ok(Vec::new())
         }
@@ -72,11 +126,11 @@ impl Source {
 
     /// Returns the height that it has dealt with.
     async fn reserve_next(&mut self, after: u64, patience: Duration) -> Result<u64> {
-        let (ledger, height) = (self.ledger, after.max(self.shared.reserve.height(self.ledger)?) + 1);
-        self.shared.client.call(api::WaitForHeight { ledger, height }).await?;
-        match self.block(height, patience).await? {
+        let height = after.max(self.shared.reserve.height(self.ledger)?) + 1;
+        let sealed = self.sealed_by(height).await?;
+        match self.next_block(height, sealed, patience).await? {
             Fetched::Block(block) => {
-                let transfers = self.transfers(&block, patience).await?;
+                let transfers = self.transfers(&block, sealed, patience).await?;
                 self.shared.reserve.put(&block, &transfers).map(|()| height)
             }
             Fetched::Pruned => Ok(height),

@@ -4,16 +4,17 @@
 //! settled, which as a rule is the following one.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use alloy_primitives::{B256, Bytes, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use hashbrown::{HashMap, HashSet};
-use jsonrpsee::core::client::{ClientT, Error};
-use jsonrpsee::ws_client::{WsClient, WsClientBuilder};
-use sb_client::api;
+use jsonrpsee::core::client::Error;
+use sb_client::{Connection, api};
 use sb_protocol::{Address, Block, BundleId, Name};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -21,9 +22,12 @@ use serde_json::json;
 use crate::Shared;
 use crate::cut::parts;
 use crate::inquiry::still_holds;
+use crate::source::AT_ONCE;
 use crate::standards::{self, TOPICS, Token};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// The code of an error that says that a block is pruned.
+const PRUNED: i32 = 4444;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Transfer {
@@ -42,13 +46,11 @@ type ByBundle = HashMap<BundleId, Vec<Transfer>>;
 pub(crate) struct TransferReader {
     shared: Arc<Shared>,
     ledger: Name,
-    connection: Option<WsClient>,
-    /// For how long a call on that connection may take.
-    patience: Duration,
+    connection: Option<Connection>,
     /// Each failure of a gateway leads to the next.
     gateways_left: usize,
-    /// The last `eth_` block that was read, which has this number.
-    last: Option<(u64, ByBundle)>,
+    /// The `eth_` blocks that were read last, by their numbers.
+    read: BTreeMap<u64, ByBundle>,
 }
 
 #[derive(Deserialize)]
@@ -81,26 +83,41 @@ struct Log {
 
 impl TransferReader {
     pub(crate) fn new(shared: Arc<Shared>, ledger: Name) -> Self {
-        Self { shared, ledger, connection: None, patience: crate::PATIENCE, gateways_left: 0, last: None }
+        Self { shared, ledger, connection: None, gateways_left: 0, read: BTreeMap::new() }
     }
 
-    /// The transfers that the singles and parts of `block` have made.
-    pub(crate) async fn read(&mut self, block: &Block, patience: Duration) -> Result<Vec<Transfer>> {
-        if self.connection.is_none() || patience > self.patience {
-            (self.connection, self.patience) = (None, patience);
-        }
+    /// The transfers that the singles and parts of `block` have made. Its ledger has `sealed` so many blocks at least.
+    pub(crate) async fn read(
+        &mut self,
+        block: &Block,
+        sealed: u64,
+        patience: Duration,
+    ) -> Result<Vec<Transfer>> {
+        self.search(block, sealed, patience).await.inspect_err(|_| self.read.clear())
+    }
+
+    async fn search(&mut self, block: &Block, mut sealed: u64, patience: Duration) -> Result<Vec<Transfer>> {
         let reader = &self.shared.client.clone().with_patience(patience);
         let (ledger, height) = (self.ledger, block.seal.header.height);
         let mut wanted: HashSet<_> = parts(block).map(|part| part.id).collect();
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
-        let mut due_below = 0;
+        let (mut due_below, mut last_possible) = (0, None);
+        self.read = self.read.split_off(&number);
         while !wanted.is_empty() {
-            let found = match self.last.take() {
-                Some((kept, last)) if kept == number => Some(last),
-                _ => self.fetch(number, patience).await.inspect_err(|_| self.leave_gateway())?,
-            };
-            let Some(found) = found else {
-                // In a chain that has been replaced, the parts would never come.
+            if !self.read.contains_key(&number) {
+                if number > height + 1 {
+                    // A part that a restore has voided under the same header would never come.
+                    let holds = still_holds(reader, &block.seal, &wanted).await?;
+                    ensure!(holds, "its parts have other outcomes now");
+                    sealed = reader.call(api::GetHead { ledger }).await?.height;
+                    // They are settled, and the ledger may have cut one block more than it has sealed.
+                    let last = *last_possible.get_or_insert(sealed + 2);
+                    ensure!(number <= last, "its logs are in no eth_ block that is kept");
+                }
+                self.fetch(number, sealed, patience).await.inspect_err(|_| self.leave_gateway())?;
+            }
+            let Some(found) = self.read.get(&number) else {
+                // Nor would those of a chain that has been replaced.
                 let again = self.shared.client.call(api::GetHeader { ledger, height }).await?;
                 ensure!(again.hash == block.seal.hash, "it has been replaced");
                 if number < due_below {
@@ -112,28 +129,30 @@ impl TransferReader {
                 continue;
             };
             transfers.extend(found.iter().filter(|(id, _)| wanted.remove(*id)).flat_map(|(_, made)| made));
-            self.last = Some((number, found));
-            // Nor would a part that a restore has voided under the same header.
-            if number > height && !wanted.is_empty() {
-                ensure!(
-                    still_holds(reader, &block.seal, &wanted).await?,
-                    "its parts have other outcomes now"
-                );
-            }
             number += 1;
         }
         Ok(transfers)
     }
 
-    /// `None` if there is no such block so far.
-    async fn fetch(&mut self, number: u64, patience: Duration) -> Result<Option<ByBundle>> {
+    /// Reads the block with the `first` number, if there is one so far, and some that follow it up to the `sealed` one.
+    async fn fetch(&mut self, first: u64, sealed: u64, patience: Duration) -> Result<()> {
         let connection = match self.connection.take() {
-            Some(connection) if connection.is_connected() => connection,
+            Some(connection) if connection.is_open() => connection,
             _ => self.connect().await?,
         };
-        let found = fetch(&connection, self.ledger, U64::from(number), patience).await?;
+        let numbers = first..=sealed.clamp(first, first + AT_ONCE - 1);
+        let fetches =
+            numbers.clone().map(|number| fetch(&connection, self.ledger, U64::from(number), patience));
+        self.read.clear();
+        for (number, found) in numbers.zip(join_all(fetches).await) {
+            match found {
+                Ok(Some(found)) => drop(self.read.insert(number, found)),
+                Err(error) if number == first => return Err(error),
+                _ => break,
+            }
+        }
         self.connection = Some(connection);
-        Ok(found)
+        Ok(())
     }
 
     fn leave_gateway(&mut self) {
@@ -141,29 +160,30 @@ impl TransferReader {
         self.gateways_left += 1;
     }
 
-    async fn connect(&self) -> Result<WsClient> {
+    async fn connect(&self) -> Result<Connection> {
         let gateway = &self.shared.gateways[self.gateways_left % self.shared.gateways.len()];
-        let url = sb_client::websocket_url(&format!("{}/eth/{}", gateway.trim_end_matches('/'), self.ledger));
-        let (url, login) = sb_client::split_login(url);
-        let builder = WsClientBuilder::new().set_headers(login).max_response_size(api::MAX_ANSWER_BYTES);
-        Ok(builder.request_timeout(self.patience).build(url).await?)
+        Ok(Connection::open(&format!("{}/eth/{}", gateway.trim_end_matches('/'), self.ledger)).await?)
     }
 }
 
+/// `None` if there is no such block so far. One that is pruned has no bundle, so a part that was in it is never found.
 async fn fetch(
-    connection: &WsClient,
+    connection: &Connection,
     ledger: Name,
     number: U64,
     patience: Duration,
 ) -> Result<Option<ByBundle>> {
-    // A connection that was made after failures would wait far longer for a gateway that has frozen since.
-    let block = tokio::time::timeout(patience, connection.request("eth_getBlockByNumber", (number, true)));
-    let block: Option<EthBlock> = block.await.unwrap_or(Err(Error::RequestTimeout))?;
+    let block = match connection.request("eth_getBlockByNumber", (number, true), patience).await {
+        Err(Error::Call(error)) if error.code() == PRUNED => return Ok(Some(ByBundle::new())),
+        block => block?,
+    };
     let Some(EthBlock { hash, transactions }) = block else { return Ok(None) };
     let filter = json!({ "blockHash": hash, "topics": [TOPICS] });
-    let logs = match connection.request("eth_getLogs", [filter]).await {
+    let logs = match connection.request("eth_getLogs", [filter], patience).await {
         // One block may have more logs than fit in an answer.
-        Err(Error::Call(_) | Error::RequestTimeout) => logs_from_receipts(connection, &transactions).await?,
+        Err(Error::Call(_) | Error::RequestTimeout) => {
+            logs_from_receipts(connection, &transactions, patience).await?
+        }
         logs => logs?,
     };
     let mut found: ByBundle = transactions.iter().map(|it| (it.bundle_id, Vec::new())).collect();
@@ -176,13 +196,17 @@ async fn fetch(
     Ok(Some(found))
 }
 
-async fn logs_from_receipts(connection: &WsClient, transactions: &[Transaction]) -> Result<Vec<Log>> {
+async fn logs_from_receipts(
+    connection: &Connection,
+    transactions: &[Transaction],
+    patience: Duration,
+) -> Result<Vec<Log>> {
     let mut logs = Vec::new();
     for transaction in transactions {
         // A refusal for load must not start a long block again.
         let asked = Instant::now();
         let receipt: Receipt = loop {
-            match connection.request("eth_getTransactionReceipt", [transaction.hash]).await {
+            match connection.request("eth_getTransactionReceipt", [transaction.hash], patience).await {
                 Err(Error::Call(_)) if asked.elapsed() < crate::PATIENCE => {
                     tokio::time::sleep(ASK_AGAIN_AFTER).await
                 }
@@ -225,8 +249,7 @@ mod tests {
             .register_async_method("eth_getBlockByNumber", |_, _, _| std::future::pending::<u64>())
             .unwrap();
         let (url, _server) = (format!("ws://{}", server.local_addr().unwrap()), server.start(frozen));
-        let builder = WsClientBuilder::new().request_timeout(Duration::from_secs(3600));
-        let connection = builder.build(url).await.unwrap();
+        let connection = Connection::open(&url).await.unwrap();
 
         let read = fetch(&connection, Name::new("rollup"), U64::ZERO, Duration::from_millis(10));
 

@@ -21,13 +21,17 @@ impl Unpinned {
     pub(crate) fn matches(&self, block: &Block) -> bool {
         (self.hash, self.void) == (block.seal.hash, void_root(block))
     }
+
+    /// Whether a `later` block ends its watch. The lower bound keeps that from lasting long after its ledger's time has gone back.
+    pub(crate) fn is_pinned_by(&self, later: &Block) -> bool {
+        !(self.sealed_at_ms..=self.settled_at_ms).contains(&later.seal.header.sealed_at_ms)
+    }
 }
 
 /// Brings a chain's list up to its next `block`.
 pub(crate) fn advance(unpinned: &mut Vec<Unpinned>, block: &Block) {
     let (height, sealed_at_ms) = (block.seal.header.height, block.seal.header.sealed_at_ms);
-    // The lower bound keeps a block from staying here for long after its ledger's time has gone back.
-    unpinned.retain(|it| (it.sealed_at_ms..=it.settled_at_ms).contains(&sealed_at_ms));
+    unpinned.retain(|it| !it.is_pinned_by(block));
     let with_parts = block.linked.iter().filter(|it| !it.committed.is_empty() || !it.void.is_empty());
     if let Some(settled_at_ms) = with_parts.map(|it| it.settled_at_ms).max() {
         let (hash, void) = (block.seal.hash, void_root(block));

@@ -70,7 +70,7 @@ impl Client {
         Self { tls, ..self }
     }
 
-    /// Sets for how long one call is tried: 30 s by default.
+    /// Sets for how long one call is tried: 30 s by default. An answer that is arriving by then is waited for.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
     }
@@ -191,6 +191,10 @@ impl Client {
     async fn persist<M: Method>(&self, call: &M) -> Ending<M::Output> {
         let mut next_attempt_at = Instant::now();
         let give_up_at = next_attempt_at + self.patience;
+        let mut overdue = std::pin::pin!(async {
+            sleep_until(give_up_at).await;
+            futures_util::future::join_all(self.gateways.iter().map(Gateway::drained)).await;
+        });
         let (first, count) = (self.preferred.load(Relaxed), self.gateways.len());
         let mut idle: Vec<usize> = (first..count).chain(0..first).collect();
         let (unanswered, mut attempts) = (&AtomicUsize::new(0), FuturesUnordered::new());
@@ -225,10 +229,10 @@ impl Client {
                     }
                     next_attempt_at = Instant::now() + pause;
                 }
-                () = sleep_until(give_up_at) => break,
+                () = &mut overdue => break,
                 // A timer would hold even the first attempt until its next tick.
                 () = async { if next_attempt_at > Instant::now() { sleep_until(next_attempt_at).await } },
-                    if !idle.is_empty() =>
+                    if !idle.is_empty() && next_attempt_at <= give_up_at =>
                 {
                     let place = idle.remove(0);
                     let (gateway, tls) = (&self.gateways[place], self.tls.as_deref());

@@ -1,6 +1,6 @@
 //! One WebSocket to one gateway.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jsonrpsee::{
@@ -32,6 +32,10 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gateway that runs answers every call well before this.
 const CALL_TIMEOUT: Duration = Duration::from_millis(api::MAX_WAIT_MS + 10_000);
+/// A long answer that has begun to arrive may pause for so long.
+const LONGEST_STALL: Duration = Duration::from_secs(10);
+/// The library's own limit on a call, which cannot tell whether its answer is arriving.
+const NO_TIMEOUT: Duration = Duration::from_secs(86_400);
 const MAX_CALLS_QUEUED: usize = 4_096;
 /// A stream that falls this far behind ends.
 const MAX_NOTIFICATIONS_UNREAD: usize = 65_536;
@@ -141,19 +145,62 @@ impl Connection {
         }
     }
 
+    /// Returns once every answer that the gateway has begun to send has come, or the line has fallen silent. Answers come
+    /// one after another, so that of a ping comes after them.
+    pub(crate) async fn drained(&self) {
+        let traffic = &self.0.traffic;
+        let mut ping = pin!(self.0.client.request::<IgnoredAny, _>(api::Ping::NAME, ByName(&api::Ping {})));
+        let (mut since, mut pause) = (Instant::now().checked_sub(SILENCE), SILENCE);
+        while since.is_some_and(|it| traffic.has_heard_since(it)) {
+            since = Some(Instant::now());
+            if timeout(pause, &mut ping).await.is_ok() {
+                return;
+            }
+            pause = LONGEST_STALL;
+        }
+    }
+
+    /// Waits for an `answer` for so long, and then for as long as it may be arriving.
+    async fn within<T>(
+        &self,
+        patience: Duration,
+        answer: impl Future<Output = Result<T, client::Error>>,
+    ) -> Result<T, client::Error> {
+        let overdue = async {
+            sleep(patience).await;
+            Box::pin(self.drained()).await
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = overdue => Err(client::Error::RequestTimeout),
+        }
+    }
+
+    /// Calls a method that is not of this API, such as one of Ethereum's. An answer that is arriving outlasts the `patience`.
+    pub async fn request<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        parameters: impl ToRpcParams + Send,
+        patience: Duration,
+    ) -> Result<T, client::Error> {
+        self.within(patience, self.0.client.request(method, parameters)).await
+    }
+
     /// Makes one call.
     pub async fn call<M: Method>(&self, call: &M) -> Result<M::Output, CallError> {
-        Ok(self.0.client.request(M::NAME, ByName(call)).await?)
+        Ok(self.request(M::NAME, ByName(call), CALL_TIMEOUT).await?)
     }
 
     /// Makes one call and skips over its result, which costs far less than parsing it.
     pub async fn call_unparsed<M: Method>(&self, call: &M) -> Result<(), CallError> {
-        Ok(self.0.client.request(M::NAME, ByName(call)).await.map(|IgnoredAny| ())?)
+        Ok(self.request(M::NAME, ByName(call), CALL_TIMEOUT).await.map(|IgnoredAny| ())?)
     }
 
     /// Opens a subscription.
     pub async fn subscribe<S: Subscription>(&self, call: &S) -> Result<Stream<S::Item>, CallError> {
-        let inner = self.0.client.subscribe(S::NAME, ByName(call), S::UNSUBSCRIBE).await?;
+        let inner =
+            self.within(CALL_TIMEOUT, self.0.client.subscribe(S::NAME, ByName(call), S::UNSUBSCRIBE)).await?;
         let &SubscriptionKind::Subscription(SubscriptionId::Num(id)) = inner.kind() else {
             return Err(CallError::NoAnswer("the subscription's id is not a number".into()));
         };
@@ -191,7 +238,7 @@ pub fn split_login(url: String) -> (String, HeaderMap) {
 fn builder() -> WsClientBuilder {
     WsClientBuilder::new()
         .connection_timeout(CONNECT_TIMEOUT)
-        .request_timeout(CALL_TIMEOUT)
+        .request_timeout(NO_TIMEOUT)
         .max_request_size(api::MAX_REQUEST_BYTES)
         .max_response_size(api::MAX_ANSWER_BYTES)
         .max_concurrent_requests(MAX_CALLS_QUEUED)

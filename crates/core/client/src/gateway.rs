@@ -108,6 +108,14 @@ impl Gateway {
         }
     }
 
+    /// See [`Connection::drained`].
+    pub(crate) async fn drained(&self) {
+        let connection = self.connection.try_lock().ok().and_then(|it| it.clone());
+        if let Some(connection) = connection {
+            connection.drained().await;
+        }
+    }
+
     async fn connection(&self, tls: Option<&TlsConfig>) -> Option<Connection> {
         let mut connection = self.connection.lock().await;
         if !connection.as_ref().is_some_and(Connection::is_open) {

@@ -142,9 +142,7 @@ async fn an_answer_that_is_arriving_is_not_asked_for_again() {
     assert_long_answer_comes_once(Duration::from_secs(30), || sleep(Duration::from_millis(50))).await;
 }
 
-/// Known issue 123, with the indexer's longest patience. Journal: journal/bugs/a-retention-stranded-the-indexer.md.
 #[tokio::test]
-#[should_panic(expected = "it was cut short")]
 async fn an_answer_comes_though_it_keeps_arriving_for_over_40_s() {
     let skip_time = || async {
         tokio::time::pause();

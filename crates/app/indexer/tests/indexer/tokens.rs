@@ -255,9 +255,7 @@ async fn a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it
     assert_eq!(stage.history(ALICE).await, [&bought, &single].map(|it| stage.id(it)), "the part ran last");
 }
 
-/// Known issue 123. Journal: journal/bugs/a-retention-stranded-the-indexer.md.
 #[tokio::test]
-#[should_panic(expected = "pruned")]
 async fn a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_are_pruned() {
     let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
     let mut bought = payment(ALICE, 1);
@@ -271,4 +269,18 @@ async fn a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_ar
         stage.history(ALICE).await == [stage.id(&bought)]
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_part_whose_logs_are_pruned_is_a_trouble_and_is_not_stored_without_them() {
+    let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
+    let mut bought = payment(ALICE, 1);
+    bought.steps.push(Step::call(ledger, ALICE, SELLER, &[1][..]));
+    stage.gateway.chains().add_ledger(ledger, kind::EVM);
+    let [bundle, settled_late] = [stage.id(&bought), BundleId([7; 32])].map(Some);
+    stage.gateway.chains().eth = Eth { bundle, settled_late, are_first_pruned: true, ..Eth::default() };
+    stage.gateway.chains().land(&[&bought]);
+    until("it complains", async || stage.ask(GetAlarms::default()).await.troubles.contains_key(&ledger))
+        .await;
+    assert_eq!(stage.history(ALICE).await, []);
 }
