@@ -35,6 +35,7 @@ These were the rest of known issue 123.
 **A block that needs over 40 s** never came. That is the Rust client's timeout for any call, which also ends those that a proxy has lost, and its connection cannot tell which call's answer is arriving.
 It need not: a WebSocket's answers come one after another. So when a call is overdue and bytes are coming, the client sends a ping, and gives up only once that is answered or the line falls silent.
 To wait while any bytes come was rejected, since a busy connection would then never notice a lost call. An overdue call costs one more round trip, and a second if its gateway has only just frozen.
+The first try took a second without a byte for silence, and gave up on a line that delivers in bursts. A long answer that has begun may now pause for 10 s.
 
 **An EVM part that stayed open** for 60 s, with a retention of 20 s and the indexer 80 ms away, stranded the index. The search for its logs took three round trips for each block of the outage, and those blocks were pruned meanwhile.
 Blocks of both sorts are now fetched eight at a time while the indexer catches up, and it no longer asks for the ledger's height, or reads an unpinned block again, before each. The search passes over a pruned `eth_` block, and fails if the part is in none that is kept.

@@ -137,7 +137,7 @@ impl Connection {
             }
             let sent_at = Instant::now();
             if timeout(SILENCE + traffic.upload_time(), self.call(&api::Ping {})).await.is_ok() {
-                traffic.hear();
+                traffic.hear(0);
             } else if !traffic.has_heard_since(sent_at) {
                 *unanswered_ping = Some(sent_at);
                 return;
@@ -150,7 +150,8 @@ impl Connection {
     pub(crate) async fn drained(&self) {
         let traffic = &self.0.traffic;
         let mut ping = pin!(self.0.client.request::<IgnoredAny, _>(api::Ping::NAME, ByName(&api::Ping {})));
-        let (mut since, mut pause) = (Instant::now().checked_sub(SILENCE), SILENCE);
+        let mut pause = if traffic.is_amid_long_answer() { LONGEST_STALL } else { SILENCE };
+        let mut since = Instant::now().checked_sub(pause);
         while since.is_some_and(|it| traffic.has_heard_since(it)) {
             since = Some(Instant::now());
             if timeout(pause, &mut ping).await.is_ok() {
@@ -172,7 +173,10 @@ impl Connection {
         };
         tokio::select! {
             biased;
-            answer = answer => answer,
+            answer = answer => {
+                self.0.traffic.note_answer();
+                answer
+            }
             () = overdue => Err(client::Error::RequestTimeout),
         }
     }

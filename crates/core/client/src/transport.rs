@@ -17,6 +17,8 @@ use crate::TlsConfig;
 
 /// The system takes bytes long before it has sent them. So they get as long as a line this slow would need.
 const SLOW_LINE_BYTES_PER_MS: u64 = 16;
+/// So many bytes with no answer complete are the start of a long one.
+const LONG_ANSWER_BYTES: usize = 4 << 10;
 const LONGEST_UPLOAD: Duration = Duration::from_secs(15);
 
 /// What has passed over one stream. Clones share it.
@@ -27,11 +29,22 @@ pub(crate) struct Traffic(Arc<Mutex<Passed>>);
 struct Passed {
     heard_at: Option<Instant>,
     written_since_bytes: u64,
+    read_since_answer_bytes: usize,
 }
 
 impl Traffic {
-    pub(crate) fn hear(&self) {
-        *self.passed() = Passed { heard_at: Some(Instant::now()), written_since_bytes: 0 };
+    pub(crate) fn hear(&self, bytes: usize) {
+        let mut passed = self.passed();
+        let read_since_answer_bytes = passed.read_since_answer_bytes + bytes;
+        *passed = Passed { heard_at: Some(Instant::now()), written_since_bytes: 0, read_since_answer_bytes };
+    }
+
+    pub(crate) fn note_answer(&self) {
+        self.passed().read_since_answer_bytes = 0;
+    }
+
+    pub(crate) fn is_amid_long_answer(&self) -> bool {
+        self.passed().read_since_answer_bytes >= LONG_ANSWER_BYTES
     }
 
     pub(crate) fn has_heard_since(&self, moment: Instant) -> bool {
@@ -63,7 +76,7 @@ pub(crate) async fn connect(
     let stream = TcpStream::connect((host, port)).await?;
     stream.set_nodelay(true)?;
     let (reads, writes) = (traffic.clone(), traffic.clone());
-    let stream = InspectReader::new(stream, move |_: &[u8]| reads.hear());
+    let stream = InspectReader::new(stream, move |bytes: &[u8]| reads.hear(bytes.len()));
     let stream = InspectWriter::new(stream, move |bytes: &[u8]| {
         writes.passed().written_since_bytes += bytes.len() as u64
     });
