@@ -10,7 +10,7 @@ use sb_archive::export::{ExportAnswer, ExportRequest, Listing};
 use sb_archive::restore::{Catalogues, Cut, GroupLog, Kept, Source, Unrestorable};
 use sb_host::HistoryObject;
 use sb_node::NetworkFile;
-use sb_protocol::{Name, PublicKey, wire};
+use sb_protocol::{Keyring, Name, wire};
 use sb_store::{FrameRange, Manifest as Checkpointed};
 
 use crate::format::{GroupBackup, Manifest, Piece, StoredRun};
@@ -38,7 +38,7 @@ impl<S: Source> Copy<'_, S> {
         let catalogues = Catalogues::of(self.sources);
         let mut holders = BTreeMap::new();
         for group in self.file.network.groups() {
-            match catalogues.holders(group, &self.key(group)) {
+            match catalogues.holders(group, &self.keyring(group)) {
                 found if !found.is_empty() => _ = holders.insert(group, found),
                 _ if self.file.founding.contains(&group) => {}
                 _ => bail!("{}. See `superbuilder status`", Unrestorable::NoLog(group)),
@@ -85,11 +85,11 @@ impl<S: Source> Copy<'_, S> {
         let mut failure = Unrestorable::NoLog(group).into();
         for (source, &index) in offers {
             let copied = source
-                .checkpoint(group, &self.key(group), index)
+                .checkpoint(group, &self.keyring(group), index)
                 .map_err(anyhow::Error::from)
                 .and_then(|checkpoint| {
                     let pieces = self.copy_frames(group, &checkpoint.manifest, &sources)?;
-                    Ok((GroupLog::new(group, self.key(group), checkpoint), pieces))
+                    Ok((GroupLog::new(group, self.keyring(group), checkpoint), pieces))
                 });
             match copied {
                 Err(error) if error.is::<Unrestorable>() => failure = error,
@@ -124,7 +124,7 @@ impl<S: Source> Copy<'_, S> {
         // Runs that end where those of the last backup did are not written again.
         let stored = self.base.and_then(|base| base.groups.get(&group)).map_or(&[][..], |base| &base.runs);
         let mut outcome = Err(Unrestorable::NoLog(group));
-        let mut holders = catalogues.holders(group, &self.key(group));
+        let mut holders = catalogues.holders(group, &self.keyring(group));
         // The better of any two has all that is archived.
         if holders.len() > 2 && holders[0].0.is_slow() {
             holders.rotate_left(1);
@@ -147,7 +147,7 @@ impl<S: Source> Copy<'_, S> {
         });
         let history = log.history_to(*index);
         Ok(GroupBackup {
-            key: log.key(),
+            id: log.keyring().id(),
             checkpoint: self.writer.write(&log.checkpoint().manifest.encode())?,
             pieces: Vec::new(),
             runs: runs.collect::<Result<_>>()?,
@@ -157,8 +157,8 @@ impl<S: Source> Copy<'_, S> {
         })
     }
 
-    fn key(&self, group: Name) -> PublicKey {
-        self.file.network.key(group).expect("it is one of the network's")
+    fn keyring(&self, group: Name) -> Keyring {
+        self.file.network.keyring(group).expect("it is one of the network's")
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use sb_archive::restore::Cut;
-use sb_protocol::{Hash, Hasher, Name, PublicKey, wire};
+use sb_protocol::{GroupId, Hash, Hasher, Name, wire};
 use sb_replica::Mark;
 use sb_replica::archive::End;
 use sb_store::StreamId;
@@ -86,8 +86,8 @@ pub(crate) struct Object {
 /// One backup.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    /// The key of the network's first builder group, which no other network has.
-    pub(crate) network_key: PublicKey,
+    /// The id of the network's first builder group, which no other network has.
+    pub(crate) first_builder: GroupId,
     /// An encoded `sb_node::deploy::Setup`.
     pub(crate) setup: Object,
     pub(crate) groups: BTreeMap<Name, GroupBackup>,
@@ -95,7 +95,7 @@ pub(crate) struct Manifest {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct GroupBackup {
-    pub(crate) key: PublicKey,
+    pub(crate) id: GroupId,
     /// An encoded `sb_store::Manifest`.
     pub(crate) checkpoint: Object,
     /// The frames that it needs.
@@ -137,7 +137,7 @@ impl Manifest {
     /// Whether it holds less of some group's log than `other` does.
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let mut pairs = self.groups.iter().filter_map(|(group, own)| Some((own, other.groups.get(group)?)));
-        pairs.any(|(own, other)| own.key == other.key && own.end.rank() < other.end.rank())
+        pairs.any(|(own, other)| own.id == other.id && own.end.rank() < other.end.rank())
     }
 
     /// Whether the logs of `cut` surely go on from its own.
@@ -152,7 +152,7 @@ impl Manifest {
     pub(crate) fn group_beyond(&self, cut: &Cut) -> Option<Name> {
         self.groups.iter().find_map(|(&group, earlier)| {
             // A group that was withdrawn may have left its name to another.
-            let kept = cut.groups.get(&group).filter(|kept| kept.log.key() == earlier.key)?;
+            let kept = cut.groups.get(&group).filter(|kept| kept.log.keyring().id() == earlier.id)?;
             (kept.log.history_to(kept.index).end().rank() < earlier.end.rank()).then_some(group)
         })
     }

@@ -209,8 +209,8 @@ mod tests {
         let objects = Vec::from_iter((0..=7).map(write));
         // Each row is a backup's number, its series, and the object that it needs.
         for [number, series, needed] in [[1, 1, 0], [2, 1, 1], [3, 3, 3], [4, 3, 4], [5, 3, 3], [6, 3, 3]] {
-            let (network_key, groups) = Default::default();
-            let manifest = Manifest { network_key, setup: objects[needed as usize], groups };
+            let (first_builder, groups) = Default::default();
+            let manifest = Manifest { first_builder, setup: objects[needed as usize], groups };
             repository.write_manifest(number, series, &manifest).unwrap();
         }
         let others = [objects[5].id.path() + "#1", objects[7].id.path() + "#1", "objects/notes.txt".into()];

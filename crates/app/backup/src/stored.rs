@@ -128,7 +128,8 @@ impl Stored {
 
     fn read_log(&self, group: Name, backup: &GroupBackup, network: &Network) -> Result<GroupLog> {
         let checkpoint = Checkpoint::new(Checkpointed::decode(&self.repository.read(backup.checkpoint)?)?)?;
-        let mut log = GroupLog::new(group, network.key(group).context("there is no such group")?, checkpoint);
+        let mut log =
+            GroupLog::new(group, network.keyring(group).context("there is no such group")?, checkpoint);
         log.fence = backup.fence;
         for run in &backup.runs {
             let pushed = log.push(wire::decode(&self.repository.read(run.object)?)?);

@@ -98,7 +98,7 @@ pub fn take_from<S: Source>(
             let listed = Listed::read_all(&repository, &manifests)?;
             let base = listed.iter().rfind(|it| !it.is_foreign(authority)).or(listed.last()).cloned();
             let is_ours =
-                base.as_ref().is_none_or(|it| it.manifest.network_key == file.network.builders[0].key);
+                base.as_ref().is_none_or(|it| it.manifest.first_builder == file.network.builders[0].id());
             ensure!(is_ours, "{location} holds the backups of another network");
             let number = manifests.last().map_or(1, |last| last.number + 1);
             // The first round settles all damage. Reading everything again would only get it overtaken again.
@@ -176,8 +176,8 @@ impl Backup<'_> {
         // A restore excuses only what this very backup has found to be lost.
         let setup =
             setup.with_lost_history(brought.as_ref().map(|it| it.lost.clone()).unwrap_or_default())?;
-        let network_key = setup.file()?.network.builders[0].key;
-        let manifest = Manifest { network_key, setup: self.writer.write(&wire::encode(&setup))?, groups };
+        let first_builder = setup.file()?.network.builders[0].id();
+        let manifest = Manifest { first_builder, setup: self.writer.write(&wire::encode(&setup))?, groups };
         let id = repository.write_manifest(number, series, &manifest)?;
         followed.iter().try_for_each(|earlier| repository.note_followed(series, earlier.place()))?;
         self.writer.settle_damage()?;

@@ -36,7 +36,7 @@ pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<
     database.pragma_update(None, "user_version", VERSION)?;
     make_tables(&database, network)?;
 
-    let identity = (network.name, network.ledgers.first().map(|ledger| ledger.key), genesis);
+    let identity = (network.name, network.ledgers.first().map(|ledger| ledger.id()), genesis);
     let origin = Hasher::new("index").bytes(&wire::encode(&identity)).finish().0;
     match value::<[u8; 32]>(&database, "SELECT origin FROM about", [])? {
         Some(stored) => ensure!(stored == origin, "it is of another network"),

@@ -140,10 +140,13 @@ impl Source {
 
     pub(crate) fn check(&self, block: &Block, height: u64) -> Result<()> {
         let (SignedHeader { header, hash, signature }, network) = (&block.seal, &*self.network);
-        let key = network.key(self.ledger).context("its ledger is unknown")?;
+        let keyring = network.keyring(self.ledger).context("its ledger is unknown")?;
         let wanted = (network.name, self.ledger, height);
         ensure!((header.network, header.ledger, header.height) == wanted, "another block came");
-        ensure!(header.hash() == *hash && key.signed(hash, signature), "its ledger has not signed it");
+        ensure!(
+            header.hash() == *hash && keyring.has_signed(hash, signature),
+            "its ledger has not signed it"
+        );
         let sections = block.linked.iter().map(|section| (section.group, root(section.accepted())));
         ensure!(
             root(block.own.iter().map(|single| single.id)) == header.own

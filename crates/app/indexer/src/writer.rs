@@ -170,8 +170,9 @@ impl Writer<'_> {
     /// Whether `network` has every ledger that is followed. After a restore it may not.
     fn is_kept_in(&self, network: &Network) -> bool {
         let mut followed = self.network.ledgers.iter();
-        followed
-            .all(|old| network.ledger(old.name).is_some_and(|new| (new.key, new.kind) == (old.key, old.kind)))
+        followed.all(|old| {
+            network.ledger(old.name).is_some_and(|new| (new.id(), new.kind) == (old.id(), old.kind))
+        })
     }
 
     /// Drops what was taken from an earlier description: a restore can lose a ledger, and another can get its name.

@@ -257,7 +257,7 @@ impl NetworkFile {
             let Some(edited) = own.nodes.get(id) else { continue };
             // An operator's folder from a backup may have given this name to another machine.
             let is_starting = self.starting.contains(id) || own.starting.contains(id);
-            let is_same_node = self.network.key(id.group) == own.network.key(id.group)
+            let is_same_node = self.network.group_id(id.group) == own.network.group_id(id.group)
                 && (!is_starting || edited.address == endpoint.address);
             if is_same_node {
                 endpoint.clone_from(edited);
@@ -596,7 +596,7 @@ impl NetworkFile {
     fn moves_log_of(&self, group: Name, next: &Self) -> bool {
         let set_in = |file: &Self| file.archives.serving(group).map(|set| set.name);
         // A group that was withdrawn may have left its name to another.
-        self.network.key(group) == next.network.key(group)
+        self.network.group_id(group) == next.network.group_id(group)
             && set_in(self).is_some_and(|set| set_in(next) != Some(set))
     }
 }

@@ -175,8 +175,8 @@ impl Node {
         let (id, network) = (self.config.id, self.configuration().network);
         let unknown = || SetupError::new(&self.config_file, format!("`id`: there is no group {}", id.group));
         let members = network.members(id.group).ok_or_else(unknown)?.to_vec();
-        let (key, is_added) = (network.key(id.group), self.file.founding.contains(&id.group));
-        Ok(ReplicaConfig { key, is_added, ..ReplicaConfig::new(id, members, network.name) })
+        let (group_id, is_added) = (network.group_id(id.group), self.file.founding.contains(&id.group));
+        Ok(ReplicaConfig { group_id, is_added, ..ReplicaConfig::new(id, members, network.name) })
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

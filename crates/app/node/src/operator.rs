@@ -400,10 +400,10 @@ impl HostFolder {
     }
 }
 
-/// A network's first builder group has a key of its own for good.
+/// A network's first builder group has an id of its own for good.
 fn founding_note(file: &NetworkFile) -> String {
     format!(
         "The network whose first builder group has the key {} has been founded.\n",
-        file.network.builders[0].key
+        file.network.builders[0].id()
     )
 }

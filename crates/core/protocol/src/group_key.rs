@@ -55,7 +55,7 @@ impl GroupKey {
 }
 
 impl PublicKey {
-    /// Whether its group made `signature` for `digest`.
+    /// Whether it made `signature` for `digest`. For a group's signature, ask its [`Keyring`](crate::Keyring) instead.
     pub fn signed(&self, digest: &Hash, signature: &GroupSignature) -> bool {
         MADE.with_borrow(|made| made.as_ref().is_some_and(|it| it.get(&(*digest, *self)) == Some(signature)))
             || VerifyingKey::from_bytes(&self.0)

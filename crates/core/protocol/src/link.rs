@@ -133,7 +133,7 @@ impl Vote {
     /// Whether `voter` signed these shares for `link`.
     pub fn is_signed_by(&self, network: &Network, voter: Name, link: LinkAt) -> bool {
         let digest = link.vote_digest(network.name, voter, &root(self.shares.iter().map(Share::leaf)));
-        network.ledger(voter).is_some_and(|voter| voter.key.signed(&digest, &self.signature))
+        network.ledger(voter).is_some() && network.has_signed(voter, &digest, &self.signature)
     }
 
     /// The tree over its shares, which serves all its peers.
@@ -229,7 +229,7 @@ impl Certificate {
     /// The ledger must still see that each committed part has all its votes: [`Self::has_vote`].
     pub fn verify(&self, network: &Network) -> Option<Hash> {
         let digest = self.digest(network.name);
-        let genuine = network.builder(self.link.group)?.key.signed(&digest, &self.signature)
+        let genuine = network.has_signed(network.builder(self.link.group)?.name, &digest, &self.signature)
             && self.votes.len() <= network.ledgers.len()
             && self.votes.iter().all(|vote| self.is_genuine(vote, network));
         genuine.then_some(digest)
@@ -248,7 +248,7 @@ impl Certificate {
         let share = Share { peer: self.ledger, accepted: root(ids?) };
         let link = LinkAt { height: vote.height, ..self.link };
         let digest = link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
-        Some(network.ledger(vote.voter)?.key.signed(&digest, &vote.signature))
+        Some(network.has_signed(network.ledger(vote.voter)?.name, &digest, &vote.signature))
     }
 
     /// A bundle that this certificate commits and `other` voids, or the other way round, if both are genuine

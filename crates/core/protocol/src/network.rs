@@ -8,7 +8,7 @@ use std::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, Name, NodeId, PublicKey, action::kind};
+use crate::{BundleId, GroupId, Name, NodeId, PublicKey, action::kind};
 
 /// Where a ledger whose name has each bucket was last found. It is only a guess, which spares every step of every
 /// transaction a search through all ledgers. A [`Network`] can hold no index, since anyone may change its lists.
@@ -28,6 +28,13 @@ pub struct LedgerInfo {
     pub members: Vec<u16>,
 }
 
+impl LedgerInfo {
+    /// What it is known by for good.
+    pub fn id(&self) -> GroupId {
+        self.key.into()
+    }
+}
+
 /// One builder group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
@@ -41,6 +48,13 @@ pub struct BuilderInfo {
     /// It takes its share of the bundles that expire at or after this second. For a group added
     /// later this lies beyond the expiry of any bundle yet saved, so that no id changes its group.
     pub from_expiry_s: u32,
+}
+
+impl BuilderInfo {
+    /// What it is known by for good.
+    pub fn id(&self) -> GroupId {
+        self.key.into()
+    }
 }
 
 /// A network. Ledgers and builder groups are only ever added, at the end of their lists.
@@ -115,11 +129,6 @@ impl Network {
         numbers.is_some_and(|numbers| numbers.contains(&node.number))
     }
 
-    /// The key of a ledger or builder group.
-    pub fn key(&self, group: Name) -> Option<PublicKey> {
-        self.builder(group).map(|it| it.key).or_else(|| self.ledger(group).map(|it| it.key))
-    }
-
     /// The names of all ledgers, then of all builder groups.
     pub fn groups(&self) -> impl Iterator<Item = Name> {
         self.ledgers.iter().map(|ledger| ledger.name).chain(self.builders.iter().map(|builder| builder.name))
@@ -128,8 +137,8 @@ impl Network {
     /// Whether it has the name and the slots of `earlier`, and begins with the first so many of its ledgers
     /// and builder groups. Ids and votes that have been given out then keep their meaning.
     pub fn extends(&self, earlier: &Self, ledgers: usize, builders: usize) -> bool {
-        let ledger = |it: &LedgerInfo| (it.name, it.kind, it.key);
-        let builder = |it: &BuilderInfo| (it.name, it.key, it.from_expiry_s);
+        let ledger = |it: &LedgerInfo| (it.name, it.kind, it.id());
+        let builder = |it: &BuilderInfo| (it.name, it.id(), it.from_expiry_s);
         (self.name, self.slot_ms) == (earlier.name, earlier.slot_ms)
             && self.ledgers.iter().take(ledgers).map(ledger).eq(earlier
                 .ledgers

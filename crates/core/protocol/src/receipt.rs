@@ -102,8 +102,8 @@ impl CommitProof {
     fn proves(&self, id: &BundleId, ledger: Name, network: &Network) -> Option<bool> {
         let digest =
             self.link.decision_digest(network.name, ledger, &self.proof.root_with(&id.0)?, &self.void);
-        let key = network.builder(self.link.group)?.key;
-        Some(network.home(id) == Some(self.link.group) && key.signed(&digest, &self.signature))
+        let group = network.builder(self.link.group)?.name;
+        Some(network.home(id) == Some(group) && network.has_signed(group, &digest, &self.signature))
     }
 }
 
@@ -122,7 +122,7 @@ impl PartProof {
         };
         Some(
             (header.network, header.ledger, header.hash()) == (network.name, ledger, *hash)
-                && network.ledger(ledger)?.key.signed(hash, signature)
+                && network.has_signed(network.ledger(ledger)?.name, hash, signature)
                 && self.proof.root_with(&id.0)? == section,
         )
     }

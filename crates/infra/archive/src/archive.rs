@@ -8,7 +8,7 @@ use std::{
 
 use sb_group::{Configuration, HistoryMessage, Message, SealCheck, WitnessMessage};
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
-use sb_protocol::{ArchiveSets, Name, NodeId, format::since, wire};
+use sb_protocol::{ArchiveSets, Keyring, Name, NodeId, format::since, wire};
 use sb_replica::{
     Heard,
     archive::{FromArchive, ToArchive},
@@ -251,13 +251,15 @@ impl Archive {
         self.witnessing.follow(&network);
         self.shared.peers.set_members(set.map_or(&[], |set| &set.members));
         let served = set.into_iter().flat_map(|set| &set.groups);
-        let keys = BTreeMap::from_iter(served.filter_map(|&name| Some((name, network.key(name)?))));
-        let gone = self.groups.extract_if(.., |name, group| keys.get(name) != Some(&group.key));
+        let keyrings = BTreeMap::from_iter(served.filter_map(|&name| Some((name, network.keyring(name)?))));
+        let gone = self
+            .groups
+            .extract_if(.., |name, group| keyrings.get(name).is_none_or(|it| it.id() != group.keyring.id()));
         self.unlisted.extend(gone.map(|(name, group)| (name, group.kept)));
-        for (name, key) in keys {
-            self.groups.entry(name).or_insert_with(|| {
+        for (name, keyring) in keyrings {
+            self.groups.entry(name).and_modify(|group| group.keyring = keyring).or_insert_with(|| {
                 let kept = self.unlisted.remove(&name).unwrap_or_default();
-                Group::new(&mut Context::new(host, &mut self.shared, name), key, kept)
+                Group::new(&mut Context::new(host, &mut self.shared, name), keyring, kept)
             });
             self.note_hearer(name);
         }
@@ -370,8 +372,8 @@ impl Archive {
         let is_forged = |Heard { group, mark, signature }: &Heard| {
             logs.get(group).is_none_or(|log| log.forged.contains(&mark.lead))
                 || network
-                    .key(*group)
-                    .is_some_and(|key| !key.signed(&mark.digest(network.name, *group), signature))
+                    .verify(*group, Keyring::FIRST_KEY, &mark.digest(network.name, *group), signature)
+                    .is_forged()
         };
         for group in self.groups.values_mut() {
             group.kept.heard.drop_forged(|name| logs.get(&name).map_or(0, |log| log.span.last), is_forged);

@@ -37,9 +37,9 @@ impl<'a> NewArchive<'a> {
 
     /// Writes the checkpoint at which the log of `group` begins. Panics if the network has no such group.
     pub fn checkpoint(&self, group: Name, checkpoint: &Checkpoint) -> io::Result<()> {
-        let key = self.network.key(group).expect("a group of the network");
+        let group_id = self.network.group_id(group).expect("a group of the network");
         let file = CheckpointFile { group, series: SERIES, index: checkpoint.index(), store: STORE };
-        file.write(self.disk, key, &checkpoint.manifest)
+        file.write(self.disk, group_id, &checkpoint.manifest)
     }
 
     /// Appends to that log, and sets its fence. Each run gets a file of its own, so it should have a few MiB.

@@ -1,6 +1,6 @@
 //! What a replica is told when it starts.
 
-use sb_protocol::{Name, NodeId, PublicKey};
+use sb_protocol::{GroupId, Name, NodeId};
 use sb_store::StoreConfig;
 
 /// A replica's place in the network, and its sizes.
@@ -14,7 +14,7 @@ pub struct ReplicaConfig {
     /// Names the network, so that another network's data directory is refused.
     pub network: Name,
     /// The group's, if it has one. It tells apart networks of one name, such as a rehearsal and the real one.
-    pub key: Option<PublicKey>,
+    pub group_id: Option<GroupId>,
     /// Whether its group has witnesses. If so, its peers' answers count only once one has vouched.
     pub has_witnesses: bool,
     /// Whether a barrier waits only briefly for the archives, as a ledger's must for the sake of singles.
@@ -52,7 +52,7 @@ impl ReplicaConfig {
             id,
             members,
             network,
-            key: None,
+            group_id: None,
             has_witnesses: false,
             serves_unprotected: false,
             shipping_period_ms: 0,

@@ -35,7 +35,7 @@ impl StoredMarks {
         let bytes = read_file(&*disk, MARKS_FILE)?;
         let marks: Marks = record::scan(&bytes, 0).flatten().next().unwrap_or_default();
         // A rehearsal may have had the same names, but not the same keys.
-        for &(group, mark) in marks.iter().filter(|(group, mark)| mark.is_signed_by(network, *group)) {
+        for &(group, mark) in marks.iter().filter(|(group, mark)| mark.may_be_signed_by(network, *group)) {
             witness.note(network, group, Some(mark), false);
         }
         Ok(Self { disk, marks, write_at_ms: Some(0) })

@@ -46,7 +46,7 @@ async fn a_group_does_not_get_the_key_of_a_withdrawn_one_whose_command_was_kille
     let (name, path) = (Name::new("payments-1"), fleet.path("operator/groups/payments-1.key"));
     let add = async || open(&fleet).await.add_ledger(name, Name::new("payments"), 3, &[]).unwrap();
     add().await;
-    let (old_key, kept) = (fleet.file().network.key(name), fleet.path("kept.key"));
+    let (old_key, kept) = (fleet.file().network.group_id(name), fleet.path("kept.key"));
     fs::copy(&path, &kept).unwrap();
     fleet.run_admin("withdraw-ledger payments-1").await.unwrap();
     // As the command leaves it if it is killed just after its save.
@@ -54,7 +54,7 @@ async fn a_group_does_not_get_the_key_of_a_withdrawn_one_whose_command_was_kille
 
     add().await;
 
-    assert_ne!(fleet.file().network.key(name), old_key);
+    assert_ne!(fleet.file().network.group_id(name), old_key);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io};
 
 use bytes::Bytes;
 use sb_host::Disk;
-use sb_protocol::{Name, PublicKey};
+use sb_protocol::{GroupId, Name};
 use sb_replica::{Checkpoint, record};
 use sb_store::{Manifest, fetch};
 
@@ -29,7 +29,7 @@ pub(crate) struct Stored {
     /// Without its head, which may be large. `None` if the file is damaged.
     pub(crate) checkpoint: Option<Checkpoint>,
     /// The key of the group that made it. A group that is withdrawn may be added again with another.
-    pub(crate) key: Option<PublicKey>,
+    pub(crate) group_id: Option<GroupId>,
     /// When it was last asked for, or was last the newest.
     pub(crate) used_at_ms: u64,
 }
@@ -51,28 +51,28 @@ impl CheckpointFile {
     }
 
     /// Its frames must be durable. Blocks.
-    pub(crate) fn write(&self, disk: &dyn Disk, key: PublicKey, manifest: &Manifest) -> io::Result<()> {
+    pub(crate) fn write(&self, disk: &dyn Disk, group_id: GroupId, manifest: &Manifest) -> io::Result<()> {
         let mut bytes = Vec::new();
-        record::append(&mut bytes, 0, &(key, Bytes::from(manifest.encode())));
+        record::append(&mut bytes, 0, &(group_id, Bytes::from(manifest.encode())));
         replace_file(&self.store(disk), &self.name(), &bytes)
     }
 
     /// The group's key and the whole manifest, unless the file is damaged or gone. Blocks.
-    pub(crate) fn read(&self, disk: &dyn Disk) -> io::Result<Option<(PublicKey, Manifest)>> {
+    pub(crate) fn read(&self, disk: &dyn Disk) -> io::Result<Option<(GroupId, Manifest)>> {
         let (disk, name) = (self.store(disk), self.name());
         let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| *file == name) else {
             return Ok(None);
         };
-        let found = record::scan::<(PublicKey, Bytes)>(&read_file(&disk, &name, length)?, 0).next().flatten();
-        Ok(found.and_then(|(key, manifest)| Some((key, Manifest::decode(&manifest).ok()?))))
+        let found = record::scan::<(GroupId, Bytes)>(&read_file(&disk, &name, length)?, 0).next().flatten();
+        Ok(found.and_then(|(group_id, manifest)| Some((group_id, Manifest::decode(&manifest).ok()?))))
     }
 
     /// Blocks.
     pub(super) fn load(self, disk: &dyn Disk) -> io::Result<Stored> {
-        let (key, manifest) = self.read(disk)?.unzip();
+        let (group_id, manifest) = self.read(disk)?.unzip();
         let mut checkpoint = manifest.and_then(|manifest| Checkpoint::new(manifest).ok());
         checkpoint.iter_mut().for_each(|it| it.manifest.head = Bytes::new());
-        Ok(Stored { file: self, checkpoint, key, used_at_ms: 0 })
+        Ok(Stored { file: self, checkpoint, group_id, used_at_ms: 0 })
     }
 }
 

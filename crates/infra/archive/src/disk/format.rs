@@ -1,7 +1,7 @@
 //! The records of the journal.
 
 use sb_host::Fatal;
-use sb_protocol::{Name, Network, NodeId, PublicKey};
+use sb_protocol::{GroupId, Name, Network, NodeId};
 use sb_replica::{
     FORMAT_VERSION,
     archive::{Run, SignedFence},
@@ -29,13 +29,13 @@ pub(crate) struct Owner {
     node: NodeId,
     network: Name,
     /// The first ledger's. It tells apart networks of one name.
-    key: Option<PublicKey>,
+    first_ledger: Option<GroupId>,
 }
 
 impl Owner {
     pub(crate) fn new(node: NodeId, network: &Network) -> Self {
-        let key = network.ledgers.first().map(|ledger| ledger.key);
-        Self { version: FORMAT_VERSION, node, network: network.name, key }
+        let first_ledger = network.ledgers.first().map(|ledger| ledger.id());
+        Self { version: FORMAT_VERSION, node, network: network.name, first_ledger }
     }
 
     /// Refuses a segment with this owner if it is of another format, or is not the `expected` one's.

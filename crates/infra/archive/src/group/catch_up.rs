@@ -170,7 +170,7 @@ impl Group {
             let shunned = self.catch_up.shunned.take();
             others.retain(|(number, _)| Some(*number) != shunned);
         }
-        others.retain(|(_, holding)| holding.is_signed(&self.key));
+        others.retain(|(_, holding)| holding.is_signed(&self.keyring));
         let is_deciding = is_starting && may_decide(others.len());
         if !is_deciding && !self.is_serving(now_ms) {
             return Some(Round { is_deciding, sources: None, step: Step::Failed(None) });

@@ -117,7 +117,7 @@ impl Group {
     /// Whether a sender of this generation is not fenced out. A later one than any so far becomes the fence.
     fn admits(&mut self, context: &mut Context, fence: SignedFence, holder: Option<u64>) -> bool {
         let step = fence.generation.saturating_sub(self.fence);
-        if step > 0 && (step <= MAX_GENERATION_STEP || self.end.is_none()) && fence.is_signed(&self.key) {
+        if step > 0 && (step <= MAX_GENERATION_STEP || self.end.is_none()) && fence.is_signed(&self.keyring) {
             self.set_fence(context, fence, holder);
         }
         fence.generation == self.fence
@@ -130,7 +130,7 @@ impl Group {
             return true;
         }
         asker.check_at_ms = now_ms + CHECK_EVERY_MS;
-        let is_signed = end.is_signed(&self.key);
+        let is_signed = end.is_signed(&self.keyring);
         if !is_signed {
             self.intake.wary_until_ms = now_ms + WARY_MS;
         }

@@ -12,7 +12,7 @@ mod repair;
 mod serve;
 
 pub(crate) use comparison::Comparison;
-use sb_protocol::{NodeId, PublicKey};
+use sb_protocol::{Keyring, NodeId};
 use sb_replica::{
     Heard, Transfer,
     archive::{Ask, End, Run, SignedEnd, SignedFence},
@@ -29,7 +29,7 @@ use crate::{
 /// What the archive decides for a group goes by `fence`, `series` and `end`. What it tells anyone goes by `kept`,
 /// which follows them once the journal is synced.
 pub(crate) struct Group {
-    pub(crate) key: PublicKey,
+    pub(crate) keyring: Keyring,
     /// The revision of the network file from which on this process has served it.
     pub(crate) listed_at: u64,
     pub(crate) kept: Kept,
@@ -51,12 +51,12 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub(crate) fn new(context: &mut Context, key: PublicKey, mut kept: Kept) -> Self {
+    pub(crate) fn new(context: &mut Context, keyring: Keyring, mut kept: Kept) -> Self {
         // The disk may hold a withdrawn group of the same name.
-        if kept.checkpoints.iter().any(|stored| stored.key.is_some_and(|it| it != key)) {
+        if kept.checkpoints.iter().any(|stored| stored.group_id.is_some_and(|it| it != keyring.id())) {
             kept.drop_log();
         }
-        if !kept.grant.fence.is_signed(&key) {
+        if !kept.grant.fence.is_signed(&keyring) {
             kept.grant = Grant::default();
         }
         if kept.holes().next().is_some() || kept.checkpoints.iter().any(|stored| stored.checkpoint.is_none())
@@ -65,7 +65,7 @@ impl Group {
         }
         kept.checkpoints.iter_mut().for_each(|stored| stored.used_at_ms = context.now_ms);
         Self {
-            key,
+            keyring,
             listed_at: context.shared.file.network.revision,
             fence: kept.grant.fence.generation,
             grant: kept.grant,
@@ -152,7 +152,9 @@ impl Group {
     pub(crate) fn receive(&mut self, context: &mut Context, from: NodeId, exchange: Exchange) {
         match exchange {
             Exchange::WantEntries(wanted) => self.serve_entries(context, from, wanted),
-            Exchange::Entries(wanted, run) => self.queries.hear(&self.key, from, wanted, run, context.now_ms),
+            Exchange::Entries(wanted, run) => {
+                self.queries.hear(&self.keyring, from, wanted, run, context.now_ms)
+            }
             Exchange::Transfer(Transfer::WantManifest) => self.offer(context, from),
             Exchange::Transfer(Transfer::WantHead { index, offset }) => {
                 self.serve_head(context, from, index, offset)

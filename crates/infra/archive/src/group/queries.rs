@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, task::Poll};
 
 use sb_host::Lane;
-use sb_protocol::{NodeId, PublicKey};
+use sb_protocol::{Keyring, NodeId};
 use sb_replica::{
     Entry, Pace, Tries,
     archive::{End, Run, Wanted},
@@ -70,7 +70,7 @@ impl Queries {
     /// Takes another archive's answer.
     pub(super) fn hear(
         &mut self,
-        key: &PublicKey,
+        keyring: &Keyring,
         from: NodeId,
         wanted: Wanted,
         run: Option<Box<Run>>,
@@ -81,7 +81,10 @@ impl Queries {
         if let Some((&ticket, query)) = self.open.iter().rfind(|(_, query)| is_open(query)) {
             let bytes = run.iter().flat_map(|run| &run.entries).map(Entry::bytes).sum();
             self.pace.learn(&query.tries, from, bytes, now_ms);
-            self.answer(ticket, run.filter(|run| run.after.index() == wanted.after && run.is_signed(key)));
+            self.answer(
+                ticket,
+                run.filter(|run| run.after.index() == wanted.after && run.is_signed(keyring)),
+            );
         }
     }
 

@@ -100,12 +100,12 @@ impl Group {
 
     /// A frame does not show which history it is of, so a repair may have brought one of another.
     pub(super) fn check_signatures(&self, context: &mut Context) {
-        let (key, files) = (self.key, Vec::from_iter(self.kept.checkpoints.iter().map(|it| it.file)));
+        let (keyring, files) = (self.keyring, Vec::from_iter(self.kept.checkpoints.iter().map(|it| it.file)));
         context.spawn(Lane::Store, move |disk| {
             let mut falsified = Vec::new();
             for file in files {
                 let checkpoint = file.read(disk)?.and_then(|(_, manifest)| Checkpoint::new(manifest).ok());
-                let is_signed = checkpoint.and_then(|it| it.is_signed(&key, &file.store(disk)).ok());
+                let is_signed = checkpoint.and_then(|it| it.is_signed(&keyring, &file.store(disk)).ok());
                 falsified.extend((is_signed == Some(false)).then_some(file));
             }
             Ok(News::Falsified(falsified))

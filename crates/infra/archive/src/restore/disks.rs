@@ -62,7 +62,7 @@ impl Disks<'_> {
         let is_first = self.members(id.group).first() == Some(&id.number);
         let (checkpoint, disk) = (kept.log.checkpoint(), &*self.disks[&id]);
         if is_first
-            && !(checkpoint.is_signed(&kept.log.key(), disk).map_err(io::Error::other)?
+            && !(checkpoint.is_signed(&kept.log.keyring(), disk).map_err(io::Error::other)?
                 && checkpoint.manifest.is_borne_out_by(disk)?)
         {
             return Err(Fatal::Mismatch(format!(
@@ -71,7 +71,7 @@ impl Disks<'_> {
             )));
         }
         let config = ReplicaConfig::new(id, self.members(id.group).to_vec(), self.network.name);
-        let config = ReplicaConfig { key: self.network.key(id.group), ..config };
+        let config = ReplicaConfig { group_id: self.network.group_id(id.group), ..config };
         sb_replica::restore::lay_out(
             &*self.disks[&id],
             &config,

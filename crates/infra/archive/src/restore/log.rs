@@ -1,6 +1,6 @@
 //! One group's checkpoint and the log after it, as its signatures bear them out.
 
-use sb_protocol::{Name, PublicKey};
+use sb_protocol::{Keyring, Name};
 use sb_replica::archive::{End, Holding, Run, Wanted};
 use sb_replica::restore::History;
 use sb_replica::{Checkpoint, Entry};
@@ -12,7 +12,7 @@ use super::{Source, Unrestorable};
 #[derive(Debug, Clone)]
 pub struct GroupLog {
     group: Name,
-    key: PublicKey,
+    keyring: Keyring,
     pub(super) checkpoint: Checkpoint,
     /// The first may begin before the checkpoint.
     runs: Vec<Run>,
@@ -22,13 +22,13 @@ pub struct GroupLog {
 
 impl GroupLog {
     /// The log of the `group` with this `key`, with no entry yet.
-    pub fn new(group: Name, key: PublicKey, checkpoint: Checkpoint) -> Self {
-        Self { group, key, fence: checkpoint.end().generation, checkpoint, runs: Vec::new() }
+    pub fn new(group: Name, keyring: Keyring, checkpoint: Checkpoint) -> Self {
+        Self { group, keyring, fence: checkpoint.end().generation, checkpoint, runs: Vec::new() }
     }
 
     /// The group's.
-    pub fn key(&self) -> PublicKey {
-        self.key
+    pub fn keyring(&self) -> Keyring {
+        self.keyring
     }
 
     /// Where it begins.
@@ -50,7 +50,7 @@ impl GroupLog {
     pub fn push(&mut self, run: Run) -> Result<(), &'static str> {
         if run.after != self.end() || run.entries.is_empty() {
             return Err("they do not follow the entries before them");
-        } else if !run.is_signed(&self.key) {
+        } else if !run.is_signed(&self.keyring) {
             return Err("they are not those that the group has signed");
         }
         self.fence = self.fence.max(run.end.end.generation);

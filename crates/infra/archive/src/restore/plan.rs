@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sb_group::{Reached, SealCheck};
-use sb_protocol::{Name, Network, PublicKey, sabotage::Bug};
+use sb_protocol::{Keyring, Name, Network, sabotage::Bug};
 use sb_replica::restore::History;
 use sb_store::{Catalog, FrameRange, fetch};
 
@@ -104,8 +104,8 @@ fn span(log: &GroupLog, own: &History, histories: &BTreeMap<Name, History>, netw
     let heard = heard_in(log).filter_map(|(at, &sb_replica::Heard { group, mark, signature })| {
         let needed = histories.get(&group).and_then(|history| history.needed_for(&mark, own));
         // No length of a log is enough for a mark that it lacks, unless its group never made that mark.
-        let is_signed = |key: &PublicKey| key.signed(&mark.digest(network.name, group), &signature);
-        let index = needed.or_else(|| network.key(group).filter(is_signed).map(|_| u64::MAX))?;
+        let is_signed = || network.has_signed(group, &mark.digest(network.name, group), &signature);
+        let index = needed.or_else(|| is_signed().then_some(u64::MAX))?;
         Some(Heard { at, group, index })
     });
     LogSpan {
@@ -136,14 +136,14 @@ impl<'a, S: Source> Survivors<'a, S> {
         let (mut logs, mut holders, mut damage) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let mut lost_groups = BTreeSet::new();
         for group in network.groups() {
-            let key = network.key(group).expect("it is one of the network's");
-            let candidates = catalogues.holders(group, &key);
+            let keyring = network.keyring(group).expect("it is one of the network's");
+            let candidates = catalogues.holders(group, &keyring);
             if candidates.is_empty() {
                 lost_groups.extend(Some(group).filter(|it| !known.founding.contains(it)));
                 continue;
             }
-            check_same_restore(group, key, &candidates)?;
-            let (log, shortfall) = longest_log(group, key, &candidates)?;
+            check_same_restore(group, keyring, &candidates)?;
+            let (log, shortfall) = longest_log(group, keyring, &candidates)?;
             damage.extend(shortfall);
             logs.insert(group, log);
             holders.insert(group, candidates);
@@ -178,13 +178,13 @@ fn check_added_later(
 /// Refuses logs that a restore has parted. Neither length nor generation says which of them was given up.
 fn check_same_restore<S: Source>(
     group: Name,
-    key: PublicKey,
+    keyring: Keyring,
     holders: &[(&S, &Listing)],
 ) -> Result<(), Unrestorable> {
     if holders.len() < 2 {
         return Ok(());
     }
-    let mut restores = holders.iter().filter_map(|&holder| match longest_log(group, key, &[holder]) {
+    let mut restores = holders.iter().filter_map(|&holder| match longest_log(group, keyring, &[holder]) {
         Ok((whole, None)) => Some((holder.0.name(), whole.history_to(u64::MAX).restored_at())),
         _damaged => None,
     });
@@ -198,15 +198,15 @@ fn check_same_restore<S: Source>(
 /// The log that reaches furthest, from the oldest checkpoint that leads there, and any damage that ends it.
 fn longest_log<S: Source>(
     group: Name,
-    key: PublicKey,
+    keyring: Keyring,
     holders: &[(&S, &Listing)],
 ) -> Result<(GroupLog, Option<Unrestorable>), Unrestorable> {
     let mut best: Result<(GroupLog, _), _> = Err(Unrestorable::NoLog(group));
     for &(source, listing) in holders {
         for &index in &listing.checkpoints {
             match source
-                .checkpoint(group, &key, index)
-                .map(|checkpoint| GroupLog::new(group, key, checkpoint))
+                .checkpoint(group, &keyring, index)
+                .map(|checkpoint| GroupLog::new(group, keyring, checkpoint))
             {
                 Ok(mut log) => {
                     let shortfall = log.read_all(source, &listing.holding).err();
@@ -246,7 +246,7 @@ impl Kept {
         offers.sort_by_key(|&(index, _)| index);
         let mut failure = Unrestorable::NoCut { group, index: self.index };
         while let Some((index, source)) = offers.pop() {
-            let intact = source.checkpoint(group, &self.log.key(), index).and_then(|checkpoint| {
+            let intact = source.checkpoint(group, &self.log.keyring(), index).and_then(|checkpoint| {
                 fetch::ranges(&checkpoint.manifest)
                     .try_for_each(|range| source.frames(group, range).map(drop))?;
                 Ok(checkpoint)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use bytes::Bytes;
-use sb_protocol::{Name, PublicKey};
+use sb_protocol::{Keyring, Name};
 use sb_replica::Checkpoint;
 use sb_replica::archive::{Choice, Run, Wanted, choose};
 use sb_store::{FrameRange, Manifest};
@@ -33,14 +33,14 @@ pub trait Source: Sync {
     }
 
     /// The checkpoint of `group` at `index`, whose manifest has been signed with `key`.
-    fn checkpoint(&self, group: Name, key: &PublicKey, index: u64) -> Result<Checkpoint, Unrestorable> {
+    fn checkpoint(&self, group: Name, keyring: &Keyring, index: u64) -> Result<Checkpoint, Unrestorable> {
         let checkpoint = match self.ask(ExportRequest::Manifest { group, index }) {
             ExportAnswer::Manifest(bytes) => {
                 Manifest::decode(&bytes).and_then(Checkpoint::new).map_err(|error| error.to_string())
             }
             other => Err(problem(other)),
         };
-        let is_right = |it: &Checkpoint| it.index() == index && it.has_signed_manifest(key);
+        let is_right = |it: &Checkpoint| it.index() == index && it.has_signed_manifest(keyring);
         let checkpoint =
             checkpoint.and_then(|it| is_right(&it).then_some(it).ok_or("the group has not signed it".into()));
         checkpoint.map_err(|problem| damaged(self, group, format!("checkpoint at entry {index}"), problem))
@@ -106,10 +106,11 @@ impl<'a, S: Source> Catalogues<'a, S> {
 
     /// Those that have a log which the group with this `key` has signed. The first has the log that a recovery would
     /// take, and the others follow from the longest down.
-    pub fn holders(&self, group: Name, key: &PublicKey) -> Vec<(&'a S, &Listing)> {
+    pub fn holders(&self, group: Name, keyring: &Keyring) -> Vec<(&'a S, &Listing)> {
         let listings = self.0.iter().filter_map(|(source, groups)| Some((*source, groups.get(&group)?)));
-        let mut holders =
-            Vec::from_iter(listings.filter(|(_, it)| it.holding.end.is_some() && it.holding.is_signed(key)));
+        let mut holders = Vec::from_iter(
+            listings.filter(|(_, it)| it.holding.end.is_some() && it.holding.is_signed(keyring)),
+        );
         holders.sort_by_key(|(_, listing)| Reverse(listing.holding.end().map(|end| end.rank())));
         let holdings = Vec::from_iter(holders.iter().take(3).map(|(_, listing)| listing.holding));
         let mut ends = BTreeMap::new();

@@ -290,7 +290,7 @@ impl World {
         };
         let ExportAnswer::Catalogue(mut catalogue) = export(ExportRequest::Catalogue)? else { panic!() };
         let Some(listing) = catalogue.remove(&group) else { return Ok(Holding::NOTHING) };
-        let key = key(group).public();
+        let key = sb_protocol::Keyring::of_first_key(key(group).public());
         assert!(listing.holding.is_signed(&key));
         if listing.holding.end.is_some() && listing.checkpoints.is_empty() {
             return Err("no checkpoint is intact".into());

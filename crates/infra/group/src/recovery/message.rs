@@ -49,7 +49,7 @@ impl Fence {
     /// Whether `group` has signed it.
     pub fn is_signed_by(&self, network: &Network, group: Name) -> bool {
         let digest = Self::digest(network, group, self.generation);
-        network.key(group).is_some_and(|key| key.signed(&digest, &self.signature))
+        network.has_signed(group, &digest, &self.signature)
     }
 
     fn digest(network: &Network, group: Name, generation: u64) -> Hash {

@@ -189,7 +189,12 @@ impl Survey {
         message: RecoveryMessage,
     ) -> Result<(), String> {
         let group = replica.id().group;
+        // Such an answer may show a loss or not, so its witness stays unheard.
+        let has_unknown_key =
+            |marks: &[SignedMark]| marks.iter().any(|it| it.key_revision > network.revision);
         let marks = match message {
+            RecoveryMessage::Marks { marks, .. } if has_unknown_key(&marks) => return Ok(()),
+            RecoveryMessage::Notes { page, .. } if has_unknown_key(&page.marks) => return Ok(()),
             RecoveryMessage::Marks { nonce, marks, is_leading }
                 if nonce == self.nonce && !from.is_gateway() =>
             {

@@ -62,8 +62,10 @@ impl Rollback {
         scope.replica.trust_archives(named.cloned(), is_strict);
         if scope.replica.awaits_witness() && scope.host.format() >= NAMES_ARCHIVES {
             let (network, now_ms) = (scope.measured.applied_to(scope.network), scope.host.uptime_ms());
-            let is_seconded = self.start_check.are_archives_seconded(&network, scope.group, now_ms)
-                && self.warnings.warned_by((scope.network, scope.archives), now_ms).is_none();
+            let doubters = self.marking.awaited_keys(&network).map(|(witness, _)| witness).collect();
+            let is_seconded =
+                self.start_check.are_archives_seconded(&network, scope.group, now_ms, &doubters)
+                    && self.warnings.warned_by((scope.network, scope.archives), now_ms).is_none();
             scope.replica.second_archives(is_seconded);
         }
         let is_unbroken = scope.replica.continuity() == Continuity::Unbroken;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Host;
-use sb_protocol::{GroupKey, Network, NodeId};
+use sb_protocol::{Authenticity, GroupKey, Network, NodeId};
 use sb_replica::{Machine, Mark, Replica};
 
 use super::{
@@ -30,6 +30,8 @@ pub(crate) struct Marking {
     pub(crate) contacts: Contacts,
     marked_at_ms: u64,
     ignored_until_ms: BTreeMap<NodeId, u64>,
+    /// The revision of the key of the last mark that each witness has shown, and whose key was unknown.
+    unknown_keys: BTreeMap<NodeId, u64>,
     /// The last mark that each gateway showed before this lead had one of its own to replace it with.
     unreplaced: BTreeMap<NodeId, (Route, SignedMark)>,
 }
@@ -121,7 +123,7 @@ impl Marking {
         }
     }
 
-    /// Takes a mark that a witness has shown, which may be forged. Says whether it is true, if it was checked.
+    /// Takes a mark that a witness has shown, which may be forged. Says whether it is true, if that can be told yet.
     pub(crate) fn check<M: Machine>(
         &mut self,
         host: &mut dyn Host,
@@ -146,14 +148,28 @@ impl Marking {
         if self.ignored_until_ms.get(&witness).is_some_and(|&until_ms| now_ms < until_ms) {
             return None;
         }
-        let is_signed = shown.is_signed_by(network, group);
-        if is_signed {
-            replica.hear_mark(host, shown.mark);
-        } else {
-            tracing::warn!(%witness, "a witness has shown a mark that this group never signed");
-            self.ignored_until_ms.insert(witness, now_ms + IGNORE_FORGER_MS);
+        match shown.verify(network, group) {
+            Authenticity::Valid => {
+                replica.hear_mark(host, shown.mark);
+                Some(true)
+            }
+            Authenticity::Forged => {
+                tracing::warn!(%witness, "a witness has shown a mark that this group never signed");
+                self.ignored_until_ms.insert(witness, now_ms + IGNORE_FORGER_MS);
+                Some(false)
+            }
+            Authenticity::UnknownKey => {
+                // A relay could name any witness.
+                self.unknown_keys.extend((route.relays() == 0).then_some((witness, shown.key_revision)));
+                None
+            }
         }
-        Some(is_signed)
+    }
+
+    /// The witnesses that have shown a mark whose key `network` still lacks, each with the revision that has it.
+    pub(crate) fn awaited_keys(&self, network: &Network) -> impl Iterator<Item = (NodeId, u64)> {
+        let all = self.unknown_keys.iter().map(|(&witness, &revision)| (witness, revision));
+        all.filter(|&(_, revision)| revision > network.revision)
     }
 }
 

@@ -156,6 +156,19 @@ impl Rollback {
         }
     }
 
+    /// What to tell the operator if a replica that waits for a witness cannot judge its mark.
+    pub(crate) fn key_trouble<C: RoleState>(
+        &self,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+    ) -> Option<String> {
+        let (witness, revision) =
+            self.marking.awaited_keys(network).next().filter(|_| replica.awaits_witness())?;
+        Some(format!(
+            "{witness} has shown it a mark under a key from revision {revision} of the network file, which it lacks"
+        ))
+    }
+
     /// The last witness to remind it of a mark that it had not applied, and that mark.
     pub(crate) fn reminded(&self) -> Option<(NodeId, SignedMark)> {
         self.reminded

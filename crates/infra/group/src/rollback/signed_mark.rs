@@ -2,26 +2,65 @@
 
 use std::collections::BTreeMap;
 
-use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId};
+use sb_protocol::{Authenticity, GroupKey, GroupSignature, Hash, Hasher, Keyring, Name, Network, NodeId};
 use sb_replica::{Heard, Machine, Mark, Replica, probe::Position};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 /// See [`CheckedMarks`].
 const MAX_UNCHECKED_ENTRIES: u64 = 64;
 
 /// A mark, with its group's signature.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(from = "Encoded")]
 pub struct SignedMark {
     pub(crate) mark: Mark,
     pub(crate) signature: GroupSignature,
     /// The ledger's generation, if the archives may lack what it marks. Only gateways are told such marks, and only
     /// such marks can be given up by a recovery.
     pub(crate) unprotected_in: Option<u64>,
+    /// Names the key that has signed it, as in [`Keyring::verify`].
+    pub(crate) key_revision: u64,
+}
+
+#[derive(Deserialize)]
+struct Encoded(Mark, GroupSignature, Kind);
+
+/// The first two are encoded as an `Option` is, which is all that formats 9 and 10 have.
+#[derive(Serialize, Deserialize)]
+enum Kind {
+    Archived,
+    UnprotectedIn(u64),
+    ByLaterKey { key_revision: u64, unprotected_in: Option<u64> },
+}
+
+impl Serialize for SignedMark {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { mark, signature, unprotected_in, key_revision } = *self;
+        let mut fields = serializer.serialize_struct("SignedMark", 3)?;
+        fields.serialize_field("mark", &mark)?;
+        fields.serialize_field("signature", &signature)?;
+        match key_revision {
+            Keyring::FIRST_KEY => fields.serialize_field("unprotected_in", &unprotected_in)?,
+            _ => fields.serialize_field("kind", &Kind::ByLaterKey { key_revision, unprotected_in })?,
+        }
+        fields.end()
+    }
+}
+
+impl From<Encoded> for SignedMark {
+    fn from(Encoded(mark, signature, kind): Encoded) -> Self {
+        let (key_revision, unprotected_in) = match kind {
+            Kind::Archived => (Keyring::FIRST_KEY, None),
+            Kind::UnprotectedIn(generation) => (Keyring::FIRST_KEY, Some(generation)),
+            Kind::ByLaterKey { key_revision, unprotected_in } => (key_revision, unprotected_in),
+        };
+        Self { mark, signature, unprotected_in, key_revision }
+    }
 }
 
 impl From<Heard> for SignedMark {
     fn from(Heard { mark, signature, .. }: Heard) -> Self {
-        Self { mark, signature, unprotected_in: None }
+        Self { mark, signature, unprotected_in: None, key_revision: Keyring::FIRST_KEY }
     }
 }
 
@@ -29,6 +68,11 @@ impl SignedMark {
     /// Signs a mark of `group` with its `key`.
     pub fn new(key: &GroupKey, network: &Network, group: Name, mark: Mark) -> Self {
         Signer { key, network, group }.sign(mark, None)
+    }
+
+    /// The same, as signed by the key that the revision `key_revision` of the network file has brought.
+    pub fn by_later_key(self, key_revision: u64) -> Self {
+        Self { key_revision, ..self }
     }
 
     /// What is signed.
@@ -60,10 +104,20 @@ impl SignedMark {
         self.mark.progress.epoch
     }
 
-    /// Whether `group` has signed it.
-    pub fn is_signed_by(&self, network: &Network, group: Name) -> bool {
+    /// Whether `group` has signed it, as far as `network` can tell.
+    pub fn verify(&self, network: &Network, group: Name) -> Authenticity {
         let digest = digest(network, group, self.mark, self.unprotected_in);
-        network.key(group).is_some_and(|key| key.signed(&digest, &self.signature))
+        network.verify(group, self.key_revision, &digest, &self.signature)
+    }
+
+    /// Whether it may be acted on.
+    pub fn is_signed_by(&self, network: &Network, group: Name) -> bool {
+        self.verify(network, group).is_valid()
+    }
+
+    /// Whether it must be kept as evidence against `group`: it is valid, or its key is not known yet.
+    pub fn may_be_signed_by(&self, network: &Network, group: Name) -> bool {
+        network.members(group).is_some() && !self.verify(network, group).is_forged()
     }
 
     /// Whether `replica` has applied what it marks, or a recovery that has given that up.
@@ -97,7 +151,7 @@ impl Signer<'_> {
     /// Signs `mark`, as archived or as unprotected in a generation.
     pub fn sign(self, mark: Mark, unprotected_in: Option<u64>) -> SignedMark {
         let signature = self.key.sign(&digest(self.network, self.group, mark, unprotected_in));
-        SignedMark { mark, signature, unprotected_in }
+        SignedMark { mark, signature, unprotected_in, key_revision: Keyring::FIRST_KEY }
     }
 }
 

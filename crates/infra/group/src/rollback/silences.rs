@@ -27,8 +27,9 @@ impl Silences {
 impl Witness {
     /// Sets its latest mark of `group` aside, unless an earlier one is. Says whether it did.
     pub(crate) fn set_aside(&mut self, network: &Network, group: Name) -> bool {
-        let last =
-            self.held(group).filter(|it| !self.aside.contains_key(&group) && it.is_signed_by(network, group));
+        let last = self
+            .held(group)
+            .filter(|it| !self.aside.contains_key(&group) && it.may_be_signed_by(network, group));
         self.aside.extend(last.map(|it| (group, it)));
         last.is_some()
     }

@@ -8,6 +8,8 @@
 //! else no builder's replica may [object](WitnessMessage::Object) for a while: singles do not wait for a silent builder group.
 //! That group's archives [warn](WitnessMessage::Warn) in its place, if another ledger shows them what they have lost.
 //!
+//! An answer whose mark is under a key that the asker does not know yet vouches for nothing, and counts as an objection.
+//!
 //! A group that holds no mark of the asker may be newer than the asker's disk, and have seen nothing. It
 //! vouches only if the asker shows that it is not: see [`Acquaintance`].
 //!
@@ -176,11 +178,17 @@ impl StartCheck {
     }
 
     /// Whether `group` may start on the word of restarted archives. Whoever seconds them first gets the time to hear its
-    /// own witnesses.
-    pub(super) fn are_archives_seconded(&self, network: &Network, group: Name, now_ms: u64) -> bool {
+    /// own witnesses. The `doubters` have shown a mark under an unknown key, and so object, whatever else they say.
+    pub(super) fn are_archives_seconded(
+        &self,
+        network: &Network,
+        group: Name,
+        now_ms: u64,
+        doubters: &BTreeSet<NodeId>,
+    ) -> bool {
         let Some(round) = &self.round else { return false };
         let has_lasted = |id| {
-            let span = round.seconded_ms.get(&id);
+            let span = round.seconded_ms.get(&id).filter(|_| !doubters.contains(&id));
             span.is_some_and(|(first_ms, last_ms)| last_ms - first_ms >= GRACE_MS + 2 * network.delay_ms)
         };
         let have_most = |(group, members): (Name, &[u16])| {
@@ -188,7 +196,9 @@ impl StartCheck {
         };
         let heard_ms = round.seconded_ms.values().map(|(first_ms, _)| first_ms + GRACE_MS + ASK_EVERY_MS);
         let end_ms = heard_ms.fold(round.opened_ms + BUILDERS_SILENCE_MS, u64::max) + 2 * network.delay_ms;
-        witness_groups(network, group).any(have_most) || round.objectors.is_empty() && now_ms >= end_ms
+        let is_unopposed =
+            round.objectors.is_empty() && !witnesses(network, group).any(|it| doubters.contains(&it));
+        witness_groups(network, group).any(have_most) || is_unopposed && now_ms >= end_ms
     }
 
     /// Whether some witness group may yet show that its group has been founded before. One that came with an

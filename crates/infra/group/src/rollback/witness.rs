@@ -42,7 +42,7 @@ impl Witness {
         for heard @ Heard { group, mark, .. } in groups.into_iter().filter_map(|it| replica.heard_of(it)) {
             let heard = SignedMark::from(heard);
             if witness.all(group).all(|it| it.mark.progress < mark.progress)
-                && heard.is_signed_by(network, group)
+                && heard.may_be_signed_by(network, group)
             {
                 witness.keep(group, heard, true, None);
             }
@@ -106,7 +106,7 @@ impl Witness {
     pub fn has_unchecked(&self, network: &Network, group: Name, signed: Option<SignedMark>) -> bool {
         let Some(signed) = signed else { return false };
         let is_unchecked = |it: &SignedMark| it.epoch() >= signed.epoch() && it.mark.lead != signed.mark.lead;
-        self.all(group).any(|it| is_unchecked(&it) && it.is_signed_by(network, group))
+        self.all(group).any(|it| is_unchecked(&it) && it.may_be_signed_by(network, group))
     }
 
     /// Shows the recovered group that has sent `signed` the marks of its earlier generations, and says whether there
@@ -120,7 +120,7 @@ impl Witness {
     ) -> bool {
         let earlier = self.all(route.peer.group).filter(|it| it.mark.generation() < signed.mark.generation());
         let unchecked = Vec::from_iter(
-            earlier.filter(|it| it.is_signed_by(network, route.peer.group)).take(MAX_SHOWN_LEADS),
+            earlier.filter(|it| it.may_be_signed_by(network, route.peer.group)).take(MAX_SHOWN_LEADS),
         );
         unchecked.iter().for_each(|&it| WitnessMessage::Show(it).send_by(host, route));
         !unchecked.is_empty()

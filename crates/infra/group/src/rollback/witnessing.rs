@@ -121,7 +121,7 @@ impl Rollback {
             && sb_replica::are_tails_kept(scope.host)
             && signed.unprotected_in() == Some(held.mark.generation())
             && signed.mark.progress > held.mark.progress
-            && signed.is_signed_by(scope.network, asker.group)
+            && signed.may_be_signed_by(scope.network, asker.group)
         {
             WitnessMessage::Show(signed).send(scope.host, asker);
         }

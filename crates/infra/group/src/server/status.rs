@@ -32,6 +32,7 @@ impl<L: Leader> Server<L> {
         let mut troubles = health::troubles(&pulse, slot_ms);
         troubles.extend(self.complaints.trouble(self.replica.turn_at_ms()));
         troubles.extend(self.rollback.trouble(&self.newest.network, &self.replica));
+        troubles.extend(self.rollback.key_trouble(&self.newest.network, &self.replica));
         troubles.extend(self.memory_trouble());
         gauges.extend(self.rollback.gauges(&self.newest.network, &self.replica));
         troubles.extend(self.mover.health(&self.replica, &mut gauges));

@@ -79,7 +79,7 @@ impl Head {
 pub(crate) mod old_witness {
     use std::collections::{BTreeMap, BTreeSet};
 
-    use sb_protocol::{GroupSignature, Name};
+    use sb_protocol::{GroupSignature, Keyring, Name};
     use sb_replica::Mark;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -116,7 +116,12 @@ pub(crate) mod old_witness {
 
     impl From<Stored> for Witness {
         fn from(Stored { marks, told, .. }: Stored) -> Self {
-            let load = |(mark, signature)| SignedMark { mark, signature, unprotected_in: None };
+            let load = |(mark, signature)| SignedMark {
+                mark,
+                signature,
+                unprotected_in: None,
+                key_revision: Keyring::FIRST_KEY,
+            };
             let mut told = convert(told, |marks| Vec::from_iter(marks.into_iter().map(load)));
             let mut aside = BTreeMap::new();
             for (&group, marks) in &mut told {

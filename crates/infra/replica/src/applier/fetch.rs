@@ -8,7 +8,7 @@ use std::mem;
 
 use bytes::Bytes;
 use sb_host::{Host, Lane, Point};
-use sb_protocol::{NodeId, PublicKey};
+use sb_protocol::{Keyring, NodeId};
 use sb_store::{FrameRange, Gap, StoreError, fetch};
 
 use super::{Applier, Checkpoint, State, StoreNews, download::Download, fatal, head::HeadDownload, spawn};
@@ -110,14 +110,15 @@ impl<M: Machine> Applier<M> {
         self.state = fetching(Step::Downloading(target));
     }
 
-    /// A checkpoint from an archive must be signed with `key`.
-    fn install(&mut self, host: &mut dyn Host, key: Option<PublicKey>) {
+    /// A checkpoint from an archive must be signed by a key of `keyring`.
+    fn install(&mut self, host: &mut dyn Host, keyring: Option<Keyring>) {
         let Target { mut checkpoint, head, is_from_archive } =
             *self.begin_job().expect("it has been downloaded");
         let (disk, own) = (self.disk.clone(), self.checkpoint.clone());
         spawn(host, Lane::Store, move || {
             checkpoint.manifest.head = head.join();
-            match key.filter(|_| is_from_archive).map_or(Ok(true), |key| checkpoint.is_signed(&key, &*disk)) {
+            match keyring.filter(|_| is_from_archive).map_or(Ok(true), |it| checkpoint.is_signed(&it, &*disk))
+            {
                 Ok(true) => {}
                 Ok(false) | Err(StoreError::Damaged { .. }) => return Ok(StoreNews::Forged),
                 Err(error) => return Err(fatal(error)),
@@ -185,7 +186,7 @@ impl<M: Machine> Applier<M> {
         fetch.stuck_since_ms = fetch.stuck_since_ms.or(Some(now_ms)).filter(|_| is_stuck);
         let has_given_up = fetch.stuck_since_ms.is_some_and(|since_ms| now_ms >= since_ms + GIVE_UP_MS);
         if is_done {
-            self.install(host, consensus.archives().map(|archives| archives.public_key));
+            self.install(host, consensus.archives().map(|archives| archives.keyring));
         } else if is_stuck && now_ms >= fetch.ask_at_ms {
             fetch.ask_at_ms = now_ms + ASK_EVERY_MS;
             if !(has_given_up && self.fall_back(host, consensus)) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use sb_host::{Disk, Host, Lane};
-use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, NodeId, PublicKey, wire};
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Keyring, NodeId, wire};
 use sb_store::{FrameRange, StoreError, fetch};
 use serde::{Deserialize, Serialize};
 
@@ -36,31 +36,32 @@ pub(super) struct Signature {
 }
 
 impl Checkpoint {
-    /// Whether the group with this key signed it, with the live state that `disk` holds. Blocks.
-    pub fn is_signed(&self, key: &PublicKey, disk: &dyn Disk) -> Result<bool, StoreError> {
-        Ok(self.verify(key, disk, &RangeHashes::new())?.is_some())
+    /// Whether the group with this keyring signed it, with the live state that `disk` holds. Blocks.
+    pub fn is_signed(&self, keyring: &Keyring, disk: &dyn Disk) -> Result<bool, StoreError> {
+        Ok(self.verify(keyring, disk, &RangeHashes::new())?.is_some())
     }
 
-    /// Whether the group with this key signed all of it but its frames.
-    pub fn has_signed_manifest(&self, key: &PublicKey) -> bool {
-        self.signature.is_some_and(|it| it.head == self.hash_head()) && self.has_signed_streams(key)
+    /// Whether the group with this keyring signed all of it but its frames.
+    pub fn has_signed_manifest(&self, keyring: &Keyring) -> bool {
+        self.signature.is_some_and(|it| it.head == self.hash_head()) && self.has_signed_streams(keyring)
     }
 
     /// The same, but for its head too.
-    pub fn has_signed_streams(&self, key: &PublicKey) -> bool {
-        self.signature.is_some_and(|it| key.signed(&self.digest(it.live_state, it.head), &it.signature))
+    pub fn has_signed_streams(&self, keyring: &Keyring) -> bool {
+        self.signature
+            .is_some_and(|it| keyring.has_signed(&self.digest(it.live_state, it.head), &it.signature))
     }
 
     /// The same, without reading the `known` ranges. If it is signed, this gives what the next check may know.
     pub fn verify(
         &self,
-        key: &PublicKey,
+        keyring: &Keyring,
         disk: &dyn Disk,
         known: &RangeHashes,
     ) -> Result<Option<RangeHashes>, StoreError> {
         let (live_state, hashes) = self.hash_live_state(disk, known)?;
         let has_state = self.signature.is_some_and(|it| it.live_state == live_state);
-        Ok((has_state && self.has_signed_manifest(key)).then_some(hashes))
+        Ok((has_state && self.has_signed_manifest(keyring)).then_some(hashes))
     }
 
     /// Signs it with the live state that `disk` holds. Blocks.

@@ -1,6 +1,6 @@
 //! The running hash of a log, and what a group signs for its archives.
 
-use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, PublicKey, wire};
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Keyring, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Entry, Payload, Position};
@@ -90,8 +90,8 @@ impl SignedEnd {
     }
 
     /// Whether the group with this key signed it. This takes about 50 µs, so skip it for an end that is known.
-    pub fn is_signed(&self, key: &PublicKey) -> bool {
-        key.signed(&self.end.digest(), &self.signature)
+    pub fn is_signed(&self, keyring: &Keyring) -> bool {
+        keyring.has_signed(&self.end.digest(), &self.signature)
     }
 }
 
@@ -114,8 +114,8 @@ impl SignedFence {
     }
 
     /// Whether the group with this key signed it.
-    pub fn is_signed(&self, key: &PublicKey) -> bool {
-        self.generation == 0 || key.signed(&Self::digest(self.generation), &self.signature)
+    pub fn is_signed(&self, keyring: &Keyring) -> bool {
+        self.generation == 0 || keyring.has_signed(&Self::digest(self.generation), &self.signature)
     }
 
     fn digest(generation: u64) -> Hash {
@@ -156,7 +156,7 @@ impl Run {
     }
 
     /// Whether the group with this key committed these entries, after `after`.
-    pub fn is_signed(&self, key: &PublicKey) -> bool {
-        self.ends().is_some() && self.end.is_signed(key)
+    pub fn is_signed(&self, keyring: &Keyring) -> bool {
+        self.ends().is_some() && self.end.is_signed(keyring)
     }
 }

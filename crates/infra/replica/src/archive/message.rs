@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use sb_protocol::PublicKey;
+use sb_protocol::Keyring;
 use serde::{Deserialize, Serialize};
 
 use super::{End, Run, SignedEnd, SignedFence};
@@ -145,8 +145,8 @@ impl Holding {
     }
 
     /// Whether the group with this key signed the fence and the end.
-    pub fn is_signed(&self, key: &PublicKey) -> bool {
-        self.fence.is_signed(key) && self.end.is_none_or(|end| end.is_signed(key))
+    pub fn is_signed(&self, keyring: &Keyring) -> bool {
+        self.fence.is_signed(keyring) && self.end.is_none_or(|end| end.is_signed(keyring))
     }
 }
 

@@ -36,7 +36,8 @@ pub(super) struct Owner {
 
 impl Owner {
     pub(super) fn of(config: &ReplicaConfig) -> Self {
-        let key = config.key.map(|key| format!(" in which its group has the key {key}")).unwrap_or_default();
+        let key =
+            config.group_id.map(|id| format!(" in which its group has the key {id}")).unwrap_or_default();
         let network = format!("{}{key}", config.network);
         Self { version: FORMAT_VERSION, network, node: config.id.to_string() }
     }

@@ -94,7 +94,7 @@ impl Journal {
             )));
         }
         // A rehearsal may have had the same name, but not the same keys.
-        let is_unknown = |group| config.network.key(group).is_none();
+        let is_unknown = |group| config.network.group_id(group).is_none();
         summary.fences.retain(|&group, it| is_unknown(group) || it.is_signed_by(&config.network, group));
         summary.complete_after.retain(|&ledger, it| it.is_signed_by(&config.network, ledger));
         let (mut segments, mut last_stretches, mut is_damaged) = (VecDeque::new(), BTreeMap::new(), false);
@@ -125,7 +125,7 @@ impl Journal {
             summary.complete_after.clear();
         }
         let kept = |it: &Record| Some((it.ledger, it.kept()?));
-        let is_own = |it: &&Record| it.mark.is_signed_by(&config.network, it.ledger);
+        let is_own = |it: &&Record| it.mark.may_be_signed_by(&config.network, it.ledger);
         let open_number = segments.back().map_or(0, |it| it.extent.number + 1);
         let journal = Self {
             disk,

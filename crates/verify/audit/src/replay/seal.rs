@@ -19,7 +19,7 @@ pub(super) fn faults(
     let rules = [
         ((header.network, header.ledger) == (network.name, ledger.name), "names another network or ledger"),
         (header.hash() == *hash, "does not have the hash of its header"),
-        (ledger.key.signed(hash, signature), "is not signed by its ledger"),
+        (network.has_signed(ledger.name, hash, signature), "is not signed by its ledger"),
         (
             previous.map_or(may_start_here, |previous| previous.height.checked_add(1) == Some(header.height)),
             "is not at the next height",

@@ -28,7 +28,7 @@ pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> Repl
     let members = network.members(id.group).expect("a group of the network").to_vec();
     let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
     let is_added = plan.network.members(id.group).is_none();
-    ReplicaConfig { is_added, key: network.key(id.group), ..sizes(id, members, network.name) }
+    ReplicaConfig { is_added, group_id: network.group_id(id.group), ..sizes(id, members, network.name) }
 }
 
 impl Role {

@@ -73,6 +73,7 @@ mod struck_archives;
 mod tails;
 mod two_histories;
 mod two_voters;
+mod unknown_keys;
 mod unprotected;
 mod witnesses;
 mod wrappers;

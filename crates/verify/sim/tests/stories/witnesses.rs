@@ -29,7 +29,7 @@ use crate::{
 const EVERYONE: [Name; 4] = [CASH, TICKETS, BUILDER, GATEWAYS];
 const WITH_ARCHIVES: [Name; 5] = [CASH, TICKETS, BUILDER, GATEWAYS, ARCHIVES];
 
-fn start() -> Story {
+pub(crate) fn start() -> Story {
     Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100))
 }
 
@@ -42,7 +42,7 @@ fn land(story: &mut Story, steps: Vec<Step>) -> (BundleId, u64) {
     (id, story.now_ms() - sent_ms)
 }
 
-fn pay(story: &mut Story) -> (BundleId, u64) {
+pub(crate) fn pay(story: &mut Story) -> (BundleId, u64) {
     land(story, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)])
 }
 
@@ -57,7 +57,7 @@ fn lose_an_archived_payment(story: &mut Story, others: &[Name]) -> BundleId {
 }
 
 /// The same, and the archives lose power too.
-fn lose_a_payment(story: &mut Story, others: &[Name]) -> BundleId {
+pub(crate) fn lose_a_payment(story: &mut Story, others: &[Name]) -> BundleId {
     lose_an_archived_payment(story, &[&[ARCHIVES], others].concat())
 }
 
@@ -71,7 +71,7 @@ fn is_never_led(story: &mut Story, for_ms: u64) {
 }
 
 #[track_caller]
-fn assert_stopped_without_a_fork(story: &mut Story) {
+pub(crate) fn assert_stopped_without_a_fork(story: &mut Story) {
     is_never_led(story, 3_000);
     let loss = story.replica(story.members(CASH)[0]).unwrap().stoppage.map(|it| it.loss);
     assert!(matches!(loss, Some(Loss::Missing { .. })), "{loss:?}");

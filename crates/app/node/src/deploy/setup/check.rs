@@ -44,7 +44,7 @@ impl Setup {
         for group in file.network.groups() {
             let path = group_key_in(operator, group);
             let key = parse_group_key(&text(&path)?).in_file(&path)?;
-            ensure!(file.network.key(group) == Some(key.public()), "{}", is_another(&path));
+            ensure!(file.network.group_id(group) == Some(key.public().into()), "{}", is_another(&path));
         }
         let [kept, authority] = [SEALER_KEY, AUTHORITY_KEY].map(|name| operator.join(name));
         let (sealer, path) = match self.files.contains_key(&kept) {

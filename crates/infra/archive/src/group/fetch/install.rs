@@ -102,14 +102,14 @@ impl Group {
         }
         let series = self.series + u64::from(first_run.is_some());
         let file = CheckpointFile { group, series, index: checkpoint.index(), store };
-        let (key, head, mut checkpoint) = (self.key, std::mem::take(head), checkpoint.clone());
+        let (keyring, head, mut checkpoint) = (self.keyring, std::mem::take(head), checkpoint.clone());
         let is_same_store = self.kept.newest().is_some_and(|newest| newest.file.store == store);
         let known = if is_same_store { self.fetcher.hashes.clone() } else { RangeHashes::new() };
         context.spawn(Lane::Store, move |disk| {
             checkpoint.manifest.head = head.join();
-            match checkpoint.verify(&key, &file.store(disk), &known) {
+            match checkpoint.verify(&keyring, &file.store(disk), &known) {
                 Ok(Some(hashes)) => {
-                    file.write(disk, key, &checkpoint.manifest).map(|()| News::Installed(hashes))
+                    file.write(disk, keyring.id(), &checkpoint.manifest).map(|()| News::Installed(hashes))
                 }
                 Err(StoreError::Disk(error)) => Err(error),
                 Err(StoreError::Damaged { range }) => Ok(News::Rejected(Some(range))),
@@ -177,8 +177,12 @@ impl Group {
         };
         self.repair.want_frames(file.store, download.ranges().copied());
         self.repair.frames.extend(unhashed);
-        let stored =
-            Stored { file, checkpoint: Some(checkpoint), key: Some(self.key), used_at_ms: context.now_ms };
+        let stored = Stored {
+            file,
+            checkpoint: Some(checkpoint),
+            group_id: Some(self.keyring.id()),
+            used_at_ms: context.now_ms,
+        };
         let Some(run) = first_run else { return self.kept.add_checkpoint(stored) };
         tracing::info!(node = %context.shared.id, group = %file.group, file.index, %source, "a log begins at a checkpoint");
         (self.series, self.kept.next_first) = (file.series, Some(stored));

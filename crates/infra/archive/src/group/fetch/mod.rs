@@ -111,7 +111,7 @@ impl Group {
     pub(super) fn hear_seed(&mut self, context: &mut Context, from: NodeId, checkpoint: SignedEnd) {
         let end = checkpoint.end;
         let is_wanted = end.is_hashed() && end.generation <= self.fence && self.ends_before(end);
-        if is_wanted && self.make_way() && checkpoint.is_signed(&self.key) {
+        if is_wanted && self.make_way() && checkpoint.is_signed(&self.keyring) {
             self.begin_fetch(context, from, Purpose::Seed(checkpoint));
         }
     }
@@ -190,7 +190,7 @@ impl Group {
                 let offer = Manifest::decode(&manifest).and_then(Checkpoint::new).ok();
                 // Another archive's frames are judged by it, and are kept even if this fetch fails.
                 let offer =
-                    offer.filter(|it| from.group == context.group || it.has_signed_streams(&self.key));
+                    offer.filter(|it| from.group == context.group || it.has_signed_streams(&self.keyring));
                 match offer.and_then(|offer| self.begin_check(context, &fetch, offer, head_bytes)) {
                     Some(step) => fetch.step = step,
                     None => return self.fail_fetch(context),

@@ -157,14 +157,16 @@ impl Consensus {
         let Heard { mark, signature, .. } =
             report.heard.filter(|it| lacks(self, &it.mark) && !self.disowns(&it.mark))?;
         let digest = mark.digest(self.config.network, self.config.id.group);
-        self.archives()?.public_key.signed(&digest, &signature).then_some(mark)
+        self.archives()?.keyring.has_signed(&digest, &signature).then_some(mark)
     }
 
     /// An archive may lie. A signature is checked unless the claim is one that this replica knows to be true.
     fn is_believable(&self, holding: &Holding) -> bool {
-        let Some(key) = self.archives().map(|it| &it.public_key) else { return false };
-        (holding.fence.generation <= self.generation() || holding.fence.is_signed(key))
-            && holding.end.is_none_or(|it| self.end_at(it.end.index()) == Some(it.end) || it.is_signed(key))
+        let Some(keyring) = self.archives().map(|it| &it.keyring) else { return false };
+        (holding.fence.generation <= self.generation() || holding.fence.is_signed(keyring))
+            && holding
+                .end
+                .is_none_or(|it| self.end_at(it.end.index()) == Some(it.end) || it.is_signed(keyring))
     }
 
     /// The highest index that its log says was archived. That is true whether or not the entry that says so is committed.

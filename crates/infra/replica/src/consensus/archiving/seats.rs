@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use sb_host::{Channel, Host};
-use sb_protocol::{ArchiveSet, GroupKey, NodeId, PublicKey, wire};
+use sb_protocol::{ArchiveSet, GroupKey, Keyring, NodeId, wire};
 
 use super::stream::Stream;
 use crate::archive::{Ask, Incarnations, Paused, Report, Request, SignedFence, ToArchive};
@@ -20,7 +20,7 @@ const ROUNDS_PER_MS: u64 = 1 << 12;
 pub(crate) struct Archives {
     pub(super) set: ArchiveSet,
     pub(crate) key: GroupKey,
-    pub(crate) public_key: PublicKey,
+    pub(crate) keyring: Keyring,
     pub(super) seats: BTreeMap<NodeId, Seat>,
     /// That of the last question.
     round: u64,
@@ -80,7 +80,7 @@ impl Archives {
         Self {
             set: set.clone(),
             key: key.clone(),
-            public_key: key.public(),
+            keyring: Keyring::of_first_key(key.public()),
             seats,
             round,
             fence: SignedFence::FIRST,

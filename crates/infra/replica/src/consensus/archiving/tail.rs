@@ -118,7 +118,7 @@ impl Consensus {
         let (mut entries, after) = (std::mem::take(stretch).entries, self.archival.end);
         let is_wanted =
             self.recovery().is_some_and(|it| it.step.takes_tails() && end.end.generation < it.generation);
-        if !is_wanted || !self.archives().is_some_and(|it| end.is_signed(&it.public_key)) {
+        if !is_wanted || !self.archives().is_some_and(|it| end.is_signed(&it.keyring)) {
             return false;
         }
         if end.end.position > after.position
