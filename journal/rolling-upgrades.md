@@ -34,6 +34,8 @@ Plain bytes are valid in every format, and the few commands that carry no time, 
 
 ## In every run of the tests
 
+This section and the packing describe 0.2.0 and 0.3.0. The check now [starts from a real release](real-releases-in-tests.md).
+
 `checks/upgrade` links the command twice. The second program adds a format 10 that compresses everything, so the first can read none of it.
 One test upgrades a host, goes back, upgrades all, switches, refills an emptied replica from a checkpoint in format 10, and restores backups from both sides of the switch.
 The audit judges its traffic. It takes about a minute beside the other tests, half of that waiting for a checkpoint. Another test has a host miss the switch, and return with each program in turn.
@@ -70,5 +72,4 @@ when nothing was being done, so these waits say little. Neither peak was traced.
 
 - The waits have not been measured on a quiet machine, and the simulator runs only one program.
 - The switch cannot see indexers (known issue 49).
-- Nothing checks that a new release keeps to the old format before the switch, except running it against the last one. The fuzzer's specimen shows only that it still reads it.
 - A restored network keeps its sealing key. If it is restored from before a switch, a stolen node that has kept the signed switch can replay it, and stop the old programs.
