@@ -21,9 +21,28 @@ What it has read back is not stored, so after a restart it reads back whatever i
 
 The cost: every replica reads each object, and the disk of one that cannot reach the store grows.
 
-What is left: archives have no credentials for the store, and follow the checkpoints. So behind a false hash the history is only on the honest replicas, and in the store under a name that no catalog has. A new replica cannot serve it, and backups fail as incomplete, which keeps the older ones. No command corrects a catalog.
-
 `no_block_is_lost_though_a_stolen_leader_logs_objects_that_it_never_stored`, `replicas_keep_what_they_have_not_read_back_through_checkpoints_and_restarts` and `a_replica_whose_folder_is_not_the_shared_one_loses_no_block` show it.
+
+## Archives let go on the same word
+
+Archives have no credentials for the store, and followed the checkpoints. So behind a false hash the history was only on the honest replicas, and was lost when those were lost or replaced.
+
+An archive needs no store to see that: an object's name follows from its bytes, which the archive's last checkpoint has. It now works out the name of each span that the next checkpoint has moved. What it should do about a false one was the harder question.
+
+| option | why not |
+| --- | --- |
+| Keep those frames, and go on taking checkpoints. | Nothing would ever fetch them. Recoveries, restores and backups all go by a checkpoint, and the hashes that could judge those frames go with them. |
+| Have replicas offer no checkpoint with a move that they have not read back. | An outage of the store would stop archives' checkpoints, and archives would turn to the thief for one. |
+| Log a correction. | A thief could then correct a span that everyone has let go of. |
+| **Take no later checkpoint.** | Chosen. A restore from an archive then begins before the move, applies it again, and the replicas keep the history as they did the first time. No other code changed. |
+
+The cost: each archive compresses all history that moves once more, on a thread of low priority. Behind a false hash its journal grows until the network is restored, or a retention has pruned that span; the replicas' disks already did. The name depends on zstd's output, so `names_are_those_of_earlier_releases` pins that.
+
+I expected an override to bring that history back too, and the first test agreed, but only because it recovered the thief, which had the false objects. An overridden replica applies the log before it has fetched history, and then fetches none that has moved. The archives still keep it, so nothing is lost, but only a restore serves it again.
+
+What is left: a span is checked only if the archive's last checkpoint has all of it. A thief who moves nothing but bytes of the last half minute, as the end of a short stream is, passes. So does any move while an archive is being filled anew. The replicas still keep that history. No command corrects a catalog, and backups fail as incomplete, which keeps the older ones.
+
+`archives_keep_the_history_behind_a_false_hash_though_every_replica_is_lost` shows it.
 
 ## A suspected loss that was none
 

@@ -21,7 +21,7 @@ mod visit;
 pub use copies::Copies;
 pub use copy::{Filled, Lacking};
 pub use location::{Credentials, Location, briefly};
-pub use object::{FOLDER, mark_of_a_store, path};
+pub use object::{FOLDER, mark_of_a_store, name, path};
 pub use patience::patiently;
 pub use sb_host::Depth;
 pub use store::History;

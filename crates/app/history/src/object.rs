@@ -2,6 +2,7 @@
 //!
 //! The table has each piece's stored length and hash. The object is named by the hash of its table.
 
+use std::io;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -45,6 +46,11 @@ pub(crate) fn encode(contents: &[u8]) -> Result<(HistoryObject, Vec<Bytes>)> {
     let object = HistoryObject { hash: hash(&table), bytes };
     parts[0] = table.into();
     Ok((object, parts))
+}
+
+/// The name of `contents`. It follows from how they are compressed, so that must be the same in every release.
+pub fn name(contents: &[u8]) -> io::Result<HistoryObject> {
+    encode(contents).map(|(object, _)| object).map_err(io::Error::other)
 }
 
 /// The name of the object that [marks a store](HISTORY_PROBE).
@@ -99,5 +105,20 @@ impl Piece {
     fn find<'a>(&self, stored: &'a [u8], base: u64) -> Result<&'a [u8]> {
         let own = stored.get((self.offsets.start - base) as usize..(self.offsets.end - base) as usize);
         own.filter(|own| hash(own) == self.hash).ok_or_else(|| anyhow::anyhow!("it is damaged"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If a new zstd fails this, archives of one release would call another's objects false.
+    #[test]
+    fn names_are_those_of_earlier_releases() {
+        let record =
+            |number: u64| format!("{number}: {} pays {};", hash(&[number as u8]), number * number % 1009);
+        let contents = String::from_iter((0..20_000).map(record));
+        let named = name(contents.as_bytes()).unwrap().hash.to_string();
+        assert_eq!(named, "0x4ba71b83ebd28543eb4367d0d2724eaa5d29ee1d8b94be9bbb0619b66c58ec5a");
     }
 }

@@ -17,7 +17,11 @@ impl Node {
     pub(crate) fn run_archive(&self) -> Result<Infallible, Stop> {
         let id = self.config.id;
         let seal_check = self.file.seal_check_for(id.group);
-        let config = ArchiveConfig { seal_check, ..ArchiveConfig::new(id, self.configuration()) };
+        let config = ArchiveConfig {
+            seal_check,
+            name_object: Some(sb_history::name),
+            ..ArchiveConfig::new(id, self.configuration())
+        };
         self.run(|host, _| Ok(Archive::new(config, self.disk(), host)?))
     }
 }

@@ -71,7 +71,7 @@ pub struct Archive {
 impl Archive {
     /// Starts on `disk`, which may be empty. Blocks while it reads the journal.
     pub fn new(config: ArchiveConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Self, Fatal> {
-        let ArchiveConfig { id, file, seal_check, sizes } = config;
+        let ArchiveConfig { id, file, seal_check, name_object, sizes } = config;
         let (owner, sets) = (Owner::new(id, &file.network), file.archives());
         if !sets.has_node(id) {
             return Err(Fatal::Mismatch(format!("the network file does not list {id} as an archive")));
@@ -84,6 +84,7 @@ impl Archive {
                 id,
                 file,
                 sizes,
+                name_object,
                 disk,
                 journal,
                 peers,

@@ -1,6 +1,7 @@
 //! What an archive is told when it starts.
 
 use sb_group::{Configuration, SealCheck};
+use sb_host::NameObject;
 use sb_protocol::NodeId;
 
 /// An archive's place in the network, and its sizes.
@@ -12,6 +13,8 @@ pub struct ArchiveConfig {
     pub file: Configuration,
     /// Checks a newer file that another archive passes on.
     pub seal_check: SealCheck,
+    /// Checks the names under which groups have moved history. Without it, they are believed.
+    pub name_object: Option<NameObject>,
     /// Its sizes.
     pub sizes: Sizes,
 }
@@ -66,11 +69,17 @@ impl Sizes {
 impl ArchiveConfig {
     /// With the sizes that suit a real machine. It takes no file from another archive until it has a `seal_check`.
     pub fn new(id: NodeId, file: Configuration) -> Self {
-        Self { id, file, seal_check: SealCheck(std::sync::Arc::new(|_| false)), sizes: Sizes::STANDARD }
+        Self {
+            id,
+            file,
+            seal_check: SealCheck(std::sync::Arc::new(|_| false)),
+            name_object: None,
+            sizes: Sizes::STANDARD,
+        }
     }
 
     /// For tests and the simulator, whose files have no seals.
     pub fn tiny(id: NodeId, file: Configuration) -> Self {
-        Self { id, file, seal_check: SealCheck::accept_all(), sizes: Sizes::TINY }
+        Self { id, file, seal_check: SealCheck::accept_all(), name_object: None, sizes: Sizes::TINY }
     }
 }

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use sb_group::Configuration;
-use sb_host::{Channel, Disk, Host, Lane};
+use sb_host::{Channel, Disk, Host, Lane, NameObject};
 use sb_protocol::{Name, NodeId, wire};
 use sb_replica::archive::FromArchive;
 
@@ -22,6 +22,7 @@ pub(crate) struct Shared {
     pub(crate) id: NodeId,
     pub(crate) file: Arc<Configuration>,
     pub(crate) sizes: Sizes,
+    pub(crate) name_object: Option<NameObject>,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) journal: Journal,
     pub(crate) peers: Peers,

@@ -5,8 +5,8 @@ use std::io;
 use bytes::Bytes;
 use sb_host::{Done, Host, Lane};
 use sb_protocol::{Name, NodeId};
-use sb_replica::{Accepted, RangeHashes};
-use sb_store::FrameRange;
+use sb_replica::{Accepted, RangeHashes, archive::End};
+use sb_store::{FrameRange, Moved};
 
 use crate::disk::{CheckpointFile, Found, Span, Written};
 
@@ -38,6 +38,8 @@ pub(crate) enum News {
     Loaded { file: CheckpointFile, head: Option<Bytes> },
     /// Frames of a checkpoint that is being fetched are durable.
     Fetched(Accepted),
+    /// The checkpoint with this end has moved this history under a false name, or none.
+    CheckedMoves(End, Option<Moved>),
     /// The group has signed that checkpoint, and its manifest is durable too.
     Installed(RangeHashes),
     /// It is not installed, since these frames are damaged or else since the signature is false.

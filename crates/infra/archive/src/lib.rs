@@ -26,7 +26,8 @@
 //!    pause goes on trusting it.
 //! 6. **An archive that falls behind copies from the others.** If they have dropped the entries, it begins anew at
 //!    their checkpoint. If two of them share another branch, it gives up its own.
-//! 7. **It takes a later checkpoint only if that is archived and matches its hash.** It drops an older one, and the
+//! 7. **It takes a later checkpoint only if that is archived and matches its hash,** and if the history that it has
+//!    moved has the names that it gives. It drops an older one, and the
 //!    log before the next, only once the consistent cut has passed a newer one.
 //!
 //! # What it persists

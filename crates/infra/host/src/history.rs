@@ -13,6 +13,9 @@ pub struct HistoryObject {
     pub bytes: u64,
 }
 
+/// Gives the name under which [`HistoryStore::put`] would store some contents. It needs no store, but much CPU.
+pub type NameObject = fn(&[u8]) -> io::Result<HistoryObject>;
+
 /// What replicas write to a store, to see that they can. It also marks a place that is or was some network's store.
 pub const HISTORY_PROBE: &[u8] = b"superbuilder";
 

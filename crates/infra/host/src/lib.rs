@@ -15,7 +15,7 @@ use std::{any::Any, sync::Arc};
 
 pub use bytes::Bytes;
 pub use disk::{Disk, SECTOR_BYTES, SET_ASIDE_PREFIX};
-pub use history::{Depth, HISTORY_PROBE, HistoryObject, HistoryStore, HistoryUse};
+pub use history::{Depth, HISTORY_PROBE, HistoryObject, HistoryStore, HistoryUse, NameObject};
 pub use memory::MemoryDisk;
 pub use memory_host::{MemoryHost, Sent};
 pub use point::Point;

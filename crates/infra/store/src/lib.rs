@@ -51,6 +51,7 @@
 //! Whatever is said to *block* belongs in a job.
 
 mod error;
+mod false_moves;
 pub mod fetch;
 mod frame;
 mod gap;

@@ -77,6 +77,13 @@ impl Group {
             (self.end.is_none() && self.fetching_bytes() > SMALL_FETCH_BYTES)
                 .then(|| format!("it has no log of {name} yet, and is fetching its checkpoint")),
             is_damaged.then(|| format!("its copy of {name} is damaged, and is not yet repaired")),
+            self.fetcher.moves.false_move.map(|moved| {
+                format!(
+                    "a leader of {name} has logged the false object {}, so this archive keeps that history and all the \
+                     log since",
+                    moved.hash
+                )
+            }),
             is_overdue.then(|| {
                 format!("no replica of {name} has supplied a checkpoint, so its journal keeps growing")
             }),

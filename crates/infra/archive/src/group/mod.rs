@@ -200,6 +200,7 @@ impl Group {
             }
             News::Loaded { file, head } => self.loaded(context, file, head),
             News::Fetched(accepted) => self.fetched(context, accepted),
+            News::CheckedMoves(end, found) => self.fetcher.moves.checked(end, found),
             News::Installed(hashes) => self.installed(context, hashes),
             News::Rejected(damaged) => self.rejected(context, damaged),
             News::Scrubbed(damaged) => self.scrubbed(context, damaged),

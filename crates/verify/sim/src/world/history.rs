@@ -8,7 +8,7 @@ use std::{
 };
 
 use sb_host::{HistoryObject, HistoryStore};
-use sb_protocol::{Hash, Hasher, NodeId};
+use sb_protocol::{Hasher, NodeId};
 
 /// How the store fails, for all nodes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -90,12 +90,18 @@ impl SharedHistory {
     }
 }
 
+pub(super) fn name(contents: &[u8]) -> io::Result<HistoryObject> {
+    Ok(HistoryObject { hash: Hasher::new("history").bytes(contents).finish(), bytes: contents.len() as u64 })
+}
+
 impl HistoryStore for Objects {
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
-        let hash: Hash =
-            Hasher::new(if self.has_false_hashes { "false" } else { "history" }).bytes(contents).finish();
-        self.lock().insert(hash.0, contents.to_vec());
-        Ok(HistoryObject { hash, bytes: contents.len() as u64 })
+        let mut object = name(contents)?;
+        if self.has_false_hashes {
+            object.hash = Hasher::new("false").bytes(contents).finish();
+        }
+        self.lock().insert(object.hash.0, contents.to_vec());
+        Ok(object)
     }
 
     fn read(&self, object: HistoryObject, offsets: Range<u64>) -> io::Result<Vec<u8>> {

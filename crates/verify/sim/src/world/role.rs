@@ -40,7 +40,11 @@ impl Role {
     ) -> Result<Self, Fatal> {
         if file.archives().named(id.group).is_some() {
             let sizes = if plan.has_tiny_files { ArchiveConfig::tiny } else { ArchiveConfig::new };
-            let config = ArchiveConfig { seal_check: SealCheck::accept_all(), ..sizes(id, file) };
+            let config = ArchiveConfig {
+                seal_check: SealCheck::accept_all(),
+                name_object: Some(super::history::name),
+                ..sizes(id, file)
+            };
             return Ok(Self::Archive(Archive::new(config, disk, host)?.into()));
         }
         if id.is_gateway() {

@@ -233,6 +233,29 @@ fn replicas_keep_what_they_have_not_read_back_through_checkpoints_and_restarts()
 }
 
 #[test]
+fn archives_keep_the_history_behind_a_false_hash_though_every_replica_is_lost() {
+    let mut story = start();
+    age(&mut story);
+    let before = first_block(&mut story).unwrap();
+    let thief = log_as_a_thief(&mut story, true, true);
+    age(&mut story);
+    story.boot(thief);
+
+    crate::unprotected::lose_every_disk(&mut story, CASH);
+    crate::unprotected::recover_whole(&mut story, crate::unprotected::CASH_0);
+    age(&mut story);
+    let archive = story.archives()[0];
+    story.restore(&[story.back_up(archive)]).unwrap();
+    story.wait_ms(30_000);
+
+    assert_eq!(first_block(&mut story), Ok(before));
+    for id in story.archives() {
+        let troubles = story.archive(id).unwrap().troubles;
+        assert!(troubles.concat().contains("false object"), "{id}: {troubles:?}");
+    }
+}
+
+#[test]
 fn a_replica_whose_folder_is_not_the_shared_one_loses_no_block() {
     let mut story = start();
     age(&mut story);

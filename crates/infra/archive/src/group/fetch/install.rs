@@ -4,7 +4,10 @@
 //! since a replica's are not checked, and another may be of another history. An archive's history is judged by its hashes.
 //! A fetch that fails leaves its frames to the next.
 
-use std::{cmp::Reverse, task::Poll};
+use std::{
+    cmp::Reverse,
+    task::{Poll, ready},
+};
 
 use sb_host::Lane;
 use sb_replica::{Accepted, Checkpoint, Download, RangeHashes};
@@ -100,6 +103,13 @@ impl Group {
                 return Poll::Ready(None);
             }
         }
+        if matches!(fetch.purpose, Purpose::Next) {
+            fetch.until_ms = now_ms + context.patience_ms(TIMEOUT_MS);
+            if !ready!(self.check_moves(context)) {
+                return Poll::Ready(None);
+            }
+        }
+        let checkpoint = &self.fetcher.target.as_ref().expect("a download has a target").checkpoint;
         let series = self.series + u64::from(first_run.is_some());
         let file = CheckpointFile { group, series, index: checkpoint.index(), store };
         let (keyring, head, mut checkpoint) = (self.keyring, std::mem::take(head), checkpoint.clone());

@@ -1,8 +1,10 @@
 //! Fetching a checkpoint: the next one from a replica, or one for the log to begin at.
 //!
-//! This file gets an offer, and ties it to a log that the group has signed. `install` gets the rest.
+//! This file gets an offer, and ties it to a log that the group has signed. `install` gets the rest, and `moves`
+//! checks what the checkpoint has let go of.
 
 mod install;
+mod moves;
 mod pace;
 
 use std::task::{Poll, ready};
@@ -14,7 +16,7 @@ use sb_replica::{
 };
 use sb_store::{FrameRange, Manifest};
 
-use self::pace::Pace;
+use self::{moves::Moves, pace::Pace};
 use super::Group;
 use crate::job::Ticket;
 use crate::{context::Context, disk::CheckpointFile, message::Exchange};
@@ -40,6 +42,7 @@ pub(super) struct Fetcher {
     unsigned: usize,
     /// Those of the newest checkpoint's live state, if this process has fetched it and repaired none of it.
     pub(super) hashes: RangeHashes,
+    pub(super) moves: Moves,
     rest_until_ms: u64,
     installed_at_ms: Option<u64>,
     /// The node that supplied the last checkpoint.
@@ -267,7 +270,7 @@ impl Group {
 
     fn fail_fetch(&mut self, context: &Context) {
         self.fetcher.failures += 1;
-        self.fetcher.rest_until_ms = context.now_ms + REST_MS;
+        self.fetcher.rest_until_ms = self.fetcher.moves.retry_at_ms.max(context.now_ms + REST_MS);
     }
 
     /// Ties the offer to a log that the group has signed, and makes it the target.
