@@ -117,8 +117,6 @@ impl Location {
             |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
         let builder = by_variables(&Vec::from_iter(std::env::vars_os().filter_map(text)), variables);
         let builder = configure(builder, credentials)?.with_bucket_name(name);
-        #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
-        let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
         Ok(under_prefix(builder.build()?, prefix, format)?)
     }
 
@@ -172,7 +170,8 @@ fn by_variables(environment: &[(String, String)], prefix: &str) -> AmazonS3Build
     let known =
         chosen.into_iter().filter_map(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
     let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
-    let usual = AmazonS3Builder::new().with_config(timeout, REQUEST_PATIENCE);
+    // Objects are removed one at a time anyway, and some stores lack the call for many.
+    let usual = AmazonS3Builder::new().with_config(timeout, REQUEST_PATIENCE).with_disable_bulk_delete(true);
     known.fold(usual, |builder, (key, value)| builder.with_config(key, value))
 }
 
@@ -193,11 +192,18 @@ fn configure(builder: AmazonS3Builder, credentials: Credentials) -> Result<Amazo
     }
     let retry =
         RetryConfig { max_retries: MAX_RETRIES, retry_timeout: RETRY_PATIENCE, ..RetryConfig::default() };
+    #[allow(deprecated, reason = "the nodes use it too, since it builds with nothing but a C compiler")]
+    let _may_be_installed = rustls::crypto::ring::default_provider().install_default();
     Ok(builder.with_allow_http(is_plain).with_retry(retry))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader};
+    use std::net::TcpListener;
+
+    use object_store::ObjectStoreExt;
+
     use super::*;
 
     #[test]
@@ -234,6 +240,20 @@ mod tests {
         };
         assert_eq!(values("MIRROR_"), [Some("own".into()), None]);
         assert_eq!(values("HISTORY_"), [Some("plain".into()), Some("token".into())]);
+    }
+
+    #[test]
+    fn an_object_is_removed_by_the_call_that_every_store_has() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = by_variables(&[], "").with_access_key_id("id").with_secret_access_key("secret");
+        let builder = builder.with_endpoint(format!("http://{}", server.local_addr().unwrap()));
+        let store =
+            configure(builder, Credentials::Environment).unwrap().with_bucket_name("safe").build().unwrap();
+
+        crate::store::runtime().unwrap().spawn(async move { store.delete(&"old".into()).await });
+
+        let request = BufReader::new(server.accept().unwrap().0).lines().next().unwrap().unwrap();
+        assert_eq!(request, "DELETE /safe/old HTTP/1.1");
     }
 
     /// No client is built here, so nothing is ever asked of anyone.
