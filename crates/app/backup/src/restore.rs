@@ -170,6 +170,7 @@ impl Restorable {
         }
         let fill = |store: &History| {
             if !store.is_within(directory)
+                && store.lacks_folder()?
                 && let Err(error) = store.check_folder()
             {
                 // A folder in place of a mount would tell every later backup that the rest is lost for good.

@@ -55,7 +55,10 @@ impl Copies {
     /// addresses. So a namesake is told apart only by lacking the `witness`, a path that `other` has.
     pub fn include(&self, other: &History, witness: &str) -> bool {
         let differs = |place: &History| place.has(witness) == Some(false) && other.has(witness) == Some(true);
-        self.0.iter().any(|place| place.location.is_same(&other.location) && !differs(place))
+        let plainest = |place: &History| place.look(|it| Ok(it.plainest())).ok();
+        let is_namesake =
+            |place| plainest(place).zip(plainest(other)).is_none_or(|(one, other)| one == other);
+        self.0.iter().any(|place| is_namesake(place) && !differs(place))
     }
 
     /// Fails if a folder is missing, as one is that is not mounted.

@@ -91,7 +91,7 @@ impl History {
         *self.is_frozen.get_or_init(|| {
             let (Ok(objects), Ok(runtime), Ok(mark)) = (self.objects(), runtime(), crate::mark_of_a_store())
             else {
-                return false;
+                return self.looks.is_one_overdue();
             };
             let path = object::path(mark);
             FROZEN_AFTER_S.map(Duration::from_secs).into_iter().all(|patience| {
@@ -115,7 +115,7 @@ impl History {
 
     /// What is stored for `object`, as far as `depth` goes, unless that is missing or damaged.
     async fn intact(&self, object: HistoryObject, depth: Depth) -> Result<Option<Bytes>> {
-        if self.check_folder().is_err() {
+        if self.lacks_folder()? {
             return Ok(None);
         }
         let (objects, path, table_bytes) =

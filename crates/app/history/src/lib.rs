@@ -12,6 +12,7 @@
 mod copies;
 mod copy;
 mod location;
+mod looks;
 mod object;
 mod patience;
 mod prefix;

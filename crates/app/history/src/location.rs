@@ -137,13 +137,12 @@ impl Location {
         self
     }
 
-    /// Whether they are one place, as far as names and symbolic links show.
-    pub(crate) fn is_same(&self, other: &Self) -> bool {
-        let plainest = |place: &Self| match place {
+    /// Two are one place if this is the same, as far as names and symbolic links show.
+    pub(crate) fn plainest(&self) -> Self {
+        match self {
             Self::Folder(path) => Self::Folder(path.canonicalize().unwrap_or(path.clone())),
             bucket => bucket.clone().in_format(Format::FIRST),
-        };
-        plainest(self) == plainest(other)
+        }
     }
 
     /// The same place, with a relative folder counted from `base`.

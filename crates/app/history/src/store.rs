@@ -12,6 +12,7 @@ use sb_host::{HistoryObject, HistoryStore, HistoryUse};
 use sb_protocol::Hash;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::looks::Looks;
 use crate::object::{FOLDER, Table};
 use crate::visit::Visit;
 use crate::{Credentials, Location};
@@ -36,6 +37,7 @@ pub struct History {
     pub(crate) is_frozen: OnceLock<bool>,
     /// For a folder. Each call that hangs keeps a thread, so it must not use up those of the other places.
     own_runtime: OnceLock<Runtime>,
+    pub(crate) looks: Looks,
 }
 
 /// How a place has answered of late, from best to worst.
@@ -69,6 +71,7 @@ impl History {
             is_slow: false.into(),
             is_frozen: OnceLock::new(),
             own_runtime: OnceLock::new(),
+            looks: Looks::new(),
         })
     }
 
@@ -79,7 +82,16 @@ impl History {
 
     /// Makes its folder, if it is one. No node may: where a mount is missing, it would make one on its own disk.
     pub fn create(&self) -> Result<()> {
-        self.location.create(&[FOLDER]).with_context(|| format!("cannot create {}", self.location))
+        self.look(|place| place.create(&[FOLDER])).with_context(|| format!("cannot create {}", self.location))
+    }
+
+    /// Every direct call to a folder goes through this, so that none hangs.
+    pub(crate) fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Location) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let place = self.location.clone();
+        if let Location::Folder(_) = place { self.looks.run(move || look(&place)) } else { look(&place) }
     }
 
     pub(crate) fn lag(&self) -> Lag {
@@ -104,11 +116,16 @@ impl History {
         matches!(&self.location, Location::Folder(path) if path.starts_with(directory))
     }
 
-    /// Fails if its folder is missing, as one is that is not mounted.
+    /// Whether its folder is missing, as one is that is not mounted. It is an error if the folder does not say.
+    pub fn lacks_folder(&self) -> Result<bool> {
+        self.look(|place| Ok(matches!(place, Location::Folder(path) if !path.join(FOLDER).is_dir())))
+            .with_context(|| format!("cannot look at {}", self.location))
+    }
+
+    /// Fails unless its folder is there.
     pub fn check_folder(&self) -> Result<()> {
-        let is_missing = matches!(&self.location, Location::Folder(path) if !path.join(FOLDER).is_dir());
         ensure!(
-            !is_missing,
+            !self.lacks_folder()?,
             "{}/{FOLDER} is missing on this machine: mount it, or make it once",
             self.location
         );
@@ -120,7 +137,8 @@ impl History {
             return Ok(objects);
         }
         self.check_folder()?;
-        let opened = self.location.open_with(self.credentials, self.variables);
+        let (credentials, variables) = (self.credentials, self.variables);
+        let opened = self.look(move |place| place.open_with(credentials, variables));
         let opened = opened.with_context(|| format!("cannot open {}", self.location))?;
         Ok(self.objects.get_or_init(|| opened))
     }
