@@ -119,3 +119,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, group: archive-0, node: archive-0/0 }
             exp_annotations: { summary: "The disk of archive-0/0 is full within a week" }
+
+  - name: a node that stays degraded raises an alarm, whatever the cause
+    interval: 1m
+    input_series:
+      - { series: 'superbuilder_health{group="chain",node="chain/0"}', values: 1x5 }
+      - { series: 'superbuilder_health{group="chain",node="chain/1"}', values: 2 2 1 2x3 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: NodeIsDegraded
+        exp_alerts:
+          - exp_labels: { severity: ticket, group: chain, node: chain/0 }
+            exp_annotations: { summary: "chain/0 needs attention, and its /healthz says why" }

@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape every node's monitor port under the job `superbuilder`.
-# docs/operating/deploy.md says what to do about each. The bounds suit slots of one second.
+# docs/operating/monitor.md says what to do about each. The bounds suit slots of one second.
 # No range is shorter than three minutes, so that each holds two samples at the default scrape interval of one minute.
 groups:
   - name: superbuilder
@@ -90,6 +90,13 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down" }
+
+      # Whatever `/healthz` reports, also if no other rule knows of it.
+      - alert: NodeIsDegraded
+        expr: superbuilder_health == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} needs attention, and its /healthz says why" }
 
       - alert: DiskFillsUp
         expr: predict_linear(superbuilder_disk_free_bytes[30m], 6 * 3600) < 0 or superbuilder_disk_free_bytes < 2 ^ 30
