@@ -131,3 +131,17 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, group: chain, node: chain/0 }
             exp_annotations: { summary: "chain/0 needs attention, and its /healthz says why" }
+
+  - name: only replicas of one ledger must have one policy
+    interval: 1m
+    input_series:
+      - { series: 'superbuilder_policy_checksum{group="payments-0",node="payments-0/0"}', values: 7x9 }
+      - { series: 'superbuilder_policy_checksum{group="payments-0",node="payments-0/1"}', values: 8x9 }
+      - { series: 'superbuilder_policy_checksum{group="payments-1",node="payments-1/0"}', values: 9x9 }
+      - { series: 'superbuilder_policy_checksum{group="payments-1",node="payments-1/1"}', values: 9x9 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: PoliciesDiffer
+        exp_alerts:
+          - exp_labels: { severity: ticket, group: payments-0 }
+            exp_annotations: { summary: "The replicas of payments-0 have different policies" }

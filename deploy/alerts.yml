@@ -159,6 +159,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} runs on an old network file" }
 
+      - alert: PoliciesDiffer
+        expr: max by (group) (superbuilder_policy_checksum) != min by (group) (superbuilder_policy_checksum)
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The replicas of {{ $labels.group }} have different policies" }
+
       - alert: NodeIsTurnedAway
         expr: increase(superbuilder_refused_connections_total[5m]) > 10
         labels: { severity: ticket }

@@ -75,6 +75,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
         .chain(broken_links(&statuses))
+        .chain(file.network.ledgers.iter().filter_map(|ledger| different_policies(ledger.name, &statuses)))
         .chain(unfinished(&file))
         .chain(sites.troubles())
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
@@ -146,6 +147,24 @@ fn broken_links(statuses: &Statuses) -> impl Iterator<Item = String> {
         let ((peer, cause), others) = (running.next()?, running.count());
         let others = if others > 0 { format!(" and {others} more") } else { String::new() };
         Some(format!("{} cannot reach {peer}{others}: {cause}", status.id))
+    })
+}
+
+fn different_policies(ledger: Name, statuses: &Statuses) -> Option<String> {
+    let mut alike = BTreeMap::<u64, Vec<String>>::new();
+    for status in statuses.values().flatten().filter(|status| status.id.group == ledger) {
+        if let Some(&checksum) = status.role.gauges.get("policy_checksum") {
+            alike.entry(checksum as u64).or_default().push(status.id.number.to_string());
+        }
+    }
+    let mut kinds = Vec::from_iter(alike.values().map(|numbers| numbers.join(" and ")));
+    kinds.sort();
+    (kinds.len() > 1).then(|| {
+        format!(
+            "the replicas of {ledger} have different policies ({}), so its answers depend on which one leads: give \
+             them the same `[policy]`, and run `superbuilder admin reload {ledger}`",
+            kinds.join("; ")
+        )
     })
 }
 

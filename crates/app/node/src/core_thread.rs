@@ -126,6 +126,7 @@ pub(crate) struct Core<P> {
     id: NodeId,
     run: u64,
     policy: PolicySource,
+    policy_checksum: u32,
     kinds: Vec<Name>,
     disk_trend: DiskTrend,
 }
@@ -146,6 +147,7 @@ impl<P: Hosted> Core<P> {
             routed_by: None,
             id,
             run: rand::random(),
+            policy_checksum: policy.checksum(),
             policy,
             kinds,
             disk_trend: DiskTrend::default(),
@@ -214,6 +216,9 @@ impl<P: Hosted> Core<P> {
         role.gauges.insert("batch_confirmed_total".into(), confirmed as f64);
         role.gauges.insert("batch_unconfirmed_total".into(), unconfirmed as f64);
         role.gauges.insert("client_hints".into(), u8::from(self.host.takes_client_hints()).into());
+        if self.file.network.ledger(self.id.group).is_some() {
+            role.gauges.insert("policy_checksum".into(), self.policy_checksum.into());
+        }
         let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
         let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
@@ -241,7 +246,7 @@ impl<P: Hosted> Core<P> {
         file.check_seal()?;
         let policy = PolicySource { table, ..self.policy.clone() };
         self.process.set_policy(policy.make(&file.network)?);
-        self.policy = policy;
+        (self.policy_checksum, self.policy) = (policy.checksum(), policy);
         self.host.transport.follow(file.format);
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");

@@ -1,7 +1,7 @@
 //! From a config's `[policy]` table to a ledger's [`Policy`].
 
 use sb_ledger::{Order, Policy, StandardPolicy};
-use sb_protocol::{LedgerInfo, Name, Network};
+use sb_protocol::{Hasher, LedgerInfo, Name, Network, wire};
 
 /// Makes a ledger's policy from the `[policy]` table of its config, or says which key is wrong.
 /// Choose by its `kind`: its name may be anything.
@@ -27,6 +27,14 @@ pub(crate) struct PolicySource {
 }
 
 impl PolicySource {
+    /// The same for tables that say the same, so that replicas can be compared. A gauge can hold it.
+    pub(crate) fn checksum(&self) -> u32 {
+        let standard = self.table.clone().try_into::<StandardPolicy>();
+        let meaning = standard.map_or_else(|_| self.table.to_string().into_bytes(), |it| wire::encode(&it));
+        let [a, b, c, d, ..] = Hasher::new("policy").bytes(&meaning).finish().0;
+        u32::from_le_bytes([a, b, c, d])
+    }
+
     pub(crate) fn make(&self, network: &Network) -> Result<Box<dyn Policy>, String> {
         // Other nodes have no use for a policy, but hear of a mistake in the table all the same.
         let configured = match network.ledger(self.group) {

@@ -21,18 +21,22 @@ fn policies(fleet: &Fleet, group: Name) -> Vec<toml::Table> {
     fleet.file().group(group).into_iter().map(policy).collect()
 }
 
-fn deny_payments(fleet: &Fleet) -> toml::Table {
+/// In the operator's folder and on the machines, or `status` would report the new replicas as different.
+async fn deny_payments(fleet: &Fleet) -> toml::Table {
     let policy = toml::toml! { deny = ["0x0101010101010101010101010101010101010101"] };
     for id in fleet.file().group(PAYMENTS) {
-        NodeConfig::edit(&config_file(fleet, id), |config| config.policy = policy.clone()).unwrap();
+        for path in [config_file(fleet, id), fleet.path_of(id, "node.toml")] {
+            NodeConfig::edit(&path, |config| config.policy = policy.clone()).unwrap();
+        }
     }
+    fleet.run_admin("reload payments-0").await.unwrap();
     policy
 }
 
 #[tokio::test]
 async fn every_new_replica_has_its_ledgers_policy() {
     let mut fleet = Fleet::found(3).await;
-    let policy = deny_payments(&fleet);
+    let policy = deny_payments(&fleet).await;
     fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();
 
     fleet.change(&format!("replace-replica {} --on h0", fleet.node_on(0, PAYMENTS))).await;
@@ -51,7 +55,7 @@ async fn every_new_replica_has_its_ledgers_policy() {
 #[tokio::test]
 async fn a_replica_that_had_no_config_yet_in_the_backup_is_restored_with_its_ledgers_policy() {
     let mut fleet = Fleet::found(3).await;
-    let policy = deny_payments(&fleet);
+    let policy = deny_payments(&fleet).await;
     open(&fleet).await.replace_replica(fleet.node_on(0, PAYMENTS), &[Name::new("h0")]).unwrap();
     fleet.run("backup safe").await.unwrap();
     lose_everything(&mut fleet, 0..3).await;
@@ -84,4 +88,23 @@ async fn a_new_gateway_serves_as_the_one_that_it_replaces_or_joins() {
         assert_eq!(&config.rpc, expected, "gateway {number}");
         assert_eq!(path.with_file_name("public.key").exists(), expected.tls.is_some());
     }
+}
+
+#[tokio::test]
+async fn status_reports_replicas_whose_policies_differ() {
+    let fleet = Fleet::found(3).await;
+    let give = async |numbers: &[u16], policy: &str| {
+        for &number in numbers {
+            let path = fleet.path_of(NodeId { group: PAYMENTS, number }, "node.toml");
+            NodeConfig::edit(&path, |config| config.policy = policy.parse().unwrap()).unwrap();
+        }
+        fleet.run_admin("reload payments-0").await.unwrap();
+    };
+
+    give(&[1], "deny_assets = ['gala', 'opera']").await;
+    let said = fleet.run("status").await.unwrap_err();
+    assert!(said.contains("the replicas of payments-0 have different policies (0 and 2; 1)"), "{said}");
+
+    give(&[0, 2], "order = 'offered'\ndeny_assets = ['opera', 'gala']").await;
+    fleet.all_is_well().await;
 }

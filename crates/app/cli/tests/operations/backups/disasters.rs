@@ -43,11 +43,13 @@ async fn audit(fleet: &Fleet) {
 #[tokio::test]
 async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network_back() {
     let mut fleet = Fleet::found(3).await;
-    let config = |fleet: &Fleet| {
-        fleet.path(&format!("hosts/h1/{}/node.toml", node_folder(fleet.node_on(1, PAYMENTS))))
+    let config = |fleet: &Fleet, host| {
+        fleet.path(&format!("hosts/h{host}/{}/node.toml", node_folder(fleet.node_on(host, PAYMENTS))))
     };
     let policy = toml::toml! { deny = ["0x0101010101010101010101010101010101010101"] };
-    NodeConfig::edit(&config(&fleet), |config| config.policy = policy.clone()).unwrap();
+    for host in 0..3 {
+        NodeConfig::edit(&config(&fleet, host), |config| config.policy = policy.clone()).unwrap();
+    }
     let buyers = Buyers::start(&fleet).await;
     assert!(fleet.run("backup safe").await.unwrap().contains("every secret key"));
     let receipt = fleet.run(&format!(
@@ -74,7 +76,7 @@ async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network
     assert!(buyers.check(&fleet, cut).await > 0);
     audit(&fleet).await;
     fleet.run("verify receipt.json --network operator/network.toml").await.unwrap();
-    assert_eq!(NodeConfig::load(&config(&fleet)).unwrap().policy, policy);
+    assert_eq!(NodeConfig::load(&config(&fleet, 1)).unwrap().policy, policy);
     assert_eq!(fleet.file().nodes[&fleet.node_on(1, PAYMENTS)].address, new_address);
     assert!(fleet.file().members().iter().all(|id| !old.nodes.contains_key(id)));
     fs::copy(fleet.path("operator/network.toml"), fleet.path("old-operator/network.toml")).unwrap();
