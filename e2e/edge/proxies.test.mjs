@@ -17,6 +17,9 @@ const PORT = 25443
 /** Where the proxies call the gateways from, and so the only address that those trust. */
 const PROXY = '127.0.0.1'
 const CUSTOMER = '127.0.77.7'
+const CROWDER = '127.0.77.8'
+/** The calls and WebSockets that one address may have open, in place of 8,192. */
+const OPEN_PER_ADDRESS = 400
 
 const PROXIES = {
   nginx: {
@@ -52,7 +55,7 @@ async function startProxy(t, { directory, gateways }, { file, command, edits }) 
   writeFileSync(path('chain-and-key.pem'), ca + readFileSync(path('key.pem'), 'utf8'))
 
   let config = readFileSync(join(ROOT, 'deploy', file), 'utf8')
-  const places = [['10.0.0.11:8545', hosts[0].host], ['10.0.0.12:8545', hosts[1].host], ['/etc/superbuilder', directory]]
+  const places = [['10.0.0.11:8545', hosts[0].host], ['10.0.0.12:8545', hosts[1].host], ['/etc/superbuilder', directory], ['8192', OPEN_PER_ADDRESS]]
   for (const [from, to] of [...places, ...edits(directory, address)]) {
     assert.ok(config.includes(from), from)
     config = config.replaceAll(from, to)
@@ -78,7 +81,7 @@ async function startProxy(t, { directory, gateways }, { file, command, edits }) 
     return JSON.parse(answer)
   }
   await until('the proxy serves', async () => (await http1('sb_ping').catch(() => {}))?.result)
-  return { http1, http2, socket: () => openSocket(url, tls) }
+  return { http1, http2, socket: (localAddress = CUSTOMER) => openSocket(url, { ...tls, localAddress }) }
 }
 
 for (const [name, proxy] of Object.entries(PROXIES)) {
@@ -113,6 +116,17 @@ for (const [name, proxy] of Object.entries(PROXIES)) {
       await Promise.all(Array.from({ length: 8 }, () => http1('sb_ping')))
       await sleep(2500)
       assert.ok((await open(0)) + (await open(1)) >= 2)
+    })
+
+    await t.test('one address gets no more than its share, and others are served meanwhile', async () => {
+      const held = []
+      try {
+        while (held.length < OPEN_PER_ADDRESS) held.push(await socket(CROWDER))
+        await assert.rejects(socket(CROWDER), /429/)
+        assert.equal(await statusOf(http1, await payment()), Status.applied)
+      } finally {
+        for (const { close } of held) close()
+      }
     })
 
     await t.test('singles land while many clients wait for a ledger that is down', async () => {
