@@ -40,6 +40,9 @@ The first try took a second without a byte for silence, and gave up on a line th
 **An EVM part that stayed open** for 60 s, with a retention of 20 s and the indexer 80 ms away, stranded the index. The search for its logs took three round trips for each block of the outage, and those blocks were pruned meanwhile.
 Blocks of both sorts are now fetched eight at a time while the indexer catches up, and it no longer asks for the ledger's height, or reads an unpinned block again, before each. The search passes over a pruned `eth_` block, and fails if the part is in none that is kept.
 
+A new index 80 ms from its gateway read 51 blocks of three ledgers, with a single and a bundle on an EVM ledger in each, in 41.5 s before and 11.0 s after. That was the same in three alternating runs of debug builds, with the same holdings.
+The outage with a retention of 20 s was not run again on real processes.
+
 **What is left.** A block with linked parts is still read a second time, by itself, so the indexer catches up by at most one such block in a round trip. One that needs longer than the retention to catch up is stranded as before.
 
 **Tests.** `an_answer_comes_though_it_keeps_arriving_for_over_40_s`, `a_part_that_stayed_open_is_indexed_though_the_blocks_before_its_logs_are_pruned`.
