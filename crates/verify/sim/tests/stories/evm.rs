@@ -7,7 +7,7 @@ use std::{
     rc::Rc,
 };
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolCall;
 use sb_client::{
     ApiError,
@@ -117,6 +117,48 @@ fn a_sale_sells_each_seat_once_and_none_unpaid_though_every_ledger_vetoes_a_tent
         let paid = [CASH, FEES].map(|money| story.balance(money, SHOP).unwrap());
         assert_eq!((sold(&mut story), paid[0] + paid[1]), (Ok(700), 700 * PRICE));
     }
+}
+
+#[test]
+fn a_log_can_be_expected_once_the_network_is_switched_and_then_only_who_gets_a_ticket_pays() {
+    let (mut story, mut auditor) =
+        (Story::start_unswitched(0, network(), genesis(40, 100)), sb_sim::Auditor::default());
+    let purchase = |story: &mut Story, user: u64, owner: u64, token: Option<u8>| {
+        let mint = [
+            <Tickets::Transfer as alloy_sol_types::SolEvent>::SIGNATURE_HASH,
+            B256::ZERO,
+            to_eth(address(owner)).into_word(),
+        ];
+        let words =
+            Vec::from_iter(mint.into_iter().chain(token.map(B256::with_last_byte)).map(|word| word.0));
+        let mut steps = checkout(story, user, CASH).bundle.steps;
+        steps.push(Step::expect_log(TICKETS, address(user), from_eth(tickets_address(GIG)), &words));
+        story.sign(&Story::user(user), 300, steps)
+    };
+    let early = purchase(&mut story, 0, 0, None);
+    assert_eq!(story.send(&early), Err(sb_protocol::Refusal::NotSwitched { step: 3, format: 11 }.into()));
+    story.switch_format();
+    story.wait_ms(3000);
+
+    let mut send = |story: &mut Story, user, owner, token| {
+        let signed = purchase(story, user, owner, token);
+        auditor.send(story, signed)
+    };
+    let rivals = Vec::from_iter((0..4).map(|user| send(&mut story, user, user, Some(1))));
+    story.wait_ms(3000);
+    let buyers = Vec::from_iter((4..30).map(|user| send(&mut story, user, user, None)));
+    let misled = Vec::from_iter((30..40).map(|user| send(&mut story, user, 0, None)));
+    story.kill_at(Point::AfterSeal);
+    story.wait_ms(8000);
+
+    assert_eq!(story.tally(&rivals), [("applied", 1), ("reverted", 3)].into());
+    assert_eq!(
+        [story.tally(&buyers), story.tally(&misled)],
+        [[("applied", 26)].into(), [("reverted", 10)].into()]
+    );
+    assert_eq!((sold(&mut story), story.balance(CASH, SHOP)), (Ok(27), Ok(27 * PRICE)));
+    [rivals, buyers, misled].concat().into_iter().for_each(|id| auditor.ask_status(&mut story, id));
+    assert_eq!(Vec::from_iter(auditor.check(&mut story).iter().map(ToString::to_string)), [""; 0]);
 }
 
 #[test]
