@@ -5,7 +5,7 @@ import json
 import re
 import time
 from argparse import Namespace
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import disks
 import fsyncs
@@ -27,11 +27,13 @@ UNPROTECTED_S, ON_ITS_WAY_S = 4, 1
 FOLLOWED_S = 1  # By then every gateway has what another has told.
 
 
-async def go_unprotected_and_die(scene: Scene, ledger: str, is_copied: bool = False, reached: int = 0) -> Fault:
-    """The archives that are still `reached` are cut off from the others."""
+async def go_unprotected_and_die(scene: Scene, ledger: str, is_copied: bool = False, reached: int = 0,
+                                 unheard_by: Sequence[Node] = ()) -> Fault:
+    """The archives that are still `reached` are cut off from the others. The nodes that it is `unheard_by` are cut off from the ledger."""
     archives, began = scene.nodes(ARCHIVES), time.time()
     apart = archives[reached:]
-    await scene.network.cables.cut(ways := both_ways(apart, scene.nodes(ledger) + without(archives, apart)))
+    ways = both_ways(apart, scene.nodes(ledger) + without(archives, apart)) + both_ways(list(unheard_by), scene.nodes(ledger))
+    await scene.network.cables.cut(ways)
     await asyncio.sleep(0.5)
     await disks.copy_disks(scene.nodes(ledger) * is_copied)
     await asyncio.sleep(UNPROTECTED_S)
@@ -148,10 +150,10 @@ async def the_ledger_is_put_back_and_the_gateways_restart(scene: Scene) -> Fault
 
 
 async def the_ledger_is_put_back_and_starts_before_the_gateways(scene: Scene) -> Faults:
-    """The archives vouch for it and the builders have forgotten its marks, so it seals other blocks before it learns of the loss."""
-    fault = await go_unprotected_and_die(scene, ledger := scene.ledger(), is_copied=True)
+    """The archives vouch for it and the builders have not heard its last marks, so it seals other blocks before it learns of the loss."""
+    builders = scene.nemesis.builders()
+    fault = await go_unprotected_and_die(scene, ledger := scene.ledger(), is_copied=True, unheard_by=scene.nodes(*builders))
     await kill(scene.nodes("gateway"))
-    await disks.restart(scene.nodes(*(builders := scene.nemesis.builders())))
     await empty(scene, ledger)
     await asyncio.sleep(2 * UNPROTECTED_S)
     start(scene.nodes("gateway"))

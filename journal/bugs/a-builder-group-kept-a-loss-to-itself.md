@@ -14,5 +14,25 @@ A ledger on old disks therefore no longer forks while its gateways are merely do
 **Test.** `a_single_that_old_copies_have_lost_is_in_doubt_if_a_builder_group_has_heard_its_mark`.
 Three scenes of the stories and one of the independent check need that fork. They now restart the builder groups first, and assert what they did before.
 
-**What is left.** A builder group keeps these marks only in memory. If it has restarted too, or never got the mark, every node sees what it would if the ledger and the gateways had died when the copies were made. `unknown` is right in that run.
-Logging the marks would mend the restart, and was not tried. Expected failure: `a_single_that_old_copies_have_lost_is_not_unknown_though_nobody_else_has_heard_its_mark`.
+## After a restart of the builder group
+
+**How it showed.** A builder group kept these marks only in memory. If it had restarted too, as in a power cut, the lost singles read as `unknown` again.
+
+**Fix.** From format 11 its leader logs each ledger's last unprotected mark, among the marks that it logs once a second. It drops one when an archived mark of the same lead covers it.
+A replica shows the logged mark just as it does the one in its memory, to a starting replica and to an override.
+
+| option (reasoned) | why not |
+| --- | --- |
+| Log each mark as it comes. | It narrows the window from 1.5 s to 0.5 s, for 200 entries a second with 100 ledgers, just when the builder group's own archives are likely to be down. |
+| Log it as the archived marks are, before each command. | A restore keeps whatever those entries have heard, and could then never give up an unprotected tail. |
+| Keep the furthest mark for good. | One that a thief had signed would hide all true ones. The log takes the furthest that the present leader's process has heard. |
+
+**Cost.** While a ledger is unprotected, the builder group logs its marks every second even if nothing else has changed.
+
+**Tests.** `a_single_that_old_copies_have_lost_is_in_doubt_though_the_builder_group_has_restarted` failed before the fix, in all three of its cases. `a_logged_mark_stops_no_ledger_that_restarts_on_its_own_disks` guards against a needless stop.
+The four scenes that need a fork could no longer get it by a restart. They now keep the marks from the builder groups, and assert what they did before.
+
+## What is left
+
+If no builder group got the mark, or it restarted before logging it, every node sees what it would if the ledger and the gateways had died when the copies were made. `unknown` is right in that run.
+Expected failure: `a_single_that_old_copies_have_lost_is_not_unknown_though_nobody_else_has_heard_its_mark`.

@@ -29,6 +29,8 @@ pub mod since {
     pub const CALLS_NEED_CODE: u16 = 11;
     /// A bundle may have `expect-log` steps.
     pub const EXPECTED_LOGS: u16 = 11;
+    /// A builder group logs each ledger's last unprotected mark.
+    pub const LOGGED_UNPROTECTED_MARKS: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

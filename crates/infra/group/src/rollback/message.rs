@@ -74,7 +74,7 @@ pub enum WitnessMessage {
         has_been_led: bool,
     },
     /// A ledger's leader to the replicas of other groups: it tells its gateways this much, which the archives lack.
-    /// They keep that in memory, and only show it to that ledger.
+    /// They show it only to that ledger.
     Unprotected(SignedMark),
     /// A leader to its followers, for the witnesses that it may not reach itself, or not even know of.
     PassOn {

@@ -108,7 +108,7 @@ pub(crate) struct Rollback {
     checked_marks: CheckedMarks,
     /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
     witnessed: Witness,
-    /// The last unprotected mark of each ledger. It can show a start or a recovery that the ledger has had another history.
+    /// The furthest unprotected mark of each ledger that this process has heard. It can show a start or a recovery that the ledger has had another history.
     unprotected: BTreeMap<Name, SignedMark>,
     lead: Option<Lead>,
 }
@@ -204,7 +204,7 @@ impl Rollback {
         match *message {
             WitnessMessage::Keep { signed, replaces } => self.keep(scope, route, signed, replaces),
             WitnessMessage::PassOn { .. } => {}
-            WitnessMessage::Unprotected(signed) => self.keep_unprotected(from.group, signed),
+            WitnessMessage::Unprotected(signed) => self.keep_unprotected(scope, from.group, signed),
             WitnessMessage::Ask { nonce, acquaintance, heard_index } => {
                 self.answer(scope, from, (nonce, acquaintance, heard_index))
             }

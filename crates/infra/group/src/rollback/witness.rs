@@ -29,6 +29,9 @@ pub struct Witness {
     pub(crate) told: BTreeMap<Name, Vec<SignedMark>>,
     /// The last before a [silence](crate::rollback::silences), until that very mark has been checked.
     pub(crate) aside: Marks,
+    /// In a builder group, each ledger's last unprotected mark, until an archived one covers it. It is logged so that it
+    /// outlasts a restart, but no other log depends on it: a recovery may give it up.
+    pub(crate) unprotected: Marks,
 }
 
 impl Witness {
@@ -50,12 +53,13 @@ impl Witness {
         witness
     }
 
-    /// Takes the marks of the groups that `newer` has, in place of its own.
+    /// Takes the marks of the groups that `newer` has, in place of its own, and all of its unprotected ones.
     pub(crate) fn extend(&mut self, newer: Self) {
         self.aside.retain(|group, _| !newer.marks.contains_key(group));
         self.aside.extend(newer.aside);
         self.marks.extend(newer.marks);
         self.told.extend(newer.told);
+        self.unprotected = newer.unprotected;
     }
 
     /// Keeps the mark that has come with a `message` of `group`, if any. Call it before acting on the message.
@@ -75,6 +79,10 @@ impl Witness {
             replaces
                 .is_some_and(|checked| checked.lead == it.mark.lead && checked.progress >= it.mark.progress)
         };
+        let is_covered = |it: &SignedMark| it.lead() == signed.lead() && it.position() <= signed.position();
+        if self.unprotected.get(&group).is_some_and(is_covered) {
+            self.unprotected.remove(&group);
+        }
         let told = self.told.entry(group).or_default();
         let earlier = told.iter().find(|it| it.mark.lead == signed.mark.lead);
         let signed = earlier.map_or(signed, |it| it.later(signed));

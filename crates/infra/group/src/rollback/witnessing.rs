@@ -1,6 +1,6 @@
 //! A replica as the witness of other groups: it takes their marks, and answers their questions.
 
-use sb_protocol::{Name, Network, NodeId};
+use sb_protocol::{Name, Network, NodeId, format::since};
 use sb_replica::{Mark, Replica, Standing};
 
 use super::{Rollback, Scope, continuity::NAMES_ARCHIVES, witness};
@@ -27,7 +27,7 @@ impl Rollback {
     ) -> Vec<SignedMark> {
         let logged = Witness::logged(network, replica, [group]);
         let in_memory = self.witness().unwrap_or(&self.witnessed);
-        let others = [&logged.aside, &in_memory.aside, &self.unprotected];
+        let others = [&logged.aside, &in_memory.aside, &logged.unprotected, &self.unprotected];
         let others = others.into_iter().filter_map(|it| it.get(&group).copied());
         logged.all(group).chain(in_memory.all(group)).chain(others).collect()
     }
@@ -53,9 +53,24 @@ impl Rollback {
         note_heard(scope, group, signed);
     }
 
-    pub(super) fn keep_unprotected(&mut self, ledger: Name, signed: SignedMark) {
-        if signed.unprotected_in().is_some() {
-            self.unprotected.entry(ledger).and_modify(|it| *it = it.later(signed)).or_insert(signed);
+    /// Takes a [`WitnessMessage::Unprotected`]. A leader logs it with the next housekeeping.
+    pub(super) fn keep_unprotected<C: RoleState>(
+        &mut self,
+        scope: &Scope<C>,
+        ledger: Name,
+        signed: SignedMark,
+    ) {
+        if signed.unprotected_in().is_none() {
+            return;
+        }
+        let furthest =
+            *self.unprotected.entry(ledger).and_modify(|it| *it = it.later(signed)).or_insert(signed);
+        if let (Some(lead), Some((machine, _))) = (&mut self.lead, scope.replica.machine())
+            && machine.format.number >= since::LOGGED_UNPROTECTED_MARKS
+            && scope.is_builder()
+            && scope.network.ledger(ledger).is_some()
+        {
+            lead.witness.unprotected.insert(ledger, furthest);
         }
     }
 
@@ -117,11 +132,15 @@ impl Rollback {
     /// Shows a ledger's replica how far its group had come beyond the archived mark that is `held`. The gateways know that
     /// too, but may be down, or may have been rolled back with it.
     fn show_unprotected<C: RoleState>(&self, scope: &mut Scope<C>, asker: NodeId, held: SignedMark) {
-        if let Some(&signed) = self.unprotected.get(&asker.group)
+        let logged = scope.replica.machine().and_then(|(it, _)| it.witness.unprotected.get(&asker.group));
+        let counts = |it: &SignedMark| {
+            it.unprotected_in() == Some(held.mark.generation())
+                && it.mark.progress > held.mark.progress
+                && it.may_be_signed_by(scope.network, asker.group)
+        };
+        let marks = self.unprotected.get(&asker.group).into_iter().chain(logged).copied();
+        if let Some(signed) = marks.filter(counts).reduce(SignedMark::later)
             && sb_replica::are_tails_kept(scope.host)
-            && signed.unprotected_in() == Some(held.mark.generation())
-            && signed.mark.progress > held.mark.progress
-            && signed.may_be_signed_by(scope.network, asker.group)
         {
             WitnessMessage::Show(signed).send(scope.host, asker);
         }

@@ -106,7 +106,7 @@ pub(crate) mod old_witness {
     }
 
     impl From<Witness> for Stored {
-        fn from(Witness { marks, mut told, aside }: Witness) -> Self {
+        fn from(Witness { marks, mut told, aside, .. }: Witness) -> Self {
             aside.into_iter().for_each(|(group, mark)| told.entry(group).or_default().extend([mark; 2]));
             let store = |it: SignedMark| (it.mark, it.signature);
             let told = convert(told, |marks| marks.into_iter().map(store).collect());
@@ -132,7 +132,7 @@ pub(crate) mod old_witness {
                     aside.insert(group, first);
                 }
             }
-            Self { marks: convert(marks, load), told, aside }
+            Self { marks: convert(marks, load), told, aside, ..Self::default() }
         }
     }
 

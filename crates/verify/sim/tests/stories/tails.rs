@@ -16,8 +16,8 @@ use crate::{
     genesis,
     machines::{back_up, boot, follower, has_stopped, kill_peers, put_back, switch_off},
     unprotected::{
-        CASH_0, consent, cut_off_from_archives, forget_unprotected_marks, land, lose_every_disk, outcome,
-        pay, payment, recover_in_doubt, recover_whole, restart, start, try_recovery,
+        CASH_0, consent, cut_off_from_archives, is_unprotected_mark, land, lose_every_disk, outcome, pay,
+        payment, recover_in_doubt, recover_whole, restart, start, try_recovery,
     },
 };
 
@@ -153,6 +153,50 @@ fn a_single_that_old_copies_have_lost_is_in_doubt_if_a_builder_group_has_heard_i
     assert_eq!(story.ask(0, GetStatus { id: told.id }), Err(ApiError::InDoubt));
     restart(&mut story, &[CASH]);
     pay_within_2_s(&mut story, 0, 10);
+}
+
+#[test]
+fn a_single_that_old_copies_have_lost_is_in_doubt_though_the_builder_group_has_restarted() {
+    // By the later time, a checkpoint has replaced the entry with the mark.
+    let restarts = [&[BUILDER][..], &[BUILDER, ARCHIVES, TICKETS]];
+    tell_each([(restarts[0], 0), (restarts[0], 700_000), (restarts[1], 0)], |(restarted, off_ms)| {
+        let mut story = start(3);
+        story.wait_ms(2000);
+        cut_off_from_archives(&mut story, CASH);
+        story.wait_ms(1000);
+        let backups = back_up(&story, &[CASH, GATEWAYS]);
+        let signed = story.sign_payment(&Story::user(1), 600, &[CASH]);
+        let id = land(&mut story, 0, signed).id;
+        story.wait_ms(3000);
+        switch_off(&mut story, &[CASH, GATEWAYS]);
+        story.wait_ms(off_ms);
+        switch_off(&mut story, restarted);
+        put_back(&mut story, &backups);
+        story.heal();
+        boot(&mut story, restarted);
+        boot(&mut story, &[CASH, GATEWAYS]);
+        story.wait_ms(5000);
+        assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
+        assert!(has_stopped(&story, CASH));
+
+        recover_in_doubt(&mut story, CASH_0);
+        story.wait_ms(3000);
+        assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+        // The logged mark is of an older generation now, and stops nothing.
+        restart(&mut story, &[BUILDER, CASH]);
+        pay_within_2_s(&mut story, 0, 10);
+    });
+}
+
+#[test]
+fn a_logged_mark_stops_no_ledger_that_restarts_on_its_own_disks() {
+    let mut story = start(3);
+    switch_off(&mut story, &[ARCHIVES]);
+    let told = pay(&mut story, 0, 1);
+    story.wait_ms(3000);
+    restart(&mut story, &[BUILDER, CASH, GATEWAYS, ARCHIVES]);
+    pay_within_2_s(&mut story, 0, 10);
+    assert_kept(&mut story, &[told], 11);
 }
 
 /// Known issue 1. Every node sees what it would if the ledger and the gateways had died when the copies were made.
@@ -506,14 +550,13 @@ fn fork_and_doubt(start: fn(u64, Network, Genesis) -> Story) {
     let sign = |story: &mut Story| story.sign_payment(&Story::user(1), 10, &[CASH]);
     let long_before = sign(&mut story).bundle.id(&network).unwrap();
     story.wait_ms(60_000);
-    cut_off_from_archives(&mut story, CASH);
+    story.lose(|_, from, to, it| from.group == CASH && (to.group == ARCHIVES || is_unprotected_mark(it)));
     let (backups, meanwhile) = (back_up(&story, &[CASH]), sign(&mut story).bundle.id(&network).unwrap());
     let signed = sign(&mut story);
     land(&mut story, 0, signed);
     switch_off(&mut story, &[CASH, GATEWAYS]);
     story.heal();
     put_back(&mut story, &backups);
-    forget_unprotected_marks(&mut story);
     boot(&mut story, &[CASH]);
     story.wait_ms(60_000);
     restart(&mut story, &[GATEWAYS]);

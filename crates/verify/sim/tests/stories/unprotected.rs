@@ -8,7 +8,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetBlock, GetHead, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
 };
-use sb_group::{NotedSingle, RecoveryStatus};
+use sb_group::{Message, NotedSingle, RecoveryStatus, WitnessMessage};
 use sb_host::MemoryDisk;
 use sb_protocol::{
     BundleId, Failure, Name, Network, NodeId, PartStatus, Reason, Refusal, SignedBundle, Status, Step,
@@ -87,10 +87,9 @@ pub(crate) fn restart(story: &mut Story, groups: &[Name]) {
     story.wait_ms(3000);
 }
 
-/// The builder group keeps them in memory, and would show them to a ledger that is put back.
-pub(crate) fn forget_unprotected_marks(story: &mut Story) {
-    kill(story, &[BUILDER]);
-    boot(story, &[BUILDER]);
+/// A builder group that hears such a mark stops a ledger that is put back, before it can fork.
+pub(crate) fn is_unprotected_mark(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::WitnessMessage(WitnessMessage::Unprotected(_))))
 }
 
 /// Begins a recovery, and waits until it has ended or needs the operator.
@@ -209,14 +208,13 @@ fn go_on_until_a_lost_single_has_expired(is_sent_again: bool) -> (Story, NotedSi
     let hide_from = |story: &mut Story, number| {
         let gateway = NodeId::gateway(number);
         story.heal();
-        story.lose(move |_, from, to, _| [from, to].contains(&gateway));
+        story.lose(move |_, from, to, it| [from, to].contains(&gateway) || is_unprotected_mark(it));
     };
     hide_from(&mut story, 0);
     let lost = land(&mut story, 1, signed.clone());
 
     switch_off(&mut story, &[CASH]);
     hide_from(&mut story, 1);
-    forget_unprotected_marks(&mut story);
     put_back(&mut story, &backups);
     boot(&mut story, &[CASH, ARCHIVES]);
     story.wait_ms(5000);
@@ -379,12 +377,13 @@ fn decide_again(after_ms: u64, later_ms: u64) -> (Story, NotedSingle) {
     let id = story.send(&signed).unwrap();
     story.wait_ms(200);
     let backups = back_up(&story, &[CASH]);
-    story.lose(|_, from, to, _| from.group == CASH && (to.group == ARCHIVES || to == NodeId::gateway(1)));
+    story.lose(|_, from, to, it| {
+        from.group == CASH && (to.group == ARCHIVES || to == NodeId::gateway(1) || is_unprotected_mark(it))
+    });
     let told = NotedSingle { id, status: outcome(&mut story, 0, id), body: None };
     switch_off(&mut story, &[CASH, GATEWAYS]);
     story.heal();
     put_back(&mut story, &backups);
-    forget_unprotected_marks(&mut story);
     story.wait_ms(after_ms);
     boot(&mut story, &[CASH]);
     story.wait_ms(later_ms);
