@@ -32,7 +32,20 @@ A replica shows the logged mark just as it does the one in its memory, to a star
 **Tests.** `a_single_that_old_copies_have_lost_is_in_doubt_though_the_builder_group_has_restarted` failed before the fix, in all three of its cases. `a_logged_mark_stops_no_ledger_that_restarts_on_its_own_disks` guards against a needless stop.
 The four scenes that need a fork could no longer get it by a restart. They now keep the marks from the builder groups, and assert what they did before.
 
+## A ledger may choose to wait
+
+The rest is the price of promise 5, and [making all singles wait](109-lost-single.md) was rejected for that. But the owner of a ledger may fear a lost single more than an outage.
+With `waits_for_archives` in its policy, a ledger never runs out of patience. Like a builder group, it refuses new transactions once the archives are a second behind.
+
+| where the choice could be (reasoned) | verdict |
+| --- | --- |
+| In the network file. | All replicas would agree. But it is the operator's file and not the ledger owner's, and ending the wait in an outage would take a revision. |
+| In the policy (chosen). | It needs no new format, and `admin reload` changes it. Every replica must have it. |
+
+While the archives answer within 100 ms it costs nothing, since every ledger waits that long.
+Tests: `a_ledger_that_waits_for_its_archives_tells_nothing_that_old_copies_can_lose`, and `…_goes_on_when_they_return_or_its_owner_stops_waiting`.
+
 ## What is left
 
-If no builder group got the mark, or it restarted before logging it, every node sees what it would if the ledger and the gateways had died when the copies were made. `unknown` is right in that run.
+If the ledger does not wait, and no builder group got the mark, or it restarted before logging it, every node sees what it would if the ledger and the gateways had died when the copies were made. `unknown` is right in that run.
 Expected failure: `a_single_that_old_copies_have_lost_is_not_unknown_though_nobody_else_has_heard_its_mark`.

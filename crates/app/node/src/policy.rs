@@ -42,8 +42,14 @@ impl PolicySource {
             None => standard(&self.table),
         };
         let configured = configured.map_err(|problem| format!("`policy`: {problem}"))?;
+        let waits_for_archives = configured.waits_for_archives();
         Ok(self.veto_percent.map_or(configured, |not_now_percent| {
-            Box::new(StandardPolicy { not_now_percent, order: Order::Reversed, ..StandardPolicy::default() })
+            Box::new(StandardPolicy {
+                not_now_percent,
+                order: Order::Reversed,
+                waits_for_archives,
+                ..StandardPolicy::default()
+            })
         }))
     }
 }

@@ -38,6 +38,13 @@ pub trait Policy: Send {
     fn block_size(&self) -> BlockSize {
         BlockSize::default()
     }
+
+    /// Whether the ledger answers its clients only with what its archives have, however long they take. Then no loss of
+    /// its own disks or the gateways' can take back a single, but its singles and reads stop while two archives are down.
+    /// Followers are asked this too, since they tell outcomes.
+    fn waits_for_archives(&self) -> bool {
+        false
+    }
 }
 
 /// The order of each batch's parts in a block.
@@ -69,6 +76,11 @@ pub struct StandardPolicy {
     // delays good bundles. Turn it on in tests and rehearsals. It has no journal entry.
     /// The share of parts to veto as *not now*, drawn anew for each link.
     pub not_now_percent: u8,
+    // Gain: no single that was told can be lost with the ledger's and the gateways' disks. Off because the ledger then stops
+    // while two archives are down, against promise 5. Turn it on where a lost single costs more than an outage. Journal:
+    // journal/bugs/a-builder-group-kept-a-loss-to-itself.md.
+    /// See [`Policy::waits_for_archives`].
+    pub waits_for_archives: bool,
 }
 
 impl Policy for StandardPolicy {
@@ -103,5 +115,9 @@ impl Policy for StandardPolicy {
 
     fn block_size(&self) -> BlockSize {
         self.block_size
+    }
+
+    fn waits_for_archives(&self) -> bool {
+        self.waits_for_archives
     }
 }

@@ -512,7 +512,7 @@ fn draw_policy(dice: &mut Dice, genesis: &Genesis) -> StandardPolicy {
         deny_assets: dice.some_of([Genesis::merchant_asset(1)], 30).into_iter().collect(),
         block_size: if dice.percent(40) { small } else { BlockSize::default() },
         order: dice.pick(&[Order::Offered, Order::Reversed, Order::ById]),
-        not_now_percent: 0,
+        ..StandardPolicy::default()
     }
 }
 

@@ -33,6 +33,11 @@ pub trait Leader: Sized {
     /// Takes the lead. The core holds all that earlier leaders committed.
     fn new(cx: &mut Context<Self>) -> Self;
 
+    /// Whether the group tells its clients only what is archived. A ledger need not (rule 14).
+    fn waits_for_archives(settings: &Self::Settings) -> bool {
+        true
+    }
+
     /// Says by which rule there is no room for a bundle, if there is none. It is asked once for each.
     fn find_room(&mut self, cx: &Context<Self>, applicant: Applicant) -> Result<(), Rule>;
 

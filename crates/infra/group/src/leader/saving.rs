@@ -18,7 +18,7 @@ use crate::{
     time::expiry::{SavingLimits, TimeVerdict},
 };
 
-/// A builder group whose state has waited this long for the archives, and two round trips, refuses bundles. It could
+/// A group that must wait for its archives refuses transactions once it has for this long, and two round trips. It could
 /// not acknowledge them, and each would add to the log that it must keep.
 const MAX_UNARCHIVED_MS: u64 = 1000;
 /// A call to save waits for the role for so long at most, which is well within its gateway's patience...
@@ -93,11 +93,12 @@ impl<L: Leader> Leadership<L> {
         let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
         let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), cx.next_cut_ms(), call.from.number);
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
-        if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
+        let waits_for_archives = L::waits_for_archives(cx.settings);
+        if waits_for_archives && self.next_pulse.as_ref().is_some_and(is_overdue) {
             cx.host.reach(Point::Overloaded);
             return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
         }
-        let lacks_room = self.lack_of_room.is_some_and(|it| it == Lack::OfReplicas || !cx.saves_singles());
+        let lacks_room = self.lack_of_room.is_some_and(|it| it == Lack::OfReplicas || waits_for_archives);
         let is_full =
             lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
         let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);

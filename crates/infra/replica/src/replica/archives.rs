@@ -59,8 +59,15 @@ impl<M: Machine> Replica<M> {
         if self.is_out_of_patience() { self.consensus.confirmed_index() } else { self.confirmed_index() }
     }
 
+    /// Says whether to wait for the archives however long they take, though it [may](crate::ReplicaConfig::serves_unprotected)
+    /// serve unprotected. Its log still says where its tail begins, so this can change at any time.
+    pub fn wait_for_archives(&mut self, waits: bool) {
+        self.is_stirred |=
+            std::mem::replace(&mut self.waits_for_archives, waits) != waits && self.has_started;
+    }
+
     pub(super) fn is_out_of_patience(&self) -> bool {
-        self.config.serves_unprotected && self.consensus.is_unprotected()
+        self.config.serves_unprotected && !self.waits_for_archives && self.consensus.is_unprotected()
     }
 
     /// Whether the archives have borne out `barrier`. Only a replica that serves unprotected confirms one before that.

@@ -50,6 +50,8 @@ pub struct Replica<M: Machine> {
     applying_since_ms: Option<u64>,
     /// Whether something has happened that the next poll must see to.
     is_stirred: bool,
+    /// See [`Replica::wait_for_archives`].
+    waits_for_archives: bool,
 }
 
 /// The time between [`Event::Leading`] and [`Event::Deposed`].
@@ -95,6 +97,7 @@ impl<M: Machine> Replica<M> {
             reported: Vec::new(),
             applying_since_ms: None,
             is_stirred: false,
+            waits_for_archives: false,
         })
     }
 

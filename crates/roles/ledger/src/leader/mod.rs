@@ -56,6 +56,10 @@ impl Leader for LedgerLeader {
     type RoleState = LedgerState;
     type Settings = LedgerSettings;
 
+    fn waits_for_archives(settings: &LedgerSettings) -> bool {
+        settings.policy.waits_for_archives()
+    }
+
     fn new(cx: &mut Context) -> Self {
         if cx.core().needs_upgrade() {
             cx.propose(LedgerCommand::Upgrade);

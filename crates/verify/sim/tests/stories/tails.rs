@@ -2,11 +2,12 @@
 
 use sb_client::{
     ApiError,
-    api::{GetBlock, GetHead, GetStatus},
+    api::{GetBlock, GetHead, GetStatus, WaitForOutcome},
 };
 use sb_group::{Message, NotedSingle, RecoveryMessage, RecoveryStatus, SignedMark, TailAnswer};
 use sb_host::{Bytes, Disk};
-use sb_protocol::{Genesis, Name, Network, NodeId, Status, wire};
+use sb_ledger::StandardPolicy;
+use sb_protocol::{Genesis, Name, Network, NodeId, Refusal, Status, wire};
 use sb_replica::{Payload, Stretch, record};
 use sb_sim::Story;
 
@@ -205,6 +206,63 @@ fn a_logged_mark_stops_no_ledger_that_restarts_on_its_own_disks() {
 fn a_single_that_old_copies_have_lost_is_not_unknown_though_nobody_else_has_heard_its_mark() {
     let (mut story, told) = tell_and_put_back(&[CASH, GATEWAYS], &[CASH, GATEWAYS]);
     story.ask(0, GetStatus { id: told.id }).unwrap_err();
+}
+
+fn choose_to_wait(story: &mut Story, waits_for_archives: bool) {
+    let policy = StandardPolicy { waits_for_archives, ..StandardPolicy::default() };
+    story.members(CASH).into_iter().for_each(|id| story.change_policy(id, policy.clone()));
+}
+
+/// The same faults as in the story above.
+#[test]
+fn a_ledger_that_waits_for_its_archives_tells_nothing_that_old_copies_can_lose() {
+    let mut story = start(3);
+    choose_to_wait(&mut story, true);
+    let archived = pay_within_2_s(&mut story, 0, 1);
+    let backups = back_up(&story, &[CASH, GATEWAYS]);
+    story.wait_until_slot_age(100);
+    let signed = [10, 100, 1000].map(|amount| payment(&mut story, amount));
+    let saved = story.send(&signed[0]).unwrap();
+    story.lose(|_, from, to, _| from.group == CASH && ![CASH, GATEWAYS].contains(&to.group));
+
+    assert_eq!(story.send(&signed[1]), Err(ApiError::OutcomeUnknown));
+    let refusal = story.send(&signed[2]);
+    assert!(matches!(refusal, Err(ApiError::Refused(Refusal::Overloaded { .. }))), "{refusal:?}");
+    let told = story.ask(0, WaitForOutcome { id: saved, timeout_ms: Some(3000) });
+    assert!(!told.as_ref().is_ok_and(|it| it.status.is_final()), "{told:?}");
+    assert_eq!(story.balance(CASH, SHOP), Err(ApiError::Unavailable));
+
+    switch_off(&mut story, &[CASH, GATEWAYS]);
+    put_back(&mut story, &backups);
+    story.heal();
+    boot(&mut story, &[CASH, GATEWAYS]);
+    story.wait_ms(5000);
+    recover_in_doubt(&mut story, CASH_0);
+    assert!(matches!(outcome(&mut story, 0, saved), Status::Applied { .. }));
+    assert_kept(&mut story, &[archived], 11);
+}
+
+#[test]
+fn a_ledger_that_waits_for_its_archives_goes_on_when_they_return_or_its_owner_stops_waiting() {
+    tell_each([true, false], |do_they_return| {
+        let mut story = start(3);
+        choose_to_wait(&mut story, true);
+        cut_off_from_archives(&mut story, CASH);
+        story.wait_ms(10_000);
+        let signed = payment(&mut story, 1);
+        story.send(&signed).unwrap_err();
+        if do_they_return {
+            story.heal()
+        } else {
+            choose_to_wait(&mut story, false)
+        }
+        story.wait_ms(2000);
+        let told = pay_within_2_s(&mut story, 0, 10);
+
+        lose_every_disk(&mut story, CASH);
+        recover_whole(&mut story, CASH_0);
+        assert_kept(&mut story, &[told], 10);
+    });
 }
 
 #[test]
