@@ -33,6 +33,23 @@ It also does not time one that got that refusal within two slots of its expiry b
 | Reading, for that seed | A builder group that was ahead was first heard between a single's saving and its cut, and the single stayed pending. | A leader that has just cut without its witnesses does so once more, as if their word had come a slot later. | `a_single_is_final_…_first_heard_after_its_saving` |
 | Reading, for that seed | The same with a gateway that was silent at the saving. | Its last word counts for refusals. | `no_single_is_saved_that_a_gateway_…` |
 
+## A single that was too late, until its witnesses fell silent
+
+**How it showed.** A ledger came back 160 s behind, with a saved single that had expired meanwhile. The gateways' and archives' time kept it from landing, but could not fail it, since witnesses alone take nothing off a life.
+The archives then stopped. The next cut heard no such time, and the single landed 80 s after its expiry.
+
+**Fix.** From format 11, a cut records each single that has expired by the time that it has heard from outside. No later cut runs it. It fails as `expired` when it would have anyway. The record is in the ledger's checkpoints.
+
+| option (reasoned) | why not |
+| --- | --- |
+| Fail it at once. | Witnesses that are ahead would get a good single called `expired` early. |
+| Remember the witnesses' latest time, and not the singles. | One wrong reading would stop all singles until that time came. |
+| Record it also if it has expired only by the ledger's own time. | A step forward that is taken back would then cost good singles, which land today. |
+
+**Cost.** If two kinds of witness are wrongly ahead at one cut, a single that was saved before stays pending until its expiry, or until it is cancelled. It used to land once they were corrected.
+
+Test: `a_saved_single_that_was_too_late_by_its_witnesses_does_not_land_once_they_fall_silent`, with and without a restart from a checkpoint. Both cases failed before the fix.
+
 ## Three attempts that failed
 
 Each made expected failures pass, and broke a story that now stays in the tests.
@@ -60,4 +77,3 @@ Each made expected failures pass, and broke a story that now stays in the tests.
 
 - `a_builder_group_can_be_added_once_clocks_that_were_far_ahead_are_corrected` (18) needs [shares with gaps](07-second-home.md).
 - A group that is behind still refuses a long life with 1011, *too far ahead*, though its witnesses know better.
-- A saved single that is kept from landing by witnesses can still land late if they fall silent before it has failed.

@@ -31,6 +31,8 @@ pub mod since {
     pub const EXPECTED_LOGS: u16 = 11;
     /// A builder group logs each ledger's last unprotected mark.
     pub const LOGGED_UNPROTECTED_MARKS: u16 = 11;
+    /// A saved single never runs once a cut has heard from outside that it has expired.
+    pub const TOO_LATE_SINGLES: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

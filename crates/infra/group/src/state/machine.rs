@@ -186,6 +186,11 @@ impl<'a> Change<'a> {
         id.is_expired_at(time_ms.max(self.bounds.earliest_ms))
     }
 
+    /// Whether that is so by what was heard alone, whatever the group's own time.
+    pub fn is_too_late_by_witnesses(&self, id: &BundleId) -> bool {
+        id.is_expired_at(self.bounds.earliest_ms)
+    }
+
     /// Whether to fail a pending bundle as expired at `time_ms`.
     pub fn has_expired(&self, id: &BundleId, deadline: Deadline, time_ms: u64) -> bool {
         self.running.has_expired(id, deadline, time_ms, &self.bounds)

@@ -3,7 +3,7 @@
 use std::mem;
 
 use sb_group::Change;
-use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, sabotage::Bug};
+use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, format::since, sabotage::Bug};
 
 use super::{LedgerState, Unsealed, owed::Filled};
 use crate::engine::{Cut, Landing, Single};
@@ -52,20 +52,27 @@ impl LedgerState {
         let (start_ms, max_weight) = (slot * self.slot_ms, self.max_own_weight());
         let mut filled = Filled { height, max_singles, count: 0, weight: 0 };
         let owed_first = self.retry_owed(change, &mut filled);
-        let singles = mem::take(&mut self.head.singles);
+        let (singles, too_late) = (mem::take(&mut self.head.singles), mem::take(&mut self.too_late));
 
         // For each single, what becomes of it unless the engine runs it.
         let mut not_run = Vec::with_capacity(singles.len());
         let (mut due, mut weight) = (Vec::with_capacity(singles.len()), filled.weight);
         for (id, single) in &singles {
-            not_run.push(if change.is_too_late(id, start_ms) {
-                // One that has expired only by a step of the time waits, since the step may be taken back.
-                let has_expired = change.has_expired(id, single.deadline, start_ms);
-                Some(if has_expired {
-                    Landing::Failed(Failure::whole(Reason::Expired))
+            let was_too_late = too_late.contains(id);
+            not_run.push(if was_too_late || change.is_too_late(id, start_ms) {
+                if change.has_expired(id, single.deadline, start_ms) {
+                    Some(Landing::Failed(Failure::whole(Reason::Expired)))
                 } else {
-                    Landing::Waits
-                })
+                    // One that has expired only by a step of the time waits, since the step may be taken back. One that has
+                    // by the witnesses' time waits only to fail, since they may fall silent first.
+                    if change.format >= since::TOO_LATE_SINGLES
+                        && (was_too_late || change.is_too_late_by_witnesses(id))
+                    {
+                        self.too_late.insert(*id);
+                        change.compare(id);
+                    }
+                    Some(Landing::Waits)
+                }
             } else if weight < max_weight {
                 weight += single.bundle.weight();
                 let may_wait = (patient_from_ms..=change.time_ms).contains(&single.since_ms);

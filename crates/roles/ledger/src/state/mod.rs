@@ -13,7 +13,10 @@ mod seal;
 mod settle;
 mod staged;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 pub use format::{Batch, Delivery, LedgerCommand};
@@ -26,7 +29,7 @@ use sb_group::{Change, Deadline, Format8, OpenLinks, Request, RoleState, Unfinis
 use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
     AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, Failure, GroupKey, Hash, LinkAt, Name,
-    Reason, SignedHeader, Status, Vote, wire,
+    Reason, SignedHeader, Status, Vote, format::since, wire,
 };
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, Serializer};
@@ -165,6 +168,22 @@ struct Head {
     replay: Option<Replay>,
 }
 
+/// A checkpoint's head, in the shape that the log's format gives it.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum StoredHead<V, T> {
+    Versioned(V),
+    Tagged(T),
+}
+
+/// The chain's head, the engine's, and the singles that are too late.
+fn decode_head(bytes: &[u8]) -> Result<(Head, Bytes, BTreeSet<BundleId>), wire::Undecodable> {
+    if let (Some(_), versioned) = wire::split_version(bytes)? {
+        return wire::decode(versioned);
+    }
+    wire::decode_tagged(bytes, migrate::head).map(|(head, engine_head)| (head, engine_head, BTreeSet::new()))
+}
+
 /// The engine's share of a checkpoint, which the chain cannot read.
 struct OpaqueHead(EngineHead);
 
@@ -180,7 +199,11 @@ pub struct LedgerState {
     ledger: Name,
     slot_ms: u64,
     pub(crate) key: GroupKey,
+    /// The format that its log has come to.
+    format: u16,
     head: Head,
+    /// The saved singles that had expired by the witnesses' time at some cut, and so never run. Versioned heads hold it.
+    too_late: BTreeSet<BundleId>,
     engine: Box<dyn Engine>,
     /// The parts that are held and not settled, each with the height of its block.
     held_parts: HashMap<BundleId, u64>,
@@ -205,12 +228,11 @@ impl RoleState for LedgerState {
         head: Option<&[u8]>,
     ) -> Result<Self, StoreError> {
         let &LedgerSetup { network, ledger, slot_ms, ref key, engine: ref kind, ref genesis } = setup;
-        let (head, engine) = match head {
-            None => (Head::default(), kind.found(ledger, store, &genesis()?)?),
+        let (head, too_late, engine) = match head {
+            None => (Head::default(), BTreeSet::new(), kind.found(ledger, store, &genesis()?)?),
             Some(bytes) => {
-                let (head, engine_head): (Head, Bytes) =
-                    wire::decode_tagged(bytes, migrate::head).expect("a checked head");
-                (head, kind.restore(ledger, store, &engine_head)?)
+                let (head, engine_head, too_late) = decode_head(bytes).expect("a checked head");
+                (head, too_late, kind.restore(ledger, store, &engine_head)?)
             }
         };
         let sealed = head.unsettled.values().flatten().map(|section| (section.link, &section.parts));
@@ -225,7 +247,9 @@ impl RoleState for LedgerState {
             ledger,
             slot_ms,
             key: key.clone(),
+            format,
             head,
+            too_late,
             engine,
             held_parts,
             history: History::open(store)?,
@@ -240,11 +264,17 @@ impl RoleState for LedgerState {
     }
 
     fn set_format(&mut self, format: u16) {
+        self.format = format;
         self.engine.set_format(format);
     }
 
     fn head(&self) -> impl Serialize + Send + 'static {
-        wire::tagged((self.head.clone(), OpaqueHead(self.engine.head())))
+        let (head, engine_head) = (self.head.clone(), OpaqueHead(self.engine.head()));
+        if self.format >= since::VERSIONED_HEADS {
+            StoredHead::Versioned(wire::versioned(self.format, (head, engine_head, self.too_late.clone())))
+        } else {
+            StoredHead::Tagged(wire::tagged((head, engine_head)))
+        }
     }
 
     fn check_format_8(stored: &Format8<LedgerCommand>) -> Result<(), Unfinished> {

@@ -2,14 +2,17 @@
 
 use sb_group::{CLOCKS_DISAGREE, Message};
 use sb_protocol::{Name, Refusal};
+use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, FEES, GATEWAYS, TICKETS,
+    BUILDER, CASH, FEES, GATEWAYS, THREE_LEDGERS, TICKETS,
+    chance::tell_each,
     clocks::{HOUR_MS, assert_good_singles_land, founded_ahead, has_expired, pay_on, reboot, three_ledgers},
-    machines::nodes,
+    genesis,
+    machines::{kill, nodes},
 };
 
-const ARCHIVES: Name = sb_sim::Story::ARCHIVES;
+const ARCHIVES: Name = Story::ARCHIVES;
 
 #[test]
 fn a_good_transaction_is_told_to_come_again_while_clocks_disagree_and_lands_once_they_are_right() {
@@ -60,6 +63,32 @@ fn a_saved_single_does_not_land_once_it_has_expired_by_the_gateways_and_the_arch
         story.wait_ms(90_000);
         assert!(has_expired(story.status(id)), "after {off_ms} ms it is {:?}", story.status(id));
     }
+}
+
+#[test]
+fn a_saved_single_that_was_too_late_by_its_witnesses_does_not_land_once_they_fall_silent() {
+    tell_each([false, true], |restarts| {
+        // Its replicas take checkpoints every few seconds.
+        let mut story = Story::found_with_tiny_files(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        story.wait_ms(5000);
+        story.wait_until_slot_age(100);
+        let single = pay_on(&mut story, &[CASH], 170);
+        let id = story.send(&single).unwrap();
+        let (replicas, gateways) = (story.members(CASH), story.members(GATEWAYS));
+        nodes(&story, &[CASH, BUILDER]).into_iter().for_each(|id| story.kill(id));
+        reboot(&mut story, &gateways, 0, 0);
+        reboot(&mut story, &replicas, 190_000, -160_000);
+        story.wait_ms(60_000);
+        assert_eq!(story.tally(&[id]), [("pending", 1)].into());
+
+        if restarts {
+            reboot(&mut story, &replicas, 0, 0);
+            story.wait_ms(3000);
+        }
+        kill(&mut story, &[ARCHIVES]);
+        story.wait_ms(120_000);
+        assert!(has_expired(story.status(id)), "it is {:?}", story.status(id));
+    });
 }
 
 #[test]
