@@ -2,7 +2,7 @@
 import math
 from collections import defaultdict
 
-from history import CLOCK_SLACK_S, Place, parts_of
+from history import CLOCK_SLACK_S, History, Place, Send, parts_of
 from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, run_part, run_steps
 from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, links_in, root,
                   root_by_proof)
@@ -304,15 +304,24 @@ def linearizable_reads(history):
                 yield f"stale or early: {call}"
 
 
+def stands_for_expired(history: History, id: str, send: Send) -> bool:
+    """Rule 17: a ledger that may have been put back answers an expired single with *in doubt*. That is judged as the refusal is."""
+    if send.code != 2003 or history.may_be_given_up(id) or len(ledgers_of(history.bundles[id]["bundle"])) > 1:
+        return False
+    return any(fault["start"] < send.end and (fault["group"] == history.home(id) or fault["group"].startswith("archive"))
+               for fault in history.faults)
+
+
 def only_what_was_signed(history):
     for id, signed in history.bundles.items():
-        codes = {send.code for send in history.sends[id] if signed["refusal"] or send.code not in (1004, 2007)}  # The next check has those.
+        sends = [send._replace(code=1010) if stands_for_expired(history, id, send) else send for send in history.sends[id]]
+        codes = {send.code for send in sends if signed["refusal"] or send.code not in (1004, 2007)}  # The next check has those.
         codes -= {2003} if history.may_be_given_up(id) else set()
         if codes - {1013, 2001, 2002, 2006} - ({signed["refusal"]} if signed["refusal"] else {0, 1010, 1011, 1012}):
             yield f"{id} should get {signed['refusal'] or 'saved'}, and got {codes}"
         if not codes & {0, 2001} and history.last.get(id, {}).get("status"):
             yield f"{id} was only ever refused ({codes}), and has status {history.last[id]}"
-        for send in history.sends[id]:
+        for send in sends:
             if (send.code == 0 and send.answer != id or send.code == 1012 and not is_banned(history, signed["bundle"])
                     or send.code == 1010 and not history.may_seem_expired(id, send.end) and not history.may_seem_expired(id, send.start)
                     or send.code == 1011 and not history.may_seem_too_far(id, send.start) and not history.may_seem_too_far(id, send.end)):
