@@ -56,9 +56,7 @@ In each of these, every node that knows better is down or cut off. When one retu
   Expected failures: `a_ledger_that_is_put_back_waits_though_all_that_know_better_are_down` and `a_forgotten_order_does_not_land_again_though_all_that_know_better_are_down`.
 - **The copies are from before X was added.** In run B there has never been an X, and the whole network is back, so it must end every saved bundle. In run A that denies one, or decides it again.
   Expected failure: `copies_from_before_a_ledger_was_added_deny_nothing_while_it_is_down`.
-- **The copies are from before the switch to format 10.** What runs is then a network of format 9, with known issue 78.
-  [A fix](110-doubt-in-format-9.patch) has a group doubt after each start of all its replicas. It mends the story, and the seeds of format 9 pass. It is not applied: it has not run beside 0.2.0, and followers never learn that the doubt is over.
-  Expected failure: `copies_from_before_the_switch_of_format_deny_nothing_while_all_that_know_of_it_are_down`.
+- **The copies are from before the switch to format 10.** This case is gone, since [a node no longer runs in format 9](../read-three-formats-run-one.md). [An earlier fix](110-doubt-in-format-9.patch) was never applied.
 - **A forgotten single that is sent again is refused as expired.** [A second attempt](110-forgotten-single-as-expired.patch) answered *outcome unknown* only if the leader had been in doubt since it started.
   That is so after ordinary restarts too, and in several seeds a healthy ledger's single then had no final answer within 2 s. Its bound on the expiry let some through that it should not have. [A final answer of *in doubt* has since mended it](warnings-that-end-too-soon.md#a-forgotten-single-was-refused-as-expired).
 

@@ -10,7 +10,6 @@ Found by: an independent test of upgrades from 0.2.0, on real processes.
 
 **Test.** `a_step_that_the_last_release_took_is_not_refused_when_it_is_sent_again`.
 
-## What is left
+## The empty name
 
-Known issue 171: a seller can again accept only an empty name, and then sells nothing. `a_seller_cannot_accept_an_empty_name` is expected to fail.
-Only a bundle's home could refuse it safely, after it has looked up the id. That was not tried.
+From format 11 a bundle's home refuses it, [after it has looked up the id](../read-three-formats-run-one.md#a-stricter-rule-of-form). The test is `a_seller_cannot_accept_an_empty_name`.

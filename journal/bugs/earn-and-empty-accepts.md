@@ -4,7 +4,7 @@
 
 **Cause.** A policy looked only at a step's `from` and `to`, but `earn` takes its points from the payee of another step. Nothing checked the names in `accepts`, so `[""]` made an event that nobody could buy from.
 
-**Fix.** The policy also looks at that payee. Refusing an empty name [was undone](an-applied-bundle-called-invalid.md), and that is known issue 171.
+**Fix.** The policy also looks at that payee. Refusing an empty name [was undone](an-applied-bundle-called-invalid.md), and came back for new ids only.
 
 **No bug.** `earn` fails as `overflow` if the points due are above 2^53 - 1. That reason is true, since no account could hold them, and the audit's model gives it too.
 

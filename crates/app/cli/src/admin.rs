@@ -135,6 +135,8 @@ enum Change {
         node: NodeId,
     },
     /// End an upgrade: have the network use this program's newest format. Older releases cannot run it afterwards.
+    ///
+    /// A network from before format 10 is switched while all its hosts are stopped.
     SwitchFormat {
         /// Hosts that are down. Their nodes come back only with a program that has the format.
         #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
@@ -214,6 +216,15 @@ enum ArchiveUpkeep {
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let (operator, patience) = (arguments.operator.open()?, Duration::from_secs(arguments.patience_s));
     let is_done = match arguments.command {
+        Command::Change(Change::SwitchFormat { history_mirror, .. }) if is_only_read(&operator) => {
+            let hosts = operator.path().with_file_name("hosts");
+            Deployment::switch_stopped(operator, history_mirror).await?;
+            note!(
+                "Copy `network.toml` from each folder in {} to its host, and start the hosts.",
+                hosts.display()
+            );
+            true
+        }
         Command::Change(change) => make(change, operator, patience).await.map(|()| true)?,
         Command::Upkeep(upkeep) => keep_up(upkeep, &operator, patience).await?,
     };
@@ -221,6 +232,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         say!("Done.").context("the command was carried out")?;
     }
     Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Whether its network is of a format in which this program does not run.
+fn is_only_read(operator: &OperatorFolder) -> bool {
+    NetworkFile::load(&operator.network_file()).is_ok_and(|file| file.check_runnable().is_err())
 }
 
 async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> Result<()> {

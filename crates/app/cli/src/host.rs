@@ -39,7 +39,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let (folder, binary) = (HostFolder::at(&arguments.folder), installed_program()?);
     let _lock = folder.lock()?;
     // Once it runs, it bears with a later format, since its nodes may then be a later program.
-    NetworkFile::load(&folder.network_file())?;
+    let file = NetworkFile::load(&folder.network_file())?;
     let nodes = nodes_to_run(&folder)?;
     nodes.iter().try_for_each(|&id| Node::check_upgrade(&folder.config_file(id)))?;
     make_genesis(&folder)?;
@@ -49,6 +49,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.no_start {
         return Ok(ExitCode::SUCCESS);
     }
+    file.check_runnable().with_context(|| folder.network_file().display().to_string())?;
     until_stopped(supervise(&binary, &folder, nodes)).await
 }
 

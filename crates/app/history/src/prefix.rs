@@ -13,9 +13,6 @@ use object_store::{
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
-/// From this format on, no program is left that would look only under the escaped prefix.
-const WRITES_PLAIN: u16 = 10;
-
 /// The part of `bucket` that has this `prefix`, for a network of this `format`.
 pub(crate) fn under_prefix(
     bucket: impl ObjectStore,
@@ -27,7 +24,11 @@ pub(crate) fn under_prefix(
         return Ok(Box::new(PrefixStore::new(bucket, plain)));
     }
     let bucket: Arc<dyn ObjectStore> = Arc::new(bucket);
-    let spellings = if format >= WRITES_PLAIN { [plain, escaped] } else { [escaped, plain] };
+    let spellings = if format >= sb_protocol::format::since::PLAIN_PREFIXES {
+        [plain, escaped]
+    } else {
+        [escaped, plain]
+    };
     let [written, other] = spellings.map(|it| Arc::new(PrefixStore::new(bucket.clone(), it)) as _);
     Ok(Box::new(TwoSpellings { written, other }))
 }

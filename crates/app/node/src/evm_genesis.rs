@@ -3,9 +3,11 @@
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use sb_contracts::MINT_FOLLOWS_ISSUER_FROM_FORMAT;
 use sb_eth::Settings;
-use sb_protocol::{Genesis, Hash, Name, format::Format};
+use sb_protocol::{
+    Genesis, Hash, Name,
+    format::{Format, since},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{InFile, SetupError};
@@ -93,7 +95,7 @@ impl EvmGenesis {
 
     /// That of an [`EvmOpening::Shop`].
     pub(crate) fn of_shop(genesis: &Genesis, ledger: Name, base_fee: u64, format: u16) -> io::Result<Self> {
-        let shop_format = Some(MINT_FOLLOWS_ISSUER_FROM_FORMAT).filter(|&from| format >= from);
+        let shop_format = Some(since::MINT_FOLLOWS_ISSUER).filter(|&from| format >= from);
         let mut reader = Hashing::new(shop(genesis, ledger, base_fee, shop_format)?, None);
         io::copy(&mut reader, &mut io::sink())?;
         Ok(Self { hash: reader.hash(), shop_base_fee: Some(base_fee), shop_format })

@@ -26,12 +26,6 @@ pub struct FormatSwitch {
 }
 
 impl FormatSwitch {
-    /// To this program's newest format, unless that is the first.
-    pub(crate) fn to_newest(key: &GroupKey) -> Option<Self> {
-        let number = Format::newest().number;
-        (number > Format::FIRST).then(|| Self::sign(number, key))
-    }
-
     pub(crate) fn sign(number: u16, key: &GroupKey) -> Self {
         Self { number, signature: key.sign(&digest(number)) }
     }

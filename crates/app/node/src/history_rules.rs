@@ -4,11 +4,9 @@ use std::net::IpAddr;
 
 use sb_history::Location;
 use sb_protocol::HistorySettings;
+use sb_protocol::format::since;
 
 use crate::NetworkFile;
-
-/// The first format whose files can name a mirror.
-const HAS_MIRROR: u16 = 10;
 
 impl NetworkFile {
     /// What holds for every file, including those of earlier releases.
@@ -16,7 +14,7 @@ impl NetworkFile {
         let Some(HistorySettings { store, mirror, .. }) = &self.history else { return Ok(()) };
         let store: Location = store.parse().map_err(|why| format!("`history.store`: {why}"))?;
         let Some(mirror) = mirror else { return Ok(()) };
-        if self.format_number() < HAS_MIRROR {
+        if self.format_number() < since::HISTORY_MIRROR {
             return Err("`history.mirror` comes with format 10: give it to `admin switch-format`".into());
         }
         if store.fails_with(&mirror.parse().map_err(|why| format!("`history.mirror`: {why}"))?) {
@@ -29,8 +27,7 @@ impl NetworkFile {
     pub(crate) fn check_new_history(&self) -> Result<(), String> {
         self.check_history()?;
         let is_trial = are_one_machine(self.nodes.values().map(|it| it.address.as_str()));
-        let needs_mirror = self.format_number() >= HAS_MIRROR && !is_trial;
-        self.history.iter().try_for_each(|history| check_choice(history, needs_mirror))
+        self.history.iter().try_for_each(|history| check_choice(history, !is_trial))
     }
 }
 

@@ -9,7 +9,10 @@ use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_ledger::engine::Authority;
 use sb_protocol::{
     ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, HistorySettings, LedgerInfo,
-    Name, Network, NodeId, PublicKey, action::kind, format::Format, wire,
+    Name, Network, NodeId, PublicKey,
+    action::kind,
+    format::{Format, MissingFormat},
+    wire,
 };
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
@@ -20,9 +23,6 @@ use crate::{Balances, EvmGenesis, FormatSwitch, Identity};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
 const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
-
-/// The first format whose files can say that their network is [restored](NetworkFile::restored).
-const FORMAT_WITH_RESTORED: u16 = 10;
 
 /// The public description of a network, and each node's address. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,9 +220,9 @@ impl NetworkFile {
         FormatSwitch::number_after(self.format)
     }
 
-    /// Says that the network has been restored, if its format can.
-    pub(crate) fn note_restore(&mut self) {
-        self.restored = self.format_number() >= FORMAT_WITH_RESTORED;
+    /// Fails if the network must be switched to a later format before a node of this program runs in it.
+    pub fn check_runnable(&self) -> Result<(), MissingFormat> {
+        if self.format_number() < Format::OLDEST_RUN { Err(MissingFormat::OnlyRead) } else { Ok(()) }
     }
 
     /// After a restore, how many ledgers there are before the first that may have been lost and added again.

@@ -120,6 +120,7 @@ impl Node {
     ) -> Result<Infallible, Stop> {
         let NodeConfig { id, listen, .. } = self.config;
         let noted = self.noted_switch()?;
+        self.file.check_runnable().in_file(&self.config.network)?;
         let peer_port = bind(listen.peer, self.endpoint().peer_port)?;
         let admin_port = bind(listen.admin, self.endpoint().admin_port)?;
         let monitor_port = bind(listen.monitor, self.endpoint().monitor_port)?;

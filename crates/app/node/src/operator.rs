@@ -16,7 +16,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair};
-use sb_protocol::{Genesis, GroupKey, Hasher, Name, NodeId, PublicKey, wire};
+use sb_protocol::{Genesis, GroupKey, Hasher, Name, NodeId, PublicKey, format::Format, wire};
 
 use crate::admin::{Admin, NodeStatus};
 use crate::files::{self, InFile, SetupError};
@@ -138,9 +138,18 @@ impl OperatorFolder {
         file.seal_with(&self.sealer()?).in_file(&self.path.join(AUTHORITY_KEY))
     }
 
-    /// The `format` of a network file that is to use this program's newest.
-    pub fn switch_to_newest_format(&self) -> Result<Option<FormatSwitch>, SetupError> {
-        Ok(FormatSwitch::to_newest(&self.sealer()?))
+    /// Names this program's newest format in `file`, which is then to be sealed as a new revision.
+    pub fn switch_to_newest_format(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
+        file.format = Some(FormatSwitch::sign(Format::newest().number, &self.sealer()?));
+        // A file from before format 10 could not say this.
+        file.restored |= self.is_restored();
+        Ok(())
+    }
+
+    /// Makes `file` that of a restored network. It keeps its format if it can, so that the last release can still run it.
+    pub(crate) fn note_restore(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
+        file.restored = true;
+        file.check_runnable().or_else(|_| self.switch_to_newest_format(file))
     }
 
     pub(crate) fn sealer(&self) -> Result<GroupKey, SetupError> {

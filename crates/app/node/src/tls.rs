@@ -80,16 +80,12 @@ impl Purpose {
             Self::Peer(Channel::Service) => "service",
             Self::Admin => "admin",
         };
-        Format::all()
-            .iter()
-            .rev()
-            .map(|it| format!("superbuilder/{}/{word}", it.number).into_bytes())
-            .collect()
+        Format::runnable().rev().map(|number| format!("superbuilder/{number}/{word}").into_bytes()).collect()
     }
 }
 
 fn own_versions() -> String {
-    let numbers = Vec::from_iter(Format::all().iter().map(|format| format.number.to_string()));
+    let numbers = Vec::from_iter(Format::runnable().map(|number| number.to_string()));
     format!("version {} of the wire format", numbers.join(" or "))
 }
 

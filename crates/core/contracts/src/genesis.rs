@@ -11,7 +11,7 @@ use sb_eth::{
 use sb_protocol::{
     Genesis, Name, ScarceEvent,
     action::{ANYONE, kind},
-    format::Format,
+    format::{Format, since},
 };
 
 use crate::{MONEY, box_office_address, code, storage, tickets_address};
@@ -20,9 +20,6 @@ use crate::{MONEY, box_office_address, code, storage, tickets_address};
 pub const OPENING_WEI: u128 = 10_u128.pow(21);
 /// What the issuer has, to hand on to new users: a billion ether.
 pub const ISSUER_WEI: u128 = 10_u128.pow(27);
-
-/// On a ledger that is founded in this format or a later one, the money asks who the issuer is. Before, it kept a copy.
-pub const MINT_FOLLOWS_ISSUER_FROM_FORMAT: u16 = 10;
 
 /// Whether the EVM ledger `ledger` opens with the money. All do, but those of the family `ticketing`.
 pub fn has_money(ledger: Name) -> bool {
@@ -70,7 +67,7 @@ pub fn write_genesis_in<W: Write>(
         state_cap_bytes: genesis.state_cap_bytes,
         ..Settings::default()
     };
-    let (authority, money) = match format >= MINT_FOLLOWS_ISSUER_FROM_FORMAT {
+    let (authority, money) = match format >= since::MINT_FOLLOWS_ISSUER {
         true => (authority::READABLE_CODE, code::ISSUERS_MONEY),
         false => (authority::CODE, code::MONEY),
     };

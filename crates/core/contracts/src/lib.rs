@@ -11,8 +11,5 @@ mod storage;
 
 pub use abi::{BoxOffice, IPayments, Money, Tickets, buy_data};
 pub use addresses::{MONEY, box_office_address, tickets_address};
-pub use genesis::{
-    ISSUER_WEI, MINT_FOLLOWS_ISSUER_FROM_FORMAT, OPENING_WEI, events, has_money, write_genesis,
-    write_genesis_in,
-};
+pub use genesis::{ISSUER_WEI, OPENING_WEI, events, has_money, write_genesis, write_genesis_in};
 pub use storage::{OWNER_SLOT, SUPPLY_SLOT};

@@ -67,14 +67,14 @@ pub enum Query {
     /// [`Answer::Landed`]: whether a transaction with this `hash` has. Unlike its receipt, this waits for no block.
     HasLanded { hash: B256 },
     /// [`Answer::Word`]: a nonce of `account` that no saved transaction has. If it `is_pending`, it counts on past those.
-    /// Otherwise it waits for their cut. From [`Query::ADDITIONS_FORMAT`].
+    /// Otherwise it waits for their cut.
     FreeNonce { account: Address, is_pending: bool },
     /// [`Answer::Word`]: the cursor of an installed `filter`, which is first raised to `at_least`. Only the replica that
     /// answers remembers it. From [`since::SHARED_CURSORS`](sb_protocol::format::since::SHARED_CURSORS).
     RaiseCursor { filter: B256, at_least: U256 },
 }
 
-/// The fields that format 9 lacks. If any is set, they follow the rest of the query.
+/// The fields that were added to the first form of a query. If any is set, they follow the rest of the query.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Additions {
     tip: Option<u128>,
@@ -82,24 +82,21 @@ struct Additions {
 }
 
 impl Query {
-    /// The first format with [`Query::FreeNonce`], [`Call::tip`] and [`LogFilter::min_topics`].
-    pub const ADDITIONS_FORMAT: u16 = 10;
-
-    /// Its bytes in a network of this `format`.
-    pub fn encode(&self, format: u16) -> Vec<u8> {
+    /// Its bytes.
+    pub fn encode(&self) -> Vec<u8> {
         let (mut bytes, mut additions) = (wire::encode(self), Additions::default());
         match self {
             Self::Call { call, .. } | Self::Estimate { call } => additions.tip = call.tip,
             Self::Logs(filter) => additions.min_topics = filter.min_topics,
             _ => {}
         }
-        if format >= Self::ADDITIONS_FORMAT && additions != Additions::default() {
+        if additions != Additions::default() {
             wire::encode_onto(&mut bytes, &additions);
         }
         bytes
     }
 
-    /// From its bytes in any format.
+    /// From those.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         wire::decode(bytes).ok().or_else(|| {
             let (mut query, Additions { tip, min_topics }) = wire::decode(bytes).ok()?;

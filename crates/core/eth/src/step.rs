@@ -38,7 +38,7 @@ impl StepForm {
     pub fn in_format(format: u16) -> Self {
         match format {
             since::LOW_STEP_NONCES.. => Self::Format11,
-            10.. => Self::Format10,
+            since::STEP_SIGNATURE_ONE.. => Self::Format10,
             _ => Self::Format9,
         }
     }

@@ -3,12 +3,39 @@
 //! A network uses one format at a time, and a program has a range of them. It reads all of its range, but sends and
 //! stores only what the network's format allows. So two releases work side by side, and either can take the other's
 //! place, until the operator switches the network to a format that only the newer has.
+//!
+//! The range has two lower bounds. Data from [`Format::OLDEST_READ`] on opens, and its log replays by the rules that it
+//! ran by. But a node runs only in a network from [`Format::OLDEST_RUN`] on, so an older one is switched while stopped.
 
-/// Oldest first. A release keeps the newest format of the release before it.
+/// Those that a logged network file may name, oldest first. None is ever taken out, since old logs replay by it.
 const BUILT_IN: &[Format] = &[Format { number: Format::FIRST }, Format { number: 10 }, Format { number: 11 }];
 
 /// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
+///
+/// Those up to [`Format::OLDEST_RUN`] matter only for old logs and files. What a running node sends or logs needs none of them.
 pub mod since {
+    /// A block lists its singles in the order in which they ran. Before, it was that of their arrival.
+    pub const SINGLES_AS_THEY_RAN: u16 = 10;
+    /// A single with too many fates to try lands if it has room at worst.
+    pub const ROOM_AT_WORST: u16 = 10;
+    /// A step forward of the time does not shorten a bundle's life, and witnesses can deny a step.
+    pub const DOUBTS_MORE: u16 = 10;
+    /// The time that contracts see does not follow a step of the clocks at once.
+    pub const LEAPS_BOUNDED: u16 = 10;
+    /// A builder group tells its links apart while history moves, and so can set some aside. Before, a ledger that was
+    /// late kept all later links on the disks.
+    pub const SETS_ASIDE_FOR_MOVES: u16 = 10;
+    /// On an EVM ledger a gap in nonces has its own reason, access lists cost fuel, and failures cannot take all shared fuel.
+    pub const SECOND_EVM_RULES: u16 = 10;
+    /// Only the present issuer mints an EVM ledger's money. That of a new ledger asks who the issuer is, and keeps no copy.
+    pub const MINT_FOLLOWS_ISSUER: u16 = 10;
+    /// As a transaction, a step has 1 as the `s` of its signature. Before, it had 0.
+    pub const STEP_SIGNATURE_ONE: u16 = 10;
+    /// A bucket's prefix is written as it is given. Before, some of its letters were escaped.
+    pub const PLAIN_PREFIXES: u16 = 10;
+    /// A network file can name a mirror of the history store.
+    pub const HISTORY_MIRROR: u16 = 10;
+
     /// The nonce of a step, as a transaction, fits in 31 bits.
     pub const LOW_STEP_NONCES: u16 = 11;
     /// A raw transaction that has reverted is refused until its sender's nonce moves.
@@ -54,16 +81,31 @@ pub enum MissingFormat {
     Later(u16),
     /// The program is too new.
     #[error(
-        "the network file is of format {0}, and this program's oldest is {oldest}. First upgrade to a release that \
-         has both, and run `superbuilder admin switch-format`",
-        oldest = Format::all()[0].number
+        "the network file names format {0}, and the oldest that a file can name is {oldest}",
+        oldest = Format::FIRST
     )]
     Earlier(u16),
+    /// The program reads the format, but does not run in it.
+    #[error(
+        "the network file is from before format {oldest}, the oldest in which this program runs. Stop every host, run \
+         `superbuilder admin switch-format`, and give each host its new network file. All data is kept",
+        oldest = Format::OLDEST_RUN
+    )]
+    OnlyRead,
 }
 
 impl Format {
+    /// The oldest whose data and backups open.
+    pub const OLDEST_READ: u16 = 8;
     /// That of a network whose file names none.
     pub const FIRST: u16 = 9;
+    /// The oldest in which a node runs. It is the newest of the last release, so that both can work side by side.
+    pub const OLDEST_RUN: u16 = 10;
+
+    /// Those in which a node of this program runs.
+    pub fn runnable() -> std::ops::RangeInclusive<u16> {
+        Self::OLDEST_RUN..=Self::newest().number
+    }
 
     /// This program's, oldest first.
     pub fn all() -> &'static [Self] {

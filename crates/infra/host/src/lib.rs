@@ -92,7 +92,7 @@ pub trait Host {
 
     /// The number of the network's [`Format`]. Nothing of a later one may be sent or stored.
     fn format(&self) -> u16 {
-        Format::FIRST
+        Format::OLDEST_RUN
     }
 
     /// The store that `settings` name, for one job that is spawned now, if this host can reach any.

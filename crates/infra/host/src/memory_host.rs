@@ -62,7 +62,7 @@ impl<R> MemoryHost<R> {
     /// The same, with the numbers that `draw` takes from `random`.
     pub fn drawing(epoch_ms: u64, random: R, draw: fn(&mut R) -> u64) -> Self {
         let (now_ms, started_ms, skew_ms, sent, jobs, reached, signature_code) = Default::default();
-        let (format, is_short_of_room) = (sb_protocol::format::Format::FIRST, false);
+        let (format, is_short_of_room) = (sb_protocol::format::Format::OLDEST_RUN, false);
         Self {
             now_ms,
             started_ms,

@@ -80,7 +80,7 @@ pub use applier::{Accepted, Arrived, Checkpoint, Download, HeadDownload, RangeHa
 pub use archival::Generation;
 pub use config::ReplicaConfig;
 pub use consensus::fitness::Successor;
-pub use consensus::{Continuity, Stretch, are_tails_kept};
+pub use consensus::{Continuity, Stretch};
 pub use fingerprint::Fingerprint;
 pub use lineage::{Heard, Mark};
 pub use log::{Entry, Payload, Position};

@@ -73,9 +73,6 @@ pub enum Operation {
     Ignore(u16),
     /// Passes the lead to this voter for good. Or to the fittest, which gives it back once this one has been well for a while.
     HandOver(Option<u16>),
-    /// Begins a recovery: this replica takes the log from the archives, and retires every other member. Its own
-    /// disk may be old, damaged or empty.
-    Override,
     /// Erases the state of a replica that differs from its peers, and fetches theirs. Its log stays.
     Rebuild,
     /// Stands in for a witness, until the replica restarts: no disk of the group is from a backup.
@@ -86,8 +83,9 @@ pub enum Operation {
     CallForged(u64),
     /// Gives a checkpoint to every archive whose log ends before the entries that the leader still has.
     Seed,
-    /// Begins a recovery as [`Override`](Self::Override) does, or takes over the one that is under way. It goes on in
-    /// a new generation only once it is confirmed, and lapses within seconds unless it is renewed.
+    /// Begins a recovery, or takes over the one that is under way: this replica takes the log from the archives, and
+    /// retires every other member. Its own disk may be old, damaged or empty. It goes on in a new generation only once
+    /// it is confirmed, and lapses within seconds unless it is renewed.
     PrepareOverride,
     /// Says that the command which has prepared the recovery still runs.
     RenewOverride,

@@ -10,8 +10,6 @@ use sb_protocol::Name;
 
 /// A group's time agrees with the gateway's clock if it is this close.
 const AGREEMENT_MS: u64 = 1000;
-/// The first format in which a gateway tells what it has kept.
-const TELLS_KEPT_TIME: u16 = 10;
 
 /// Each group's time when it first agreed with this gateway's clock, and the uptime then.
 #[derive(Default)]
@@ -27,7 +25,7 @@ impl KeptTimes {
 
     /// What the gateway tells `group`.
     pub(crate) fn reading(&self, host: &dyn Host, group: Name) -> TimeReading {
-        let kept = self.0.get(&group).filter(|_| host.format() >= TELLS_KEPT_TIME);
+        let kept = self.0.get(&group);
         let kept_ms = kept.map_or(0, |(time_ms, at_ms)| time_ms + (host.uptime_ms() - at_ms));
         let time_ms = host.wall_ms();
         TimeReading { time_ms, believed_ms: kept_ms.min(time_ms) }

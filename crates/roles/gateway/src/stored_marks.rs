@@ -16,7 +16,6 @@ use crate::{
 
 /// The file with a gateway's marks of all groups, in one checksummed record.
 pub const MARKS_FILE: &str = "marks";
-const STORED_FROM_FORMAT: u16 = 10;
 const WRITE_EVERY_MS: u64 = 1000;
 
 type Marks = Vec<(Name, SignedMark)>;
@@ -43,7 +42,7 @@ impl StoredMarks {
 
     /// Begins a write, if one is due.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, network: &Network, witness: &Witness) {
-        if host.format() < STORED_FROM_FORMAT || self.write_at_ms.is_none_or(|it| host.uptime_ms() < it) {
+        if self.write_at_ms.is_none_or(|it| host.uptime_ms() < it) {
             return;
         }
         let marks = Marks::from_iter(

@@ -270,10 +270,6 @@ fn gifts_of_bob(net: &mut Net, payees: [u8; 3]) -> CheckedBundle {
     net.sign(&BOB, payees.map(|to| Step::transfer(CASH, BOB.address(), Address([to; 20]), 1)).into())
 }
 
-fn start_in_format_10() -> Net {
-    Net::start_in(10, network(), &sb_execution::Rulebook::standard())
-}
-
 #[test]
 fn a_single_that_fits_beside_many_unrelated_parts_does_not_wait() {
     let mut net = Net::start();
@@ -283,17 +279,21 @@ fn a_single_that_fits_beside_many_unrelated_parts_does_not_wait() {
 
 #[test]
 fn a_single_with_too_many_fates_to_try_is_final_while_the_link_is_open() {
-    let mut net = Net::start();
-    let (_, single) = twelve_moves(&mut net, true);
-    let other = send(&mut net, &ALICE, BOB.address(), 1);
-    assert!(matches!(last_outcome(&mut net, &[single.clone(), other]), Status::Applied { .. }));
-    assert_eq!(net.status(&single), Status::Failed(Failure::at(1, CASH, Reason::TooBusy)));
+    // A log of format 9 replays without asking whether a single has room at worst.
+    for (format, payees) in [(9, [100, 101, 102]), (10, [100, 101, 199])] {
+        let mut net = Net::start_in(format, network(), &sb_execution::Rulebook::standard());
+        twelve_moves(&mut net, true);
+        let (single, other) = (gifts_of_bob(&mut net, payees), send(&mut net, &ALICE, BOB.address(), 1));
+        assert!(matches!(last_outcome(&mut net, &[single.clone(), other]), Status::Applied { .. }));
+        assert_eq!(net.status(&single), Status::Failed(Failure::at(1, CASH, Reason::TooBusy)));
+    }
 }
 
 #[test]
 fn a_single_with_too_many_fates_to_try_lands_if_the_link_is_settled_by_the_next_cut() {
     let mut net = Net::start();
-    let (link, single) = twelve_moves(&mut net, true);
+    let (link, _) = twelve_moves(&mut net, true);
+    let single = gifts_of_bob(&mut net, [100, 101, 199]);
     net.wait_ms(800 - net.ms_into_slot());
     net.save(&single).unwrap();
     net.next_block();
@@ -305,7 +305,7 @@ fn a_single_with_too_many_fates_to_try_lands_if_the_link_is_settled_by_the_next_
 
 #[test]
 fn a_single_with_too_many_fates_to_try_lands_while_the_link_is_open() {
-    let mut net = start_in_format_10();
+    let mut net = Net::start();
     let (_, single) = twelve_moves(&mut net, true);
     let status = last_outcome(&mut net, &[single]);
     assert!(matches!(status, Status::Applied { .. }), "it fits whichever way the link goes, but {status:?}");
@@ -315,7 +315,7 @@ fn a_single_with_too_many_fates_to_try_lands_while_the_link_is_open() {
 #[test]
 fn a_single_with_too_many_fates_to_try_lands_only_if_it_fits_in_the_largest() {
     for (payees, fits) in [(13, true), (14, false)] {
-        let mut net = start_in_format_10();
+        let mut net = Net::start();
         twelve_moves(&mut net, true);
         let gifts = (100..100 + payees).map(|to| Step::transfer(CASH, BOB.address(), Address([to; 20]), 1));
         let single = net.sign(&BOB, gifts.collect());
@@ -328,7 +328,7 @@ fn a_single_with_too_many_fates_to_try_lands_only_if_it_fits_in_the_largest() {
 #[test]
 #[should_panic(expected = "it fits whichever way the link goes")]
 fn a_single_whose_own_keys_have_too_many_fates_lands_while_the_link_is_open() {
-    let mut net = start_in_format_10();
+    let mut net = Net::start();
     twelve_moves(&mut net, true);
     let single = gifts_of_bob(&mut net, [100, 101, 199]);
     let status = last_outcome(&mut net, &[single]);

@@ -72,8 +72,11 @@ pub struct Focus {
     #[arg(long)]
     pub long_outage: bool,
     /// Run networks of this format, instead of the newest.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(Format::FIRST)..=Format::newest().number.into()))]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(i64::from(Format::OLDEST_RUN)..=Format::newest().number.into()))]
     pub format: Option<u16>,
+    /// Damage every tail that a gateway gives back, so that an override can only list the singles in it.
+    #[arg(long)]
+    pub damaged_tails: bool,
     /// Draw from only the first so many kinds of fault. A seed then has the plan that it had before
     /// the others were added.
     #[arg(long)]
@@ -137,6 +140,7 @@ pub(crate) struct Plan {
     pub(crate) has_long_outage: bool,
     /// The number of the network's format.
     pub(crate) format: u16,
+    pub(crate) has_damaged_tails: bool,
     /// Of every builder. No seed has so much load that a link would grow by batches without it.
     pub(crate) min_close_ms: u64,
     /// The longest that a healthy disk takes over a job.
@@ -211,6 +215,7 @@ impl Plan {
             failing_store: focus.failing_store,
             has_long_outage: focus.long_outage,
             format: focus.format.unwrap_or(Format::newest().number),
+            has_damaged_tails: focus.damaged_tails,
             min_close_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
@@ -246,6 +251,7 @@ impl Plan {
             failing_store: None,
             has_long_outage: false,
             format: Format::newest().number,
+            has_damaged_tails: false,
             seed,
             archives: archive_sets(&network, 1, |_| 0),
             archive_faults_percent: 0,

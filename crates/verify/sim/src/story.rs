@@ -24,6 +24,7 @@ use sb_replica::{Operation, ReplicaStatus};
 use crate::{
     Plan,
     liar::Letter,
+    operator::OverrideCommand,
     plan::{builder_info, group_key, ledger_info},
     world::{Conditions, EPOCH_MS, LongStall, News, World},
 };
@@ -42,6 +43,7 @@ pub struct Story {
     answers: BTreeMap<CallId, Result<Reply, ApiError>>,
     /// The outcomes that the client has been told.
     outcomes: BTreeMap<BundleId, Status>,
+    overrides: Vec<OverrideCommand>,
 }
 
 /// A story's links are one batch each, unless it asks for a close. `STORY_CLOSE_PERCENT=15` gives one to all the others.
@@ -100,15 +102,17 @@ impl Story {
         Self::of(Plan::calm(seed, network, genesis))
     }
 
-    /// The same, in a network that has not been switched to a later format than the first.
+    /// The same, in a network that has yet to be switched from the last release's format.
     pub fn start_unswitched(seed: u64, network: Network, genesis: Genesis) -> Self {
-        Self::of(Plan { format: sb_protocol::format::Format::FIRST, ..Plan::calm(seed, network, genesis) })
+        Self::of(Plan {
+            format: sb_protocol::format::Format::OLDEST_RUN,
+            ..Plan::calm(seed, network, genesis)
+        })
     }
 
-    /// The same, with sizes at which a few links fill an object of the history store.
-    pub fn start_unswitched_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
-        let format = sb_protocol::format::Format::FIRST;
-        Self::of(Plan { format, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    /// The same as [`Story::start`], but every tail that a gateway gives back is damaged. Its notes are sound.
+    pub fn start_with_damaged_tails(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::of(Plan { has_damaged_tails: true, ..Plan::calm(seed, network, genesis) })
     }
 
     /// The same, with links that grow by batches until `close_ms` into each slot, and with frequent checkpoints.
@@ -139,7 +143,13 @@ impl Story {
     /// The same, on a program with these rules.
     pub fn start_with_rules(seed: u64, network: Network, genesis: Genesis, rulebook: Rulebook) -> Self {
         let world = World::with_rules(shaped(Plan::calm(seed, network, genesis)), rulebook);
-        let mut story = Self { world, counter: 0, answers: BTreeMap::new(), outcomes: BTreeMap::new() };
+        let mut story = Self {
+            world,
+            counter: 0,
+            answers: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            overrides: Vec::new(),
+        };
         story.wait_ms(START_MS);
         story
     }
@@ -166,6 +176,7 @@ impl Story {
             counter: 0,
             answers: BTreeMap::new(),
             outcomes: BTreeMap::new(),
+            overrides: Vec::new(),
         }
     }
 }
@@ -182,6 +193,7 @@ impl Story {
         if let Some(id) = self.world.trapped.take() {
             self.kill(id);
         }
+        self.attend_overrides();
         for (_, news) in self.world.news.drain(..) {
             if let News::Output(Output::Answer(call, answer)) = news {
                 self.answers.insert(call, answer);
@@ -461,7 +473,7 @@ impl Story {
 
     /// No node that runs has heard of that switch any more.
     pub fn forget_switch(&mut self) {
-        self.world.format = sb_protocol::format::Format::FIRST;
+        self.world.format = sb_protocol::format::Format::OLDEST_RUN;
     }
 
     /// Names a history store in a new revision, so that each group keeps only so many bytes.
@@ -518,7 +530,26 @@ impl Story {
     /// The first step of [`Story::recover`], in which no time passes.
     #[track_caller]
     pub fn begin_recovery(&mut self, id: NodeId) {
-        assert!(self.operate(id, Operation::Override), "{id} does not take the override");
+        assert!(self.try_begin_recovery(id), "{id} does not take the override");
+    }
+
+    /// The same, but says whether `id` took the order. The command then runs beside the story, until the recovery has
+    /// ended or that replica's process has.
+    pub fn try_begin_recovery(&mut self, id: NodeId) -> bool {
+        let Some(command) = OverrideCommand::begin(&mut self.world, id) else { return false };
+        self.overrides.retain(|it| it.chosen != id);
+        self.overrides.push(command);
+        true
+    }
+
+    fn attend_overrides(&mut self) {
+        for mut command in std::mem::take(&mut self.overrides) {
+            if command.attend(&mut self.world) {
+                self.overrides.push(command);
+            } else if command.is_forgotten(&self.world) {
+                self.try_begin_recovery(command.chosen);
+            }
+        }
     }
 
     /// Waits until the recovery on `id` is done, is refused, or needs the operator's consent.
@@ -530,6 +561,7 @@ impl Story {
                 RecoveryStatus::Working(awaited) => {
                     assert!(self.now_ms() < deadline_ms, "{id} still waits for {awaited}")
                 }
+                RecoveryStatus::Prepared => assert!(self.now_ms() < deadline_ms, "{id} is not confirmed"),
                 status => return status,
             }
             self.tick();

@@ -216,19 +216,10 @@ fn singles_ignore_holds_never_half() {
     assert_no_breach(auditor, &mut story);
 }
 
-/// From format 10 a long answer is sent in pieces, so only in format 9 can it make a message too long.
+/// A gateway gets a long answer in pieces, so only a builder's question can make a message too long.
 #[test]
 fn look_without_bound_message_too_long() {
-    for start in [Story::start_unswitched, Story::start] {
-        ask_for_a_long_record_a_million_times(start(
-            0,
-            Story::network(&[(PAYMENTS, 0)]),
-            Story::genesis(2, 100),
-        ));
-    }
-}
-
-fn ask_for_a_long_record_a_million_times(mut story: Story) {
+    let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0)]), Story::genesis(2, 100));
     let mut auditor = Auditor::default();
     let issuer = Story::user(0);
     let accepts = (0..8).map(|number| Name::new(&format!("{number:0>23}"))).collect();
@@ -241,7 +232,9 @@ fn ask_for_a_long_record_a_million_times(mut story: Story) {
     let look = Request::Look { keys: vec![Money::programme(issuer.address()); 1_000_000], patient: false };
     let call = Message::Call { serial: u64::MAX, request: Arc::new(look), mark: None, shown: Vec::new() };
     let leader = story.leader(CASH);
-    story.forge(NodeId::gateway(1), leader, &call);
+    for from in [NodeId::gateway(1), story.leader(BUILDER)] {
+        story.forge(from, leader, &call);
+    }
     story.wait_ms(1000);
     auditor.ask_status(&mut story, id);
     assert_no_breach(auditor, &mut story);

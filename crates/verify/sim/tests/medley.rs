@@ -448,7 +448,7 @@ impl Medley {
         let down_ms = self.dice.pick(&[2_000, 2_000, 25_000]);
         self.run_for(down_ms);
         self.revise(|network| *network.members_mut(group).unwrap() = vec![survivor.number]);
-        self.run_until("the override", |it| it.story.operate(survivor, Operation::Override));
+        self.run_until("the override", |it| it.story.try_begin_recovery(survivor));
         self.run_until("the recovery", |it| {
             matches!(it.story.recovery(survivor), Some(RecoveryStatus::Done { .. }))
         });

@@ -43,7 +43,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
-            // Gateways bring back the singles that were `lost` in format 9, whose seeds below reach that.
+            // Gateways bring back the singles that would be `lost`, but for the seeds below that damage their tails.
             // Few land enough references to fill their room: see the stories in `references.rs`.
             lacking(
                 Reason::ALL,
@@ -72,12 +72,12 @@ fn seeds_pass_when_peers_see_a_process_end() {
 
 #[test]
 fn seeds_pass_in_a_network_that_has_yet_to_be_switched() {
-    pass(500..540, &Focus { format: Some(Format::FIRST), ..Focus::default() });
+    pass(500..540, &Focus { format: Some(Format::OLDEST_RUN), ..Focus::default() });
 }
 
 #[test]
 fn seeds_pass_while_their_history_moves() {
-    for (seeds, format) in [(540..572, None), (572..580, Some(Format::FIRST))] {
+    for (seeds, format) in [(540..572, None), (572..580, Some(Format::OLDEST_RUN))] {
         pass(seeds, &Focus { keep_bytes: Some(1000), format, ..Focus::default() });
     }
 }
@@ -96,7 +96,7 @@ fn no_fault_of_the_store_keeps_an_outage_a_retention_an_override_or_a_restore_fr
     for fault in ["down", "hung", "emptied", "rotten"] {
         for beside in [
             "--long-outage",
-            "--long-outage --format 9",
+            "--long-outage --format 10",
             "--long-outage --retention-s 4",
             "--changes override,override",
             "--changes override,restore",
@@ -198,7 +198,7 @@ fn overrides_lose_only_listed_singles_while_archives_fail_and_are_replaced() {
         focus_of("--changes override,replace-archive,override --archive-faults-percent 40".split(' '));
     pass(0..40, &focus);
     // With tails, an override alone loses none.
-    let focus = Focus { format: Some(Format::FIRST), ..focus };
+    let focus = Focus { damaged_tails: true, ..focus };
     pass_and_reach(40, &focus, |tally| lacking(&[Reason::Lost], &[], &tally.failures));
 }
 

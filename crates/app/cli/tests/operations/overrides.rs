@@ -1,13 +1,17 @@
 //! `superbuilder admin override`, also when it is cut short or its chosen replica fails.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sb_client::api;
+use sb_group::SignedMark;
 use sb_node::admin::{NodeStatus, Operation, RecoveryStatus};
-use sb_node::{NetworkFile, NodeConfig, OperatorFolder, Peers, Switches};
-use sb_protocol::{BundleId, Failure, NodeId, Reason, Status};
+use sb_node::{NetworkFile, NodeConfig, Peers, Switches};
+use sb_protocol::{BundleId, Failure, Name, NodeId, Reason, Status, wire};
+use sb_replica::{Payload, Stretch, record};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
@@ -134,33 +138,38 @@ async fn a_single_that_the_archives_never_got_comes_back_from_the_gateways() {
     fleet.assert_applied(single).await;
 }
 
-/// A network of format 9, whose gateways keep only notes.
-async fn found_unswitched() -> Fleet {
-    let mut fleet = lay_out(Fleet::describe(5, PLACEMENT).with_archives_apart(), 3).await;
-    let (operator, mut file) = (OperatorFolder::open(&fleet.path("operator")).unwrap(), fleet.file());
-    let (switched, estate) = (file.revision().digest.to_string(), operator.path().join("deployment.toml"));
-    file.format = None;
-    operator.seal(&mut file).unwrap();
-    let issued = fs::read_to_string(&estate).unwrap().replace(&switched, &file.revision().digest.to_string());
-    fs::write(estate, issued).unwrap();
-    ["network.toml", "network.saved.toml"]
-        .iter()
-        .for_each(|it| file.save(&operator.path().join(it)).unwrap());
-    for host in (0..5).chain(ARCHIVE_HOSTS) {
-        file.save(&fleet.path(&format!("hosts/h{host}/network.toml"))).unwrap();
-        fleet.start(host, "--found");
+/// Changes every command in the tails on the gateways' disks, and leaves their notes. No ledger may be adding to them.
+fn damage_tails(fleet: &Fleet) {
+    for gateway in fleet.file().group(NodeId::GATEWAYS) {
+        for file in fs::read_dir(fleet.path_of(gateway, "data")).unwrap().map(Result::unwrap) {
+            let name = file.file_name().into_string().unwrap();
+            let Some(salt) = name.strip_prefix("notes-").and_then(|it| it.parse().ok()) else { continue };
+            let (sound, mut damaged) = (fs::read(file.path()).unwrap(), Vec::new());
+            for (ledger, mark, mut body) in record::scan::<(Name, SignedMark, Bytes)>(&sound, salt).flatten()
+            {
+                if let Ok((0, mut stretch)) = wire::decode::<(u8, Stretch)>(&body) {
+                    for entry in &mut stretch.entries {
+                        if let Payload::Command(command) = &mut entry.payload {
+                            *command = vec![0; command.len()].into();
+                        }
+                    }
+                    body = wire::encode(&(0u8, stretch)).into();
+                }
+                record::append(&mut damaged, salt, &(ledger, mark, body));
+            }
+            File::options().write(true).open(file.path()).unwrap().write_all(&damaged).unwrap();
+        }
     }
-    fleet.all_is_well().await;
-    fleet
 }
 
 #[tokio::test]
 async fn a_single_that_the_archives_never_got_is_listed_and_given_up_only_with_consent() {
-    let mut fleet = found_unswitched().await;
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     let kept = fleet.pay(true).await;
     fleet.stop_all(ARCHIVE_HOSTS).await;
     let lost = fleet.pay(false).await;
     wipe_payments(&mut fleet).await;
+    damage_tails(&fleet);
     boot(&mut fleet, ARCHIVE_HOSTS);
     let before = fleet.file();
 
@@ -281,10 +290,11 @@ async fn the_override_that_status_names_needs_no_consent_if_the_gateways_have_ru
 
 #[tokio::test]
 async fn no_single_is_given_up_while_a_replica_that_has_it_answers() {
-    let mut fleet = found_unswitched().await;
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     fleet.stop_all(ARCHIVE_HOSTS.into_iter().chain([0])).await;
     let single = fleet.pay(false).await;
     fleet.stop_all([1, 3]).await;
+    damage_tails(&fleet);
     boot(&mut fleet, ARCHIVE_HOSTS.into_iter().chain([0, 1]));
     fleet.until_loaded(AHEAD).await;
 
@@ -358,21 +368,31 @@ async fn cut_an_override_short() -> (Fleet, BundleId) {
     (fleet, single)
 }
 
-/// As [`begin_an_override`] with the command of 0.2.0, whose recovery goes on by itself.
-async fn begin_a_lasting_override() -> (Fleet, BundleId) {
-    let (fleet, single) = begin_an_override().await;
-    fleet.admin().operate(BEHIND, Operation::Override).await.unwrap();
-    (fleet, single)
+/// Does a command's work on [`BEHIND`] alone, up to its confirmation, and tells the operator's folder nothing.
+async fn prepare_and_confirm(fleet: &Fleet) {
+    let admin = fleet.admin();
+    eventually("it begins", async || admin.operate(BEHIND, Operation::PrepareOverride).await.ok()).await;
+    eventually("it is prepared", async || {
+        admin.operate(BEHIND, Operation::RenewOverride).await.unwrap();
+        let recovery = admin.status(BEHIND).await.unwrap().role.recovery;
+        (recovery == Some(RecoveryStatus::Prepared)).then_some(())
+    })
+    .await;
+    admin.operate(BEHIND, Operation::ConfirmOverride).await.unwrap();
 }
 
-/// The same, but the replica fences the archives, and dies of a full disk. Its host is then stopped.
+/// As [`begin_an_override`], but the replica fences the archives, and dies of a full disk. Its host is then stopped.
 async fn override_on_a_failing_disk() -> (Fleet, BundleId) {
-    let (mut fleet, single) = begin_a_lasting_override().await;
+    let (mut fleet, single) = begin_an_override().await;
     let (admin, full) = (fleet.admin(), Switches { full_disk: true, ..Switches::default() });
     let run = admin.status(BEHIND).await.unwrap().run;
     admin.switch(BEHIND, full).await.unwrap();
     boot(&mut fleet, ARCHIVE_HOSTS);
     eventually("it has died", async || {
+        if admin.status(BEHIND).await.is_ok_and(|it| it.run == run) {
+            let _may_have_died = admin.operate(BEHIND, Operation::PrepareOverride).await;
+            let _may_be_unprepared = admin.operate(BEHIND, Operation::ConfirmOverride).await;
+        }
         (!admin.status(BEHIND).await.is_ok_and(|it| it.run == run)).then_some(())
     })
     .await;
@@ -382,8 +402,9 @@ async fn override_on_a_failing_disk() -> (Fleet, BundleId) {
 
 /// The same, but the replica goes on alone, with no command left to revoke the others.
 async fn carry_an_override_out() -> (Fleet, BundleId) {
-    let (mut fleet, single) = begin_a_lasting_override().await;
+    let (mut fleet, single) = begin_an_override().await;
     boot(&mut fleet, ARCHIVE_HOSTS);
+    prepare_and_confirm(&fleet).await;
     fleet.leader(PAYMENTS).await;
     (fleet, single)
 }
@@ -554,7 +575,7 @@ async fn a_survivor_that_loses_its_disk_before_the_others_are_revoked_loses_noth
 async fn no_replica_is_revoked_on_the_word_of_a_peer_that_the_operator_did_not_choose() {
     let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
     fleet.stop_all([1, 3]).await;
-    eventually("it begins", async || fleet.admin().operate(BEHIND, Operation::Override).await.ok()).await;
+    prepare_and_confirm(&fleet).await;
     eventually("it serves alone", async || (ready(&fleet, PAYMENTS).await == 1).then_some(())).await;
 
     let refusal = fleet.run_admin(&format!("override {AHEAD}")).await.unwrap_err();

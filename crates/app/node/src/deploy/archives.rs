@@ -10,9 +10,6 @@ use super::{Deployment, ROUND_PATIENCE, Shape, ask, persist, placement};
 use crate::NetworkFile;
 use crate::admin::{Admin, NodeStatus, Operation, Protection};
 
-/// Programs that have this format can be told that a group is new.
-const WELCOME_FROM_FORMAT: u16 = 10;
-
 /// Gives the archives of `group` a checkpoint if they need one, and waits until they keep up with its log.
 pub async fn seed(admin: &Admin, file: &NetworkFile, group: Name, patience: Duration) -> Result<()> {
     ensure!(file.network.members(group).is_some(), "there is no ledger or builder group {group}");
@@ -151,10 +148,6 @@ impl Deployment {
     /// An archive cannot tell a new group from one whose log it has lost, so it waits for all the other archives.
     /// Its own network file may be old. Only the operator's shows that the group is still being added.
     pub(super) async fn welcome_new_groups(&self, admin: &Admin) {
-        // An older program takes no welcome, and could not copy the log of a lone archive that had taken one.
-        if self.answers.iter().any(|it| it.role.archive.is_some() && it.newest_format < WELCOME_FROM_FORMAT) {
-            return;
-        }
         for &group in &self.file.founding {
             let waiting = self.answers.iter().filter_map(|status| {
                 let archive = status.role.archive.as_ref()?;

@@ -15,9 +15,6 @@ use super::{Deployment, ELECTION_PATIENCE, POLL};
 use crate::admin::Admin;
 use crate::files::InFile;
 
-/// From this format on, the network file can give a ledger other rights than the genesis does.
-const OWN_AUTHORITY_FROM_FORMAT: u16 = 10;
-
 /// What the ledgers that answer say.
 #[derive(Default)]
 struct Rights {
@@ -73,20 +70,7 @@ impl Deployment {
         if is_partial {
             revoked.extend(&genesis.creators);
         }
-        if self.file.format_number() >= OWN_AUTHORITY_FROM_FORMAT {
-            self.file.authorities.insert(name, Authority { issuer, revoked: Vec::from_iter(revoked) });
-        } else {
-            ensure!(
-                issuer == genesis.issuer && revoked.is_empty() || self.is_test_network() && chosen.is_none(),
-                "in this format, {name} would open with the issuer and the creators that `init` was given, which \
-                 {}: first run `superbuilder admin switch-format`",
-                if is_partial {
-                    "a ledger that is down or not upgraded may have changed"
-                } else {
-                    "have changed"
-                }
-            );
-        }
+        self.file.authorities.insert(name, Authority { issuer, revoked: Vec::from_iter(revoked) });
         self.estate.inheritance = Inheritance::of(issuer, issuers, unheard);
         Ok(issuer)
     }

@@ -148,8 +148,7 @@ impl Deployment {
         let stopped = ledgers
             .filter(|it| !self.file.founding.contains(it))
             .find(|&it| !self.has_majority(it, None) || is_overridden(it));
-        // Gateways keep no tails until the switch of format.
-        match stopped.filter(|_| answer.map_or(!self.may_go_back(), has_notes)) {
+        match stopped.filter(|_| answer.is_none_or(has_notes)) {
             Some(ledger) => bail!(
                 "{old} may have the last copy of singles of {ledger}, which does not serve: first {}",
                 self.way_on(ledger)

@@ -5,6 +5,7 @@ use sb_protocol::format::Format;
 use sb_protocol::{Name, NodeId};
 
 use super::Deployment;
+use crate::OperatorFolder;
 
 impl Deployment {
     /// Names this program's newest format in the next revision, for [`Deployment::finish`]. Every node must run a
@@ -50,15 +51,35 @@ impl Deployment {
         if let Some(group) = self.file.groups().find(is_frail) {
             bail!("most nodes of {group} must be ready for a switch");
         }
-        self.file.format = self.operator.switch_to_newest_format()?;
+        self.save_switch(mirror)
+    }
+
+    /// The same for a network whose format this program only reads, and whose nodes have all been stopped. It writes
+    /// the new file to the hosts' folders, and each group commits it once it runs again.
+    pub async fn switch_stopped(operator: OperatorFolder, mirror: Option<String>) -> Result<()> {
+        let mut deployment = Self::take_turn(operator)?;
+        deployment.survey().await?;
+        if let Some(running) = deployment.answers.first() {
+            bail!(
+                "{} still runs in format {}: stop every host first, or switch with the release that they run",
+                running.id,
+                running.format
+            );
+        }
+        ensure!(
+            !deployment.estate.is_held_back,
+            "a new group is being added: first run `superbuilder admin finish` with the release that began that"
+        );
+        deployment.save_switch(mirror)
+    }
+
+    fn save_switch(&mut self, mirror: Option<String>) -> Result<()> {
+        self.operator.switch_to_newest_format(&mut self.file)?;
         if mirror.is_some() {
             self.file.history.as_mut().context("this network has no history store to mirror")?.mirror =
                 mirror;
         }
         self.file.check_new_history().map_err(|why| anyhow!("{why}. Give it as `--history-mirror`"))?;
-        if self.operator.is_restored() {
-            self.file.note_restore();
-        }
         self.save_revision()
     }
 }

@@ -200,6 +200,7 @@ impl Deployment {
     /// The deployment that `operator` is the folder of, unless the running nodes have gone beyond it.
     pub async fn open(operator: OperatorFolder) -> Result<Self> {
         let mut deployment = Self::take_turn(operator)?;
+        deployment.file.check_runnable()?;
         deployment.survey().await?;
         let asked = Instant::now();
         while deployment.may_be_electing() && asked.elapsed() < ELECTION_PATIENCE {

@@ -11,7 +11,7 @@ use anyhow::{Result, bail, ensure};
 use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::recovery::{LostSingles, PREPARES_FROM_FORMAT, is_led};
+use super::recovery::{LostSingles, is_led};
 use super::{Deployment, Revision, persist};
 use crate::NetworkFile;
 
@@ -115,13 +115,8 @@ impl Deployment {
             turn.survey().await?;
             return turn.begin_override(request).await.map(|_| false);
         }
-        turn.note_intent(request).is_confirmed = !turn.may_go_back();
+        turn.note_intent(request).is_confirmed = true;
         turn.save_estate().map(|()| true)
-    }
-
-    /// Whether the previous release must still be able to read this folder. It refuses fields that it does not know.
-    pub(super) fn may_go_back(&self) -> bool {
-        self.file.format_number() < PREPARES_FROM_FORMAT
     }
 
     /// Its recovery must go on being renewed while another command has the folder.

@@ -13,8 +13,6 @@ use super::{Deployment, Override, ask, persist};
 use crate::admin::{Admin, NodeStatus, Operation, Standing};
 use crate::files;
 
-/// Programs that have this format can prepare a recovery. Older ones go on by themselves once they have begun.
-pub(super) const PREPARES_FROM_FORMAT: u16 = 10;
 /// A prepared recovery lapses after ten times this.
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 
@@ -102,16 +100,14 @@ impl Deployment {
                     if !self.inform_chosen(request, own.file).await? {
                         return Ok(Some(format!("{chosen} to take the newest network file")));
                     }
-                    let prepares = own.newest_format >= PREPARES_FROM_FORMAT;
-                    if prepares && renewals.is_empty() {
+                    if renewals.is_empty() {
                         renewals.spawn(keep_renewing(self.operator.admin()?, chosen));
                     }
-                    let operation = if prepares { Operation::PrepareOverride } else { Operation::Override };
                     let begin = async {
                         for &lead in forged {
                             admin.operate(chosen, Operation::CallForged(lead)).await?;
                         }
-                        admin.operate(chosen, operation).await
+                        admin.operate(chosen, Operation::PrepareOverride).await
                     };
                     match begin.await {
                         Ok(()) => {

@@ -179,7 +179,7 @@ impl Setup {
         let mut deployment = Deployment::take_turn(operator)?;
         lost_groups.iter().for_each(|&group| deployment.remove_group(group));
         let predecessors = deployment.renumber(addresses)?;
-        deployment.file.note_restore();
+        deployment.operator.note_restore(&mut deployment.file)?;
         deployment.save_revision()?;
         deployment.operator.note_founding(&deployment.file)?;
         let stays = |id| deployment.host_of(id).is_some_and(|host| !addresses.contains_key(&host.name));
@@ -217,7 +217,7 @@ impl Setup {
             operator.provision(&host, &file, id, |config| inherit(config, old, None, true))?;
             hosts.insert(id, host.clone());
         }
-        file.note_restore();
+        operator.note_restore(&mut file)?;
         file.network.revision += 1;
         operator.seal(&mut file)?;
         [operator.network_file(), host.network_file()].iter().try_for_each(|path| file.save(path))?;

@@ -123,7 +123,7 @@ impl Shape {
     /// The first network file of this shape, with no addresses yet.
     pub fn file(&self, operator: &OperatorFolder, genesis: &Genesis) -> Result<NetworkFile> {
         let mut file = NetworkFile::new(self.describe(operator)?, genesis);
-        file.format = operator.switch_to_newest_format()?;
+        operator.switch_to_newest_format(&mut file)?;
         file.archives = self.archives_for(&file.network)?;
         file.history.clone_from(&self.history);
         for LedgerInfo { name, .. } in file.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {

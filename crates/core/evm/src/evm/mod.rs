@@ -13,7 +13,7 @@ pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
 pub use reverts::{MAX_REVERTS, MAX_REVERTS_PER_SENDER, Reverts};
 use sb_eth::{BlockTime, Settings, StepForm, authority};
-use sb_protocol::{Bundle, BundleId, Intact, Name, sabotage::Bug};
+use sb_protocol::{Bundle, BundleId, Intact, Name, format::since, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 pub use singles::Landed;
 
@@ -27,9 +27,6 @@ use crate::{
         transaction::Transaction,
     },
 };
-
-/// From this format on, a gap in nonces has its own reason, access lists cost fuel, and failures cannot take all shared fuel.
-const SECOND_RULES_FROM_FORMAT: u16 = 10;
 
 /// What a ledger's rules depend on.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -54,7 +51,7 @@ pub struct Config {
 impl Config {
     /// Whether its log is of a format that must replay as the first release with EVM ledgers ran it.
     pub(crate) fn has_first_rules(&self) -> bool {
-        self.format < SECOND_RULES_FROM_FORMAT
+        self.format < since::SECOND_EVM_RULES
     }
 
     /// Whether `PREVRANDAO` gives zero, and does not fail. A ledger with blocks from before format 10 may have contracts

@@ -4,8 +4,9 @@
 //! over, the ledger refuses a mint unless the owner is the present issuer, and any change of owner but to that issuer.
 
 use alloy_primitives::{U256, keccak256};
-use sb_contracts::{MINT_FOLLOWS_ISSUER_FROM_FORMAT, MONEY, OWNER_SLOT, SUPPLY_SLOT, code};
+use sb_contracts::{MONEY, OWNER_SLOT, SUPPLY_SLOT, code};
 use sb_eth::authority;
+use sb_protocol::format::since;
 
 use super::state::State;
 use crate::{Config, Key};
@@ -19,7 +20,7 @@ pub(super) const OWNER_AND_ISSUER: [Key; 2] = [OWNER, ISSUER];
 
 /// Whether the run that has just ended has minted that money or changed its owner, on a ledger that has an issuer.
 pub(super) fn has_owner_acted(config: &Config, state: &State) -> bool {
-    config.format >= MINT_FOLLOWS_ISSUER_FROM_FORMAT
+    config.format >= since::MINT_FOLLOWS_ISSUER
         && config.settings.issuer.is_some()
         && [SUPPLY, OWNER].iter().any(|key| state.writes.get(key).is_some())
         && state.settled_account(MONEY).code_hash == keccak256(code::MONEY.runtime())

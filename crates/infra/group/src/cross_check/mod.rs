@@ -24,8 +24,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Call, Message, Request, Response, Trouble};
 
-/// The first format that has these messages.
-pub(crate) const CROSS_CHECKS_FORMAT: u16 = 10;
 /// A question is first sent again after this long and a round trip, and then after twice as long each time.
 const ASK_AGAIN_MS: u64 = 25;
 /// It is given up after this long and two round trips. Its caller waits no longer either.

@@ -12,7 +12,7 @@ use sb_store::{Store, StoreError, reaching};
 use crate::{
     Admitted, Applicant, Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState,
     Route, Rule, SignedMark, Statuses, Trouble, Verdicts,
-    cross_check::{CROSS_CHECKS_FORMAT, CrossChecks},
+    cross_check::CrossChecks,
     history::jobs::HistoryDone,
     leader::{checker::Checkers, saving::Checking},
     overload::reads::DiskReads,
@@ -288,7 +288,7 @@ impl<L: Leader> Context<'_, L> {
     /// something else, that answer is dropped, and the call is served again as `retry`, or else is unavailable.
     pub fn cross_check(&mut self, call: Call, question: Request, found: &Response, retry: Option<Request>) {
         let followers = self.replica.other_voters();
-        if self.host.format() >= CROSS_CHECKS_FORMAT && !followers.is_empty() {
+        if !followers.is_empty() {
             self.resources.responder.await_cross_check(call);
             let read = (self.replica.applied_index(), question, found);
             self.resources.cross_checks.begin(

@@ -11,8 +11,6 @@ use crate::{Command, Context, Leader, Tidy};
 pub(super) const TIDY_OFFSET_MS: u64 = 650;
 /// The most seconds of expiry that one housekeeping closes.
 const MAX_CLOSED_AT_ONCE: usize = 256;
-/// The first format that has [`Command::Untold`].
-pub(super) const HAS_UNTOLD: u16 = 10;
 
 impl<L: Leader> Leadership<L> {
     /// An id is told as *never* only once its second of expiry is closed. A busy group's are closed by the
@@ -44,8 +42,7 @@ impl<L: Leader> Leadership<L> {
             let was_silent = cx.confirmed_index() < mem::replace(&mut self.tidied_index, cx.applied_index());
             let unheard_ms = self.unheard.take_ms(now_ms);
             let untold_ms = if was_silent { ran_ms } else { unlogged_ms + unheard_ms };
-            if untold_ms > 0 && cx.network.retention_s.is_some() && cx.machine().0.format.number >= HAS_UNTOLD
-            {
+            if untold_ms > 0 && cx.network.retention_s.is_some() {
                 cx.propose_any(&Command::Untold(untold_ms));
             }
             cx.propose_any(&Command::Tidy(Tidy { ran_ms, outside_time: cx.outside_time(), changes: 0 }));

@@ -13,11 +13,7 @@ use sb_host::Point;
 use sb_protocol::BundleId;
 use sb_replica::{Barrier, ProposalId};
 
-use self::{
-    housekeeping::{HAS_UNTOLD, TIDY_OFFSET_MS},
-    pulses::NextPulse,
-    saving::Save,
-};
+use self::{housekeeping::TIDY_OFFSET_MS, pulses::NextPulse, saving::Save};
 use crate::{
     BUNDLE_LOG, Call, Context, Leader, Pulse, Request, Response, RoleState, Rule, RuleCounts, Space, Trouble,
     history::room::Lack,
@@ -99,7 +95,7 @@ impl<L: Leader> Leadership<L> {
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
             tidied_ms: cx.host.uptime_ms(),
-            unlogged_ms: if cx.machine().0.format.number >= HAS_UNTOLD { unlogged_ms } else { 0 },
+            unlogged_ms,
             tidied_index: cx.applied_index(),
             to_close: BTreeSet::new(),
             confirmed_pulse: Pulse::default(),

@@ -14,7 +14,6 @@ use crate::{
     Admitted, Applicant, BUNDLE_LOG, Call, Command, Context, Holding, Leader, Response, Rule, Verdicts,
     history::room::Lack,
     overload::admission::{Gathered, Saving, Terms, gather_ms},
-    state::second_check::SECOND_CHECK_FORMAT,
     time::expiry::{SavingLimits, TimeVerdict},
 };
 
@@ -217,7 +216,7 @@ impl<L: Leader> Leadership<L> {
             let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
             bundles.retain(|it| u64::from(it.bundle.id.expiry_s()) <= latest_expiry_s);
             let checked = Vec::from_iter(bundles.iter().map(|it| it.bundle.clone()));
-            let save = if cx.saves_singles() && cx.machine().0.format.number >= SECOND_CHECK_FORMAT {
+            let save = if cx.saves_singles() {
                 let count = self.second_checks.take(&checked, self.flushed_ms);
                 Command::VerifyAndSave(checked, count)
             } else {

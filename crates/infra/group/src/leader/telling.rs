@@ -24,10 +24,9 @@ impl<L: Leader> Leadership<L> {
         let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), cx.doubts(id))).collect();
         ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
-        let can_fail_alone = cx.host.format() >= NoStatus::UNAVAILABLE_FORMAT;
         self.tell(cx, (call, Some(retry)), ids, watch, move |statuses| {
             let alone = |read: Result<_, _>| match read {
-                Err(StoreError::History(_)) if can_fail_alone => Ok(Err(NoStatus::Unavailable)),
+                Err(StoreError::History(_)) => Ok(Err(NoStatus::Unavailable)),
                 read => read.map(Ok),
             };
             let mut statuses = statuses.map(alone).collect::<Result<Vec<_>, _>>()?.into_iter();

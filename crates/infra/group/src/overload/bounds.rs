@@ -63,9 +63,8 @@ impl Request {
                 is_gateway && is_one_batch(bundles) && within_ms.len().max(senders.len()) <= bundles.len()
             }
             Self::Status { ids, .. } => is_gateway && ids.len() <= Self::MAX_IDS,
-            Self::Look { keys, .. } if is_gateway => {
-                are_at_most(keys, MAX_GATEWAY_KEYS) || Bug::LookWithoutBound.is_planted()
-            }
+            Self::Look { .. } if Bug::LookWithoutBound.is_planted() => true,
+            Self::Look { keys, .. } if is_gateway => are_at_most(keys, MAX_GATEWAY_KEYS),
             Self::Look { keys, .. } | Self::Read { keys, .. } => {
                 is_builder && are_at_most(keys, MAX_BUILDER_KEYS)
             }

@@ -15,8 +15,6 @@ use sb_replica::{Continuity, Machine, Replica, archive::Incarnations};
 use super::{Rollback, Scope, start_check::ASK_EVERY_MS, witness::witness_groups};
 use crate::{AWAITED_GAUGE, Acquaintance, Command, Gauge, RoleState, Route, SignedMark, WitnessMessage};
 
-/// The first format whose logs name the archives' incarnations.
-pub(super) const NAMES_ARCHIVES: u16 = 10;
 /// A builder group that has started gives the ledgers that its network file may lack this long to remind it.
 const NEWCOMERS_MS: u64 = 1500;
 
@@ -56,11 +54,10 @@ impl Rollback {
         let (none, is_strict) = (Incarnations::default(), scope.is_builder());
         let named = match scope.replica.machine().map(|(machine, _)| &machine.trusted_archives) {
             Some(named) if *named != none => Some(named),
-            _ if scope.host.format() < NAMES_ARCHIVES => Some(&none),
             named => named.filter(|_| self.lead.is_some() || scope.replica.has_applied_its_log()),
         };
         scope.replica.trust_archives(named.cloned(), is_strict);
-        if scope.replica.awaits_witness() && scope.host.format() >= NAMES_ARCHIVES {
+        if scope.replica.awaits_witness() {
             let (network, now_ms) = (scope.measured.applied_to(scope.network), scope.host.uptime_ms());
             let doubters = self.marking.awaited_keys(&network).map(|(witness, _)| witness).collect();
             let is_seconded =
@@ -70,8 +67,7 @@ impl Rollback {
         }
         let is_unbroken = scope.replica.continuity() == Continuity::Unbroken;
         self.doubt.is_vouched &= !is_unbroken;
-        if self.lead.is_none() || scope.replica.machine().is_none_or(|it| it.0.format.number < NAMES_ARCHIVES)
-        {
+        if self.lead.is_none() || scope.replica.machine().is_none() {
             return (self.doubt.inquiry, self.doubt.proposed) = Default::default();
         }
         let (restarted, mut cleared) =

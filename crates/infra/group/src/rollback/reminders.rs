@@ -10,7 +10,6 @@ use crate::{SignedMark, WitnessMessage};
 
 /// Several fit into the start check of a replica that has started.
 const REMIND_EVERY_MS: u64 = 200;
-const REMINDS_FROM_FORMAT: u16 = 10;
 
 /// Paces one witness's reminders.
 #[derive(Default)]
@@ -27,7 +26,7 @@ impl Reminders {
         marks: impl Iterator<Item = (Name, SignedMark)>,
     ) {
         let now_ms = host.uptime_ms();
-        if host.format() < REMINDS_FROM_FORMAT || now_ms < self.due_ms {
+        if now_ms < self.due_ms {
             return;
         }
         self.due_ms = now_ms + REMIND_EVERY_MS;

@@ -3,7 +3,7 @@
 use sb_protocol::{Name, Network, NodeId, format::since};
 use sb_replica::{Mark, Replica, Standing};
 
-use super::{Rollback, Scope, continuity::NAMES_ARCHIVES, witness};
+use super::{Rollback, Scope, witness};
 use crate::{
     Acquaintance, Command, GroupMachine, Message, RoleState, Route, SignedMark, TimeReading, Witness,
     WitnessMessage,
@@ -139,9 +139,7 @@ impl Rollback {
                 && it.may_be_signed_by(scope.network, asker.group)
         };
         let marks = self.unprotected.get(&asker.group).into_iter().chain(logged).copied();
-        if let Some(signed) = marks.filter(counts).reduce(SignedMark::later)
-            && sb_replica::are_tails_kept(scope.host)
-        {
+        if let Some(signed) = marks.filter(counts).reduce(SignedMark::later) {
             WitnessMessage::Show(signed).send(scope.host, asker);
         }
     }
@@ -186,7 +184,6 @@ fn note_heard<C: RoleState>(scope: &mut Scope<C>, group: Name, signed: SignedMar
 /// Gives its opinion to a ledger's replica that has started, and for which it cannot vouch.
 fn second<C: RoleState>(scope: &mut Scope<C>, asker: NodeId, nonce: Option<u64>, acquaintance: Acquaintance) {
     if let Some(nonce) = nonce.filter(|_| acquaintance != Acquaintance::Doubter)
-        && scope.host.format() >= NAMES_ARCHIVES
         && scope.is_builder()
         && scope.replica.standing() != Standing::Loading
     {

@@ -391,11 +391,6 @@ pub enum NoStatus {
     Unavailable,
 }
 
-impl NoStatus {
-    /// The first format that has [`Self::Unavailable`].
-    pub(crate) const UNAVAILABLE_FORMAT: u16 = 10;
-}
-
 /// Why a request has no answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trouble {

@@ -14,7 +14,7 @@ use crate::{
     Message, PieceId, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, leaves_enough,
     overload::reads::CALLER_ALLOWANCE,
     rollback::signed_mark::{OwnMarks, Tellable},
-    rpc::pieces::{Delivery, PIECES_FORMAT, SHORT_ANSWER_BYTES},
+    rpc::pieces::{Delivery, SHORT_ANSWER_BYTES},
 };
 
 /// How many calls are remembered, to know a message that the network has repeated.
@@ -214,7 +214,7 @@ impl Responder {
         let Some(&Open { notices, .. }) = self.open.get(&call) else { return };
         let mut stamp = self.stamp(call.from, index);
         stamp.notices = notices.unwrap_or(stamp.notices);
-        let can_wait = call.from.is_gateway() && !response.tells_statuses() && host.format() >= PIECES_FORMAT;
+        let can_wait = call.from.is_gateway() && !response.tells_statuses();
         let has_room = !can_wait || self.has_room_for(call.from, &response);
         let response = if has_room { response } else { Response::Trouble(Trouble::Unavailable) };
         let answer = Message::Answer { serial: call.serial, stamp, response };

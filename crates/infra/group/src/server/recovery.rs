@@ -2,7 +2,7 @@
 
 use sb_host::{Done, Host};
 use sb_protocol::NodeId;
-use sb_replica::{Recovery, RecoveryStep, are_tails_kept};
+use sb_replica::{Recovery, RecoveryStep};
 
 use super::Server;
 use crate::{
@@ -90,12 +90,12 @@ impl<L: Leader> Server<L> {
         }
     }
 
-    fn has_tails(&self, host: &dyn Host) -> bool {
-        are_tails_kept(host) && self.newest.network.ledger(self.group).is_some()
+    fn has_tails(&self) -> bool {
+        self.newest.network.ledger(self.group).is_some()
     }
 
     fn collect_tails(&mut self, host: &mut dyn Host) {
-        let recovery = self.replica.recovery().filter(|it| it.step.takes_tails() && self.has_tails(host));
+        let recovery = self.replica.recovery().filter(|it| it.step.takes_tails() && self.has_tails());
         let Some(&Recovery { generation, .. }) = recovery else { return self.tails = None };
         let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
         self.tails.take_if(|it| it.fence.generation != generation);
@@ -136,9 +136,8 @@ impl<L: Leader> Server<L> {
 
     pub(super) fn hear_recovery(&mut self, host: &mut dyn Host, from: NodeId, message: RecoveryMessage) {
         // A gateway's notes are judged by a log that has its tail.
-        let lacks_tail = from.is_gateway()
-            && self.has_tails(host)
-            && !self.tails.as_ref().is_some_and(|it| it.has_read(from));
+        let lacks_tail =
+            from.is_gateway() && self.has_tails() && !self.tails.as_ref().is_some_and(|it| it.has_read(from));
         let is_ready =
             !lacks_tail && self.replica.recovery().is_some_and(|it| it.step == RecoveryStep::Ready);
         if let RecoveryMessage::AskMarks { nonce } = message {

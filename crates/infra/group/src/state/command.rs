@@ -45,19 +45,19 @@ pub enum Command<C> {
     Compressed(bytes::Bytes),
     /// Lets go of some history, which a majority has found in the history store. Its time is not used.
     Moved(Stored),
-    /// From format 10: no new outcome could be told for so many milliseconds of the next [`Command::Tidy`]'s running
+    /// No new outcome could be told for so many milliseconds of the next [`Command::Tidy`]'s running
     /// time. They do not count towards the retention.
     Untold(u64),
     /// The ledger has had another history since this time, which is given up with no complete list. Its own time is not used.
     ForkedAt(u64),
-    /// From format 10: these incarnations of archives have not been rolled back with the group. Its time is not used.
+    /// These incarnations of archives have not been rolled back with the group. Its time is not used.
     TrustArchives(Incarnations),
-    /// From format 10: whoever leads, the role's next paced step comes so many milliseconds after this at the earliest.
+    /// Whoever leads, the role's next paced step comes so many milliseconds after this at the earliest.
     /// That moment may be past.
     Pace(i64),
-    /// From format 10: one of the role's own, from a leader that has heard of this time, which is ahead of the group's.
+    /// One of the role's own, from a leader that has heard of this time, which is ahead of the group's.
     OwnAfter(C, u64),
-    /// From format 10: a [`Command::Save`], of whose first so many bundles every replica checks the signatures and the id
+    /// A [`Command::Save`], of whose first so many bundles every replica checks the signatures and the id
     /// again. One that fails is left out.
     VerifyAndSave(Vec<Arc<CheckedBundle>>, u32),
     /// Keeps these marks of other groups, in place of their earlier ones.

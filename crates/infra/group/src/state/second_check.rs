@@ -9,8 +9,6 @@ use std::sync::Arc;
 
 use sb_protocol::{BundleId, CheckedBundle, Network};
 
-/// The first format that has [`Command::VerifyAndSave`](crate::Command::VerifyAndSave).
-pub(crate) const SECOND_CHECK_FORMAT: u16 = 10;
 /// At about 50 µs a signature, this is a tenth of the thread...
 const SIGNATURES_PER_MS: u64 = 2;
 /// ...and this holds it up for 25 ms.

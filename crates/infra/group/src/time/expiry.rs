@@ -12,9 +12,6 @@ use crate::{
     time::running::{AGREEMENT_MS, CUT_SLACK_MS, TimeBounds},
 };
 
-/// The first format that has [`Command::OwnAfter`].
-const LOGS_PASSED_TIME: u16 = 10;
-
 /// What a sender hears while clocks disagree on whether its transaction has expired. Its odd wait tells it from an overload.
 pub const CLOCKS_DISAGREE: Refusal = Refusal::Overloaded { retry_after_ms: 1001 };
 
@@ -105,7 +102,7 @@ impl<L: Leader> Context<'_, L> {
     pub fn propose_landing(&mut self, command: <L::RoleState as RoleState>::Command) {
         let passed_ms =
             if mem::take(&mut self.resources.clock.has_saved_by_own_time) { 0 } else { self.passed_ms() };
-        let is_behind = passed_ms > self.time_ms() && self.machine().0.format.number >= LOGS_PASSED_TIME;
+        let is_behind = passed_ms > self.time_ms();
         self.propose_any(&if is_behind {
             Command::OwnAfter(command, passed_ms)
         } else {

@@ -12,8 +12,6 @@ use crate::{Command, Context, Leader, OutsideTime, time::running::AGREEMENT_MS};
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
 const MAX_SLOWED_MS: u64 = 400;
-/// The first format that has [`Command::Pace`].
-const LOGS_PACE: u16 = 10;
 
 /// What a leader keeps of the time.
 pub(crate) struct LeaderClock {
@@ -90,9 +88,7 @@ impl<L: Leader> Context<'_, L> {
     /// Tells later leaders of an uptime before which they must not take the role's next paced step. Each replica
     /// keeps that moment by its own uptime, so no step of the time moves it, and an outage counts in full.
     pub fn hand_on_pace(&mut self, not_before_ms: i64) {
-        if self.machine().0.format.number >= LOGS_PACE {
-            self.propose_any(&Command::Pace(not_before_ms - self.host.uptime_ms() as i64));
-        }
+        self.propose_any(&Command::Pace(not_before_ms - self.host.uptime_ms() as i64));
     }
 
     /// The last moment that an earlier lead has [handed on](Self::hand_on_pace), as an uptime of this process.

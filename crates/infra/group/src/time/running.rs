@@ -14,6 +14,7 @@
 use std::collections::VecDeque;
 
 use sb_protocol::BundleId;
+use sb_protocol::format::since;
 use serde::{Deserialize, Serialize};
 
 use crate::OutsideTime;
@@ -36,8 +37,6 @@ const LEAP_PER_LASTED: u64 = 60;
 const DRAINED_AFTER_MS: u64 = 60_000;
 /// How far history has come is noted this many times in one retention, at most.
 const NOTES_PER_RETENTION: u64 = 256;
-/// From this format on, a step forward does not shorten a bundle's life, and witnesses can deny a step.
-const DOUBTS_MORE_FROM_FORMAT: u16 = 10;
 
 /// A leader's housekeeping, about once a second.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -130,7 +129,7 @@ impl RunningTime {
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize, format: u16) -> u64 {
         self.now_ms += tidy.ran_ms;
         self.note_time(time_ms);
-        let doubts_more = format >= DOUBTS_MORE_FROM_FORMAT;
+        let doubts_more = format >= since::DOUBTS_MORE;
         if doubts_more && ids_in_memory < CONVINCING_IDS {
             self.doubt_anew(&tidy.outside_time);
         }
@@ -279,7 +278,7 @@ impl RunningTime {
         // The carried time has the steps that witnesses have borne out.
         let unstepped_ms = self.believed_ms().max(self.carried_ms());
         let unstepped_life_ms = life_ms(unstepped_ms);
-        let may_be_ahead = format >= DOUBTS_MORE_FROM_FORMAT
+        let may_be_ahead = format >= since::DOUBTS_MORE
             && id.single_on().is_none()
             && time_ms > unstepped_ms + BELIEVED_STEP_MS
             && unstepped_life_ms <= self.max_lifetime_ms + BELIEVED_STEP_MS;

@@ -112,7 +112,6 @@ impl Consensus {
     ) -> Result<(), OperationError> {
         let now_ms = host.uptime_ms();
         match operation {
-            Operation::Override => self.order_recovery(None, now_ms),
             Operation::PrepareOverride => self.prepare_recovery(now_ms),
             Operation::RenewOverride => self.renew_recovery(now_ms),
             Operation::ConfirmOverride => self.confirm_recovery(),

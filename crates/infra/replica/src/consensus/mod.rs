@@ -30,7 +30,7 @@ use raft::{
 use sb_host::{Disk, Host, Point};
 use sb_protocol::sabotage::Bug;
 
-pub use self::archiving::{Continuity, Stretch, are_tails_kept};
+pub use self::archiving::{Continuity, Stretch};
 use self::{
     archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
     outbox::Outbox, rejoin::Floor, repair::Repair,
@@ -456,7 +456,7 @@ impl Consensus {
         });
         let needed = checkpoints.min().unwrap_or(u64::MAX);
         let limit = self.local.checkpoint.index().min(self.raft.raft_log.persisted);
-        let archived = if self.archival.end.is_hashed() { self.dispensable_index(host) } else { limit };
+        let archived = if self.archival.end.is_hashed() { self.dispensable_index() } else { limit };
         let log = &mut self.raft.raft_log.store;
         log.compact(needed, limit.min(archived), self.config.retained_log_bytes);
         log.compact(0, limit, self.config.unarchived_log_bytes);

@@ -489,7 +489,7 @@ impl<M: Machine> Replica<M> {
     /// Carries out an operator's command.
     pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
         self.is_stirred = true;
-        if matches!(operation, Operation::Vouch | Operation::Override) && !self.has_started {
+        if matches!(operation, Operation::Vouch | Operation::PrepareOverride) && !self.has_started {
             return Err(OperationError::NoState);
         }
         if operation != Operation::Rebuild {

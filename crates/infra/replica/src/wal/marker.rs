@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The version of the oldest directories that open.
-pub(crate) const FORMAT_8: u16 = 8;
+pub(crate) const FORMAT_8: u16 = sb_protocol::format::Format::OLDEST_READ;
 
 /// The layout of a data directory's files. A later [format](sb_protocol::format) leaves it as it is, since the previous
 /// release must open the directory until the network is switched.

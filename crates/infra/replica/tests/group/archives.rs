@@ -186,12 +186,25 @@ impl World {
     #[track_caller]
     pub(crate) fn begin_recovery(&mut self, number: u16) {
         for _ in 0..100 {
-            if self.operate(number, Operation::Override).is_ok() {
+            if self.operate(number, Operation::PrepareOverride).is_ok() {
                 return;
             }
             self.run(10);
         }
-        self.operate(number, Operation::Override).unwrap();
+        self.operate(number, Operation::PrepareOverride).unwrap();
+    }
+
+    /// Does what a command does for as long as its recovery is under way, and what a role does that has no gateways.
+    pub(crate) fn attend_recoveries(&mut self) {
+        for number in self.numbers() {
+            let Some(step) = self.recovery_step(number).filter(|it| *it != RecoveryStep::Done) else {
+                continue;
+            };
+            let _may_have_ended = self.operate(number, Operation::RenewOverride);
+            if step == RecoveryStep::Collecting {
+                self.replica_mut(number).end_collecting();
+            }
+        }
     }
 
     /// Runs until the recovery is ready or refused.
@@ -208,6 +221,7 @@ impl World {
     /// it keeps.
     #[track_caller]
     pub(crate) fn finish_recovery(&mut self, number: u16) -> u64 {
+        self.operate(number, Operation::ConfirmOverride).unwrap();
         let process = self.nodes[usize::from(number)].process.as_mut().expect("it is running");
         let kept = process.make_history(&mut self.history);
         process.replica.finish_recovery(Vec::new());

@@ -244,8 +244,10 @@ fn a_heard_mark_is_logged_once_before_the_next_command_and_kept_in_checkpoints()
         world.node(0).process.as_mut().unwrap().propose(b"rests on it".to_vec(), 0);
         assert_eq!(world.status(0).last_index, last_index + entries);
     }
+    // A later entry only says where the tail starts.
+    let last_with_mark = world.status(0).last_index;
     world.run(4_000);
-    assert_eq!(world.status(1).checkpoint_index, world.status(1).last_index);
+    assert!(world.status(1).checkpoint_index >= last_with_mark);
     restart_all(&mut world);
     world.run(100);
     assert_eq!(world.replica(1).unwrap().heard_of(heard(7).group), Some(heard(7)));

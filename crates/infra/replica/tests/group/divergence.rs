@@ -108,7 +108,7 @@ fn a_diverged_replica_stays_stopped_until_it_is_rebuilt() {
         correct(&mut world, 1);
         assert_eq!(world.status(1).standing, Standing::Diverged);
         assert!(world.status(1).waiting_for.unwrap().contains("admin rebuild"));
-        assert_eq!(world.operate(1, Operation::Override), Err(OperationError::HasLeader));
+        assert_eq!(world.operate(1, Operation::PrepareOverride), Err(OperationError::HasLeader));
 
         world.operate(1, Operation::Rebuild).unwrap();
         if seed % 2 == 1 {

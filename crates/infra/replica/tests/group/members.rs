@@ -77,7 +77,7 @@ fn changes_that_would_harm_the_group_are_refused() {
         (Operation::RemoveMember(0), Err(OperationError::Leads(0))),
         (Operation::RemoveMember(7), Err(OperationError::NotMember(7))),
         (Operation::RemoveMember(1), Err(OperationError::WouldLoseMajority(1))),
-        (Operation::Override, Err(OperationError::HasLeader)),
+        (Operation::PrepareOverride, Err(OperationError::HasLeader)),
         (Operation::RemoveMember(2), Ok(())),
         (Operation::AddMember(3), Err(OperationError::ChangeUnderWay)),
     ] {

@@ -367,5 +367,5 @@ fn a_group_without_archives_cannot_be_overridden() {
     let mut world = World::running(1, 3);
     (0..2).for_each(|number| world.kill(number));
     world.run(1_000);
-    assert_eq!(world.operate(2, Operation::Override), Err(OperationError::NoArchives));
+    assert_eq!(world.operate(2, Operation::PrepareOverride), Err(OperationError::NoArchives));
 }

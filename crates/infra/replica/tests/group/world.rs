@@ -248,6 +248,7 @@ impl World {
             }
             self.deliver();
             self.offer_load();
+            self.attend_recoveries();
             self.numbers().for_each(|number| self.turn(number));
             ARCHIVES.into_iter().for_each(|number| self.turn_archive(number));
         }

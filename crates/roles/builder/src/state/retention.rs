@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_group::{Change, OpenLinks, Request};
-use sb_protocol::{LinkAt, Name, wire};
+use sb_protocol::{LinkAt, Name, format::since, wire};
 use sb_store::{Found, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -25,9 +25,6 @@ const LINK_COST: usize = 1024;
 const MAX_READ: usize = 32 * LINK_COST;
 /// More links than can be set aside.
 const MAX_RUNS: usize = 2 * MAX_ASIDE / LINK_COST;
-/// From this format on, links are told apart while history moves, and so can be set aside. Before it, a ledger that is
-/// late keeps all later links on the disks.
-const SETS_ASIDE_FOR_MOVES: u16 = 10;
 
 /// By number.
 pub(super) type Aside = Arc<BTreeMap<u64, Arc<Link>>>;
@@ -69,7 +66,7 @@ impl Kept {
 impl BuilderState {
     /// Keeps the open link for a ledger that has just joined it.
     pub(super) fn keep_for(&mut self, change: &Change, ledger: Name, at: LinkAt) {
-        let is_moving = change.has_history_store() && change.format >= SETS_ASIDE_FOR_MOVES;
+        let is_moving = change.has_history_store() && change.format >= since::SETS_ASIDE_FOR_MOVES;
         let most = if change.has_retention() || is_moving { MAX_RUNS } else { 1 };
         let Kept(runs) = self.head.kept.entry(ledger).or_default();
         let (is_full, new) = (runs.len() >= most, Run { last: at.number, height: at.height, checksum: None });

@@ -127,6 +127,11 @@ impl Stage {
         for _ in 0..duration_ms / TICK_MS {
             self.machine.now_ms += TICK_MS;
             self.work();
+            // The retention counts only the time in which a gateway could ask.
+            if self.machine.now_ms % 100 < TICK_MS {
+                let ping = Message::Ping { awaited: Vec::new(), delay_ms: 0, is_served: true };
+                self.deliver(NodeId::gateway(0), &ping);
+            }
             self.exchange();
         }
     }
@@ -366,7 +371,7 @@ fn start_builder(
     min_close_ms: u64,
 ) -> Builder {
     let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
-    let mut file = Configuration::from(network);
+    let mut file = Configuration::from(network).with_format(sb_protocol::format::Format::newest().number);
     if machine.history.is_some() {
         file = file.with_history(HistorySettings { keep_bytes: 0, ..HistorySettings::local() });
     }

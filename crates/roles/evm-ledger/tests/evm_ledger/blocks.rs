@@ -264,7 +264,7 @@ fn a_call_at_an_earlier_block_has_no_randomness_either() {
     let (mut ledger, contract) = with_a_reader_of(0x44);
     ledger.cut(&[]);
     let call = sb_eth::Call { to: Some(contract), ..Default::default() };
-    let answer = ledger.steady.ask_bytes(&Query::Call { call: call.into(), at: At::Number(1) }.encode(10));
+    let answer = ledger.steady.ask_bytes(&Query::Call { call: call.into(), at: At::Number(1) }.encode());
     assert!(format!("{answer:?}").contains("PREVRANDAO"), "{answer:?}");
 }
 

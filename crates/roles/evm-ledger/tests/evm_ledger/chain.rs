@@ -102,7 +102,7 @@ impl Chain {
     /// Makes so many blocks, and says by how many seconds the last one's time is ahead of the group's clocks.
     fn lead_s_after(&mut self, blocks: usize) -> i64 {
         let slot = (0..blocks).fold(0, |_, _| self.slot().slot);
-        let question = Query::BlockHeads { newest: At::Latest, count: 1 }.encode(9);
+        let question = Query::BlockHeads { newest: At::Latest, count: 1 }.encode();
         let bytes = match self.machine.core.engine().query(&self.store, &question, u64::MAX).reply {
             Reply::Now(bytes) => bytes,
             Reply::FromDisk(read) => read().unwrap(),

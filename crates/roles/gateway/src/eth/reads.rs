@@ -12,10 +12,7 @@ use sb_eth::{
 };
 use sb_group::{Request, Response};
 use sb_host::Host;
-use sb_protocol::{
-    format::{Format, since},
-    wire,
-};
+use sb_protocol::{format::since, wire};
 
 use super::{Chain, done, logs, views};
 use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
@@ -136,9 +133,6 @@ impl Chain {
     /// transaction, and take the first one's receipt for the second's.
     fn free_nonce(self, account: Address, is_pending: bool, show: impl Show) -> Plan {
         let settled = Query::Nonce { account, at: At::Latest };
-        if self.format < Query::ADDITIONS_FORMAT {
-            return self.read(settled, show);
-        }
         let request = self.request(&Query::FreeNonce { account, is_pending });
         self.ask_again(request, self.attempts(), move |heard| match heard {
             // Its transactions are held up, and the settled nonce is still the true answer for `latest`.
@@ -160,7 +154,7 @@ impl Chain {
 
     pub(super) fn request(self, query: &Query) -> Request {
         let cost = if self.is_read_at_length { Request::LONG_READ_COST } else { cost_of(query) };
-        Request::Query { question: query.encode(self.format).into(), cost }
+        Request::Query { question: query.encode().into(), cost }
     }
 
     /// A read whose result is `null` if there is no such thing.
@@ -209,9 +203,8 @@ impl Chain {
     }
 }
 
-/// For a query that is the same in every format.
 pub(crate) fn request(query: &Query) -> Request {
-    Request::Query { question: query.encode(Format::FIRST).into(), cost: cost_of(query) }
+    Request::Query { question: query.encode().into(), cost: cost_of(query) }
 }
 
 /// As [`Request::read_cost`] counts, where a key in memory is 1.

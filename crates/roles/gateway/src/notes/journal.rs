@@ -9,7 +9,6 @@ use std::{
 use sb_group::{KeptTail, SignedMark};
 use sb_host::{Disk, Fatal, Host, Lane};
 use sb_protocol::{Name, NodeId};
-use sb_replica::are_tails_kept;
 
 use super::format::{Extent, Inventory, Record, Summary};
 use crate::{GatewayConfig, gateway::Finished};
@@ -18,8 +17,6 @@ use crate::{GatewayConfig, gateway::Finished};
 const SEGMENT_BYTES: u64 = 1 << 20;
 /// It is also closed when it has the marks of so many leads, which are kept in memory.
 const SEGMENT_LEADS: usize = 1024;
-/// In format 9, the oldest is dropped beyond so many, and a recovery that lacks what it covers calls its list incomplete.
-const MAX_SEGMENTS_OF_NOTES: usize = 1024;
 /// See [`Journal::is_behind`].
 const MAX_GATHERED_BYTES: u64 = 8 << 20;
 /// So many are looked at, and perhaps removed, at a time. A long tail must hold up neither the thread nor the next write.
@@ -237,15 +234,6 @@ impl Journal {
         });
     }
 
-    fn drop_oldest(&mut self) {
-        let Some(oldest) = self.segments.pop_front() else { return };
-        for ((ledger, _), mark) in oldest.marks {
-            self.change_summary().complete_after.entry(ledger).and_modify(|it| *it = it.later(mark));
-        }
-        self.bytes -= oldest.extent.bytes;
-        self.dropped.push(oldest.extent);
-    }
-
     /// Begins a write, if there is anything to write and the last one is over.
     pub(super) fn advance(&mut self, host: &mut dyn Host) {
         if self.begun > self.durable || self.covering_write() == self.begun && self.dropped.is_empty() {
@@ -253,16 +241,12 @@ impl Journal {
         }
         self.begun += 1;
         let changes_files = !self.dropped.is_empty() || !self.gathered.is_empty() && !self.has_open_segment();
-        self.has_new_summary |= are_tails_kept(host) && (self.summary.inventory.is_none() || changes_files);
+        self.has_new_summary |= self.summary.inventory.is_none() || changes_files;
         if self.has_new_summary {
             let sizes = self.segments.iter().map(|it| (it.extent.number, it.durable_bytes));
-            self.summary.inventory =
-                are_tails_kept(host).then(|| Inventory { sizes: sizes.collect(), next: self.open_number });
+            self.summary.inventory = Some(Inventory { sizes: sizes.collect(), next: self.open_number });
         }
         let appended = (!self.gathered.is_empty()).then(|| self.take_gathered());
-        if self.segments.len() > MAX_SEGMENTS_OF_NOTES && !are_tails_kept(host) {
-            self.drop_oldest();
-        }
         let summary = mem::take(&mut self.has_new_summary).then(|| self.summary.clone());
         let (disk, dropped) = (self.disk.clone(), mem::take(&mut self.dropped));
         // The summary goes first, since it may admit that a segment is missing.

@@ -5,7 +5,7 @@
 //! ledger then loses its disks, its recovery [collects](collection) the tails, and loses nothing.
 //!
 //! A *note* of what was told follows the tail. By the notes a recovery lists what no tail can bring back: the singles of
-//! format 9, which has no tails, and those of a ledger that has since gone on from old disks.
+//! a tail that is damaged, those from before format 10, and those of a ledger that has since gone on from old disks.
 //! Both are dropped once the archives have caught up. While they keep up, nothing is written.
 
 mod collection;
@@ -34,7 +34,6 @@ use room::Limits;
 use sb_group::{CallEvent, Message, Note, Route, SignedMark, TailAnswer, Witness, WitnessMessage};
 use sb_host::{Disk, Fatal, Host, Room};
 use sb_protocol::{Name, Network, sabotage::Bug};
-use sb_replica::are_tails_kept;
 use tail::Tail;
 
 use crate::{GatewayConfig, gateway::Purpose};
@@ -164,7 +163,7 @@ impl Notes {
         if is_fenced(&self.journal, group, generation) {
             return false;
         }
-        if let Some(mark) = unprotected.filter(|_| are_tails_kept(host) && network.ledger(group).is_some()) {
+        if let Some(mark) = unprotected.filter(|_| network.ledger(group).is_some()) {
             let tail = self.tails.entry(group).or_default();
             if !self.running_since.contains_key(&group) {
                 tail.lag = Lag::UNKNOWN;
@@ -211,7 +210,7 @@ impl Notes {
         else {
             return Some(event);
         };
-        let write = self.note_if_covered(host, group, &event);
+        let write = self.note_if_covered(group, &event);
         if write.is_some_and(|it| self.journal.is_durable(it)) && !self.held.contains_key(&group) {
             return Some(event);
         }
@@ -220,17 +219,11 @@ impl Notes {
     }
 
     /// Returns the write after which `event` may be told, unless it must first wait for the tail.
-    fn note_if_covered(
-        &mut self,
-        host: &dyn Host,
-        ledger: Name,
-        event: &CallEvent<Purpose>,
-    ) -> Option<WriteNumber> {
+    fn note_if_covered(&mut self, ledger: Name, event: &CallEvent<Purpose>) -> Option<WriteNumber> {
         let Some(mark) = unprotected_mark(event).filter(|_| !Bug::PassWithoutNote.is_planted()) else {
             return Some(0);
         };
-        let may_be_told =
-            !self.is_fenced(ledger, &mark) && (!are_tails_kept(host) || self.covers(ledger, &mark));
+        let may_be_told = !self.is_fenced(ledger, &mark) && self.covers(ledger, &mark);
         may_be_told.then(|| self.note(ledger, &Note { mark, singles: singles::told_by(event) }))
     }
 
@@ -282,7 +275,7 @@ impl Notes {
         let (mut all_held, mut released) = (std::mem::take(&mut self.held), Vec::new());
         all_held.retain(|&group, held| {
             for waiting in held.iter_mut().filter(|it| it.write.is_none()) {
-                waiting.write = self.note_if_covered(host, group, &waiting.event);
+                waiting.write = self.note_if_covered(group, &waiting.event);
             }
             let is_durable = |it: &Held| it.write.is_some_and(|write| self.journal.is_durable(write));
             let is_due = |it: &mut Held| is_durable(it) || host.uptime_ms() >= it.since_ms + MAX_HELD_MS;

@@ -106,7 +106,7 @@ impl Scene {
     fn respond(&mut self, response: impl Fn(Query) -> Option<Response>) {
         for asked in self.stage.all_asked(MONEY) {
             let Request::Query { question, .. } = &asked.request else { panic!("{:?}", asked.request) };
-            if let Some(response) = response(wire::decode(question).unwrap()) {
+            if let Some(response) = response(Query::decode(question).unwrap()) {
                 self.stage.respond(&asked, response);
             }
         }

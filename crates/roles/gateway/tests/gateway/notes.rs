@@ -6,7 +6,7 @@ use sb_group::{
     TailAnswer, TailQuestion, WitnessMessage,
 };
 use sb_host::{Disk, Room};
-use sb_protocol::{GroupKey, format::Format, wire};
+use sb_protocol::{GroupKey, wire};
 use sb_replica::{
     Entry, Mark, Payload, Stretch,
     probe::{Position, Progress},
@@ -34,6 +34,7 @@ fn unprotected(index: u64) -> SignedMark {
 /// The ledger's archives have stopped at entry 10, and it has come to entry 20.
 fn without_archives() -> Stage {
     let mut stage = Stage::new();
+    stage.gives_tails = true;
     stage.say(MONEY, &Message::WitnessMessage(WitnessMessage::Keep { signed: archived(10), replaces: None }));
     stage.stamp(MONEY).mark = Some(unprotected(20));
     stage
@@ -215,7 +216,7 @@ fn an_emptied_gateway_answers_only_for_what_the_ledger_has_done_since() {
     let mut stage = without_archives();
     save(&mut stage, 1);
     stage.disk.wipe();
-    stage.stamp(MONEY).mark = Some(archived(10));
+    (stage.stamp(MONEY).mark, stage.gives_tails) = (Some(archived(10)), false);
     stage.restart();
     stage.say(
         MONEY,
@@ -230,9 +231,10 @@ fn another_gateways_directory_is_refused() {
     assert!(refusal.contains("belongs to gateway/0"), "{refusal}");
 }
 
+/// The test itself gives the tail.
 fn with_tails() -> Stage {
     let mut stage = without_archives();
-    stage.host.format = Format::newest().number;
+    stage.gives_tails = false;
     stage
 }
 

@@ -12,12 +12,14 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, GatewayStatus, Origin, Output};
+use sb_group::TailAnswer;
 use sb_group::{Message, Pulse, Request, Response, Stamp};
 use sb_host::{Channel, Fatal, MemoryDisk, MemoryHost, Process};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
     Signature, SignedBundle, Status, Step, WaitingFor, action::kind, wire,
 };
+use sb_replica::{Entry, Payload, Stretch};
 
 pub(crate) const MONEY: Name = Name::new("payments-0");
 pub(crate) const TICKETS: Name = Name::new("ticketing-0");
@@ -120,6 +122,8 @@ pub(crate) struct Stage {
     pub(crate) disk: Arc<MemoryDisk>,
     /// While set, no job ends.
     pub(crate) is_disk_hung: bool,
+    /// Whether a leader gives its tail at once. Otherwise the question is left in the testimony.
+    pub(crate) gives_tails: bool,
     /// What it has said as a witness, or to a recovery.
     pub(crate) testimony: Vec<Message>,
     wake_ms: u64,
@@ -169,6 +173,7 @@ impl Stage {
             config,
             disk,
             is_disk_hung: false,
+            gives_tails: false,
             testimony: Vec::new(),
             wake_ms: 0,
             leaders,
@@ -419,9 +424,18 @@ impl Stage {
     }
 
     fn arrive(&mut self, NodeId { group, number }: NodeId, bytes: &[u8]) {
-        let leader = self.leader(group);
+        let (gives_tails, leader) = (self.gives_tails, self.leader(group));
         match wire::decode(bytes).unwrap() {
             Message::Time { .. } => {}
+            Message::WantTail(question) if gives_tails && leader.is_up => {
+                let mark = self.stamp(group).mark.expect("it has told one");
+                let entry = Entry { position: mark.position(), previous_term: 0, payload: Payload::Blank };
+                let stretch = Stretch { entries: vec![entry], end: None };
+                self.deliver(
+                    group,
+                    &Message::Tail(Box::new(TailAnswer { question: *question, mark, stretch })),
+                );
+            }
             message @ (Message::WitnessMessage(_) | Message::Recovery(_) | Message::WantTail(_)) => {
                 self.testimony.push(message)
             }

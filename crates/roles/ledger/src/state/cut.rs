@@ -8,12 +8,6 @@ use sb_protocol::{Base, Decision, Failure, GrowingRoot, Reason, Status, format::
 use super::{LedgerState, Unsealed, owed::Filled};
 use crate::engine::{Cut, Landing, Single};
 
-/// From this format on, a block lists its singles in the order in which they ran. Before, it was that of their arrival.
-const SINGLES_AS_THEY_RAN_FROM_FORMAT: u16 = 10;
-
-/// From this format on, the time that contracts see does not follow a step of the clocks at once.
-const LEAPS_BOUNDED_FROM_FORMAT: u16 = 10;
-
 /// Block time that is this far ahead of its slot asks for the operator's attention.
 const BLOCK_TIME_ALARM_S: u64 = 30;
 
@@ -83,7 +77,7 @@ impl LedgerState {
             });
         }
         let max_landed = (max_singles as usize).saturating_sub(filled.count);
-        let is_bounded = change.format >= LEAPS_BOUNDED_FROM_FORMAT && height > 1;
+        let is_bounded = change.format >= since::LEAPS_BOUNDED && height > 1;
         let max_leap_ms = if is_bounded { change.max_leap_ms(start_ms, self.slot_ms) } else { u64::MAX };
         let block = Cut { height, start_ms, max_leap_ms, max_landed, is_of_format_8: self.needs_upgrade() };
         let mut landings = self.engine.cut(change.store, &due, block).into_iter();
@@ -102,7 +96,7 @@ impl LedgerState {
                 Landing::Waits => drop(self.head.singles.insert(id, single.clone())),
             }
         }
-        if change.format >= SINGLES_AS_THEY_RAN_FROM_FORMAT {
+        if change.format >= since::SINGLES_AS_THEY_RAN {
             ran.sort_unstable_by_key(|&(place, _)| place);
         }
         let mut landed = Vec::from_iter(owed_first.iter().map(|part| &**part));

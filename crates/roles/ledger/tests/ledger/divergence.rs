@@ -38,7 +38,7 @@ fn run(
     odd: u16,
     speak: impl FnMut(u64, &[(u16, Message)]) -> Vec<(NodeId, Message)>,
 ) -> (Vec<(u16, Message)>, Standing) {
-    let mut trio = Trio::start(Format::FIRST, |number, config| {
+    let mut trio = Trio::start(Format::newest().number, |number, config| {
         if number == odd {
             config.rulebook = Rulebook::standard().with(kind::PAYMENTS, Lenient);
         }

@@ -55,7 +55,7 @@ impl Net {
     }
 
     pub(crate) fn start_on(network: Network, rulebook: &Rulebook) -> Self {
-        Self::start_in(Format::FIRST, network, rulebook)
+        Self::start_in(Format::newest().number, network, rulebook)
     }
 
     pub(crate) fn start_in(format: u16, network: Network, rulebook: &Rulebook) -> Self {
@@ -84,6 +84,13 @@ impl Net {
             self.uptime_ms += TICK_MS;
             for node in self.nodes.values_mut() {
                 node.run_at(self.uptime_ms);
+                // The retention counts only the time in which a gateway could ask.
+                if self.uptime_ms.is_multiple_of(PING_MS) {
+                    node.receive(
+                        gateway(),
+                        &Message::Ping { awaited: Vec::new(), delay_ms: 0, is_served: true },
+                    );
+                }
                 if self.builder_pings && self.uptime_ms.is_multiple_of(PING_MS) {
                     node.receive(
                         BUILDER,

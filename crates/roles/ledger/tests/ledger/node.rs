@@ -6,8 +6,8 @@ use std::{
 };
 
 use sb_execution::Rulebook;
-use sb_group::{Configuration, Message, Response, SealCheck, SignedMark, WitnessMessage};
-use sb_host::{Channel, Fatal, Host, Job, Lane, MemoryDisk, MemoryHost, Process, Sent};
+use sb_group::{Configuration, Message, Piece, PieceId, Response, SealCheck, SignedMark, WitnessMessage};
+use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Name, Network, NodeId, format::Format, wire};
 use sb_replica::ReplicaConfig;
@@ -34,11 +34,23 @@ struct Machine {
     /// The mark that its witnesses hold, and their answers that are on the way.
     mark: Option<SignedMark>,
     oaths: VecDeque<(NodeId, WitnessMessage)>,
+    /// The pieces of each long answer so far, and the gateways' receipts that are on the way.
+    pieces: BTreeMap<u64, BTreeMap<u32, Bytes>>,
+    receipts: VecDeque<(NodeId, PieceId)>,
 }
 
 impl Machine {
-    fn hear(&mut self, Sent { to, bytes, .. }: Sent) {
-        match wire::decode(&bytes) {
+    fn hear(&mut self, to: NodeId, bytes: &[u8]) {
+        match wire::decode(bytes) {
+            Ok(Message::Piece(Piece { id, count, bytes })) => {
+                self.receipts.push_back((to, id));
+                let pieces = self.pieces.entry(id.serial).or_default();
+                pieces.insert(id.index, bytes);
+                if pieces.len() == count as usize {
+                    let whole = Vec::from_iter(std::mem::take(pieces).into_values()).concat();
+                    self.hear(to, &whole);
+                }
+            }
             Ok(Message::Answer { serial, stamp, response }) => {
                 self.notices_stamped = stamp.notices;
                 self.answers.insert(serial, response);
@@ -79,7 +91,7 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn found(network: &Arc<Network>, name: Name) -> Self {
-        Self::found_with(network, name, Rulebook::standard(), Format::FIRST)
+        Self::found_with(network, name, Rulebook::standard(), Format::newest().number)
     }
 
     pub(crate) fn found_with(network: &Arc<Network>, name: Name, rulebook: Rulebook, format: u16) -> Self {
@@ -96,7 +108,7 @@ impl Node {
     /// Takes what the ledger has just given its host.
     fn collect(&mut self) {
         let Self { host, machine, .. } = self;
-        host.sent.drain(..).for_each(|sent| machine.hear(sent));
+        host.sent.drain(..).for_each(|Sent { to, bytes, .. }| machine.hear(to, &bytes));
         host.jobs.drain(..).for_each(|(lane, job)| machine.queue(lane, job, host.now_ms));
     }
 
@@ -149,6 +161,9 @@ impl Node {
         while let Some((witness, oath)) = self.machine.oaths.pop_front() {
             self.receive_bytes(witness, wire::encode(&Message::WitnessMessage(oath)));
         }
+        while let Some((gateway, piece)) = self.machine.receipts.pop_front() {
+            self.receive_bytes(gateway, wire::encode(&Message::Received { piece, is_wanted: true }));
+        }
         self.ledger.advance(&mut self.host)?;
         self.collect();
         while let Some(job) = self.machine.jobs.pop_front() {
@@ -190,7 +205,7 @@ fn start(
     let file = Configuration::from(network.clone());
     let config = LedgerConfig {
         replica: replica.clone(),
-        file: if host.format == Format::FIRST { file } else { file.with_format(host.format) },
+        file: file.with_format(host.format),
         seal_check: SealCheck::accept_all(),
         key: key_of(replica.id.group),
         rulebook: rulebook.clone(),

@@ -85,7 +85,10 @@ impl Process for Scribe {
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         while self.0.poll(host)?.is_some() {}
-        self.0.finish_recovery(vec![b"recovered".to_vec()]);
+        let is_ready = self.0.recovery().is_some_and(|it| it.step == RecoveryStep::Ready);
+        if is_ready && self.0.operate(host, Operation::ConfirmOverride).is_ok() {
+            self.0.finish_recovery(vec![b"recovered".to_vec()]);
+        }
         self.0.checkpoint_if_due(host);
         Ok(self.0.wake_at_ms())
     }
@@ -148,7 +151,7 @@ pub(crate) fn live(seed: u64, mut meddle: impl FnMut(&mut World, &Letter)) -> (W
 fn recover(mut world: World, mut meddle: impl FnMut(&mut World, &Letter)) -> bool {
     (0..3).for_each(|number| start(&mut world, number, Arc::new(MemoryDisk::new())));
     let (Scribe(replica), host) = world.node(scribe(0)).expect("it has an empty disk");
-    replica.operate(host, Operation::Override).unwrap();
+    replica.operate(host, Operation::PrepareOverride).unwrap();
     world.run(1_500, &mut meddle);
     let recovery = world.node(scribe(0)).and_then(|(Scribe(replica), _)| replica.recovery());
     recovery.is_some_and(|recovery| recovery.step == RecoveryStep::Done)

@@ -197,8 +197,10 @@ impl LocalNetwork {
         file.nodes.keys().try_for_each(|&id| sb_node::Node::check_upgrade(&site.host().config_file(id)))?;
         let operator = OperatorFolder::open(&site.operator())?;
         // All its nodes are this program, and `admin` cannot change a local network.
-        let newest = operator.switch_to_newest_format()?;
-        file.network.revision += u64::from(std::mem::replace(&mut file.format, newest) != newest);
+        if file.format_number() < sb_protocol::format::Format::newest().number {
+            operator.switch_to_newest_format(&mut file)?;
+            file.network.revision += 1;
+        }
         let ports = site.give_addresses(&operator, &mut file)?;
         Self::start(vec![site.host()], site, file, ports, lock)
     }

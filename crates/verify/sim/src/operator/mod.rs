@@ -2,6 +2,7 @@
 //!
 //! Some nodes miss a change. They keep their old files until the storm is over, and are made to lead meanwhile.
 
+mod command;
 mod overrides;
 mod restores;
 
@@ -14,6 +15,7 @@ use sb_protocol::{
 };
 use sb_replica::Operation;
 
+pub(crate) use self::command::OverrideCommand;
 use self::{
     overrides::{Override, peers},
     restores::Backup,

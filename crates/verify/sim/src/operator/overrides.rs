@@ -2,9 +2,10 @@
 
 use sb_group::RecoveryStatus;
 use sb_host::MemoryDisk;
-use sb_protocol::{Name, NodeId, format::Format};
+use sb_protocol::{Name, NodeId};
 use sb_replica::{Operation, Protection};
 
+use super::OverrideCommand;
 use crate::{Check, archived::Archived, dice::Dice, faults::Faults, world::World};
 
 /// The longest that a group runs without its archives before its machines are lost.
@@ -49,6 +50,7 @@ pub(super) struct Override {
     archived_until_ms: Option<u64>,
     /// Whether the present attempt's loss has been accepted. A list that is lost before that never reaches the log.
     has_consent: bool,
+    command: Option<OverrideCommand>,
     dice: Dice,
 }
 
@@ -65,6 +67,7 @@ impl Override {
             may_have_forked: true,
             archived_until_ms: Some(archived_until_ms),
             has_consent: false,
+            command: None,
             dice: Dice::new(world.plan.seed, "override"),
         }
     }
@@ -92,6 +95,7 @@ impl Override {
             may_have_forked: false,
             archived_until_ms: None,
             has_consent: false,
+            command: None,
             dice,
         }
     }
@@ -107,6 +111,7 @@ impl Override {
         }
         let Some(from_ms) = self.archived_until_ms else { return };
         self.note_list(world, from_ms);
+        self.command.take_if(|command| !command.attend(world));
         if self.interrupted_after_ms.take_if(|after_ms| self.begin_ms + *after_ms <= now_ms).is_some() {
             self.interrupt(world);
         }
@@ -170,7 +175,7 @@ impl Override {
         let status = world.node(chosen).role().filter(|_| world.now_ms >= self.begin_ms)?.status()?;
         let leads_alone = status.replica.leading && status.replica.members.len() == 1;
         match (status.recovery, self.archived_until_ms) {
-            (Some(RecoveryStatus::Working(_)), _) => {}
+            (Some(RecoveryStatus::Working(_) | RecoveryStatus::Prepared), _) => {}
             // Often it first waits for a gateway that is down.
             (Some(RecoveryStatus::NeedsConsent { is_complete, .. }), Some(from_ms)) => {
                 if (is_complete || self.dice.percent(10)) && world.operate(chosen, Operation::AcceptLoss) {
@@ -184,7 +189,7 @@ impl Override {
             }
             (_, Some(from_ms)) if leads_alone => {
                 if status.replica.protection == Protection::Protected {
-                    let has_tails = world.plan.format > Format::FIRST && !self.may_have_forked;
+                    let has_tails = !world.plan.has_damaged_tails && !self.may_have_forked;
                     if world.network.ledger(group).is_some()
                         && !(has_tails && world.given_up.end_lossless_recovery())
                     {
@@ -214,7 +219,8 @@ impl Override {
 
     fn begin(&mut self, world: &mut World, archived: &Archived) {
         self.has_consent = false;
-        if !world.operate(self.chosen, Operation::Override) {
+        self.command = OverrideCommand::begin(world, self.chosen);
+        if self.command.is_none() {
             // It hears a leader.
             self.switch_others_off(world);
         } else if self.archived_until_ms.is_none() {

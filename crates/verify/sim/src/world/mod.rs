@@ -8,6 +8,7 @@ mod node;
 mod restore;
 mod role;
 mod stalls;
+mod tails;
 mod turn;
 
 use std::{
@@ -390,6 +391,9 @@ impl World {
         let (Letter { from, to, channel, .. }, length) = (letter.clone(), letter.bytes.len());
         if length > MAX_MESSAGE_BYTES {
             return self.breach(Check::TooLong, format!("{from} sends {length} bytes to {to}"));
+        }
+        if self.plan.has_damaged_tails && from.is_gateway() {
+            letter.bytes = tails::damage(letter.bytes);
         }
         if let Some(lies) = self.lies.as_mut().filter(|_| channel == Channel::Replication) {
             letter.bytes = lies(from, to, letter.bytes);

@@ -422,8 +422,11 @@ fn a_bundle_that_rests_on_an_unprotected_single_waits_and_lands_after_an_overrid
 
 #[test]
 fn a_bundle_that_rests_on_an_unprotected_single_waits_and_is_not_split_when_that_is_lost() {
-    let mut shop =
-        Shop::open_in(Story::start_unswitched(0, Story::network(&CASH_AND_TICKETS), genesis(2, BALANCE)));
+    let mut shop = Shop::open_in(Story::start_with_damaged_tails(
+        0,
+        Story::network(&CASH_AND_TICKETS),
+        genesis(2, BALANCE),
+    ));
     let (survivor, [gift, id]) = override_while_a_purchase_waits_for_a_gift(&mut shop);
     let (story, buyer) = (&mut shop.story, Story::user(9));
     story.await_recovery(survivor);

@@ -46,10 +46,9 @@ fn wait_through_failovers_ms(seed: u64, failovers: usize) -> u64 {
 }
 
 /// From the election of a successor until a client hears of its single. The leader dies so long after the cut is due.
-fn wait_after_election_ms(seed: u64, dies_after_ms: i64, is_switched: bool) -> u64 {
+fn wait_after_election_ms(seed: u64, dies_after_ms: i64) -> u64 {
     let network = Network { delay_ms: 20, ..Story::network(&CASH_AND_TICKETS) };
-    let start = if is_switched { Story::start } else { Story::start_unswitched };
-    let mut story = start(seed, network, genesis(2, 100));
+    let mut story = Story::start(seed, network, genesis(2, 100));
     story.wait_ms(3000);
     story.wait_until_slot_age(100);
     let single = story.sign_payment(&Story::user(1), 60, &[CASH]);
@@ -68,18 +67,16 @@ fn wait_after_election_ms(seed: u64, dies_after_ms: i64, is_switched: bool) -> u
 /// A round trip opens the lead, one commits the cut and one archives it. Half of one brings the outcome.
 #[test]
 fn a_new_leaders_first_cut_is_told_within_four_and_a_half_round_trips() {
-    let waits_ms = Vec::from_iter((0..5).map(|seed| wait_after_election_ms(seed, -30, true)));
+    let waits_ms = Vec::from_iter((0..5).map(|seed| wait_after_election_ms(seed, -30)));
     assert!(waits_ms.iter().all(|&ms| ms < 180), "{waits_ms:?}");
 }
 
 /// A round trip opens the lead and one archives it. Half of one brings the outcome.
-/// From format 10, a follower first repeats the read of that status, which takes one more.
+/// A follower first repeats the read of that status, which takes one more.
 #[test]
 fn a_cut_that_a_new_leader_finds_is_told_within_three_round_trips_and_its_cross_check() {
-    for (is_switched, bound_ms) in [(false, 120), (true, 160)] {
-        let waits_ms = Vec::from_iter((0..5).map(|seed| wait_after_election_ms(seed, 30, is_switched)));
-        assert!(waits_ms.iter().all(|&ms| ms < bound_ms), "{waits_ms:?}");
-    }
+    let waits_ms = Vec::from_iter((0..5).map(|seed| wait_after_election_ms(seed, 30)));
+    assert!(waits_ms.iter().all(|&ms| ms < 160), "{waits_ms:?}");
 }
 
 // Known issue: many failovers in a row take a single past 2 s.

@@ -9,7 +9,7 @@ use sb_sim::Story;
 use crate::{
     CASH,
     unprotected::{
-        CASH_0, cut_off_from_archives, lose_every_disk, pay, recover_whole, start, start_unswitched,
+        CASH_0, cut_off_from_archives, lose_every_disk, pay, recover_whole, start, start_with_damaged_tails,
         try_recovery,
     },
 };
@@ -61,7 +61,7 @@ fn an_override_waits_for_the_tails_of_running_gateways_though_each_page_takes_se
 
 #[test]
 fn an_override_waits_for_their_notes_likewise() {
-    let mut story = start_unswitched(0);
+    let mut story = start_with_damaged_tails(0);
     cut_off_from_archives(&mut story, CASH);
     fill_log(&mut story);
     lose_every_disk(&mut story, CASH);

@@ -286,11 +286,11 @@ fn a_store_that_hangs_past_every_deadline_raises_an_alarm() {
 }
 
 #[test]
-fn a_builder_group_of_format_9_goes_on_moving_though_every_slot_has_a_link() {
+fn a_builder_group_goes_on_moving_though_every_slot_has_a_link() {
     // It first asks the ledgers what they have settled when the store is named.
     for (delay_ms, slot_age_ms) in [(0, 0), (0, 10), (20, 50), (20, 100), (20, 500)] {
         let network = Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) };
-        let mut story = Story::start_unswitched_with_tiny_files(0, network, genesis(2, 10_000));
+        let mut story = Story::start_with_close(0, network, genesis(2, 10_000), 0);
         story.wait_ms(5000);
         story.wait_until_slot_age(slot_age_ms);
         story.keep_history(KEEP_BYTES);

@@ -106,9 +106,7 @@ fn copies_from_before_a_ledger_was_added_deny_nothing_while_it_is_down() {
     deny_nothing_while_cash_is_down(forget_a_new_ledger());
 }
 
-/// Known issue 2.
 #[test]
-#[should_panic(expected = "her seat is called absent")]
 fn copies_from_before_the_switch_of_format_deny_nothing_while_all_that_know_of_it_are_down() {
     let (mut story, id) = forget_the_switch();
     story.forget_switch();

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use sb_client::api::GetReceipt;
 use sb_protocol::{SignedBundle, Status, Step};
-use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
@@ -88,7 +87,7 @@ fn tell(seed: u64) {
         story.boot(victim);
         if old.is_some() {
             story.wait_ms(3000);
-            story.operate(survivor, Operation::Override);
+            story.try_begin_recovery(survivor);
         }
     }
     story.send_all(&sent);

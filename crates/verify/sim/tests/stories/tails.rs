@@ -599,7 +599,7 @@ fn a_ledger_that_has_forked_doubts_only_the_ids_that_were_alive_since() {
 #[test]
 #[should_panic(expected = "an id from long before the fork is in doubt")]
 fn a_ledger_that_has_forked_doubts_no_earlier_id_though_no_gateway_has_its_tail() {
-    fork_and_doubt(Story::start_unswitched);
+    fork_and_doubt(Story::start_with_damaged_tails);
 }
 
 fn fork_and_doubt(start: fn(u64, Network, Genesis) -> Story) {

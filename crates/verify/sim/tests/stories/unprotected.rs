@@ -31,9 +31,9 @@ pub(crate) fn start(seed: u64) -> Story {
     Story::start(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
 }
 
-/// Its gateways keep only notes.
-pub(crate) fn start_unswitched(seed: u64) -> Story {
-    Story::start_unswitched(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
+/// Only its gateways' notes are of use.
+pub(crate) fn start_with_damaged_tails(seed: u64) -> Story {
+    Story::start_with_damaged_tails(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
 }
 
 pub(crate) fn payment(story: &mut Story, amount: u64) -> SignedBundle {
@@ -96,7 +96,7 @@ pub(crate) fn is_unprotected_mark(message: Option<&Message>) -> bool {
 pub(crate) fn try_recovery(story: &mut Story, id: NodeId) -> RecoveryStatus {
     story.begin_recovery(id);
     story.wait_for("the recovery", |story| {
-        !matches!(story.recovery(id), None | Some(RecoveryStatus::Working(_)))
+        !matches!(story.recovery(id), None | Some(RecoveryStatus::Working(_) | RecoveryStatus::Prepared))
     });
     story.recovery(id).unwrap()
 }
@@ -124,7 +124,7 @@ pub(crate) fn recover_in_doubt(story: &mut Story, id: NodeId) {
 
 #[test]
 fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
-    let mut story = start_unswitched(0);
+    let mut story = start_with_damaged_tails(0);
     let kept = pay(&mut story, 0, 1);
     cut_off_from_archives(&mut story, CASH);
     let first = pay(&mut story, 0, 10);
@@ -156,7 +156,7 @@ fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
 #[test]
 fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
     for is_heard in [true, false] {
-        let mut story = start_unswitched(1);
+        let mut story = start_with_damaged_tails(1);
         story.wait_until_slot_age(100);
         let signed = payment(&mut story, 1);
         let id = story.send(&signed).unwrap();
@@ -179,7 +179,7 @@ fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
 
 #[test]
 fn the_list_is_incomplete_if_only_a_block_has_shown_the_outcome_of_an_archived_single() {
-    let mut story = start_unswitched(9);
+    let mut story = start_with_damaged_tails(9);
     story.wait_until_slot_age(100);
     let signed = payment(&mut story, 1);
     let id = story.send(&signed).unwrap();
@@ -250,7 +250,7 @@ fn a_single_that_old_disks_have_landed_in_another_block_is_listed_with_that_and_
 #[test]
 fn nothing_is_listed_if_the_archives_have_caught_up_or_the_survivor_has_the_log() {
     recover_with_nothing_listed(start);
-    recover_with_nothing_listed(start_unswitched);
+    recover_with_nothing_listed(start_with_damaged_tails);
 }
 
 fn recover_with_nothing_listed(start: fn(u64) -> Story) {
@@ -283,7 +283,7 @@ fn recover_with_nothing_listed(start: fn(u64) -> Story) {
 #[test]
 fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_doubt() {
     recover_without_a_gateways_notes(start);
-    recover_without_a_gateways_notes(start_unswitched);
+    recover_without_a_gateways_notes(start_with_damaged_tails);
 }
 
 fn recover_without_a_gateways_notes(start: fn(u64) -> Story) {
@@ -488,7 +488,7 @@ fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gatewa
     recover_in_doubt(&mut story, CASH_0);
     assert_eq!(story.status(told.id), told.status);
 
-    let (mut story, lost) = put_back_while_the_archives_are_down(start_unswitched(5));
+    let (mut story, lost) = put_back_while_the_archives_are_down(start_with_damaged_tails(5));
     assert_eq!(
         try_recovery(&mut story, CASH_0),
         RecoveryStatus::NeedsConsent { lost: 1, is_complete: false }

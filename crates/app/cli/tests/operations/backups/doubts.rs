@@ -27,16 +27,6 @@ fn save_sealed(fleet: &Fleet, mut file: NetworkFile) {
     }
 }
 
-async fn found_in_format_9() -> Fleet {
-    let mut fleet = Fleet::init(3).await;
-    save_sealed(&fleet, NetworkFile { format: None, ..fleet.file() });
-    // Any change writes that file to the hosts' folders.
-    fleet.run_admin("set-site h0 here").await.unwrap();
-    (0..3).for_each(|host| fleet.start(host, "--found"));
-    fleet.all_is_well().await;
-    fleet
-}
-
 /// Adds a ledger, and restores a backup from before that. Returns a single that had landed on it.
 async fn lose_a_ledger(fleet: &mut Fleet) -> BundleId {
     fleet.run("backup safe").await.unwrap();
@@ -108,29 +98,6 @@ async fn a_surviving_archive_that_missed_a_ledger_restores_the_rest_and_denies_n
     let status = fleet.client().call(api::GetStatus { id: paid }).await.unwrap().status;
     assert!(matches!(status, Status::Applied { .. }), "{status:?}");
     fleet.change("add-ledger payments-1 --kind payments").await;
-    assert_in_doubt(&fleet, told).await;
-}
-
-#[tokio::test]
-async fn a_network_that_is_switched_after_its_restore_denies_no_such_single() {
-    let mut fleet = found_in_format_9().await;
-    let told = lose_a_ledger(&mut fleet).await;
-    fleet.run_admin("switch-format").await.unwrap();
-
-    fleet.change("add-ledger payments-1 --kind payments").await;
-
-    assert_in_doubt(&fleet, told).await;
-}
-
-/// Known issue 78.
-#[tokio::test]
-#[should_panic(expected = "left: Ok(Unknown)")]
-async fn a_network_of_format_9_denies_no_such_single() {
-    let mut fleet = found_in_format_9().await;
-    let told = lose_a_ledger(&mut fleet).await;
-
-    fleet.change("add-ledger payments-1 --kind payments").await;
-
     assert_in_doubt(&fleet, told).await;
 }
 

@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use sb_client::api;
 use sb_protocol::{PartStatus, Wallet};
 
-use super::{HOSTS, Told, send};
+use super::{HOSTS, Told, send, switch_while_stopped};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually, fleet::Fleet};
 
 /// Unpacks a specimen onto the addresses of a new fleet. Its network file has no seal, so it can be moved.
@@ -24,6 +24,7 @@ fn unpack(specimen: &str) -> (Fleet, Told) {
 /// Upgrades the specimen as `CHANGELOG.md` says. Then each group loses every disk, to show that the archives have it all.
 async fn opens_whole_and_gets_archives(specimen: &str) {
     let (mut fleet, mut told) = unpack(specimen);
+    switch_while_stopped(&fleet, "").await;
     (0..HOSTS).for_each(|host| fleet.boot(host, ""));
     for group in [PAYMENTS, TICKETING, BUILDER] {
         fleet.leader(group).await;
@@ -72,6 +73,7 @@ async fn format_8_that_was_once_overridden_opens_whole() {
 #[tokio::test]
 async fn format_8_that_owes_a_lost_part_opens_whole_and_shows_it_until_it_lands() {
     let (mut fleet, told) = unpack("owing");
+    switch_while_stopped(&fleet, "").await;
     (0..HOSTS).for_each(|host| fleet.boot(host, ""));
     fleet.leader(PAYMENTS).await;
     told.answers_stand(&fleet).await;

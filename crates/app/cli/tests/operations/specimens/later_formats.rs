@@ -1,10 +1,12 @@
 //! Networks of 0.2.0 (format 9) and 0.3.0 (format 10). Each has an EVM ledger, archives, a history store and an index.
 
 use std::fs::{self, File};
+use std::time::Duration;
 
+use sb_client::{ApiError, api::GetStatus};
 use sb_protocol::format::Format;
 
-use super::{EVM, HOSTS, Told, assert_answers};
+use super::{EVM, HOSTS, Told, assert_answers, send, switch_while_stopped};
 use crate::backups::{lose_everything, restore_and_start};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually, fleet::Fleet, indexer::Indexer};
 
@@ -27,7 +29,10 @@ impl Specimen {
         Self { fleet: fleet.at_subnet(&told.subnet), told, _turn: turn }
     }
 
-    fn boot(&mut self) {
+    async fn boot(&mut self) {
+        if self.fleet.file().check_runnable().is_err() {
+            switch_while_stopped(&self.fleet, &self.new_mirror()).await;
+        }
         (0..HOSTS).for_each(|host| self.fleet.boot(host, ""));
     }
 
@@ -37,14 +42,18 @@ impl Specimen {
         }
     }
 
+    /// The option that names a mirror of its history store, if it has none.
+    fn new_mirror(&self) -> String {
+        if self.fleet.file().history.unwrap().mirror.is_some() {
+            return String::new();
+        }
+        fs::create_dir_all(self.fleet.path("mirror/history")).unwrap();
+        format!(" --history-mirror {}", self.fleet.path("mirror").display())
+    }
+
     /// Switches it to the newest format, which changes no answer.
     async fn switch(&mut self) {
-        let mut command = "switch-format".to_owned();
-        if self.fleet.file().history.unwrap().mirror.is_none() {
-            fs::create_dir_all(self.fleet.path("mirror/history")).unwrap();
-            command += &format!(" --history-mirror {}", self.fleet.path("mirror").display());
-        }
-        self.fleet.run_admin(&command).await.unwrap();
+        self.fleet.run_admin(&format!("switch-format{}", self.new_mirror())).await.unwrap();
         self.fleet.all_is_well().await;
         self.sells_in_both_moneys().await;
         self.told.still_stands(&self.fleet).await;
@@ -66,7 +75,7 @@ async fn opens_whole(format: u16, name: &str) {
     }
     assert_answers(indexer.url(), specimen.told.indexed.iter().collect(), |answer| &answer["value"]).await;
 
-    specimen.boot();
+    specimen.boot().await;
     specimen.fleet.all_is_well().await;
     specimen.told.still_stands(&specimen.fleet).await;
     specimen.sells_in_both_moneys().await;
@@ -89,7 +98,7 @@ async fn is_recovered_whole(format: u16, name: &str) {
     for id in file.members().into_iter().filter(|&id| file.is_replica(id)) {
         fs::remove_dir_all(specimen.fleet.path_of(id, "data")).unwrap();
     }
-    specimen.boot();
+    specimen.boot().await;
     let fleet = &specimen.fleet;
     let all_answer = async || (fleet.statuses().await.len() == file.members().len()).then_some(());
     eventually("every node answers", all_answer).await;
@@ -114,6 +123,9 @@ async fn is_restored_whole(format: u16, name: &str, number: usize) {
         fs::remove_dir_all(history).and_then(|()| fs::create_dir(history)).unwrap();
     }
     restore_and_start(fleet, &format!("backups --number {number}")).await;
+    let (file, backed_up_in) = (fleet.file(), if name == "switched" && number == 1 { 9 } else { format });
+    let expected = if backed_up_in < Format::OLDEST_RUN { Format::newest().number } else { backed_up_in };
+    assert_eq!((file.format_number(), file.restored), (expected, true));
     specimen.told.answers.truncate(specimen.told.backed_up[number - 1]);
     specimen.sells_in_both_moneys().await;
     specimen.told.answers_stand(&specimen.fleet).await;
@@ -145,6 +157,24 @@ async fn format_9_is_recovered_from_its_archives() {
 #[tokio::test]
 async fn format_9_is_restored_from_its_backup() {
     is_restored_whole(9, "killed", 1).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_9_denies_no_single_of_a_ledger_that_it_never_had() {
+    let mut specimen = Specimen::unpack(9, "killed");
+    specimen.boot().await;
+    let fleet = &mut specimen.fleet;
+    fleet.all_is_well().await;
+    fleet.change("add-ledger payments-1 --kind payments").await;
+    let told = send(fleet, &[&format!("payments-1 issue to={} amount=1", specimen.told.shop)]).await;
+    lose_everything(fleet, 0..HOSTS).await;
+    restore_and_start(fleet, "backups --number 1").await;
+
+    fleet.change("add-ledger payments-1 --kind payments").await;
+
+    let client = fleet.client().with_patience(Duration::from_secs(5));
+    assert_eq!(client.call(GetStatus { id: told }).await.map(|it| it.status), Err(ApiError::InDoubt));
+    specimen.end().await;
 }
 
 #[tokio::test]

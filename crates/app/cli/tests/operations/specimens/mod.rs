@@ -108,6 +108,20 @@ impl Told {
     }
 }
 
+/// Does what an operator does with a stopped network of a format that is only read. No host runs before that.
+async fn switch_while_stopped(fleet: &Fleet, options: &str) {
+    fleet.run("host machine-0 --no-start").await.unwrap();
+    for command in ["host machine-0", "admin finish"] {
+        let refusal = fleet.run(command).await.unwrap_err();
+        assert!(refusal.contains("Stop every host, run `superbuilder admin switch-format`"), "{refusal}");
+    }
+    fleet.run_admin(&format!("switch-format{options}")).await.unwrap();
+    for host in 0..HOSTS {
+        let [from, to] = ["hosts/h", "machine-"].map(|it| fleet.path(&format!("{it}{host}/network.toml")));
+        fs::copy(from, to).unwrap();
+    }
+}
+
 /// Sends `steps` as the buyer, who is also the issuer.
 async fn send(fleet: &Fleet, steps: &[&str]) -> BundleId {
     let mut send = tokio::process::Command::new(&fleet.binary);

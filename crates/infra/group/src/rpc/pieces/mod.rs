@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Response;
 
-/// The first format in which answers are sent in pieces.
-pub(crate) const PIECES_FORMAT: u16 = 10;
 /// An answer of this length is sent whole and at once. A gateway's window of reads bounds how many there are.
 pub(crate) const SHORT_ANSWER_BYTES: usize = 1 << 10;
 const PIECE_BYTES: usize = 32 << 10;

@@ -87,7 +87,6 @@ fn one_groups_unfinished_answers_leave_room_for_anothers() {
 #[test]
 fn a_leader_holds_only_so_many_bytes_for_one_gateway_and_has_room_for_others_and_for_short_blocks() {
     let mut host = MemoryHost::new(0);
-    host.format = PIECES_FORMAT;
     let (mut responder, mut serials) = (Responder::new(&mut host, 0), 0..);
     let mut is_refused = |gateway, bytes| {
         let call = Call { from: NodeId::gateway(gateway), serial: serials.next().unwrap() };

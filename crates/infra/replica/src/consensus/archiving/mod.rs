@@ -21,7 +21,7 @@ use sb_protocol::{ArchiveSet, GroupKey, Name};
 
 pub use self::continuity::Continuity;
 pub(crate) use self::seats::Archives;
-pub use self::tail::{Stretch, are_tails_kept};
+pub use self::tail::Stretch;
 use self::{continuity::Trust, pauses::SteadyLead, protection::Fences, recovery::Attempt, trail::Trail};
 use super::Consensus;
 use crate::{Heard, Recovery, archive::End};

@@ -14,7 +14,7 @@ impl Consensus {
         recovery.ok_or(OperationError::NoRecovery)
     }
 
-    /// One that never lapses needs no confirmation.
+    /// One that only resumes the group has no command. It never lapses, and needs no confirmation.
     pub(in crate::consensus) fn order_recovery(
         &mut self,
         lapses_at_ms: Option<u64>,

@@ -473,7 +473,7 @@ impl Consensus {
         {
             self.attempt().tries = Tries::default();
             self.set_step(RecoveryStep::Collecting);
-            if !self.has_tail(host) {
+            if !self.has_tail() {
                 self.end_collecting();
             }
         } else if self.log().bytes_after(self.local.applied.min(self.durable_index())) < MAX_BACKLOG_BYTES {

@@ -24,7 +24,7 @@ impl Consensus {
 
     pub(super) fn consider_resuming(&mut self, host: &dyn Host) {
         let (now_ms, generation) = (host.uptime_ms(), self.generation());
-        let may_resume = self.archiving.attempt.is_none() && self.has_tail(host) && self.may_resume(now_ms);
+        let may_resume = self.archiving.attempt.is_none() && self.has_tail() && self.may_resume(now_ms);
         let since_ms = self.archiving.resumable_since_ms.or(Some(now_ms)).filter(|_| may_resume);
         self.archiving.resumable_since_ms = since_ms;
         if let Some(attempt) = &self.archiving.attempt {

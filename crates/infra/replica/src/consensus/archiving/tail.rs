@@ -10,13 +10,6 @@ use crate::{
     consensus::{Consensus, MAX_BACKLOG_BYTES},
 };
 
-const TAILS_FROM_FORMAT: u16 = 10;
-
-/// Whether the network's gateways keep tails. Otherwise they keep only notes of what they have told.
-pub fn are_tails_kept(host: &dyn Host) -> bool {
-    host.format() >= TAILS_FROM_FORMAT
-}
-
 /// Consecutive entries of a tail.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
@@ -46,20 +39,20 @@ const LONG_TAIL_BYTES: u64 = 256 << 10;
 const LOG_ARCHIVED_AFTER_MS: u64 = 3000;
 
 impl Consensus {
-    pub(super) fn has_tail(&self, host: &dyn Host) -> bool {
-        self.config.serves_unprotected && are_tails_kept(host)
+    pub(super) fn has_tail(&self) -> bool {
+        self.config.serves_unprotected
     }
 
     /// The index up to which the archives need the log no more, and nor do the gateways. After a restart with no
     /// archives, only the log itself can say where the tail begins.
-    pub(in crate::consensus) fn dispensable_index(&self, host: &dyn Host) -> u64 {
-        self.archived_index().min(if self.has_tail(host) { self.archival.archived } else { u64::MAX })
+    pub(in crate::consensus) fn dispensable_index(&self) -> u64 {
+        self.archived_index().min(if self.has_tail() { self.archival.archived } else { u64::MAX })
     }
 
     pub(super) fn log_start_of_tail(&mut self, host: &dyn Host) {
         let (archived, logged) = (self.archived_index(), self.archival.archived);
         let is_stale = |since_ms| host.uptime_ms() >= since_ms + LOG_ARCHIVED_AFTER_MS;
-        if self.has_tail(host)
+        if self.has_tail()
             && self.opening().is_some()
             && self.archiving.trail.passed_at_ms(logged).is_some_and(is_stale)
             && self.once_archived() < archived

@@ -46,7 +46,7 @@ impl Consensus {
         let (base, kept_bytes) =
             (log.base(), log.bytes_after(0) - log.bytes_after(self.local.checkpoint.index()));
         // It stops short of the bound, or it would fetch again what it has just dropped.
-        let is_wanted = self.has_tail(host)
+        let is_wanted = self.has_tail()
             && self.archival.is_bound
             && self.standing() == Standing::Good
             && base.index > self.start_of_tail()

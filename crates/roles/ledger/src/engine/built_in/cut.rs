@@ -6,14 +6,11 @@ use bytes::Bytes;
 use sb_execution::{
     Effect, Effects, Fates, Halt, Key, Keys, State, Trial, Verdict, run_single_on_keys, size::Room,
 };
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Decision, Failure, Reason, sabotage::Bug};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Decision, Failure, Reason, format::since, sabotage::Bug};
 use sb_store::Store;
 
 use super::{HeldLink, RulesEngine, WARM_BATCH};
 use crate::engine::{Cut, Landing, Single};
-
-/// From this format on, a single with too many fates to try lands if it [has room at worst](Fates::has_room_at_worst).
-const ROOM_AT_WORST_FROM_FORMAT: u16 = 10;
 
 /// What lasts from one single of a cut to the next.
 pub(super) struct Cutting {
@@ -146,7 +143,7 @@ impl RulesEngine {
                 Trial::Always(()) => room.take_anyway(&self.state, &effects),
                 Trial::Depends => return Some(Verdict::Depends(1)),
                 Trial::Undecided
-                    if self.format >= ROOM_AT_WORST_FROM_FORMAT
+                    if self.format >= since::ROOM_AT_WORST
                         && fates().has_room_at_worst(&effects, &self.state) =>
                 {
                     room.take_anyway(&self.state, &effects)
