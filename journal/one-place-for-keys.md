@@ -36,7 +36,7 @@ The traces of seeds 0 to 29 are identical before and after. At first eight diffe
 mark had got another. A mark by a first key now has its old shape too. So the liar never invents a later key, and a story does that instead.
 
 No command changes a key, so `stories/unknown_keys.rs` signs each mark again on its way to a ledger that has been put back. The ledger must neither go on nor stop, and must stop once it sees the true marks.
-Each story has a control: the same marks, claiming the first key, are forgeries, and the ledger goes on.
+Each story has a control: the same marks, claiming the first key, are forgeries, and the ledger goes on. With the objection taken out, the second story fails as *it goes on from old disks*.
 
 ## What a change of keys must still add
 

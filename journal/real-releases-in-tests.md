@@ -37,6 +37,8 @@ A checkout without the commit is told so before any check begins. `LAST_RELEASE`
 
 The made-up format was the only user of `Packing` and `Format::add_to_program`, which are gone, and with them a comparison of a prefix for every message and command.
 
+To see that the check can fail, a build wrote format 11's checkpoint heads in format 10 too. Both tests under load failed: one where the old release takes the data back, and the other where it runs beside the new.
+
 ## What is left
 
 The upgrade check has no faults but restarts and emptied replicas, and its traffic has no override. `checks/independent --next` adds those, but is run by hand.
