@@ -38,6 +38,15 @@ So a report counts only once the same incarnation has answered a later question.
 ## Tests
 
 The stories are in `paused_archives.rs`. `a_link_is_not_decided_again_though_only_one_archive_can_tell_that_it_is_on_a_snapshot` tells the run that defeats the TLS connection, with 18 mixes of clocks and pauses.
+It splits a purchase if the comparison of the clocks is taken out, and it fails too without the check of the leader's own lead.
+No story fails if only the limit of a second's silence is lifted, since such a leader steps down anyway. The limit stays, so that this rule does not rest on that timer.
+
+On real processes, at 400 transactions a second, with a site silent and a ledger down, one archive was paused for 2.5 s:
+
+| | bundles from 2.5 s after the pause, and those before it |
+| --- | --- |
+| before, one run | 514 of 629 were refused, and none landed until the site came back 18 s later |
+| now, two runs | all 629 landed, the slowest in 1.13 s |
 
 ## What is left
 
