@@ -33,10 +33,9 @@ They are ordinary streams, so fetching, pruning, scrubbing and backups needed no
 
 By arithmetic it adds 0.5% to the store, and 120 KB to a manifest for each TB ever written. Its CPU was not measured apart.
 
-## What is left
+## Frames that are older than the hashes
 
-A restore from one surviving archive cannot check history from before the archives were added. Nor can a replica whose every other copy of such a frame is lost.
-`no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes` shows it for an archive, and is expected to fail.
+A restore from one surviving archive could not check history from before the archives were added. Nor could a node whose every other copy of such a frame was lost. A large genesis is such frames in every network.
 
 There are two runs that no node can tell apart. In both, one archive has the last copy of a frame that no hash covers. In one that copy is true, and in the other the group's history was different and the archive has made the frame up.
 Every other disk is the same in both, as far as that frame goes. So a node must take both copies or neither.
@@ -44,4 +43,20 @@ Every other disk is the same in both, as far as that frame goes. So a node must 
 Taking neither [was tried](bugs/07-no-last-copies.patch). The lie is then refused. But `archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_the_hashes` fails: three honest archives with ordinary damage
 stay damaged for good, and the only true copy of released data is never copied again. The next bad disk then loses it. That trades a harm which takes a liar and five lost copies for one which takes only the lost copies, so the patch was not kept.
 
-Two designs were not tried. A group could log hashes of its old frames while several copies remain, which would avoid the two runs. Or an operator's new command could accept a last copy.
+From format 11 the group avoids the two runs: it logs hashes of its old frames while several copies remain.
+
+| option | why not |
+| --- | --- |
+| Each archive hashes the old frames that it has. | It helps no new archive, no replica and no restore. |
+| Each replica hashes them as it applies an entry. | A replica may lack a frame, and applying must not wait for a repair. |
+| The leader logs them on its own word. | One leader with a faulty disk would make the true frames look false, and every later backup would be refused. |
+| **The leader logs them once a majority has the same.** | Chosen. It shares the mover's way of asking. |
+
+They go into one more stream of history, whose note lists the frames that it covers. The tree covers that stream like any other, so fetching, backups and restores needed no change, and replicas' different times of pruning do not matter. A range that is damaged or unconfirmed is passed over, and tried again in the next round.
+By arithmetic it logs 0.5% of the old frames, once, and reads at most 40 MiB a second.
+
+`no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes` and `old_frames_get_hashes_after_the_switch_and_only_on_a_majoritys_word` show it.
+
+## What is left
+
+A last copy is still taken unchecked if its frame never got a hash: before the switch to format 11 and for the minutes after it, or if most replicas had already lost that frame. The two runs above cannot be told apart there.

@@ -42,6 +42,8 @@ pub mod since {
     pub const REVERTS_ARE_FINAL: u16 = 11;
     /// A checkpoint's head begins with the number of its format. See [`wire::versioned`](crate::wire::versioned).
     pub const VERSIONED_HEADS: u16 = 11;
+    /// A group logs hashes of its frames from before it had archives.
+    pub const OLD_FRAME_HASHES: u16 = 11;
     /// A group logs the marks that it has witnessed with all their fields.
     pub const WHOLE_MARKS: u16 = 11;
     /// An archive tells its groups which of its incarnations only a pause has ended.

@@ -4,19 +4,20 @@
 //! to stream `n + 64`, the hashes of that one's frames to stream `n + 128`, and the hashes of its frames are in the
 //! manifest. These are streams like any other: the same on all replicas, and fetched, pruned and mended with the rest.
 //!
-//! Frames from before [`Store::begin_hashing`](crate::Store::begin_hashing) have no hash.
+//! Frames from before [`Store::begin_hashing`](crate::Store::begin_hashing) have no hash until they are [given one](crate::old_hashes).
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use sb_host::Disk;
 
+use crate::old_hashes::{Coverage, OLD_HASHES};
 use crate::{FrameRange, Layout, Manifest, StoreError, StreamId, manifest::StreamSummary, stream::Stream};
 
 /// Structures use the streams below this.
 pub(crate) const STREAMS_PER_LEVEL: u8 = 64;
 const TOP_LEVEL: u8 = 2;
 /// Making two frames with one hash takes 2⁸⁰ tries.
-const HASH_BYTES: usize = 20;
+pub(crate) const HASH_BYTES: usize = 20;
 
 impl StreamId {
     /// 0 for a structure's stream, 1 for that of its hashes, and so on.
@@ -30,7 +31,7 @@ impl StreamId {
     }
 }
 
-fn hash(payload: &[u8]) -> [u8; HASH_BYTES] {
+pub(crate) fn hash(payload: &[u8]) -> [u8; HASH_BYTES] {
     *blake3::hash(payload).as_bytes().first_chunk().expect("a hash is longer")
 }
 
@@ -110,7 +111,7 @@ pub enum Verdict {
     Genuine(FrameRange),
     /// The first is not.
     False,
-    /// These, from their start, are older than the hashes.
+    /// These, from their start, are older than the hashes, and have been given none since.
     Unhashed(FrameRange),
     /// Only these frames of hashes can tell, and the disk lacks them.
     Needs(FrameRange),
@@ -124,7 +125,7 @@ impl Manifest {
         Some(u64::from_le_bytes(*self.streams.get(above.index())?.note.first_chunk()?))
     }
 
-    /// Whether it has a hash for each frame of `range`.
+    /// Whether each frame of `range` was hashed as it was written.
     pub fn has_hashes(&self, range: FrameRange) -> bool {
         self.first_hashed(range.stream).is_some_and(|first| first <= range.first)
     }
@@ -138,10 +139,19 @@ impl Manifest {
         let first = self.first_hashed(range.stream).unwrap_or(u64::MAX);
         if intact_end == range.first {
             return Ok(Verdict::False);
-        } else if range.first < first {
-            return Ok(Verdict::Unhashed(FrameRange { end: intact_end.min(first), ..range }));
         }
-        let hashes = match self.hashes(disk, range.stream, range.first - first..intact_end - first) {
+        let hashes = if range.first >= first {
+            self.hashes(disk, range.stream, range.first - first..intact_end - first)
+        } else {
+            match self.old_coverage(range.stream, range.first..intact_end.min(first)) {
+                Coverage::UnhashedUpTo(end) => return Ok(Verdict::Unhashed(FrameRange { end, ..range })),
+                Coverage::Hashed(places) => {
+                    let offsets = offset_of(places.start)..offset_of(places.end);
+                    self.read_stream(OLD_HASHES, offsets, |range| range.read_intact(disk))
+                }
+            }
+        };
+        let hashes = match hashes {
             Ok(hashes) => hashes.unwrap_or_default(),
             Err(StoreError::Damaged { range }) => return Ok(Verdict::Needs(range)),
             Err(StoreError::Disk(error)) => return Err(error),

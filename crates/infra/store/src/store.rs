@@ -168,6 +168,11 @@ impl Store {
         range.within(self.config.layout, owned.or_else(|| self.hash_frames.get(&range.stream).cloned())?)
     }
 
+    /// The first frame of `stream` that was hashed as it was written. It is 0 until hashing begins.
+    pub(crate) fn first_hashed_frame(&self, stream: StreamId) -> u64 {
+        self.first_hashed.as_ref().and_then(|it| it.get(stream.index())).copied().unwrap_or(0)
+    }
+
     pub(crate) fn layout(&self) -> Layout {
         self.config.layout
     }

@@ -19,7 +19,7 @@ const CHUNK_FRAMES: u64 = 4;
 /// How much a scan reads at a time.
 const SCAN_BYTES: u64 = 256 << 10;
 
-/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given, all below 63.
+/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given, all below 62.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u8);
 

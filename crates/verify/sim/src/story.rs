@@ -110,6 +110,12 @@ impl Story {
         })
     }
 
+    /// The same, with sizes at which a small genesis fills many frames.
+    pub fn start_unswitched_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
+        let format = sb_protocol::format::Format::OLDEST_RUN;
+        Self::of(Plan { format, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    }
+
     /// The same as [`Story::start`], but every tail that a gateway gives back is damaged. Its notes are sound.
     pub fn start_with_damaged_tails(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self::of(Plan { has_damaged_tails: true, ..Plan::calm(seed, network, genesis) })

@@ -239,8 +239,12 @@ fn offer_without(history: &History, frame: u64) -> Offer {
 
 #[test]
 fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_the_hashes() {
+    [None, Some(26)].into_iter().for_each(mend_from_last_copies);
+}
+
+fn mend_from_last_copies(old_hashes_at: Option<u64>) {
     let (mut world, mut history) = (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with('a', 20));
-    history.hashed_from = 25;
+    (history.hashed_from, history.old_hashes_at) = (25, old_hashes_at);
     world.seed(&ALL, &history);
     world.offer(CASH, offer_without(&history, 0));
     [(A, 0), (B, 1), (C, 0), (C, 1)].into_iter().for_each(|(id, frame)| damage_frame(&mut world, id, frame));
@@ -253,15 +257,13 @@ fn archives_mend_each_other_from_the_last_copies_of_frames_that_are_older_than_t
     world.assert_holds(&ALL, &longer);
 }
 
-// Known issue 7: an archive that has the last copy of a frame from before the hashes can falsify it.
 #[test]
-#[should_panic(expected = "it has taken the lie")]
 fn no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes() {
     const FRAME: u64 = 24;
     let [(mut world, history), (mut invented, _)] = ['a', 'x'].map(|letter| {
         let (mut world, mut history) =
             (World::of(0, one_set(&[0, 1, 2])), History::new(CASH).with(letter, 20));
-        history.hashed_from = 25;
+        (history.hashed_from, history.old_hashes_at) = (25, Some(26));
         world.seed(&ALL, &history);
         (world, history)
     });

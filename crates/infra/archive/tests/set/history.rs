@@ -33,6 +33,8 @@ pub(crate) struct History {
     ends: Vec<End>,
     /// The frames before this entry were written by format 8.
     pub(crate) hashed_from: u64,
+    /// With this entry, the group has logged their hashes.
+    pub(crate) old_hashes_at: Option<u64>,
     /// Its checkpoints have dropped the records before this entry.
     pub(crate) pruned_below: u64,
 }
@@ -46,8 +48,14 @@ pub(crate) struct Offer {
 impl History {
     /// It has a lead, has named its archives, and has some commands: ten entries in all.
     pub(crate) fn new(group: Name) -> Self {
-        let mut history =
-            Self { group, entries: Vec::new(), ends: vec![End::default()], hashed_from: 1, pruned_below: 0 };
+        let mut history = Self {
+            group,
+            entries: Vec::new(),
+            ends: vec![End::default()],
+            hashed_from: 1,
+            old_hashes_at: None,
+            pruned_below: 0,
+        };
         history.push(Payload::Lead(1));
         history.push(Payload::Archives { set: Name::new("archive-0"), is_binding: true });
         history.with('a', 8)
@@ -114,6 +122,7 @@ impl History {
         Self {
             group: self.group,
             hashed_from: self.hashed_from,
+            old_hashes_at: self.old_hashes_at,
             pruned_below: self.pruned_below,
             entries: self.entries[..index].to_vec(),
             ends: self.ends[..=index].to_vec(),
@@ -159,6 +168,11 @@ impl History {
         for (entry, end) in self.entries.iter().zip(&self.ends[1..]) {
             if end.index() == self.hashed_from {
                 store.begin_hashing();
+            }
+            while let Some(range) =
+                store.next_unhashed(None).filter(|_| self.old_hashes_at == Some(end.index()))
+            {
+                store.note_old_hashes(store.old_hasher(range)().unwrap());
             }
             for command in entry.payload.commands() {
                 records.put(&mut store, end.index(), command.clone());

@@ -1,12 +1,16 @@
 //! Keeping the disks from filling: old history moves to the history store, and a group with no room takes no more.
+//! Old history that stays is given hashes.
 
 pub(crate) mod jobs;
 pub(crate) mod mover;
+mod offer;
+pub(crate) mod old_frames;
 mod read_back;
 pub(crate) mod room;
 mod scrubber;
 
-use sb_store::Moved;
+use sb_protocol::Hash;
+use sb_store::{FrameRange, Moved};
 use serde::{Deserialize, Serialize};
 
 /// A span of history is in the store that this `revision` of the network names.
@@ -25,6 +29,10 @@ pub enum HistoryMessage {
     Verified(Stored),
     /// The disk of a follower, or of an archive, is nearly full.
     ShortOfRoom,
+    /// From format 11: the leader asks a follower whether the hashes of these old frames have this digest.
+    ConfirmHashes(FrameRange, Hash),
+    /// From format 11: they have.
+    HashesConfirmed(Hash),
 }
 
 impl HistoryMessage {

@@ -6,7 +6,7 @@
 //!
 //! The store may fail, so what the role [still needs](RoleState::needed_history) is neither written nor verified.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use sb_host::{HistoryObject, HistoryStore, HistoryUse, Host, Lane};
 use sb_protocol::{HistorySettings, Network, NodeId, wire};
@@ -16,6 +16,7 @@ use sb_store::{Moved, Needed, Store, StoreError};
 use super::{
     HistoryMessage, Stored,
     jobs::{self, HistoryDone},
+    offer::Offer,
     read_back::ReadBack,
     scrubber::Scrubber,
 };
@@ -47,22 +48,14 @@ pub(crate) struct Mover {
     look_at_ms: u64,
     put_at_ms: u64,
     probe_at_ms: u64,
-    offer: Option<Offer>,
+    /// An object that the leader has written, and that its group has yet to let go of.
+    offer: Option<Offer<Stored>>,
     /// The last object that a probe could read.
     probed: Option<HistoryObject>,
     /// One that could not be read. Probes stay with it, so that the alarm lasts as long as its cause.
     suspect: Option<HistoryObject>,
     read_failure: Option<String>,
     move_failure: Option<String>,
-}
-
-/// An object that the leader has written, and that its group has yet to let go of.
-struct Offer {
-    stored: Stored,
-    term: u64,
-    since_ms: u64,
-    verified_by: BTreeSet<u16>,
-    is_proposed: bool,
 }
 
 /// A replica's state, if its log names a history store.
@@ -122,8 +115,7 @@ impl Mover {
         self.read_back.advance(host, view.settings, self.revision, view.store);
         self.look_at_ms = now_ms + LOOK_MS;
         let next = needed.and_then(|needed| view.store.next_to_move(view.keep_bytes, &needed));
-        let is_over =
-            |it: &mut Offer| !replica.is_leading() || it.term != replica.term() || !view.awaits(it.stored);
+        let is_over = |it: &mut Offer<Stored>| it.has_lost_its_leader(replica) || !view.awaits(it.subject);
         if self.offer.take_if(is_over).is_some() || next.is_none() {
             self.move_failure = None;
         }
@@ -149,9 +141,10 @@ impl Mover {
             });
         }
         let members = view.network.members(replica.id().group).unwrap_or_default();
-        if let Some(stored) = self.offer.as_mut().and_then(|offer| offer.pursue(host, replica.id(), members))
+        if let Some(offer) = &mut self.offer
+            && offer.pursue(host, replica.id(), members, HistoryMessage::Verify(offer.subject))
         {
-            replica.propose(wire::encode(&(0u64, Command::<C::Command>::Moved(stored))));
+            replica.propose(wire::encode(&(0u64, Command::<C::Command>::Moved(offer.subject))));
             return now_ms;
         }
         self.look_at_ms
@@ -180,8 +173,8 @@ impl Mover {
 
     /// Takes the word of the replica `number` that it has.
     pub(crate) fn hear_verified(&mut self, number: u16, stored: Stored) {
-        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.stored == stored) {
-            offer.verified_by.insert(number);
+        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.subject == stored) {
+            offer.hear_verified(number);
             self.look_at_ms = 0;
         }
     }
@@ -206,8 +199,7 @@ impl Mover {
             }
             HistoryDone::Put(Ok(stored)) => {
                 self.read_back.note_verified(stored);
-                let (term, verified_by) = (replica.term(), [replica.id().number].into());
-                self.offer = Some(Offer { stored, term, since_ms: now_ms, verified_by, is_proposed: false });
+                self.offer = Some(Offer::new(stored, replica, now_ms));
             }
             HistoryDone::Verified(stored, Ok(())) => {
                 self.read_back.note_verified(stored);
@@ -294,19 +286,6 @@ impl Mover {
             self.job_due_ms = Some(host.uptime_ms() + purpose.patience_ms());
             host.spawn(Lane::History, Box::new(move || Box::new(job(&*history))));
         }
-    }
-}
-
-impl Offer {
-    /// Asks the `members` that have not verified it. Returns it, once, when a majority has.
-    fn pursue(&mut self, host: &mut dyn Host, me: NodeId, members: &[u16]) -> Option<Stored> {
-        let silent = members.iter().filter(|number| !self.verified_by.contains(number));
-        if 2 * silent.clone().count() < members.len() {
-            return (!std::mem::replace(&mut self.is_proposed, true)).then_some(self.stored);
-        }
-        let request = Message::History(HistoryMessage::Verify(self.stored));
-        silent.for_each(|&number| request.send(host, NodeId { number, ..me }));
-        None
     }
 }
 

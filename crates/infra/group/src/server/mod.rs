@@ -26,7 +26,13 @@ use crate::{
     Call, Configuration, GroupMachine, Leader, LogLimit, Message, RoleState, Route, SealCheck, Signer,
     WitnessMessage,
     cross_check::Rereads,
-    history::{HistoryMessage, jobs::HistoryDone, mover::Mover, room::Room},
+    history::{
+        HistoryMessage,
+        jobs::HistoryDone,
+        mover::Mover,
+        old_frames::{OldFrames, OldFramesHashed},
+        room::Room,
+    },
     leader::{Leadership, checker::CheckedHere, context::Resources},
     recovery::{survey::Survey, tails::Tails},
     rollback::{Rollback, Scope},
@@ -74,6 +80,7 @@ pub struct Server<L: Leader> {
     distances: Distances,
     connections: connections::Connections,
     mover: Mover,
+    old_frames: OldFrames,
     room: Room,
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
@@ -123,6 +130,7 @@ impl<L: Leader> Server<L> {
             recent_calls: RecentCalls::default(),
             complaints: Complaints::default(),
             mover: Mover::default(),
+            old_frames: OldFrames::default(),
             room: Room::default(),
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
@@ -301,9 +309,14 @@ impl<L: Leader> Server<L> {
         match message {
             HistoryMessage::ShortOfRoom => self.room.hear_short(from, host.uptime_ms()),
             _ if from.group != self.group => {}
-            HistoryMessage::Verify(_) if self.replica.leader() != Some(from.number) => {}
+            HistoryMessage::Verify(_) | HistoryMessage::ConfirmHashes(..)
+                if self.replica.leader() != Some(from.number) => {}
             HistoryMessage::Verify(stored) => self.mover.verify(host, &mut self.replica, stored),
             HistoryMessage::Verified(stored) => self.mover.hear_verified(from.number, stored),
+            HistoryMessage::ConfirmHashes(range, digest) => {
+                self.old_frames.confirm(host, &self.replica, range, digest)
+            }
+            HistoryMessage::HashesConfirmed(digest) => self.old_frames.hear_confirmed(from.number, digest),
         }
     }
 }
@@ -345,6 +358,13 @@ impl<L: Leader> Process for Server<L> {
             Err(done) if done.is::<HistoryDone>() => {
                 self.mover.complete(host, &mut self.replica, *done.downcast().expect("that is its type"));
             }
+            Err(done) if done.is::<OldFramesHashed>() => {
+                self.old_frames.complete(
+                    host,
+                    &mut self.replica,
+                    *done.downcast().expect("that is its type"),
+                );
+            }
             Err(done) => self.read_done(host, *done.downcast().expect("a job is a check or a read")),
         }
         Ok(())
@@ -360,7 +380,8 @@ impl<L: Leader> Process for Server<L> {
         self.advance_recovery(host);
         self.ask_for_newer(host);
         self.advance_cross_checks(host);
-        let mover_ms = self.mover.advance(host, &mut self.replica);
+        let history_ms =
+            self.mover.advance(host, &mut self.replica).min(self.old_frames.advance(host, &mut self.replica));
         self.room.advance(host, &self.replica);
         self.lead.iter_mut().for_each(|(lead, _)| lead.lack_of_room = self.room.lack);
         loop {
@@ -375,7 +396,7 @@ impl<L: Leader> Process for Server<L> {
                     self.replica.hurry_archives();
                 }
                 self.replica.end_turn();
-                return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)).min(mover_ms));
+                return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)).min(history_ms));
             }
         }
     }

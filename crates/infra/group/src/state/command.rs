@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sb_protocol::format::since;
 use sb_protocol::{BundleId, CheckedBundle, wire};
 use sb_replica::archive::Incarnations;
+use sb_store::OldHashes;
 use serde::{Deserialize, Serialize};
 
 use super::format::old_witness;
@@ -62,6 +63,8 @@ pub enum Command<C> {
     VerifyAndSave(Vec<Arc<CheckedBundle>>, u32),
     /// Keeps these marks of other groups, in place of their earlier ones.
     Witness(Witness),
+    /// From format 11: hashes, which a majority has confirmed, of frames that had none. Its time is not used.
+    OldHashes(OldHashes),
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -101,6 +104,7 @@ impl<C> Command<C> {
                 | Self::Lost { .. }
                 | Self::Unfenced(_)
                 | Self::Moved(_)
+                | Self::OldHashes(_)
                 | Self::ForkedAt(_)
                 | Self::TrustArchives(_)
         )

@@ -32,7 +32,13 @@ impl Reached {
             match (place != SAVE).then(|| wire::decode::<(u64, Command<()>)>(command)) {
                 Some(Ok((_, Command::Configure(next)))) => reached.revisions.push(next),
                 Some(Ok((_, Command::Moved(stored)))) => reached.moved.push(stored.moved.object()),
-                Some(Ok((_, Command::Lost { .. } | Command::Unfenced(_) | Command::TrustArchives(_)))) => {}
+                Some(Ok((
+                    _,
+                    Command::Lost { .. }
+                    | Command::Unfenced(_)
+                    | Command::TrustArchives(_)
+                    | Command::OldHashes(_),
+                ))) => {}
                 _ => reached.time_ms = time_ms,
             }
         }

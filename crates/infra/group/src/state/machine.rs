@@ -10,8 +10,7 @@ use sb_store::{Needed, Store, StoreError};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Command, Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Stored, Tidy, Unfinished,
-    Witness,
+    Command, Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Tidy, Unfinished, Witness,
     recovery::given_up::GivenUp,
     state::{format::Head, migrate, second_check::take_unsigned},
     time::running::{Horizon, RunningTime, TimeBounds},
@@ -333,6 +332,19 @@ impl<C: RoleState> GroupMachine<C> {
         host.history_store(self.history.as_ref()?, purpose)
     }
 
+    /// Applies a command that changes only how the store keeps its history.
+    fn change_history(&self, store: &mut Store, command: &Command<C::Command>) {
+        let revision = self.configuration.as_ref().map(|it| it.network.revision);
+        match command {
+            // A later revision may name another store.
+            Command::Moved(stored) if Some(stored.revision) == revision => {
+                store.note_moved(stored.moved, self.keep_bytes())
+            }
+            Command::OldHashes(hashes) => store.note_old_hashes(hashes.clone()),
+            _ => {}
+        }
+    }
+
     /// Applies a command that a leader gave at `time_ms`.
     pub fn run(
         &mut self,
@@ -349,12 +361,7 @@ impl<C: RoleState> GroupMachine<C> {
         {
             self.witness.extend(std::mem::take(marks));
         }
-        // A later revision may name another store.
-        if let Command::Moved(Stored { moved, revision }) = command
-            && self.configuration.as_ref().is_some_and(|it| it.network.revision == revision)
-        {
-            store.note_moved(moved, self.keep_bytes());
-        }
+        self.change_history(store, &command);
         let Self { core, statuses, running, digest, .. } = self;
         let (bounds, outcomes, told) = Default::default();
         let (configuration, format) = (self.configuration.clone(), self.format.number);
@@ -412,7 +419,7 @@ impl<C: RoleState> GroupMachine<C> {
             Command::Close(seconds) => {
                 seconds.into_iter().for_each(|second| change.statuses.close(change.store, second));
             }
-            Command::Witness(_) | Command::OldWitness(_) | Command::Moved(_) => {}
+            Command::Witness(_) | Command::OldWitness(_) | Command::Moved(_) | Command::OldHashes(_) => {}
             Command::Configure(next) => {
                 if (self.seal_check.0)(&next)
                     && self.configuration.as_ref().is_none_or(|last| next.may_follow(last))

@@ -1,5 +1,6 @@
 //! A manifest vouches for every frame that is completed after hashing has begun.
 
+use std::iter::successors;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -56,6 +57,38 @@ fn a_forged_frame_is_false_at_every_level_and_fails_the_whole_copy() {
             fetch::accept(&copy, [(range, forged(disk, range).into())]).unwrap();
             assert!(!manifest.is_borne_out_by(&copy).unwrap());
         }
+    }
+}
+
+#[test]
+fn old_frames_are_judged_once_they_are_given_hashes_in_any_order() {
+    let mut replica = Replica::after(&random_log(3, 1000), 1);
+    replica.store.begin_hashing();
+    replica.checkpoint();
+    let store = &mut replica.store;
+    let old = Vec::from_iter(successors(store.next_unhashed(None), |&last| store.next_unhashed(Some(last))));
+    let (late, early): (Vec<_>, Vec<_>) = old.iter().enumerate().partition(|(place, _)| place % 3 == 0);
+    assert!(late.len() > 2);
+
+    for (ranges, unhashed) in [(&early, &late[..]), (&late, &[])] {
+        // The second time changes nothing.
+        for &(_, &range) in ranges.iter().chain(ranges) {
+            replica.store.note_old_hashes(replica.store.old_hasher(range)().unwrap());
+        }
+        let manifest = replica.checkpoint();
+        replica = Replica::start(&replica.disk).unwrap();
+        let disk = &*replica.disk;
+        for (place, &range) in old.iter().enumerate() {
+            let verdicts = [fetch::serve(disk, range).unwrap().to_vec(), forged(disk, range)]
+                .map(|frames| manifest.judge(disk, range, &frames).unwrap());
+            let expected = match unhashed.contains(&(place, &range)) {
+                true => [Verdict::Unhashed(range); 2],
+                false => [Verdict::Genuine(range), Verdict::False],
+            };
+            assert_eq!(verdicts, expected);
+        }
+        assert!(manifest.is_borne_out_by(disk).unwrap());
+        assert_eq!(replica.store.next_unhashed(None), unhashed.first().map(|it| *it.1));
     }
 }
 

@@ -33,6 +33,7 @@ mod machines;
 mod messages;
 mod narrow_links;
 mod old_disks;
+mod old_frames;
 mod old_history;
 mod old_machines;
 mod open_nonces;
