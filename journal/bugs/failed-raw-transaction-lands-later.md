@@ -14,7 +14,7 @@ The owner can make the same payment with other bytes, by changing the gas limit 
 
 **Fix, from format 11.** The ledger remembers the hashes that have reverted or halted at each sender's present nonce, refuses them as `reverted`, and forgets them when the nonce moves. They are in no block, so they are kept in the checkpoint's head.
 
-- A stock wallet that tries again would estimate the same gas, sign the same bytes and be refused for ever. So an estimate adds the number of the sender's reverts. Skipping the gas limits that are on the list would not do, since `forge` multiplies the estimate.
+- A stock wallet that tries again would estimate the same gas, sign the same bytes and be refused for ever. Adding the number of the sender's reverts to each estimate solved that. It was taken out again once gateways varied their estimates at random, to keep equal payments apart.
 - Failure is free, so the list needs bounds: 64 for a sender and 65,536 in all, oldest out first. Refusing new transactions when it is full was the other choice. That would let a flood, at no cost, stop everyone from sending.
 
 **What is left.** A transaction that was refused without running to a revert, as for a lack of ether or a gap in nonces, can land later. So can a revert that has been pushed out, which takes 1,024 funded accounts, or one from before the switch.

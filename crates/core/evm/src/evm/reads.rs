@@ -84,9 +84,7 @@ impl Evm {
                 if matches!(key, Key::Slot(..)) { STORE_SLACK_GAS } else { NEW_ACCOUNT_SLACK_GAS }
             };
             let slack: u64 = held.map(|write| slack(&write.key)).sum();
-            // A wallet that tries again after a revert would otherwise sign the same bytes, which are refused.
-            let slack_for_new_bytes = self.reverts.count(call.from);
-            let gas = (least_gas(machine, &mut transaction, budget) + slack + slack_for_new_bytes).min(most);
+            let gas = (least_gas(machine, &mut transaction, budget) + slack).min(most);
             transaction.messages[0].env.gas_limit = gas;
             match admit(machine, &self.holds, &transaction, slack > 0, budget) {
                 // Its output may differ between the fates of the open parts.

@@ -18,17 +18,10 @@ pub const MAX_REVERTS: usize = 1 << 16;
 /// What a ledger remembers of them. Store it: no block has them.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reverts {
-    by_sender: BTreeMap<Address, OfSender>,
+    /// Oldest first.
+    by_sender: BTreeMap<Address, Vec<Revert>>,
     /// The sender of each, by [`Revert::serial`].
     by_serial: BTreeMap<u64, Address>,
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct OfSender {
-    /// With those that are forgotten.
-    count: u64,
-    /// Oldest first.
-    kept: Vec<Revert>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,13 +38,8 @@ impl Reverts {
             raw_in(single).and_then(|(sender, bytes)| Some((self.by_sender.get(&sender)?, bytes)));
         of_sender.is_some_and(|(of_sender, bytes)| {
             let hash = keccak256(bytes);
-            of_sender.kept.iter().any(|revert| revert.hash == hash)
+            of_sender.iter().any(|revert| revert.hash == hash)
         })
-    }
-
-    /// How many of `sender`'s have reverted at its present nonce.
-    pub(super) fn count(&self, sender: Address) -> u64 {
-        self.by_sender.get(&sender).map_or(0, |it| it.count)
     }
 
     /// Notes that `single` has reverted for the first time, if it is raw.
@@ -60,9 +48,8 @@ impl Reverts {
         let serial = self.by_serial.last_key_value().map_or(0, |(last, _)| last + 1);
         self.by_serial.insert(serial, sender);
         let of_sender = self.by_sender.entry(sender).or_default();
-        of_sender.count += 1;
-        of_sender.kept.push(Revert { serial, hash: keccak256(bytes) });
-        if of_sender.kept.len() > MAX_REVERTS_PER_SENDER {
+        of_sender.push(Revert { serial, hash: keccak256(bytes) });
+        if of_sender.len() > MAX_REVERTS_PER_SENDER {
             self.forget_oldest_of(sender);
         } else if self.by_serial.len() > MAX_REVERTS {
             self.forget_oldest_of(*self.by_serial.values().next().expect("it is full"));
@@ -71,13 +58,13 @@ impl Reverts {
 
     /// Forgets those of a sender whose nonce has moved.
     pub(super) fn clear(&mut self, sender: Address) {
-        for revert in self.by_sender.remove(&sender).unwrap_or_default().kept {
+        for revert in self.by_sender.remove(&sender).unwrap_or_default() {
             self.by_serial.remove(&revert.serial);
         }
     }
 
     fn forget_oldest_of(&mut self, sender: Address) {
-        let kept = &mut self.by_sender.get_mut(&sender).expect("it has some").kept;
+        let kept = self.by_sender.get_mut(&sender).expect("it has some");
         self.by_serial.remove(&kept.remove(0).serial);
         if kept.is_empty() {
             self.by_sender.remove(&sender);

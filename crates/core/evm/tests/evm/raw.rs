@@ -2,7 +2,6 @@
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256, hex};
-use sb_eth::{Call, Outcome};
 use sb_evm::{Fault, MAX_REVERTS, MAX_REVERTS_PER_SENDER, Verdict::*, World};
 use sb_protocol::Step;
 
@@ -92,22 +91,6 @@ fn a_log_of_format_10_replays_with_a_revert_that_lands_later() {
     assert_ne!(ledger.land(&single), [Yes]);
     open_contract(&mut ledger);
     assert_eq!(ledger.land(&single), [Yes]);
-}
-
-#[test]
-fn an_estimate_after_a_revert_gives_a_wallet_new_bytes() {
-    let mut ledger = with_closed_contract(11);
-    let call = Call { from: ledger.user(1), to: Some(CONTRACT), ..Call::default() };
-    let estimates = [0, 1].map(|_| {
-        ledger.world.set_slot(CONTRACT, U256::ZERO, U256::ZERO);
-        ledger.land(&[ledger.raw(1, TxEip1559 { value: U256::from(ledger.block.number), ..gift(0) })]);
-        ledger.block.number += 1;
-        open_contract(&mut ledger);
-        let estimate = ledger.evm.estimate(&ledger.world, ledger.block, &call, u64::MAX).answer;
-        let Some(Outcome::Returned { gas, .. }) = estimate else { panic!("{estimate:?}") };
-        gas
-    });
-    assert_eq!(estimates[0] + 1, estimates[1]);
 }
 
 /// Lands singles that revert, one for each of `numbers`. The ledger checks no signature, so any sender will do.
