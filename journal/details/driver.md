@@ -2,7 +2,7 @@
 
 This is the fine print of [scenarios](../../docs/reference/scenarios.md), as it stood when the manual was shortened. Where the two differ, the manual is right.
 
-After the traffic, a run heals all faults and waits up to 120 s for every acknowledged id to become final. The rest count as `lost`. Up to 120 s of transactions are signed beforehand.
+After the traffic, a run heals all faults and waits up to 120 s for every acknowledged id to become final. It then asks again about all that are open, acknowledged or not, until none has ended for 60 s. Those that are final count as `late`, which fails the run, and the acknowledged rest as `lost`. Up to 120 s of transactions are signed beforehand.
 
 A kind of ledger that is left out has none. If `accounts` is too few for the users and merchants, theirs are stored all the same, with a warning.
 An empty account is not stored, so those that would open with nothing open with 1. Only the merchants and the issuer may create events, items and programmes.
@@ -111,7 +111,7 @@ transaction was *due* to be sent until its client knows the final outcome, succe
 | `ok`, `seed` | `ok` is true when the exit status is 0 |
 | `violations` | one entry per broken promise, wrong failures and too many blocks included: `promise`, `id`, `detail`. Bounds on time belong in `[expect]` |
 | `offered_per_s`, `final_per_s` | valid transactions due, and made final, per second of `duration_s` |
-| `singles`, `bundles`, `traffic.NAME` | each: `sent`, `refused`, `applied`, `failed`, `lost`, `throughput_per_s`, `p50_ms`, `p99_ms`, `p999_ms`, `max_ms`, `applied_p99_ms` (successes alone), `worst_5s_p99_ms` (of any 5 s of due times), `ack_p99_ms`. Those made `invalid` on purpose are counted in none of them |
+| `singles`, `bundles`, `traffic.NAME` | each: `sent`, `refused`, `applied`, `failed`, `late`, `lost`, `throughput_per_s`, `p50_ms`, `p99_ms`, `p999_ms`, `max_ms`, `applied_p99_ms` (successes alone), `worst_5s_p99_ms` (of any 5 s of due times), `ack_p99_ms`. Those made `invalid` on purpose are counted in none of them |
 | `healthy_singles`, `healthy_bundles` | the same, for those whose ledgers each had a majority of replicas that no fault targeted and that had caught up, from 2 s before they were due until 2 s after. Faults on builders and gateways excuse nothing |
 | `reads` | `sent`, `failed`, and of those that got a result `p50_ms`, `p99_ms` and `max_ms`, from when each was due |
 | `receipts` | the same for the receipts of raw transactions, from when each transaction was due |

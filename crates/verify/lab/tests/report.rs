@@ -89,6 +89,14 @@ fn every_fate_is_counted_once() {
 }
 
 #[test]
+fn a_late_transaction_is_not_lost_and_fails_the_run_even_in_the_warm_up() {
+    let report_at = |due_ms| report("", vec![sample(due_ms, 1, Fate::Late, &[0, 1])], vec![]);
+    let Report { bundles, ok, .. } = report_at(0);
+    assert_eq!((bundles.sent, bundles.late, bundles.lost, bundles.refused, ok), (1, 1, 0, 0, false));
+    assert!(report_at(-1).shows_a_defect() && !report_at(-1).ok);
+}
+
+#[test]
 fn a_bad_moment_shows_in_the_worst_five_seconds_wherever_it_falls() {
     let wait_ms = |due_ms| if (4_960..5_040).contains(&due_ms) { 3_000 } else { 100 };
     let report = report(

@@ -344,9 +344,8 @@ impl Lane {
         for call in std::mem::take(&mut self.open_calls).values() {
             self.give_up_on(call, now_us);
         }
-        for flight in self.flights.into_values() {
-            let fate = flight.fate_so_far();
-            self.logbook.end(flight, fate, now_us);
+        for (id, flight) in self.flights {
+            self.logbook.abandon(id, flight, now_us);
         }
         self.logbook.finish().await
     }

@@ -8,10 +8,12 @@ use std::{
 
 use bytes::Bytes;
 use sb_audit::{Seen, Sent};
+use sb_protocol::BundleId;
 use tokio::sync::mpsc;
 
 use super::{
-    Effort, Fate, Observations, ReadSample, Sample, Shared, flight::Flight, recorder::Recorder, supply::Ready,
+    Effort, Fate, Observations, ReadSample, Sample, Shared, flight::Flight, recorder::Recorder,
+    stragglers::Straggler, supply::Ready,
 };
 
 /// A call for the record.
@@ -31,6 +33,7 @@ pub(super) struct Logbook {
     shared: Arc<Shared>,
     watched: mpsc::Sender<Sent>,
     samples: Vec<Sample>,
+    stragglers: Vec<Straggler>,
     pub(super) reads: Vec<ReadSample>,
     pub(super) receipts: Vec<ReadSample>,
     pub(super) recorder: Recorder,
@@ -39,8 +42,8 @@ pub(super) struct Logbook {
 
 impl Logbook {
     pub(super) fn new(shared: Arc<Shared>, watched: mpsc::Sender<Sent>) -> Self {
-        let (samples, reads, receipts, effort) = Default::default();
-        Self { recorder: shared.recorder(), shared, watched, samples, reads, receipts, effort }
+        let (samples, stragglers, reads, receipts, effort) = Default::default();
+        Self { recorder: shared.recorder(), shared, watched, samples, stragglers, reads, receipts, effort }
     }
 
     /// Notes an order, which lies in `buffer`, just before its first attempt.
@@ -65,6 +68,13 @@ impl Logbook {
         if flight.is_flawed { self.count(fate) } else { self.conclude(flight.end(fate, now_us)) }
     }
 
+    /// Takes a flight that its client waits for no longer.
+    pub(super) fn abandon(&mut self, id: BundleId, flight: Flight, now_us: u64) {
+        let fate = flight.fate_so_far();
+        self.count(fate);
+        self.stragglers.push(Straggler { id, sample: (!flight.is_flawed).then(|| flight.end(fate, now_us)) });
+    }
+
     /// Takes the sample of a valid order that has ended.
     pub(super) fn conclude(&mut self, sample: Sample) {
         self.count(sample.fate);
@@ -84,6 +94,7 @@ impl Logbook {
             reads: self.reads,
             receipts: self.receipts,
             effort: self.effort,
+            stragglers: self.stragglers,
         })
     }
 }

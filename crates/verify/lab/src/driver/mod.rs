@@ -24,6 +24,7 @@ mod recorder;
 mod roster;
 mod sample;
 mod sightings;
+mod stragglers;
 mod supply;
 mod watcher;
 mod web;
@@ -47,6 +48,7 @@ use roster::{Job, Roster};
 pub use sample::{Effort, Fate, ReadSample, Sample};
 use sb_audit::Record;
 use sb_protocol::Network;
+use stragglers::Straggler;
 pub use supply::SignatureCheck;
 pub(crate) use supply::{SIGNED_AHEAD_S, earliest_start_us};
 use tokio::{sync::mpsc, task::JoinSet};
@@ -99,6 +101,8 @@ pub struct Observations {
     pub receipts: Vec<ReadSample>,
     /// How hard the driver had to work.
     pub effort: Effort,
+    /// The transactions that are yet to be asked about again, and so are not among the `samples`.
+    pub(crate) stragglers: Vec<Straggler>,
 }
 
 impl Observations {
@@ -109,6 +113,7 @@ impl Observations {
         self.reads.extend(other.reads);
         self.receipts.extend(other.receipts);
         self.effort.add(&other.effort);
+        self.stragglers.extend(other.stragglers);
     }
 }
 
@@ -183,7 +188,8 @@ impl Driver {
         self.shared.is_cut_short.store(true, Relaxed);
     }
 
-    /// Waits until every transaction has ended, or for [`DRAIN_LIMIT`]. Call it when traffic has ended.
+    /// Waits until every transaction has ended, or for [`DRAIN_LIMIT`], and then asks again about those that have not.
+    /// Call it when traffic has ended.
     pub(crate) async fn drain(mut self) -> io::Result<Observations> {
         let mut seen = Observations::default();
         let in_time = tokio::time::timeout(DRAIN_LIMIT, gather(&mut self.lanes, &mut seen)).await;
@@ -191,6 +197,8 @@ impl Driver {
         self.shared.give_up.store(true, Relaxed);
         gather(&mut self.lanes, &mut seen).await?;
         gather(&mut self.readers, &mut seen).await?;
+        let stragglers = std::mem::take(&mut seen.stragglers);
+        seen.merge(stragglers::ask_again(&self.shared, stragglers).await?);
         self.shared.web.iter().for_each(|web| seen.effort.add(&web.effort()));
         Ok(seen)
     }

@@ -17,6 +17,8 @@ pub enum Fate {
     Failed(Reason),
     /// It was acknowledged, and never became final.
     Lost,
+    /// Its client stopped waiting for it, and it was found to be final afterwards.
+    Late,
 }
 
 impl Fate {

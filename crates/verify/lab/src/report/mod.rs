@@ -121,7 +121,13 @@ pub struct Report {
 impl Report {
     /// The report of a run of `scenario`.
     pub fn new(scenario: &Scenario, seed: u64, schedule: Schedule, findings: Findings) -> Self {
-        let Findings { samples, verdict, costs, .. } = findings;
+        let Findings { samples, verdict, costs, mut problems, .. } = findings;
+        // The warm-up counts too. The check has seen their outcomes, so nothing else fails the run.
+        let late = samples.par_iter().flatten().filter(|sample| sample.fate == Fate::Late).count();
+        if late > 0 {
+            problems
+                .push(format!("{late} transactions were late: their clients gave up, but they are not lost"));
+        }
         let timed = Timed { samples: &samples, schedule };
         let health = Health::new(&scenario.network, schedule, &findings.struck, &findings.outages);
         let is_single = |sample: &Sample| sample.ledgers.len() == 1;
@@ -144,7 +150,7 @@ impl Report {
             .map(|(name, mb)| (name, mb.and_then(|mb| per_tx(mb * 1e6, finals_in_time))));
         let mut report = Self {
             name: scenario.name.clone(),
-            ok: verdict.is_ok() && findings.problems.is_empty(),
+            ok: verdict.is_ok() && problems.is_empty(),
             seed,
             duration_s: schedule.duration_s(),
             vector_signatures: findings.vector_signatures,
@@ -154,7 +160,7 @@ impl Report {
             checked_transactions: verdict.transactions,
             unchecked: verdict.unchecked,
             pruned: verdict.pruned,
-            problems: findings.problems,
+            problems,
             warnings: findings.warnings,
             expect: Vec::new(),
             offered_per_s: per_s(singles.sent + bundles.sent),

@@ -67,12 +67,13 @@ impl Report {
         }
         rows.extend(self.traffic.iter().map(|(name, waits)| (format!("  {name}"), waits)));
         let row = |(name, waits): (String, &Waits)| {
-            let counts = [waits.sent, waits.refused, waits.applied, waits.failed, waits.lost].map(count);
+            let counts =
+                [waits.sent, waits.refused, waits.applied, waits.failed, waits.late, waits.lost].map(count);
             let Waits { p50_ms, p99_ms, p999_ms, max_ms, worst_5s_p99_ms, ack_p99_ms, .. } = *waits;
             let times = [p50_ms, p99_ms, p999_ms, max_ms, worst_5s_p99_ms, ack_p99_ms].map(whole);
             [name].into_iter().chain(counts).chain(times).collect()
         };
-        let heading = "waits in ms,sent,refused,applied,failed,lost,p50,p99,p99.9,max,worst 5 s,ack p99";
+        let heading = "waits in ms,sent,refused,applied,failed,late,lost,p50,p99,p99.9,max,worst 5 s,ack p99";
         Table {
             heading: heading.split(',').collect(),
             rows: rows.into_iter().map(row).collect(),

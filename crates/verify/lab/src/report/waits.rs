@@ -27,6 +27,8 @@ pub struct Waits {
     pub applied: u64,
     /// How many failed.
     pub failed: u64,
+    /// How many were found to be final only after their clients had stopped waiting.
+    pub late: u64,
     /// How many were acknowledged and never became final.
     pub lost: u64,
     /// How many a second became final while traffic was timed, whenever they were due.
@@ -116,6 +118,7 @@ impl Timed<'_> {
             unanswered: count(|fate| fate == Fate::Unanswered),
             applied: applied_us.len() as u64,
             failed: (waits_us.len() - applied_us.len()) as u64,
+            late: count(|fate| fate == Fate::Late),
             lost: count(|fate| fate == Fate::Lost),
             p50_ms: percentile_ms(&waits_us, 500),
             p99_ms: percentile_ms(&waits_us, 990),

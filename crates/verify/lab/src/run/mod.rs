@@ -180,7 +180,7 @@ impl Run<'_> {
             driver.drain().await.context("cannot write the record")
         };
         let both = async { tokio::try_join!(traffic, injector.run(self.scenario, self.seed)) };
-        let (Observations { mut record, samples, reads, receipts, effort }, injuries) = tokio::select! {
+        let (Observations { mut record, samples, reads, receipts, effort, .. }, injuries) = tokio::select! {
             ended = progress::of_traffic(counters, schedule, both) => ended?,
             never = report_crashes(local, &mut findings.problems) => never,
         };

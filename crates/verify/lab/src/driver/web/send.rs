@@ -33,6 +33,7 @@ pub(super) struct Errand {
 
 /// All that happened to one transaction.
 pub(super) struct Trip {
+    id: BundleId,
     flight: Flight,
     /// Its fate, and when that was known.
     end: Option<(Fate, u64)>,
@@ -42,10 +43,12 @@ pub(super) struct Trip {
 
 impl Trip {
     pub(super) fn write_in(self, logbook: &mut Logbook) {
-        let (fate, at_us) = self.end.unwrap_or_else(|| (self.flight.fate_so_far(), now_us()));
         self.calls.into_iter().for_each(|call| call.write_in(logbook));
         logbook.effort.add(&self.effort);
-        logbook.end(self.flight, fate, at_us);
+        match self.end {
+            Some((fate, at_us)) => logbook.end(self.flight, fate, at_us),
+            None => logbook.abandon(self.id, self.flight, now_us()),
+        }
     }
 
     fn follow(&mut self, next: Next, now_us: u64) {
@@ -83,7 +86,8 @@ impl Trip {
 }
 
 pub(super) async fn run(shared: Arc<Shared>, errand: Errand, flight: Flight) -> Trip {
-    let trip = Mutex::new(Trip { flight, end: None, calls: Vec::new(), effort: Effort::default() });
+    let trip =
+        Mutex::new(Trip { id: errand.id, flight, end: None, calls: Vec::new(), effort: Effort::default() });
     let (client, caller) = (
         Client { shared: &shared, id: errand.id, trip: &trip },
         Caller::new(&shared, &errand.way, &errand.id),
