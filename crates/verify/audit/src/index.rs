@@ -26,6 +26,8 @@ pub(crate) struct Watch {
     pub(crate) holds: bool,
     /// Whether, besides, the state may have come near its cap. Then the past of every key is needed.
     pub(crate) room: bool,
+    /// Whether one failed as `too_busy`. Then all that each part held is needed.
+    pub(crate) busy: bool,
     /// When the block at each height was first seen whole.
     pub(crate) whole_blocks_ms: Map<u64, u64>,
     /// What reads and sightings show of the ledger's progress.
@@ -208,6 +210,8 @@ impl Indexer<'_> {
             || bundle.part(ledger).count() > 1;
         let mut watch = lock(watch);
         watch.holds |= hangs_on_holds;
+        watch.busy |=
+            reason == Reason::TooBusy && bundle.only_ledger().is_some() && !self.audit.is_evm(ledger);
         let size = [(Key::Size, Use::Needs), (Key::Cap, Use::Needs)].into_iter().filter(|_| hangs_on_size);
         for (key, usage) in keys.chain(size) {
             if usage == Use::Needs || all_matter {

@@ -27,6 +27,11 @@ impl Auditor {
         id
     }
 
+    /// Sends many bundles at once, and returns the ids that are acknowledged.
+    pub fn send_all(&mut self, story: &mut Story, bundles: Vec<SignedBundle>) -> Vec<BundleId> {
+        self.send_flawed(story, bundles.into_iter().map(|signed| (signed, None)).collect())
+    }
+
     /// Sends `honest` bundles and one whose signature is `forged` in one call, and returns the ids that are acknowledged.
     pub fn send_with_forgery(
         &mut self,
@@ -34,13 +39,18 @@ impl Auditor {
         honest: Vec<SignedBundle>,
         forged: SignedBundle,
     ) -> Vec<BundleId> {
+        let ids = Vec::from_iter(honest.iter().map(|it| Sent::id_of(&it.bundle, &story.world.network)));
+        let all = honest.into_iter().map(|signed| (signed, None)).chain([(forged, Some(Flaw::BadSignature))]);
+        let saved = self.send_flawed(story, all.collect());
+        assert!(ids.iter().all(|id| saved.contains(id)), "a forgery costs its neighbours nothing");
+        saved
+    }
+
+    fn send_flawed(&mut self, story: &mut Story, all: Vec<(SignedBundle, Option<Flaw>)>) -> Vec<BundleId> {
         let sent_ms = EPOCH_MS + story.now_ms();
-        let flaws = honest.iter().map(|_| None).chain([Some(Flaw::BadSignature)]).collect::<Vec<_>>();
-        let all = [honest, vec![forged]].concat();
-        let saved = story.send_all(&all);
-        for (signed, flaw) in all.into_iter().zip(flaws) {
+        let saved = story.send_all(&Vec::from_iter(all.iter().map(|it| it.0.clone())));
+        for (signed, flaw) in all {
             let id = Sent::id_of(&signed.bundle, &story.world.network);
-            assert!(flaw.is_some() || saved.contains(&id), "a forgery costs its neighbours nothing");
             self.record.sent(&Sent { id, sent_ms, flaw, signed });
             let answer = if saved.contains(&id) { Answer::Acknowledged } else { Answer::Unknown };
             self.note(story, sent_ms, Seen::Attempt(id, answer));

@@ -1,26 +1,25 @@
 //! How crowded the groups were. A bundle may fail as `held` only if too many were waiting with it, and a single as
 //! `too_busy` only if its cut had much to try.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, ops::RangeInclusive};
 
 use sb_protocol::{Reason, Status};
 
-use crate::{Map, audit::Audit, transactions::Transaction};
+use crate::{Map, audit::Audit, record::Location, transactions::Transaction};
 
 /// The protocol's bound on the weight of bundles that are tried again, and an ordinary bundle's weight.
 const MAX_RETRIED_WEIGHT: u64 = 65_536;
 const ORDINARY_WEIGHT: u64 = 4;
 
-/// Rule 3's bounds on the open parts whose fates are all tried, and on a cut's steps for such trials.
-const MAX_TRIED_PARTS: u64 = 10;
-const MAX_TRIAL_STEPS: u64 = 262_144;
-/// Each unit of weight names five keys at most, and trying one fate looks at each of those four times at most.
-const LOOKS_PER_WEIGHT: u64 = 20;
-
 pub(crate) struct Crowds {
     bundles: Crowd,
     /// By their ledger's place, for the ledgers on which one has failed as `too_busy`.
-    singles: Map<usize, Crowd>,
+    singles: Map<usize, Vec<Single>>,
+}
+
+struct Single {
+    pending_ms: RangeInclusive<u64>,
+    body: Location,
 }
 
 impl Crowds {
@@ -30,8 +29,8 @@ impl Crowds {
             Ok(BTreeSet::from_iter(shard.iter().filter(|it| was_too_busy(it.1)).filter_map(|it| it.0.single_on())))
         })?;
         let places = BTreeSet::from_iter(busy.into_iter().flatten());
-        let singles = places.into_iter().map(|place| Ok((place, Crowd::of(audit, Some(place))?)));
-        Ok(Self { bundles: Crowd::of(audit, None)?, singles: singles.collect::<io::Result<_>>()? })
+        let singles = places.into_iter().map(|place| Ok((place, singles_of(audit, place)?)));
+        Ok(Self { bundles: Crowd::of(audit)?, singles: singles.collect::<io::Result<_>>()? })
     }
 
     /// Whether the bundles that were pending at some time with this one could have left no room for it.
@@ -40,26 +39,39 @@ impl Crowds {
             >= MAX_RETRIED_WEIGHT * ORDINARY_WEIGHT
     }
 
-    /// Whether a cut of the ledger at `place` may have lacked the time to try the single on every fate of so many
-    /// open `parts`, of that `weight` in all. The singles that were pending with it share the cut's steps.
-    pub(crate) fn may_lack_time(&self, place: usize, known: &Transaction, parts: u64, weight: u64) -> bool {
-        let steps_each = || (1 << parts) * (parts + 1) * (weight + 1) * LOOKS_PER_WEIGHT;
-        let beside = self.singles.get(&place).map_or(0, |singles| singles.weight_beside(known));
-        parts > MAX_TRIED_PARTS || beside.saturating_mul(steps_each()) >= MAX_TRIAL_STEPS
+    /// The singles of the ledger at `place` that were pending at some time with this one, itself included.
+    pub(crate) fn singles_beside(&self, place: usize, known: &Transaction) -> impl Iterator<Item = Location> {
+        let singles = self.singles.get(&place).map_or(&[][..], Vec::as_slice);
+        let sent = &singles[..singles.partition_point(|it| *it.pending_ms.start() < known.outcome_ms)];
+        sent.iter().rev().filter(|it| *it.pending_ms.end() >= known.sent_ms).map(|it| it.body)
     }
 }
 
-/// The times at which some transactions were sent and ended, in order, each with the weight of all so far.
+/// Those that may have been saved, in the order of their sending.
+fn singles_of(audit: &Audit, place: usize) -> io::Result<Vec<Single>> {
+    let shards = audit.index.each_shard(|shard| {
+        let saved = shard
+            .iter()
+            .filter(|(id, it)| id.single_on() == Some(place) && it.may_be_saved && !it.is_invalid);
+        let single =
+            |it: &Transaction| Some(Single { pending_ms: it.sent_ms..=it.outcome_ms, body: it.body? });
+        Ok(Vec::from_iter(saved.filter_map(|(_, known)| single(known))))
+    })?;
+    let mut singles = Vec::from_iter(shards.into_iter().flatten());
+    singles.sort_unstable_by_key(|it| *it.pending_ms.start());
+    Ok(singles)
+}
+
+/// The times at which the bundles were sent and ended, in order, each with the weight of all so far.
 struct Crowd {
     sent: Vec<(u64, u64)>,
     ended: Vec<(u64, u64)>,
 }
 
 impl Crowd {
-    /// The singles of the ledger at `place`, or with none the bundles.
-    fn of(audit: &Audit, place: Option<usize>) -> io::Result<Self> {
+    fn of(audit: &Audit) -> io::Result<Self> {
         let shards = audit.index.each_shard(|shard| {
-            let saved = shard.iter().filter(|(id, known)| id.single_on() == place && known.may_be_saved);
+            let saved = shard.iter().filter(|(id, known)| id.single_on().is_none() && known.may_be_saved);
             Ok(saved.map(|(_, it)| (it.sent_ms, it.outcome_ms, u64::from(it.weight))).collect::<Vec<_>>())
         })?;
         let all = || shards.iter().flatten();

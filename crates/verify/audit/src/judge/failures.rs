@@ -58,7 +58,7 @@ impl Judge<'_> {
             }
             (Reason::TooBusy, _) if id.single_on().is_none() => Some(false),
             (Reason::Held | Reason::TooBusy, Some(body)) => {
-                self.was_held(known, &audit.record.sent.get(body)?.signed.bundle, failure)
+                self.was_held(id, known, &audit.record.sent.get(body)?.signed.bundle, failure)?
             }
             (Reason::StateFull, Some(body)) => {
                 self.was_full(known, &audit.record.sent.get(body)?.signed.bundle, failure)
@@ -195,19 +195,28 @@ impl Judge<'_> {
 
     /// Whether it depended on a part that may have been open in the window, on the blamed ledger. For `too_busy`,
     /// there must also have been much to try.
-    fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
+    fn was_held(
+        &self,
+        id: BundleId,
+        known: &Transaction,
+        bundle: &Bundle,
+        failure: Failure,
+    ) -> io::Result<Option<bool>> {
         let blamed = failure.ledger.filter(|_| self.may_fail_as_held(known, bundle));
-        let Some(ledger) = bundle.only_ledger().or(blamed) else { return Some(false) };
-        let window = self.window(known, ledger)?;
-        let found = match bundle.only_ledger() {
-            Some(_) => self.cuts(&window).any(|cut| {
-                let may_lack_time =
-                    |(parts, weight)| self.crowds.may_lack_time(window.place, known, parts, weight);
-                (failure.reason == Reason::Held || may_lack_time(cut.open_parts()))
-                    && self.depended_in(&window, &cut, bundle)
-            }),
-            None => self.shared_a_key(&window, bundle, ledger),
-        };
-        (found || !self.audit.setting.allowances.other_clients).then_some(found)
+        let Some(ledger) = bundle.only_ledger().or(blamed) else { return Ok(Some(false)) };
+        let Some(window) = self.window(known, ledger) else { return Ok(None) };
+        let is_single = bundle.only_ledger().is_some();
+        for cut in self.cuts(&window, !is_single) {
+            let during = (&window, &cut);
+            let is_true = match failure.reason {
+                _ if !is_single => self.held_up_bundle(during, bundle, self.audit.network.home(&id)),
+                Reason::Held => self.held_up_single(during, bundle),
+                _ => self.left_in_doubt(during, bundle) && self.may_lack_time(during, known, bundle)?,
+            };
+            if is_true {
+                return Ok(Some(true));
+            }
+        }
+        Ok((!self.audit.setting.allowances.other_clients).then_some(false))
     }
 }

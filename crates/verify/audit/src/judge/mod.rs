@@ -1,9 +1,11 @@
 //! Holds the record against the replayed chains.
 
+mod busy;
 mod calls;
 mod crowds;
 mod evm;
 mod failures;
+mod fates;
 mod holds;
 mod outcomes;
 mod reads;

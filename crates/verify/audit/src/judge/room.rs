@@ -36,8 +36,9 @@ impl Judge<'_> {
         single: &Bundle,
         shares_a_key: bool,
     ) -> bool {
-        let open = self.traces[window.place].other_fates.iter().filter(|(at, _)| cut.may_be_open(*at));
-        let open: Vec<_> = open.flat_map(|(_, fates)| fates).collect();
+        let trace = &self.traces[window.place];
+        let parts = self.watches[window.place].room.then(|| cut.parts()).into_iter().flatten();
+        let open: Vec<_> = parts.flat_map(|part| &trace.sealed[part].other_fate).collect();
         let most_added: u64 = single.steps.iter().map(|step| model::most_added(single, step)).sum();
         !open.is_empty()
             && cut.positions.clone().any(|position| {

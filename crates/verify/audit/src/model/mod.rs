@@ -12,7 +12,7 @@ use std::sync::Arc;
 use alloy_primitives::keccak256;
 pub(crate) use form::{defect, has_known_form, is_built_in};
 pub(crate) use opening::Opening;
-pub(crate) use rules::{Run, Use, keys, manages_a_sale, sets};
+pub(crate) use rules::{Run, Use, keys, keys_of_part, manages_a_sale, sets};
 use sb_protocol::{Address, Name, Step};
 pub(crate) use size::{bytes, most_added, room_for_references};
 

@@ -66,6 +66,17 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
     keys
 }
 
+/// The keys that the steps on `ledger` may touch, each once.
+pub(crate) fn keys_of_part(bundle: &Bundle, ledger: Name) -> Vec<Key> {
+    let mut found = Vec::new();
+    for (key, _) in bundle.part(ledger).flat_map(|(_, step)| keys(bundle, step)) {
+        if !found.contains(&key) {
+            found.push(key);
+        }
+    }
+    found
+}
+
 /// Whether `step` may write the cell `key`.
 pub(crate) fn sets(bundle: &Bundle, step: &Step, key: &Key) -> bool {
     let is_set = |usage| match key {

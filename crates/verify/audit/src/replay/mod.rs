@@ -14,7 +14,7 @@ use sales::Sales;
 use sb_protocol::{
     AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason, SealedLink,
 };
-pub(crate) use trace::{Claim, Mark, OtherFate, Trace};
+pub(crate) use trace::{Claim, Hold, Mark, OtherFate, SealedPart, Trace};
 
 use crate::{
     Chains, Map, Promise, Sighting,
@@ -114,18 +114,11 @@ impl<'a> Replay<'a> {
             sealed_at_ms: header.sealed_at_ms,
             settled_at_ms: block.linked.iter().map(|section| section.settled_at_ms).max().unwrap_or(0),
             open_until: None,
-            sealed_parts: self.sealed_parts(block),
             own_end,
             end: self.position,
             last_sent_ms: self.last_sent_ms(),
         });
         Ok(())
-    }
-
-    fn sealed_parts(&self, block: &Block) -> (u64, u64) {
-        let ids = block.linked.iter().filter(|_| self.watch.holds).flat_map(LinkedSection::accepted);
-        let weights = ids.map(|id| u64::from(self.audit.index.with(id, |known| known.weight)));
-        weights.fold((0, 0), |(parts, weight), more| (parts + 1, weight + more))
     }
 
     /// Takes in one transaction of `block`, from the own section or from the link of `group`. Says whether it succeeds.
@@ -283,42 +276,34 @@ impl<'a> Replay<'a> {
 
     /// Notes what the section's parts held while they were open. Call it before they are run.
     fn note_holds(&mut self, section: &LinkedSection) -> io::Result<()> {
-        section.committed.iter().for_each(|part| self.note_hold(&part.bundle, true));
+        section.committed.iter().for_each(|part| self.note_hold(&part.bundle, section.group, true));
         for &(_, id) in &section.void {
             if let Some(body) = self.audit.index.with(id, |known| known.body) {
-                self.note_hold(&self.audit.record.sent.get(body)?.signed.bundle, false);
+                self.note_hold(&self.audit.record.sent.get(body)?.signed.bundle, section.group, false);
             }
         }
         Ok(())
     }
 
-    fn note_hold(&mut self, bundle: &Bundle, is_committed: bool) {
-        let steps = || bundle.part(self.ledger.name).map(|(_, step)| step);
-        let mut keys = Vec::new();
-        for (key, _) in steps().flat_map(|step| model::keys(bundle, step)) {
-            if self.watch.keys.contains_key(&key) && !keys.contains(&key) {
-                keys.push(key);
-            }
-        }
+    fn note_hold(&mut self, bundle: &Bundle, group: Name, is_committed: bool) {
+        let mut keys = model::keys_of_part(bundle, self.ledger.name);
+        keys.retain(|key| self.watch.busy || self.watch.keys.contains_key(key));
         if keys.is_empty() && !self.watch.room {
             return;
         }
-        let (at, fates) = (self.trace.blocks.len(), self.other_fates(bundle, is_committed));
+        let (part, other_fate) = (self.trace.sealed.len(), self.other_fates(bundle, is_committed));
         for key in keys {
-            let added = fates.iter().find_map(|fate| match *fate {
+            let added = other_fate.iter().find_map(|fate| match *fate {
                 OtherFate::Adds(counter, swing) if counter == key => Some(Claim::Adds(swing)),
                 _ => None,
             });
-            let is_set = key.is_counter() || steps().any(|step| model::sets(bundle, step, &key));
+            let is_set =
+                key.is_counter() || bundle.part(self.ledger.name).any(|it| model::sets(bundle, it.1, &key));
             let claim = added.unwrap_or(if is_set { Claim::Sets } else { Claim::Reads });
-            let holds = self.trace.holds.entry(key).or_default();
-            if added.is_some() || holds.last() != Some(&(at, claim)) {
-                holds.push((at, claim));
-            }
+            self.trace.holds.entry(key).or_default().push(Hold { part, claim });
         }
-        if self.watch.room {
-            self.trace.other_fates.push((at, fates));
-        }
+        let (at, weight) = (self.trace.blocks.len(), bundle.weight() as u16);
+        self.trace.sealed.push(SealedPart { at, group, is_committed, weight, other_fate });
     }
 
     /// A sealed part does the same whichever way the others go, so it is run without those of its link.

@@ -28,8 +28,6 @@ pub(crate) struct Mark {
     pub(crate) settled_at_ms: u64,
     /// The height of the last block that can have been sealed before that. See [`Trace::place_settlements`].
     pub(crate) open_until: Option<u64>,
-    /// How many parts it sealed, void or not, and the weight of their bundles. Kept only if holds are watched.
-    pub(crate) sealed_parts: (u64, u64),
     /// The positions after its own section, and after all of it.
     pub(crate) own_end: u64,
     pub(crate) end: u64,
@@ -51,6 +49,45 @@ pub(crate) enum OtherFate {
     Leaves(Key, Value),
 }
 
+impl OtherFate {
+    pub(crate) fn key(&self) -> Key {
+        let (Self::Adds(key, _) | Self::Leaves(key, _)) = self;
+        *key
+    }
+}
+
+/// A part that was open for some time, whether or not it then landed.
+#[derive(Debug)]
+pub(crate) struct SealedPart {
+    /// Its block's place in [`Trace::blocks`].
+    pub(crate) at: usize,
+    pub(crate) group: Name,
+    pub(crate) is_committed: bool,
+    /// Of its bundle.
+    pub(crate) weight: u16,
+    pub(crate) other_fate: Vec<OtherFate>,
+}
+
+impl SealedPart {
+    /// What it adds, if it lands, to a counter that its other fate changes by `swing`.
+    pub(crate) fn change(&self, swing: i64) -> i64 {
+        if self.is_committed { swing.saturating_neg() } else { swing }
+    }
+
+    /// Whether it may add to the counter on which it has this `claim`.
+    pub(crate) fn may_add(&self, claim: Claim) -> bool {
+        !matches!(claim, Claim::Adds(swing) if self.change(swing) <= 0)
+    }
+}
+
+/// One part's claim on one key.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Hold {
+    /// Its place in [`Trace::sealed`].
+    pub(crate) part: usize,
+    pub(crate) claim: Claim,
+}
+
 /// What a sealed part has to do with one key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Claim {
@@ -59,6 +96,12 @@ pub(crate) enum Claim {
     Sets,
     /// The counter would differ by this much from the replay, if the part had gone the other way.
     Adds(i64),
+}
+
+impl Claim {
+    pub(crate) fn changes(self) -> bool {
+        self != Self::Reads
+    }
 }
 
 #[derive(Debug, Default)]
@@ -73,10 +116,10 @@ pub(crate) struct Trace {
     pub(crate) evm: Option<evm::Chain>,
     /// Each watched key's values, with the positions from which they hold.
     pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
-    /// For each watched key, the claims of sealed parts on it, each with its place in `blocks`.
-    pub(crate) holds: Map<Key, Vec<(usize, Claim)>>,
-    /// With a place in `blocks`, the other fate of a part that it sealed. Kept only if the cap is in reach.
-    pub(crate) other_fates: Vec<(usize, Vec<OtherFate>)>,
+    /// For each watched key, the claims of sealed parts on it, in order.
+    pub(crate) holds: Map<Key, Vec<Hold>>,
+    /// The parts that have such a claim, in order. It has all parts if the cap is in reach.
+    pub(crate) sealed: Vec<SealedPart>,
     /// The position before each transaction that was sent later than all before it, and that time.
     pub(crate) arrivals: Vec<(u64, u64)>,
 }

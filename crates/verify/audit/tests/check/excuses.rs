@@ -14,7 +14,7 @@ const DAY_MS: u64 = 86_400_000;
 
 /// Whether it passes. If it does not, it must be for breaking `promise` alone.
 #[track_caller]
-fn keeps(promise: Promise, verdict: &Verdict) -> bool {
+pub(crate) fn keeps(promise: Promise, verdict: &Verdict) -> bool {
     assert!(verdict.unchecked.is_empty() && verdict.totals.keys().all(|&it| it == promise), "{verdict}");
     verdict.is_ok()
 }
@@ -164,6 +164,8 @@ fn a_single_is_held_near_the_cap_only_if_an_open_part_decides_whether_it_fits() 
     assert!(may_be_held(0, set_cap(1 << 20), new_account()), "it may raise the cap");
     assert!(may_be_held(1000, set_cap(1), new_account()), "it may lower the cap");
 
+    assert!(!may_be_held(1, pay(Ann, Shop, 1), pay(Ann, Bob, 1)), "it shares an account, and needs no room");
+    assert!(!may_be_held(0, pay(Ann, Shop, 1), pay(Ann, Issuer, 1)), "it shares one, and never has room");
     assert!(!may_be_held(2, pay(Ann, Shop, 1), new_account()), "there is room for both");
     assert!(!may_be_held(1, pay(Ann, Bob, 1), new_account()), "the open part takes no room");
     assert!(!may_be_held(0, pay(Ann, Shop, 1), new_account()), "there is no room either way");
@@ -191,27 +193,6 @@ fn a_single_is_held_on_a_counter_only_if_the_open_parts_decide_whether_it_is_cov
             assert_eq!(keeps(Promise::HonestFailure, &story.verdict()), is_believed, "{amount}");
         }
     }
-}
-
-#[test]
-fn a_single_is_too_busy_only_beside_over_ten_open_parts_or_among_many_singles() {
-    let passes = |parts, singles, reason| {
-        let mut story = Story::new();
-        for _ in 0..parts {
-            let elsewhere = Step::transfer(POINTS, Bob.address(), Shop.address(), 1);
-            let bundle = story.send(3500, vec![pay(Bob, Cat, 1), elsewhere], Answer::Unknown);
-            story.place(bundle, 4, Some(5500));
-        }
-        (0..singles).for_each(|_| _ = story.applies(5, vec![pay(Ann, Ann, 1)]));
-        story.fails(5, vec![pay(Bob, Issuer, 100)], Failure::at(1, PAY, reason));
-        keeps(Promise::HonestFailure, &story.verdict())
-    };
-    assert!(passes(3, 0, Reason::Held));
-    assert!(!passes(3, 0, Reason::TooBusy), "three parts have eight fates");
-    assert!(!passes(3, 20, Reason::TooBusy), "there is time to try those for each single");
-    assert!(passes(3, 100, Reason::TooBusy));
-    assert!(passes(11, 0, Reason::TooBusy));
-    assert!(!passes(0, 100, Reason::TooBusy), "nothing is open");
 }
 
 #[test]

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use sb_audit::{
-    Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Promise, Seen, Sighting, WrongTime, check,
-};
-use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Refusal, Status, Step, WaitingFor, action};
+use sb_audit::{Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Seen, Sighting, WrongTime, check};
+use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Refusal, Status, WaitingFor};
 
 use crate::story::{Who::*, *};
 
@@ -210,25 +208,4 @@ fn what_cannot_be_checked_for_any_other_reason_is_no_pass() {
     let verdict = story.verdict();
     assert!(verdict.totals.is_empty() && verdict.pruned.is_empty(), "{verdict}");
     assert!(verdict.unchecked.len() == 1 && !verdict.is_ok(), "{verdict}");
-}
-
-#[test]
-fn a_crowded_builder_may_fail_a_bundle_as_held_only_if_it_was() {
-    // Seven of these weigh enough to leave no room for one more, and six do not.
-    for (count, slot, payer, is_ok) in
-        [(7, 5, Cat, true), (6, 5, Cat, false), (7, 1, Cat, false), (7, 5, Ann, false)]
-    {
-        let (mut story, _) = history();
-        let gift = Step::new(TICKETS, action::GIVE_TICKET, payer.address());
-        let gift = Step { to: Issuer.address(), asset: OPERA, seat: 1, amount: 64, ..gift };
-        for _ in 0..count {
-            story.fails(slot, [vec![pay(payer, Issuer, 1)], vec![gift.clone(); 3]].concat(), held());
-        }
-        let broken: Vec<_> = story.verdict().violations.iter().map(|it| it.promise).collect();
-        assert_eq!(
-            broken,
-            vec![Promise::HonestFailure; if is_ok { 0 } else { count }],
-            "{count} in slot {slot}"
-        );
-    }
 }

@@ -2,6 +2,7 @@
 
 mod excuses;
 mod false_alarms;
+mod holds;
 mod honest;
 mod losses;
 mod mutations;

@@ -168,7 +168,7 @@ impl Story {
     /// Signs and sends a bundle, with one attempt.
     pub(crate) fn send(&mut self, at_ms: u64, steps: Vec<Step>, answer: Answer) -> BundleId {
         let (network, expires_at) = (&self.setting.network, (START_S + self.expiry_s) as u32);
-        let salt = Salt((self.sent.len() as u64).to_be_bytes());
+        let salt = Salt(((self.sent.len() as u64) << 32).to_be_bytes());
         let mut bundle = Bundle { network: network.name, steps, expires_at, salt };
         if network.builders.len() > 1 && bundle.only_ledger().is_none() {
             bundle.choose_home(self.home, network);

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use sb_ledger::StandardPolicy;
-use sb_protocol::{Address, BundleId, Name, SignedBundle, Step};
-use sb_sim::Story;
+use sb_protocol::{Address, BundleId, Name, SignedBundle, Step, action};
+use sb_sim::{Auditor, Story};
 
 use crate::{
-    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate, is_offer,
+    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate, is_offer,
 };
 
 /// About 60 bundles of so many seats may wait for each other.
@@ -190,4 +190,61 @@ fn no_rival_fails_as_held_by_a_bundle_that_never_lands() {
     story.wait_ms(5000);
     let tally = story.tally(&ids);
     assert!(tally["applied"] == 1 && !tally.contains_key("pending"), "{tally:?}");
+}
+
+#[track_caller]
+fn assert_audited(mut auditor: Auditor, story: &mut Story, ids: &[BundleId]) {
+    ids.iter().for_each(|&id| auditor.ask_status(story, id));
+    assert_eq!(auditor.check(story), []);
+}
+
+/// No seed has such a crowd. Each heavy bundle names another successor to the issuer, so only one lands in a slot.
+#[test]
+fn the_audit_believes_the_rivals_that_fail_as_held() {
+    let (mut story, mut auditor, issuer) = (start(1, 100_000), Auditor::default(), Story::user(0));
+    let rival = |number: u8| {
+        let mut steps = buy_seats(issuer.address(), CASH, 1 + u32::from(number) * SEATS as u32, SEATS);
+        steps.push(Step {
+            to: Address([number; 20]),
+            ..Step::new(CASH, action::NAME_ISSUER, issuer.address())
+        });
+        story.sign(&issuer, 15, steps)
+    };
+    let rivals = Vec::from_iter((1..=150).map(rival));
+    let ids = auditor.send_all(&mut story, rivals);
+    story.wait_ms(20_000);
+    assert!(story.tally(&ids).contains_key("held"), "{:?}", story.tally(&ids));
+    assert_audited(auditor, &mut story, &ids);
+}
+
+/// The single has a grant whether or not one open part revokes everyone's, and gives a ticket to a buyer of eleven more.
+#[test]
+fn the_audit_believes_a_single_that_is_too_busy() {
+    let creators = vec![action::ANYONE, Story::user(1).address()];
+    let genesis = sb_protocol::Genesis { creators, ..genesis(3, 100) };
+    let (mut story, mut auditor) =
+        (Story::start(0, Story::network(&THREE_LEDGERS), genesis), Auditor::default());
+    let [issuer, giver, buyer] = [0, 1, 2].map(Story::user);
+    let mut send = |story: &mut Story, signer, steps| {
+        let signed = story.sign(signer, 60, steps);
+        auditor.send(story, signed)
+    };
+    let mut ids = vec![send(&mut story, &giver, buy_seats(giver.address(), CASH, 100, 1))];
+    story.wait_ms(2000);
+    story.wait_past_close(100);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    ids.extend((1..=11).map(|seat| send(&mut story, &buyer, buy_seats(buyer.address(), CASH, seat, 1))));
+    let revoke = Step { to: action::ANYONE, ..Step::new(TICKETS, action::REVOKE, issuer.address()) };
+    ids.push(send(&mut story, &issuer, vec![revoke, Step::transfer(CASH, issuer.address(), SHOP, 1)]));
+    story.wait_ms(2000);
+
+    let step = |action, asset| Step { asset, amount: 1, ..Step::new(TICKETS, action, giver.address()) };
+    let create = Step { price: 1, accepts: vec![CASH], ..step(action::CREATE_EVENT, Name::new("play")) };
+    let give = Step { to: buyer.address(), seat: 100, ..step(action::GIVE_TICKET, GIG) };
+    ids.push(send(&mut story, &giver, vec![create, give]));
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&ids), [("applied", 13), ("too_busy", 1)].into());
+    story.heal();
+    story.wait_ms(2000);
+    assert_audited(auditor, &mut story, &ids);
 }
