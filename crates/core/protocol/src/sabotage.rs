@@ -73,6 +73,10 @@ pub enum Bug {
     GrowAfterVote,
     /// A ledger forgets between two batches which credits it has lent.
     LendTwice,
+    /// A vote names a chained part's lenders as if the ledger had kept the offered order.
+    NameLenderAsOffered,
+    /// A chained part may spend the credits of another builder group's parts.
+    LendAcrossGroups,
     /// A replica that restarts between two batches forgets their holds.
     ForgetHeldBatches,
     /// A bundle whose outcome has been told reads as pending until it is booked.
@@ -149,7 +153,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 38] = [
+    pub const ALL: [Self; 40] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -182,6 +186,8 @@ impl Bug {
         Self::CommitBeyondVote,
         Self::GrowAfterVote,
         Self::LendTwice,
+        Self::NameLenderAsOffered,
+        Self::LendAcrossGroups,
         Self::ForgetHeldBatches,
         Self::PendingAfterTold,
         Self::BelieveAnyVerdict,

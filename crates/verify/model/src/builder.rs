@@ -146,7 +146,7 @@ impl Role for Builder {
             |&slot: &u64| self.log.core().undecided().is_some_and(|it| it.number == self.number_in(slot));
         if let Some(slot) = self.scenario.batched_slot.filter(is_open) {
             moves.push(Move::Book { slot });
-            for is_chained in BTreeSet::from([false, self.scenario.chains]) {
+            for is_chained in BTreeSet::from([false, self.scenario.chains_after.is_some()]) {
                 moves.extend(batches().map(|bundles| Move::Extend { slot, bundles, is_chained }));
             }
             let is_of_slot =
@@ -164,7 +164,7 @@ impl Role for Builder {
         let own = |command| self.log.with(0, [Command::Own(command)]);
         let (log, slot) = match made {
             &Move::Open { slot, ref bundles } => {
-                let plain = if self.scenario.chains { 1 } else { usize::MAX };
+                let plain = self.scenario.chains_after.unwrap_or(usize::MAX);
                 (own(BuilderCommand::Open(self.batch(slot, bundles, plain))), Some(slot))
             }
             &Move::Extend { slot, ref bundles, is_chained } => {

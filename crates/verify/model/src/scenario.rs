@@ -41,8 +41,8 @@ pub struct Scenario {
     pub(crate) stances: Vec<(Name, Stance)>,
     /// Whether every block is in the first slot, and a builder may offer its links on any of them in any order.
     pub(crate) time_goes_back: bool,
-    /// Whether all but the first bundle of a link are offered as chained.
-    pub(crate) chains: bool,
+    /// If there are chains, how many bundles of a link's first batch come before those that are offered as chained.
+    pub(crate) chains_after: Option<usize>,
     /// The slot in which links grow, any run of a candidate's places is offered, and outcomes are told before they are
     /// stored. With batches in both slots, a search takes many minutes.
     pub(crate) batched_slot: Option<u64>,
@@ -88,7 +88,11 @@ impl Scenario {
 
     /// As [`Self::refund`], but the refund may follow the sale in one link, and the sale may be vetoed.
     pub fn chained_refund() -> Self {
-        Self { chains: true, stances: vec![(TICKETS, Stance::VetoFirst(Veto::NotNow))], ..Self::refund() }
+        Self {
+            chains_after: Some(1),
+            stances: vec![(TICKETS, Stance::VetoFirst(Veto::NotNow))],
+            ..Self::refund()
+        }
     }
 
     /// Money goes from Alice to the shop, on to Bob, and on again. The second link of the chain is made on
@@ -97,7 +101,7 @@ impl Scenario {
         let pay = |ledger, from: Wallet, to: Wallet, amount| {
             Step::transfer(ledger, from.address(), to.address(), amount)
         };
-        Self { chains: true, ..Self::new(Vec::new()) }
+        Self { chains_after: Some(1), ..Self::new(Vec::new()) }
             .with(BUILDERS[0], &alice(), checkout(&alice()))
             .with(BUILDERS[0], &shop(), vec![pay(CASH, shop(), bob(), 60), pay(POINTS, shop(), bob(), 60)])
             .with(BUILDERS[0], &bob(), vec![tip(CASH, &bob()), pay(POINTS, bob(), alice(), 160)])
@@ -113,12 +117,34 @@ impl Scenario {
         Self::paid_and_refunded().with(BUILDERS[0], &shop(), vec![refund_to(&bob()), tip(POINTS, &shop())])
     }
 
+    /// Alice and Bob each pay the shop, and a refund may be chained to either. The payments ledger may reverse the two
+    /// sales, and so lend the other's money. The loyalty ledger may veto the first.
+    pub fn chain_after_reordering() -> Self {
+        let stances = vec![(CASH, Stance::Reversed), (POINTS, Stance::VetoFirst(Veto::NotNow))];
+        Self { chains_after: Some(2), ..Self::new(stances) }
+            .with(BUILDERS[0], &alice(), spend(&alice()))
+            .with(BUILDERS[0], &bob(), spend(&bob()))
+            .with(BUILDERS[0], &shop(), vec![refund_to(&alice()), tip(POINTS, &shop())])
+    }
+
+    /// One group has a sale. The other has a bundle that brings the shop nothing, and chains a refund to it.
+    pub fn chain_beside_a_rivals_sale() -> Self {
+        let gift = Step::transfer(CASH, bob().address(), alice().address(), 1);
+        Self { chains_after: Some(1), ..Self::new(Vec::new()) }
+            .with(BUILDERS[0], &alice(), spend(&alice()))
+            .with(BUILDERS[1], &bob(), vec![gift, tip(POINTS, &bob())])
+            .with(BUILDERS[1], &shop(), vec![refund_to(&bob()), tip(POINTS, &shop())])
+    }
+
+    /// One group chains a refund to its sale, and the other wants the same money for a second refund.
+    pub fn chain_and_a_rival_refund() -> Self {
+        Self::paid_and_refunded().with(BUILDERS[1], &shop(), vec![refund_to(&bob()), tip(POINTS, &shop())])
+    }
+
     fn paid_and_refunded() -> Self {
-        Self { chains: true, ..Self::new(Vec::new()) }.with(BUILDERS[0], &alice(), spend(&alice())).with(
-            BUILDERS[0],
-            &shop(),
-            vec![refund_to(&alice()), tip(POINTS, &shop())],
-        )
+        Self { chains_after: Some(1), ..Self::new(Vec::new()) }
+            .with(BUILDERS[0], &alice(), spend(&alice()))
+            .with(BUILDERS[0], &shop(), vec![refund_to(&alice()), tip(POINTS, &shop())])
     }
 
     /// Two groups want Alice's cash, and one of their links also holds a bundle of Bob's.
@@ -170,7 +196,7 @@ impl Scenario {
             sent: Vec::new(),
             stances,
             time_goes_back: false,
-            chains: false,
+            chains_after: None,
             batched_slot: None,
             last_slot: LAST_SLOT,
         }

@@ -92,3 +92,13 @@ fn forget_held_batches() {
 fn pending_after_told() {
     breaks(Scenario::instalments().with_batches_in(1), Promise::StatusAgrees);
 }
+
+#[test]
+fn name_lender_as_offered() {
+    breaks(Scenario::chain_after_reordering(), Promise::Settles);
+}
+
+#[test]
+fn lend_across_groups() {
+    breaks(Scenario::chain_beside_a_rivals_sale(), Promise::NoReverts);
+}

@@ -79,3 +79,21 @@ fn the_batches_of_two_links_on_one_block_are_never_mixed() {
 fn a_chain_lands_from_its_start_up_to_any_point() {
     holds(Scenario::chain_of_three(), &["000", "100", "110", "111"]);
 }
+
+#[test]
+fn a_chained_part_lands_only_with_the_lender_that_its_ledgers_order_gives_it() {
+    holds(Scenario::chain_after_reordering(), &["000", "010", "011", "100", "101", "110", "111"]);
+}
+
+/// In one slot the refund cannot land, since a chain never spans two groups.
+#[test]
+fn no_group_borrows_what_another_groups_part_brings() {
+    let scenario = Scenario::chain_beside_a_rivals_sale;
+    holds(scenario().with_batches_in(1).in_one_slot(), &["000", "010", "100", "110"]);
+    holds(scenario(), &["000", "010", "100", "101", "110", "111"]);
+}
+
+#[test]
+fn a_credit_is_spent_once_by_a_chain_and_another_group() {
+    holds(Scenario::chain_and_a_rival_refund(), &["000", "100", "101", "110"]);
+}

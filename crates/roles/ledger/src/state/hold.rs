@@ -315,7 +315,11 @@ impl BatchRun<'_, '_> {
             let veto = match holding {
                 Holding::Held { lenders } => {
                     let known = after.len();
-                    after.extend(lenders.iter().map(|&lender| (index, parts[lender as usize].index)));
+                    let place = |lender: u32| match parts[lender as usize].index {
+                        _ if Bug::NameLenderAsOffered.is_planted() && vetoes.is_empty() => lender,
+                        place => place,
+                    };
+                    after.extend(lenders.iter().map(|&lender| (index, place(lender))));
                     after[known..].sort_unstable();
                     parts.push(SealedPart { bundle, index, decision: Decision::Open, lenders });
                     self.used.parts += 1;

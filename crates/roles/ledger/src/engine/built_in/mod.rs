@@ -213,6 +213,13 @@ impl Engine for RulesEngine {
         if self.head.unsealed.last().is_none_or(|last| last.link != link) {
             self.head.unsealed.push(HeldLink { link, parts: Vec::new() });
             self.credits = Credits::default();
+            if Bug::LendAcrossGroups.is_planted() {
+                self.head
+                    .unsealed
+                    .iter()
+                    .flat_map(|it| &it.parts)
+                    .for_each(|it| self.credits.add(&it.effects));
+            }
         } else if Bug::LendTwice.is_planted() {
             self.credits = Credits::default();
         }
