@@ -34,6 +34,8 @@ points! {
     AfterOpen = "after_open",
     /// A later batch of a builder's link is in its log, and has not been offered.
     AfterBatch = "after_batch",
+    /// A batch of a large link's bulk is in its builder's log, and more of the bulk is yet to be simulated.
+    MidBulk = "mid_bulk",
     /// A builder has handed out half of a link's candidates.
     MidOffer = "mid_offer",
     /// A ledger's leader has applied a batch, and its block is not yet sealed.

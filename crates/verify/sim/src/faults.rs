@@ -181,6 +181,13 @@ impl Faults {
         if world.plan.has_long_outage && !self.has_begun_outage {
             self.begin_long_outage(world);
         }
+        if let Some(rush_ms) = world.plan.rush_ms.as_ref().filter(|it| world.now_ms <= it.end) {
+            // An earlier fault would mostly spread the rush over several links. So the first is aimed at its bulk.
+            self.next_ms = rush_ms.end + world.network.slot_ms / 2;
+            if world.now_ms == rush_ms.end && !world.plan.faults.is_empty() {
+                self.ambush = Some((self.dice.pick(&world.plan.faults), Point::MidBulk, 0));
+            }
+        }
         if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {
             self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
             let kind = self.dice.pick(&world.plan.faults);

@@ -1,6 +1,6 @@
 //! What a seed draws before its run begins: the network, its policies, the traffic and the faults.
 
-use std::{collections::BTreeMap, fmt, num::NonZero, sync::Arc};
+use std::{collections::BTreeMap, fmt, num::NonZero, ops::Range, sync::Arc};
 
 use clap::ValueEnum;
 use sb_eth::Settings;
@@ -39,6 +39,9 @@ pub(crate) const SPARE_GRANTS: u64 = 200;
 
 /// Time enough for the links of a ledger that is down to be set aside, and for later ones to move.
 const LONG_OUTAGE_MS: u64 = 25_000;
+
+/// A rush lies between a close and the next cut.
+const RUSH_MS: u64 = 250;
 
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -117,6 +120,12 @@ pub struct Focus {
     /// Give every seed EVM ledgers, or none. Otherwise one seed in four has some, unless its faults or changes are chosen.
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub evm: Option<bool>,
+    // Gain: only such a seed has a link whose bulk is several batches. Off because it takes many times as long. CI runs
+    // a few. Turn it on after a change to how a builder simulates, or cuts a link. Journal: journal/stricter-checks.md.
+    /// Have every seed's clients send, within one slot, more bundles than one batch takes, and aim a fault between two
+    /// batches of that bulk.
+    #[arg(long, conflicts_with_all = ["evm", "liar", "retention_s", "wrong_clocks"])]
+    pub rush: bool,
 }
 
 /// One seed's run, in outline.
@@ -141,7 +150,7 @@ pub(crate) struct Plan {
     /// The number of the network's format.
     pub(crate) format: u16,
     pub(crate) has_damaged_tails: bool,
-    /// Of every builder. No seed has so much load that a link would grow by batches without it.
+    /// Of every builder. Only a rush is so much load that a link would grow by batches without it.
     pub(crate) min_close_ms: u64,
     /// The longest that a healthy disk takes over a job.
     pub(crate) disk_ms: u64,
@@ -153,6 +162,8 @@ pub(crate) struct Plan {
     pub(crate) singles_percent: u64,
     /// How many of the other transactions are among three traders, who spend what they have just received.
     pub(crate) traders_percent: u64,
+    /// When clients send a rush of bundles.
+    pub(crate) rush_ms: Option<Range<u64>>,
     pub(crate) faults: Vec<FaultKind>,
     /// The mean time between two faults.
     pub(crate) fault_gap_ms: u64,
@@ -170,7 +181,7 @@ impl Plan {
         let kinds = FaultKind::value_variants().iter().take(focus.fault_kinds.unwrap_or(usize::MAX));
         let dice = &mut Dice::new(seed, "plan");
         let mut network = draw_network(dice);
-        let liar = LiarPlan::draw(seed, focus, &mut network);
+        let liar = if focus.rush { None } else { LiarPlan::draw(seed, focus, &mut network) };
         let (users, merchants) = (dice.within(4..=12) as usize, 2);
         let wallets: Vec<_> =
             (0..=users + merchants).map(|number| Wallet::derive(seed, "sim", number as u64)).collect();
@@ -223,6 +234,7 @@ impl Plan {
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
             traders_percent: Dice::new(seed, "traders").pick(&[0, 0, 70]),
+            rush_ms: None,
             faults: dice.some_of(kinds.copied().take(FaultKind::Stall as usize), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
@@ -242,6 +254,7 @@ impl Plan {
         .with_later_changes(focus)
         .with_close(focus)
         .with_evm(focus)
+        .with_rush(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -268,6 +281,7 @@ impl Plan {
             transactions_per_s: 0,
             singles_percent: 0,
             traders_percent: 0,
+            rush_ms: None,
             faults: Vec::new(),
             fault_gap_ms: 0,
             changes: Vec::new(),
@@ -359,7 +373,7 @@ impl Plan {
     fn with_evm(self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "evm");
         let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && focus.changes.is_none();
-        if !focus.evm.unwrap_or(dice.percent(25) && is_free) {
+        if !focus.evm.unwrap_or(dice.percent(25) && is_free) || focus.rush {
             return self;
         }
         let mut network = Network::clone(&self.network);
@@ -370,6 +384,33 @@ impl Plan {
             }
         }
         Self { network: Arc::new(network), base_fee: dice.pick(&[0, Settings::BASE_FEE]), ..self }
+    }
+
+    /// A rush needs one builder group, slots of a second, a close, and room on two ledgers of money. To save time, it
+    /// draws no change, disaster or wrong clocks.
+    fn with_rush(mut self, focus: &Focus) -> Self {
+        if !focus.rush {
+            return self;
+        }
+        let dice = &mut Dice::new(self.seed, "rush");
+        let mut network =
+            Network { slot_ms: 1000, max_lifetime_s: 40, retention_s: None, ..Network::clone(&self.network) };
+        network.builders.truncate(1);
+        if network.ledger(ledger_name(PAYMENTS, 1)).is_none() {
+            network.ledgers.push(ledger_info(PAYMENTS, 1, vec![0, 1, 2]));
+        }
+        self.policies.values_mut().for_each(|policy| policy.block_size = BlockSize::default());
+        let from_ms = dice.within(4..=7) * 1000 + 600;
+        Self {
+            archives: archive_sets(&network, 1, |_| 0),
+            network: Arc::new(network),
+            min_close_ms: dice.pick(&[0, 250, 400]),
+            changes: focus.changes.clone().unwrap_or_default(),
+            episode: None,
+            has_disaster: focus.disaster,
+            rush_ms: Some(from_ms..from_ms + RUSH_MS),
+            ..self
+        }
     }
 
     fn narrowed(mut self, focus: &Focus) -> Self {
@@ -450,6 +491,7 @@ impl fmt::Display for Plan {
         self.short_stalls_one_in
             .iter()
             .try_for_each(|calls| write!(f, "; a short stall in {calls} calls"))?;
+        self.rush_ms.iter().try_for_each(|rush_ms| write!(f, "; a rush at {rush_ms:?} ms"))?;
         self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))?;
         self.liar.iter().try_for_each(|liar| write!(f, "; {liar}"))
     }

@@ -129,6 +129,7 @@ impl Run {
 
     fn tick_with_traffic(&mut self) {
         self.tick();
+        self.clients.send_rush(&mut self.world);
         let mut sent = self.clients.send_traffic(&mut self.world);
         if self.clocks.is_normal(&self.world) {
             self.clients.send_probe(&mut self.world);

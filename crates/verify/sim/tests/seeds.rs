@@ -40,7 +40,8 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass_and_reach(400, &Focus::default(), |tally| {
         [
             // Only a network from before archives has lost links, or bundles that failed as `overridden`.
-            lacking(Point::ALL, &[Point::LostLink], &tally.points),
+            // Only a rush has a bulk of several batches, and its seeds below reach that.
+            lacking(Point::ALL, &[Point::LostLink, Point::MidBulk], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
             // Gateways bring back the singles that would be `lost`, but for the seeds below that damage their tails.
@@ -63,6 +64,12 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     });
     assert_eq!(tally.actions.len(), 25, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
+}
+
+#[test]
+fn seeds_pass_with_a_rush_whose_bulk_is_several_batches() {
+    let tally = pass(0..16, &Focus { rush: true, ..Focus::default() });
+    assert!(tally.points.get(&Point::MidBulk) >= Some(&12), "too few bulks have several batches: {tally}");
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Clients {
     fn awaited_at(&self) -> BTreeMap<BundleId, Vec<u16>> {
         let called = self.open.values().filter_map(|call| match call.errand {
             Errand::Send { id, .. } | Errand::Wait(id) => Some((call.gateway, id)),
-            Errand::Fetch(_) | Errand::Read(_) => None,
+            Errand::Rush(_) | Errand::Fetch(_) | Errand::Read(_) => None,
         });
         let mut awaited_at = BTreeMap::<_, Vec<_>>::new();
         for (gateway, id) in called.chain(self.subscribed.keys().copied()) {

@@ -27,6 +27,8 @@ impl Clients {
         world.plan.is_lying_gateway(call.gateway)
             || match &call.errand {
                 Errand::Send { id, .. } | Errand::Wait(id) => self.has_lying_home(world, &call.known, id),
+                // A seed with a rush has no liar.
+                Errand::Rush(_) => false,
                 &Errand::Fetch(ledger) => lies(ledger),
                 Errand::Read(request) => match &**request {
                     Request::GetReceipt(GetReceipt { id }) => {

@@ -7,6 +7,7 @@ mod lied_to;
 mod overload;
 mod reads;
 mod retention;
+mod rush;
 mod sends;
 mod workload;
 
@@ -46,6 +47,8 @@ const RETRY_MS: u64 = 40;
 enum Errand {
     /// To send a transaction, and with `notify` to hear its outcome on a subscription.
     Send { id: BundleId, notify: bool },
+    /// To send many bundles of a rush.
+    Rush(Vec<BundleId>),
     /// To wait for a saved transaction's outcome.
     Wait(BundleId),
     /// To fetch a ledger's next block.
@@ -192,6 +195,7 @@ impl Clients {
             .unwrap_or_else(|| self.dice.pick(&gateways));
         let request = match &errand {
             &Errand::Send { id, notify } => self.request_to_send(world, id, notify),
+            Errand::Rush(ids) => self.request_to_rush(ids),
             &Errand::Wait(id) => self.request_to_wait(id),
             Errand::Fetch(ledger) => self.chains[ledger].request(*ledger),
             Errand::Read(request) => (**request).clone(),
@@ -211,6 +215,7 @@ impl Clients {
         self.check_age(world, &call.errand, &answer);
         match &call.errand {
             &Errand::Send { id, notify } => self.attempted(world, &call, (id, notify), answer),
+            Errand::Rush(ids) => self.rushed(world, &call, ids, answer),
             &Errand::Wait(id) => self.waited(world, &call, id, answer),
             &Errand::Fetch(ledger) => self.fetched(world, &call, ledger, answer),
             Errand::Read(request) => self.read(world, &call, request, answer),

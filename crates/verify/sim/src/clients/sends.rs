@@ -110,6 +110,13 @@ impl Clients {
     }
 
     fn send(&mut self, world: &mut World, signed: SignedBundle, flaw: Option<Flaw>) -> BundleId {
+        let (id, notify) = (self.begin(world, signed, flaw), self.dice.percent(50));
+        self.transaction(id).gateway = self.run(world, Errand::Send { id, notify }, None);
+        id
+    }
+
+    /// Writes down a transaction that is about to be sent for the first time.
+    pub(super) fn begin(&mut self, world: &World, signed: SignedBundle, flaw: Option<Flaw>) -> BundleId {
         let (id, sent_ms) = (Sent::id_of(&signed.bundle, &world.network), world.now_ms);
         tracing::debug!("{sent_ms} ms: {id} for {:?} is {:?}", world.network.home(&id), signed.bundle);
         self.record.sent(&Sent { id, sent_ms: EPOCH_MS + sent_ms, flaw, signed: signed.clone() });
@@ -128,8 +135,6 @@ impl Clients {
             },
         );
         self.sent.push(id);
-        let notify = self.dice.percent(50);
-        self.transaction(id).gateway = self.run(world, Errand::Send { id, notify }, None);
         id
     }
 

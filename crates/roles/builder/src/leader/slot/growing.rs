@@ -541,6 +541,9 @@ impl Slot {
                 cx.host.reach(Point::AfterOpen);
             }
         }
+        if growing.simulation.is_bulk() && growing.simulation.is_in_round() {
+            cx.host.reach(Point::MidBulk);
+        }
         let (phase, _) = self.go_on(world, growing, then);
         self.enter(world.cx, phase);
     }

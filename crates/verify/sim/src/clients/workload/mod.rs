@@ -104,6 +104,20 @@ impl Workload {
         (signed, flaw)
     }
 
+    /// One bundle of a rush, on both ledgers of money. Most bring a user a coin, and the rest spend more than a few of
+    /// those, so that some are chained, wait or fail in each batch.
+    pub(super) fn of_a_rush(&mut self, network: &Network, wall_ms: u64) -> SignedBundle {
+        let (from, to, is_gift) = (self.user(), self.user(), self.dice.percent(97));
+        let money = network.ledgers.iter().filter(|it| it.kind == kind::PAYMENTS).take(2);
+        let step = |ledger: &LedgerInfo| match is_gift {
+            true => Step { to, amount: 1, ..Step::new(ledger.name, action::ISSUE, self.plan.genesis.issuer) },
+            false => Step::transfer(ledger.name, from, self.plan.genesis.merchants[0], 40),
+        };
+        let steps = money.map(step).collect();
+        let bundle = self.bundle(network, steps, wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1);
+        self.sign(bundle)
+    }
+
     /// A bundle that changes the state of each of `ledgers`, and that no state and no deny list can stop.
     pub(super) fn sure_to_land(
         &mut self,
