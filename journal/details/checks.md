@@ -24,6 +24,16 @@ and the singles that the recovery listed, or all its singles of that time if the
 From format 10, the simulator grants none of that if the list was complete, unless the group had stopped by itself. A restore takes back
 what was told after its cut. Neither excuses a half bundle, and an id that was acknowledged may never read as *unknown* or *never*.
 
+### `held` and `too_busy`
+
+Each must be borne out at one cut between the sending and the outcome, by the parts that may have been open then.
+
+| failure | believed only if | still excused |
+| --- | --- | --- |
+| a single, `held` | it fails, fails elsewhere or otherwise, does something else, or lacks room, in some fate of the open parts and not in another | Beyond ten parts on its keys, or ten in all near the cap, only the ends of each key's range are tried. Fates that a chain rules out count too. |
+| a bundle, `held` | too many were waiting, and an open part conflicts with it on a cell, or leaves a counter in a range that matters to one of its steps. Its own home's void parts do not count | The range is the sum of the holds, as a builder sees it. |
+| a single, `too_busy` | ranges leave it in doubt, and over ten open parts bear on it, or the trials of the singles that were pending with it can have used up the cut's steps | A part may be chained after any earlier one of its link that adds to a counter it takes from. If the state's cap is in reach, every open part counts. |
+
 ### The check of an EVM ledger
 
 The check fetches the ledger's `eth_` blocks and receipts as well, and runs them on stock `revm`. It shares the formats with the nodes, and none of their guards.
@@ -63,7 +73,7 @@ Four need a node that has missed a change: `move-replica` forks a group, `unknow
 and `decide-by-own-file` prunes too soon and refuses what is valid.
 Four break a rule of the archives: `tell-before-archived` and `recover-without-fence` make an override lose what another group has heard, `pass-without-note` loses
 a single that no list names, and `restore-ignores-heard` splits a bundle.
-Six break a rule of [batches](#batches).
+Eight break a rule of [batches](#batches).
 
 ## The simulator
 
@@ -75,6 +85,7 @@ Six break a rule of [batches](#batches).
     superbuilder sim --wrong-clocks --wrong-for-s 3600    # clocks that are far off in every seed, here for an hour
     superbuilder sim --wrong-clocks --staircase           # clocks that go wrong step by step
     superbuilder sim --close-percent 40                   # links grow by batches in every seed
+    superbuilder sim --rush                               # 13,000 bundles in one slot, so that a bulk is several batches
     superbuilder sim --evm                                # EVM ledgers in every seed
     superbuilder sim --liar ledger --lies alter,invent    # a liar in every seed
     superbuilder sim --stall-one-in 20                    # time passes within nearly every turn
@@ -87,6 +98,7 @@ Each seed runs the production ledgers, builders, archives and gateways, Raft inc
 | --- | --- |
 | network | 2 to 5 ledgers, 1 to 3 builder groups, 3 or 5 replicas each, 1 to 3 sets of archives, 1 to 3 gateways; slots of 100 to 1000 ms, delays up to 20 ms; in half of the seeds, links that grow by batches until 10 to 55% of the slot; mostly tiny logs and checkpoints; deny lists, small blocks and other orders; sometimes a retention of 1 or 4 s; in three of ten a need for grants, and in as many a cap that the traffic reaches, both of which the issuer keeps changing |
 | traffic | 10 to 22 s of every action, by 4 to 12 poor users, for few seats; several signers and several steps on one ledger; in a third of the seeds, three traders who spend what they have just received, so that links have chains; invalid bundles, resends, cancellations, and reads aimed at whatever is changing |
+| a rush | only with `--rush`: 13,000 bundles on two ledgers of money within 250 ms, of which 3% spend what the others bring. The seed has one builder group, slots of a second, and no small blocks, EVM ledger, liar, retention or wrong clocks. It draws no change or disaster, and its first fault comes between two batches of that bulk |
 | EVM ledgers | in a quarter of the seeds, some payments and ticketing ledgers run the shop in Solidity, with or without fees. Their traffic is checkouts, mints, approvals, gifts of tickets, raw transactions with gaps and repeats in their nonces, endless loops, and a contract that pins a slot. Clients also send, and read receipts and balances, through `eth_` |
 | faults | kills; crashes at any named point of the protocol; power loss that drops or tears writes, in the middle of a job too; pauses; partial and one-way partitions, and leaders cut off from their callers alone; up to 30% loss, repeats and reordering; up to 95% loss of what a node is sent; slow and full disks, whose failed fsync leaves data that can be read and is never written; wiped, rolled-back and corrupted disks, and unreadable sectors; clock jumps; vetoes. Up to half of them wait for a step of a slot |
 | faults on archives | up to 60% of the faults come with another on one, two or all archives of a set, or on every archive. One archive of three may alter any field of what it says. In a seed with no override, all may lose their disks at once |
@@ -157,6 +169,8 @@ Those kill, pause or cut off either leader, restart its group, and destroy all i
 | B9 | Two batches want one credit. | A chain that spans batches | `lend-twice` |
 | B10, B11 | | A gift that is sent after the cut; a ledger that answers no more reads | |
 | B12 | A told bundle is cancelled, expires, or is sent again. | The same but for expiry, and the leader dies before the bookkeeping | `pending-after-told` |
+| chains | A ledger reverses the lenders of a chained part. A chain meets another group's credit, and its debit. | Traders, under every policy and with up to three groups | `name-lender-as-offered`, `lend-across-groups` |
+| a bulk of several batches | As any other batches. | Seeds with `--rush`, which aim a fault between two of them | |
 | checkpoints | Every step is also taken straight after a restart. | A restart from a checkpoint with held batches | `forget-held-batches` |
 
 ### A lying group
