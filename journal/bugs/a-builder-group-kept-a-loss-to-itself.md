@@ -43,7 +43,7 @@ With `waits_for_archives` in its policy, a ledger never runs out of patience. Li
 | In the policy (chosen). | It needs no new format, and `admin reload` changes it. Every replica must have it. |
 
 While the archives answer within 100 ms it costs nothing, since every ledger waits that long.
-Tests: `a_ledger_that_waits_for_its_archives_tells_nothing_that_old_copies_can_lose`, and `…_goes_on_when_they_return_or_its_owner_stops_waiting`.
+Tests: `a_ledger_that_waits_for_its_archives_tells_nothing_that_old_copies_can_lose`, and `…_goes_on_when_they_return_or_its_owner_stops_waiting`. On real processes, `…_acknowledges_no_single_without_them`.
 
 ## What is left
 

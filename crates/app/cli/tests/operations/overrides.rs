@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::leaving::stop_payments;
-use crate::load::Load;
+use crate::load::{Load, transaction};
 use crate::operators::{
     config_of, cut_off, folder_of, found_in_place, found_with_archives_apart, init, lay_out, open, ready,
 };
@@ -136,6 +136,28 @@ async fn a_single_that_the_archives_never_got_comes_back_from_the_gateways() {
     fleet.run_admin(&format!("override {BEHIND}")).await.unwrap();
 
     fleet.assert_applied(single).await;
+}
+
+async fn choose_to_wait(fleet: &Fleet, waits: bool) {
+    for id in fleet.file().group(PAYMENTS) {
+        let policy = format!("waits_for_archives = {waits}").parse().unwrap();
+        NodeConfig::edit(&config_of(fleet, id), |config| config.policy = policy).unwrap();
+    }
+    fleet.run_admin(&format!("reload {PAYMENTS}")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_ledger_that_waits_for_its_archives_acknowledges_no_single_without_them() {
+    let mut fleet = found_with_archives_apart(5, PLACEMENT).await;
+    choose_to_wait(&fleet, true).await;
+    fleet.pay(false).await;
+    fleet.stop_all(ARCHIVE_HOSTS).await;
+
+    let client = fleet.client().with_patience(Duration::from_secs(4));
+    client.send(transaction(fleet.file().network.name, PAYMENTS, false)).await.unwrap_err();
+
+    choose_to_wait(&fleet, false).await;
+    fleet.pay(false).await;
 }
 
 /// Changes every command in the tails on the gateways' disks, and leaves their notes. No ledger may be adding to them.
