@@ -105,19 +105,10 @@ fn move_unsettled_link_never_half() {
 }
 
 /// Two builder replicas fail a bundle without the third. One of them dies, and the other comes back on an old disk.
-/// So do the archives, which would otherwise stop the group. From format 10, rule 17 hides the bug.
+/// So do the archives, which would otherwise stop the group.
 #[test]
 fn vote_on_old_disk_forward_only() {
-    for start in [Story::start_unswitched, Story::start] {
-        fail_a_bundle_and_go_back(start(
-            0,
-            Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]),
-            Story::genesis(2, 100),
-        ));
-    }
-}
-
-fn fail_a_bundle_and_go_back(mut story: Story) {
+    let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(2, 100));
     let mut auditor = Auditor::default();
     let (leader, alice) = (story.leader(BUILDER), Story::user(1));
     let [old, absent] = [1, 2].map(|on| NodeId { group: BUILDER, number: (leader.number + on) % 3 });
@@ -140,8 +131,15 @@ fn fail_a_bundle_and_go_back(mut story: Story) {
     [leader].iter().chain(&put_back).chain(&gateways).for_each(|&node| story.kill(node));
     put_back.iter().zip(&backups).for_each(|(&node, backup)| story.restore_machine(node, backup));
     [absent].iter().chain(&put_back).chain(&gateways).for_each(|&node| story.boot(node));
-    story.wait_ms(3000);
-    auditor.ask_status(&mut story, id);
+    // By rule 17 the group tells nothing until it has heard the ledgers, which know no better.
+    story.lose(move |_, from, to, message| {
+        (is_kept_apart(from, to) || is_kept_apart(to, from))
+            && !matches!(message, Some(Message::WitnessMessage(_)))
+    });
+    for _ in 0..3 {
+        story.wait_ms(1500);
+        auditor.ask_status(&mut story, id);
+    }
 
     story.boot(leader);
     story.heal();

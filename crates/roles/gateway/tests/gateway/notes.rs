@@ -410,7 +410,7 @@ mod slow {
 
     /// Each start begins a new segment.
     #[test]
-    fn beyond_its_bound_it_drops_the_oldest_notes_and_says_so() {
+    fn no_note_is_dropped_however_many_segments_there_are() {
         let mut stage = without_archives();
         for salt in 0..1026 {
             stage.stamp(MONEY).mark = Some(unprotected(20 + salt));
@@ -418,7 +418,7 @@ mod slow {
             stage.restart();
         }
         let (singles, complete_after) = collect(&mut stage);
-        assert_eq!((singles.len(), singles[0].id), (1024, id_of(&payment(2))));
-        assert_eq!((segments(&stage).len(), complete_after), (1024, Some(unprotected(21))));
+        assert_eq!((singles.len(), singles[0].id), (1026, id_of(&payment(0))));
+        assert_eq!((segments(&stage).len(), complete_after), (1026, Some(archived(10))));
     }
 }

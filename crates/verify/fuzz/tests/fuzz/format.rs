@@ -45,12 +45,16 @@ impl Specimen {
         Self { history: history(&mut deployment), ..written }
     }
 
-    /// Starts a network in `format` on the disks, which from then on keeps its whole log.
-    fn start(&self, format: u16) -> Deployment {
-        let mut world = World::new(0);
+    /// Starts a network in `format` on the disks, which from then on keeps its whole log. A format that is only
+    /// read is first switched to the newest, in a new revision.
+    fn start(&self, mut format: u16) -> Deployment {
+        let (mut world, mut network) = (World::new(0), roles::network(1));
+        if format < Format::OLDEST_RUN {
+            (format, network.revision) = (Format::newest().number, network.revision + 1);
+        }
         (world.stage.now_ms, world.stage.format) = (self.written_ms, format);
         let disks = self.disks.iter().map(|(&id, files)| (id, files.disk())).collect();
-        Deployment::on(disks, world, roles::network(1), |config| ReplicaConfig {
+        Deployment::on(disks, world, network, |config| ReplicaConfig {
             checkpoint_after_bytes: u64::MAX,
             checkpoint_after_ms: u64::MAX,
             ..config

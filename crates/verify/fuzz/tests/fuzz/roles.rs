@@ -266,7 +266,7 @@ fn start_replica(world: &mut World, file: Configuration, replica: ReplicaConfig,
 impl Deployment {
     /// One that has had a second to elect its leaders.
     pub(crate) fn new(seed: u64, replicas: u16) -> Self {
-        Self::in_format(Format::FIRST, seed, replicas)
+        Self::in_format(Format::newest().number, seed, replicas)
     }
 
     /// The same, founded in `format`.
@@ -291,10 +291,7 @@ impl Deployment {
         network: Network,
         adjust: fn(ReplicaConfig) -> ReplicaConfig,
     ) -> Self {
-        let mut file = file(network, disks.contains_key(&ARCHIVE).into());
-        if world.stage.format > Format::FIRST {
-            file = file.with_format(world.stage.format);
-        }
+        let file = file(network, disks.contains_key(&ARCHIVE).into()).with_format(world.stage.format);
         for (&id, disk) in &disks {
             start(&mut world, &file, id, disk.clone(), adjust);
         }
