@@ -100,10 +100,13 @@ impl Indexer<'_> {
             return Err(damaged(format!("the record has a transaction under the wrong id {}", sent.id)));
         }
         let has_any_lied = self.audit.options.liar.is_some() || self.audit.options.has_lying_gateway;
-        if let Some(raw) = bundle.raw_transaction().filter(|_| has_any_lied && !is_invalid) {
+        if let Some(raw) = bundle.raw_transaction().filter(|_| !is_invalid) {
             let mut watch = lock(self.watch(bundle.steps[0].ledger)?);
-            let first_ms = watch.wrapped_ms.entry((raw.to_vec(), bundle.steps[0].from)).or_insert(NEVER);
-            *first_ms = sent.sent_ms.min(*first_ms);
+            watch.evm.note_wrapper(raw, sent.sent_ms);
+            if has_any_lied {
+                let first_ms = watch.wrapped_ms.entry((raw.to_vec(), bundle.steps[0].from)).or_insert(NEVER);
+                *first_ms = sent.sent_ms.min(*first_ms);
+            }
         }
         let fingerprint = fingerprint(bundle, &sent.signed.signatures);
         self.audit.index.with(sent.id, |known| {

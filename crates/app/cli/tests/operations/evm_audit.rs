@@ -2,6 +2,8 @@
 
 use std::{fs, io, path::Path, process::Command, sync::Arc};
 
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_eips::{Decodable2718, Encodable2718};
 use alloy_sol_types::{SolCall, SolEvent};
 use sb_audit::{
     BothChains, Call, Chains, EthRead, EthSeen, Options, RawAnswer, Record, SavedChains, Seen, Sent, Setting,
@@ -63,6 +65,13 @@ const LIES: &[(&str, Lie)] = &[
     ("was never true", |it| it.fail_another_checkout(Reason::InsufficientFunds)),
     ("was never true", |it| it.fail_another_checkout(Reason::NotFound)),
     ("was never true", |it| it.fail_another_checkout(Reason::RuleBroken)),
+    // It would have reverted while its nonce was free, but nobody sent it then.
+    ("was never true", |it| {
+        let too_much = |it: &mut TxEip1559| it.input = [&it.input[..36], &[0xff; 32]].concat().into();
+        it.fail_another_payment(too_much, it.end_ms(), Reason::Reverted)
+    }),
+    // It runs out of its own gas, which is a revert.
+    ("was never true", |it| it.fail_another_payment(|it| it.gas_limit = 24_000, 0, Reason::RuleBroken)),
     ("was never true", History::miss_a_log_that_is_emitted),
     ("lacks a log that the bundle expects", |it| {
         it.rewrite_checkout(|steps| steps.push(expectation(&steps[1], [1; 32])))
@@ -77,13 +86,17 @@ const LIES: &[(&str, Lie)] = &[
 fn the_audit_catches_each_lie_about_an_evm_ledger() {
     let folder = tempfile::tempdir().unwrap();
     let honest = History::of_a_run(folder.path());
+    let mut missed = Vec::new();
     for (number, (complaint, lie)) in LIES.iter().enumerate() {
         let mut history = honest.clone();
         lie(&mut history);
         let options = Options { threads: 1, ..Options::default() };
         let verdict = sb_audit::check(&history.setting, &history.record, &history.chains, &options).unwrap();
-        assert!(verdict.to_string().contains(complaint), "lie {number}: {verdict}");
+        if !verdict.to_string().contains(complaint) {
+            missed.push(format!("lie {number}: {verdict}"));
+        }
     }
+    assert!(missed.is_empty(), "{}", missed.join("\n"));
 }
 
 fn expectation(purchase: &Step, topic: [u8; 32]) -> Step {
@@ -154,6 +167,19 @@ impl History {
             &self.chains.blocks[&MONEY].iter().flat_map(|block| &block.own).next().unwrap().bundle.steps[0];
         let send = EthSeen::Send { from: step.from, transaction: step.data.to_bytes().into(), answer };
         self.see_afterwards(Seen::Eth(ledger, send));
+    }
+
+    /// Sends a variant of the first raw transaction that has landed. It is answered after the end.
+    fn fail_another_payment(&mut self, change: fn(&mut TxEip1559), asked_ms: u64, reason: Reason) {
+        let step =
+            &self.chains.blocks[&MONEY].iter().flat_map(|block| &block.own).next().unwrap().bundle.steps[0];
+        let landed = TxEnvelope::decode_2718_exact(&step.data).unwrap();
+        let mut fields = landed.as_eip1559().unwrap().tx().clone();
+        change(&mut fields);
+        let transaction = TxEnvelope::from(fields.into_signed(*landed.signature())).encoded_2718().into();
+        let send = EthSeen::Send { from: step.from, transaction, answer: RawAnswer::Failed(reason) };
+        let (answered_ms, seen) = (self.end_ms() + 1, Seen::Eth(MONEY, send));
+        self.record.call(&Call { gateway: 0, asked_ms, answered_ms, seen });
     }
 
     fn fail_another_checkout(&mut self, reason: Reason) {

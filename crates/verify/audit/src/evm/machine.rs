@@ -55,6 +55,8 @@ pub(crate) struct Message {
     pub(super) payment: Option<[U256; 4]>,
     /// It is a `call` with data.
     needs_code: bool,
+    /// Its gas limit is not its own, but stands for the ledger's limit on fuel.
+    is_gas_fuel: bool,
 }
 
 impl Message {
@@ -63,7 +65,13 @@ impl Message {
         let (caller, chain_id) = (to_eth(step.from), Some(rules.chain_id));
         if step.action == action::RAW {
             let raw = RawTransaction::check_form(&step.data, rules.chain_id).or(Err(Reason::RuleBroken))?;
-            return Ok(Self { env: env_of(&raw, caller), is_raw: true, payment: None, needs_code: false });
+            return Ok(Self {
+                env: env_of(&raw, caller),
+                is_raw: true,
+                payment: None,
+                needs_code: false,
+                is_gas_fuel: false,
+            });
         }
         let StepCall { to, value, input: data, .. } =
             StepCall::of(step, &rules.settings).ok_or(Reason::NotFound)?;
@@ -73,6 +81,7 @@ impl Message {
             is_raw: false,
             payment: bundle.payment_of(step).map(|payment| payments::transient_words(to, &payment)),
             needs_code: step.action == action::CALL && !step.data.is_empty(),
+            is_gas_fuel: false,
         })
     }
 
@@ -84,7 +93,14 @@ impl Message {
             is_raw: step.is_none(),
             payment: step.and_then(|it| it.payment.as_deref().copied()),
             needs_code: false,
+            is_gas_fuel: false,
         })
+    }
+
+    /// Gives it no more than this `gas`. If its own limit is lower, running out of that is an ordinary revert.
+    pub(crate) fn limit_gas_as_fuel(&mut self, gas: u64) {
+        self.is_gas_fuel = gas < self.env.gas_limit;
+        self.env.gas_limit = self.env.gas_limit.min(gas);
     }
 }
 
@@ -144,8 +160,8 @@ pub(crate) struct Liberties {
     pub(crate) used_what_is_left_out: bool,
     /// It named a payment, and never called the predeploy to claim it.
     pub(crate) left_a_payment: bool,
-    /// It halted for lack of gas, or reverted with less than a sixteenth left, as it does when an inner call has run out.
-    pub(crate) ran_out_of_gas: bool,
+    /// Its gas stood for fuel, and it halted for lack of that, or reverted with less than a sixteenth left, as it does when an inner call has run out.
+    pub(crate) ran_out_of_fuel: bool,
     /// The last one was a `call` with data, and found neither code nor a precompile.
     pub(crate) found_no_code: bool,
 }
@@ -189,7 +205,7 @@ impl<'a> Machine<'a> {
     }
 
     /// Runs `message`, and keeps its changes if it succeeds.
-    pub(crate) fn send(&mut self, Message { env, is_raw, payment, needs_code }: Message) -> End {
+    pub(crate) fn send(&mut self, Message { env, is_raw, payment, needs_code, is_gas_fuel }: Message) -> End {
         let target = env.kind.to().filter(|it| needs_code && !PRECOMPILES.contains(*it) && **it != P256);
         self.overlay_mut().liberties.found_no_code =
             target.is_some_and(|&it| self.overlay_mut().read(Key::Code(it)).is_zero());
@@ -206,8 +222,8 @@ impl<'a> Machine<'a> {
         let mut ran = match self.0.transact(env) {
             Ok(ran) if ran.result.is_success() => ran,
             Ok(ran) => {
-                self.overlay_mut().liberties.ran_out_of_gas |=
-                    ran.result.tx_gas_used() > gas_limit - gas_limit / 16;
+                self.overlay_mut().liberties.ran_out_of_fuel |=
+                    is_gas_fuel && ran.result.tx_gas_used() > gas_limit - gas_limit / 16;
                 self.overlay_mut().note_liberties(&ran.state);
                 return End::Failed(Reason::Reverted);
             }
@@ -225,7 +241,8 @@ impl<'a> Machine<'a> {
     pub(super) fn call(&mut self, to: Address, data: Bytes) -> Option<Bytes> {
         self.0.ctx.cfg.disable_base_fee = true;
         let env = TxEnv { kind: to.into(), data, gas_limit: STEP_GAS, chain_id: None, ..TxEnv::default() };
-        match self.send(Message { env, is_raw: false, payment: None, needs_code: false }) {
+        match self.send(Message { env, is_raw: false, payment: None, needs_code: false, is_gas_fuel: false })
+        {
             End::Succeeded { output, .. } => Some(output),
             End::Failed(_) => None,
         }

@@ -13,6 +13,8 @@ use crate::{Call, EthSeen, Map, RawAnswer, transactions::NEVER};
 pub(crate) struct Watch {
     pub(crate) transactions: Map<B256, Known>,
     pub(super) reads: Vec<Read>,
+    /// When a client first sent each raw transaction in a wrapper of its own.
+    wrapped_ms: Map<B256, u64>,
 }
 
 /// What is known of the transaction with some hash. Each time is the earliest of its kind.
@@ -44,6 +46,18 @@ impl Watch {
         if has_landed && !is_taken_back {
             known.seen_landed_ms = known.seen_landed_ms.min(call.answered_ms);
         }
+    }
+
+    pub(crate) fn note_wrapper(&mut self, transaction: &[u8], sent_ms: u64) {
+        let first_ms = self.wrapped_ms.entry(keccak256(transaction)).or_insert(NEVER);
+        *first_ms = sent_ms.min(*first_ms);
+    }
+
+    /// When these bytes were first sent, raw or wrapped.
+    pub(crate) fn first_sent_ms(&self, transaction: &[u8]) -> u64 {
+        let hash = keccak256(transaction);
+        let raw_ms = self.transactions.get(&hash).map_or(NEVER, |known| known.sent_ms);
+        self.wrapped_ms.get(&hash).map_or(raw_ms, |&wrapped_ms| wrapped_ms.min(raw_ms))
     }
 
     /// `sb_getBalance` is a call to the money.

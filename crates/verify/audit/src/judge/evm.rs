@@ -104,14 +104,14 @@ impl Judge<'_> {
     /// Whether the reason was true of some state between the sending and the outcome.
     pub(super) fn is_true_on_evm(&self, chain: &Chain, blame: &Blame) -> bool {
         let trace = &self.traces[blame.place];
-        let seen =
-            self.progress[blame.place].reached_before(self.audit.surely_before(*blame.during_ms.start()));
+        // A revert stands, so it may be that of an earlier sending of the same bytes.
+        let reverted = blame.bundle.raw_transaction().filter(|_| blame.failure.reason == Reason::Reverted);
+        let first_sent_ms =
+            reverted.map_or(u64::MAX, |bytes| self.watches[blame.place].evm.first_sent_ms(bytes));
+        let from_ms = first_sent_ms.min(*blame.during_ms.start());
+        let seen = self.progress[blame.place].reached_before(self.audit.surely_before(from_ms));
         let height = seen.map_or(0, |seen| seen.height);
-        // A revert of the same bytes stands, so it may have come at any time since the sender reached that nonce.
-        let is_raw_revert =
-            blame.failure.reason == Reason::Reverted && blame.bundle.raw_transaction().is_some();
-        let window = chain
-            .window(if is_raw_revert { 0 } else { height }, self.audit.surely_after(*blame.during_ms.end()));
+        let window = chain.window(height, self.audit.surely_after(*blame.during_ms.end()));
         match blame.failure.reason {
             // The fuel that others burnt in vain leaves no trace in a chain.
             Reason::TooBusy => true,
@@ -165,7 +165,7 @@ fn fails_as_blamed(
         Reason::Reverted | Reason::RuleBroken => {
             let liberties = machine.liberties();
             let is_refused = liberties.used_what_is_left_out
-                || liberties.ran_out_of_gas
+                || liberties.ran_out_of_fuel
                 || liberties.deployed && bundle.only_ledger().is_none();
             is_reached
                 && (may_be_refusal && is_refused
@@ -192,9 +192,9 @@ fn first_failure(
 ) -> Option<Failure> {
     transactions_of(blame.bundle, ledger).find_map(|(number, step)| {
         let end = Message::of_step(blame.bundle, step, &chain.rules).map(|mut message| {
+            let heavy_gas = HEAVY_GAS + MOST_GAS_PER_BYTE * message.env.data.len() as u64;
             if may_lack_fuel && blame.failure.step == Some(number) {
-                let heavy_gas = HEAVY_GAS + MOST_GAS_PER_BYTE * message.env.data.len() as u64;
-                message.env.gas_limit = message.env.gas_limit.min(heavy_gas);
+                message.limit_gas_as_fuel(heavy_gas);
             }
             machine.send(message)
         });
