@@ -7,6 +7,7 @@ import { foundry } from './eth/foundry.mjs'
 import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
 import { listenAtOneGateway, listenBehindProxy, listenThroughLostAnswer, pollFilterThroughRestarts, pollOtherFilters } from './eth/listeners.mjs'
+import { beginListeningInOutage, listenFromEarlierBlock, pollInOverfullBatch } from './eth/listeners.mjs'
 import { payAtOnce, payThroughOutage, payTwice, payWhilePaying, readReceiptThroughFreeze } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
@@ -26,6 +27,7 @@ describe('an EVM ledger', { concurrency: true }, () => {
   test('ethers and viem hear each event once behind a proxy with several gateways', listenBehindProxy)
   knownIssue('ethers hears each event though an answer is lost', /^ethers has heard/, listenThroughLostAnswer)
   test('a filter keeps to its blocks, gives all its logs, or tells of blocks', pollOtherFilters)
+  test('a poll whose answer has no room in its batch leaves its filter where it was', pollInOverfullBatch)
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)
@@ -34,9 +36,13 @@ test('a receipt that is asked for while its ledger is frozen comes as it wakes',
 
 test('subscriptions outlast an outage of their ledger, and can be made during it', listenThroughOutage)
 
+test('a listener of ethers that begins during an outage hears what comes after it', beginListeningInOutage)
+
 test('transactions that are sent again while the leader dies land once, and get no wrong answer', sendThroughFailover)
 
 test('a filter tells each log once though its gateway or its ledger restarts, and skips none if both do', pollFilterThroughRestarts)
+
+test('viem hears several contracts from the block that it names, and each event once though all restarts', listenFromEarlierBlock)
 
 test("every method has given a result, and every result fits Ethereum's schema", () => {
   assert.deepEqual([checker.breaches, [...checker.unchecked]], [[], []])

@@ -6,9 +6,9 @@ import { createServer } from 'node:http'
 import { json } from 'node:stream/consumers'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { ethers } from 'ethers'
-import { createPublicClient, http } from 'viem'
+import { createPublicClient, getContractAddress, http } from 'viem'
 import { replicasOf, until } from '../network.mjs'
-import { postPatiently } from './checker.mjs'
+import { post, postPatiently } from './checker.mjs'
 import { DIRECT_URL, LEDGER, attempt, call, chain, deployMoney, freshClient, network, request, stranger } from './ledger.mjs'
 
 async function deployMint() {
@@ -90,12 +90,15 @@ export async function pollOtherFilters() {
   const blocks = await call('eth_newBlockFilter')
   const { blockNumber, blockHash } = await call('eth_getTransactionReceipt', await mint(1n))
   const install = (range) => call('eth_newFilter', { address: [token.address], topics: [ethers.id('Transfer(address,address,uint256)')], ...range })
-  const [open, closed] = [await install({ fromBlock: '0x0' }), await install({ fromBlock: '0x0', toBlock: blockNumber })]
+  const [open, closed] = [await install({ fromBlock: '0x0', toBlock: 'latest' }), await install({ fromBlock: '0x0', toBlock: blockNumber })]
   await mint(2n)
   const amounts = async (method) => [amountsIn(await call(method, open)), amountsIn(await call(method, closed))]
   assert.deepEqual([await amounts('eth_getFilterChanges'), await amounts('eth_getFilterLogs')], [[[2], []], [[1, 2], [1]]])
   assert.ok((await call('eth_getFilterChanges', blocks)).includes(blockHash))
   assert.ok(!(await call('eth_getFilterChanges', blocks)).includes(blockHash))
+  // As after a restore: the id ends with the hash of the filter's first block, and one more byte.
+  const replaced = (await call('eth_newBlockFilter')).replace(/.{16}(..)$/, `${'f'.repeat(16)}$1`)
+  assert.equal((await attempt('eth_getFilterChanges', replaced)).error.code, -32000)
 
   assert.deepEqual([await call('eth_uninstallFilter', open), await call('eth_uninstallFilter', open)], [true, false])
   for (const id of [open, '0x1', open.slice(0, -2)]) assert.equal((await attempt('eth_getFilterChanges', id)).error.message, 'filter not found')
@@ -110,10 +113,75 @@ export async function pollFilterThroughRestarts() {
   assert.deepEqual((await Promise.all([1, 2, 3, 4].map(poll))).flat(), [1])
 
   const [gateway, ledger] = [['gateway/0'], replicasOf(LEDGER)]
-  for (const [amount, killed, expected] of [[2n, gateway, [2]], [3n, ledger, [3]], [4n, [...gateway, ...ledger], [1, 2, 3, 4]]]) {
+  for (const [amount, killed] of [[2n, gateway], [3n, ledger]]) {
     await mint(amount)
-    await network.struck('SIGKILL', killed, () => sleep(100))
-    await until('all are back', () => ask('eth_blockNumber').catch(() => false))
-    assert.deepEqual(await poll(), expected)
+    await restart(killed)
+    assert.deepEqual(await poll(), [Number(amount)])
   }
+  await mint(4n)
+  await restart([...gateway, ...ledger])
+  assert.equal((await ask('eth_getFilterChanges', id)).error.code, -32000)
+  assert.deepEqual(await poll(), [1, 2, 3, 4])
+}
+
+async function restart(nodes) {
+  await network.struck('SIGKILL', nodes, () => sleep(100))
+  await until('all are back', () => postPatiently(DIRECT_URL, request('eth_blockNumber', [])).catch(() => false))
+}
+
+/** A program that takes up its work again names the first block that it has not dealt with. viem does so too when a filter fails. */
+export async function listenFromEarlierBlock() {
+  const [{ token, mint }, heard] = [await deployMint(), []]
+  await mint(1n)
+  const fromBlock = BigInt((await call('eth_getTransactionReceipt', await mint(2n))).blockNumber)
+  await mint(3n)
+  const client = createPublicClient({ chain, transport: http(DIRECT_URL) })
+  const onLogs = (logs) => heard.push(...logs.map((it) => it.args.value))
+  const unwatch = client.watchContractEvent({ abi: token.abi, address: [token.address, stranger()], fromBlock, onLogs })
+  try {
+    let last = 3n
+    const hearsAll = async () => {
+      const awaited = last + 1n
+      await until('it has heard a later one', () => mint(++last).then(() => heard.includes(awaited)))
+      await until('it has heard the last', () => heard.includes(last))
+      assert.deepEqual(heard, Array.from({ length: Number(last) - 1 }, (_, place) => BigInt(place + 2)))
+    }
+    await hearsAll()
+    await restart(['gateway/0', ...replicasOf(LEDGER)])
+    await hearsAll()
+  } finally {
+    unwatch()
+  }
+}
+
+/** ethers polls for all its listeners in one batch. */
+export async function pollInOverfullBatch() {
+  const client = freshClient()
+  const address = getContractAddress({ from: client.account.address, nonce: 0n })
+  const ids = await Promise.all(Array.from({ length: 50 }, () => call('eth_newFilter', { address: [address] })))
+  // It logs 65,536 bytes as it is made.
+  await client.sendTransaction({ data: '0x620100005fa0' })
+  const answers = await post(DIRECT_URL, ids.map((id, place) => request('eth_getFilterChanges', [id], place)))
+  assert.ok(answers.some((it) => it.error))
+  for (const [place, id] of ids.entries()) {
+    const later = await call('eth_getFilterChanges', id)
+    assert.equal((answers[place].result ?? []).length + later.length, 1, `after ${answers[place].error?.message}`)
+  }
+}
+
+/** ethers asks for a filter only once. */
+export async function beginListeningInOutage(t) {
+  const [{ token, mint }, provider] = [await deployMint(), new ethers.JsonRpcProvider(DIRECT_URL)]
+  t.after(() => {
+    provider.once = () => {}
+    provider.destroy()
+  })
+  await provider.getNetwork()
+  let [isAnswered, hasHeard] = [false, false]
+  await network.struck('SIGSTOP', replicasOf(LEDGER), async () => {
+    await provider.on('debug', ({ action, result }) => (isAnswered ||= action === 'receiveRpcResult' && result.some((it) => it.error)))
+    await new ethers.Contract(token.address, token.abi, provider).on('Transfer', () => (hasHeard = true))
+    await until('its call has failed', () => isAnswered)
+  })
+  await until('ethers hears an event', () => mint(1n).then(() => hasHeard, console.error))
 }

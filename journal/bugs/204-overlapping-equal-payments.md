@@ -21,7 +21,7 @@ Those still get the same nonce, and both got the hash. This was known issue 89.
 
 | choice | taken | not taken, and why |
 | --- | --- | --- |
-| When did it land? | One more read, and only for a repeat: the sender's nonce at the block before the wrapper's cut, or just after the last that was sealed as the call came. With no answer, the call gets the error. | A read before each send: the usual send costs none. The receipt's block: a receipt can be too long for a short read. The gateway's last pulse alone: it lags, so an honest repeat just after its answer would get the error. |
+| When did it land? | One more read, and only for a repeat: the sender's nonce at the block before the wrapper's cut, or at the newest that can have been cut as the call came. That is the last sealed block until the next slot begins: taking the one after it always gave both calls the hash if their gateways were paused. With no answer, the call gets the error. | A read before each send: the usual send costs none. The receipt's block: a receipt can be too long for a short read. The gateway's last pulse alone: it lags, so an honest repeat just after its answer would get the error. |
 | The code | 2001, on which programs already send the same bytes again, and then get the hash. | -32000, as in geth. The manual says that such a send has failed, so a program that repeated a send would pay twice. |
 | The words | Our own. | geth's *already known*, on which viem tells its user to raise the nonce. |
 | Estimates | Up to 511 more gas at random, so that equal calls of a contract differ in 511 cases of 512, and the second hears *nonce too low* however late it comes. | The same for a plain payment of ether: a wallet that empties an account leaves exactly 21,000 gas. |

@@ -15,7 +15,7 @@ The id holds the filter and its first block, so installing stores nothing, and n
 
 | where the cursor is | behind a proxy with two gateways | after a gateway's restart | after an election |
 | --- | --- | --- | --- |
-| At each gateway (so before format 11) | every event twice | all again | right |
+| At each gateway | every event twice | all again | right |
 | At the leader | right | right | all again |
 | **At both, and the later counts** | right | right | right at one gateway; behind a proxy, the last poll may come again |
 
@@ -24,7 +24,8 @@ The leader's copy only rises, so a message to it can be repeated. It is not logg
 **viem is kept off filters** where it names one contract, by refusing an `address` that is no list. With a filter it would lose the events of a lost answer, and today it loses none. The first attempt took only ethers' exact form, which shut out web3.py.
 
 **What is left.** Events in an answer that is lost never come, as with geth: a poll does not say how far its client has got. "ethers hears each event though an answer is lost" is expected to fail. viem has that limit too if it watches several contracts or none.
-If gateway and leader both lose the cursor, as when the whole network restarts, everything comes again. A library that reads an id as 256 bits, as alloy does, cannot use filters.
+If gateway and leader both lose the cursor, as when the whole network restarts, one poll fails. viem then installs another filter from its last log, and ethers hears everything again, or nothing more if the first block is pruned.
+[An independent test](../runs/independent-test-of-the-evm-fixes.md) found four more ways to lose or repeat events, which are closed. A library that reads an id as 256 bits, as alloy does, cannot use filters.
 
 **Tests.** `e2e/eth/listeners.mjs`.
 

@@ -50,7 +50,7 @@ pub mod since {
     pub const TOLD_PAUSES: u16 = 11;
     /// A home refuses a new bundle with an empty name in `accepts`.
     pub const NO_EMPTY_ACCEPTS: u16 = 11;
-    /// Gateways keep the cursors of Ethereum's installed filters at the ledger's leader too.
+    /// Gateways serve Ethereum's installed filters, whose cursors the ledger's leader keeps too.
     pub const SHARED_CURSORS: u16 = 11;
     /// What an EVM ledger refuses to run fails as `rule_broken`, and a simulation gives the cause of a failure.
     pub const EVM_CAUSES: u16 = 11;

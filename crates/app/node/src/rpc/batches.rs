@@ -3,7 +3,7 @@
 //! Stock tools put unrelated calls in one batch, so each gets an answer under its own id, whatever becomes of the others.
 //! Journal: journal/bugs/a-long-answer-spoiled-its-batch.md.
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use jsonrpsee::types::ErrorObjectOwned;
 use sb_client::{
     ApiError,
@@ -14,8 +14,8 @@ use tokio::sync::watch;
 
 use super::{
     arrival::Arrival,
-    calls,
-    json_rpc::{self, Action, Entry},
+    calls::{self, Response},
+    json_rpc::{Action, Entry},
     outbox::Subscriptions,
     overload::memory::LEAST_CALL_BYTES,
     session::Client,
@@ -69,7 +69,7 @@ pub(super) async fn run(
     arrival: Arrival,
     subscriptions: Option<&Subscriptions>,
 ) -> Option<String> {
-    let (mut responses, mut charges) = (vec![None; entries.len()], Vec::new());
+    let (mut responses, mut charges) = (Vec::from_iter(entries.iter().map(|_| None)), Vec::new());
     let is_full = watch::Sender::new(false);
     let mut running: FuturesUnordered<_> = (entries.into_iter().enumerate())
         .map(|(place, mut entry)| {
@@ -101,9 +101,9 @@ pub(super) async fn run(
     while let Some((place, id, nature, response)) = running.next().await {
         let Some(id) = id else { continue };
         let response =
-            response.filter(|it| it.len() - id.get().len() <= LEAST_CALL_BYTES || take_room(it.len()));
-        responses[place] = Some(response.unwrap_or_else(|| json_rpc::response(&id, Err(nature.no_room()))));
+            response.filter(|it| it.bytes() - id.get().len() <= LEAST_CALL_BYTES || take_room(it.bytes()));
+        responses[place] = Some(response.unwrap_or_else(|| Response::new(id, Err(nature.no_room()))));
     }
-    let responses = Vec::from_iter(responses.into_iter().flatten());
+    let responses = join_all(responses.into_iter().flatten().map(|it| it.commit(client))).await;
     (!responses.is_empty()).then(|| format!("[{}]", responses.join(",")))
 }

@@ -9,7 +9,8 @@ use sb_client::{
 
 use super::{
     arrival::Arrival,
-    eth_calls, eth_filters,
+    eth_calls,
+    eth_filters::{self, Advance},
     json_rpc::{self, Action, Answer, Entry, Json, json},
     outbox::Subscriptions,
     session::{Client, Patience},
@@ -17,20 +18,51 @@ use super::{
 
 static DISCOVERY: LazyLock<Json> = LazyLock::new(|| json(&api::openrpc()));
 
+/// A response that has not been sent. Dropping that of a poll leaves its filter where it was.
+pub(super) struct Response {
+    id: Json,
+    text: String,
+    advance: Option<Advance>,
+}
+
+impl Response {
+    pub(super) fn new(id: Json, answer: Answer) -> Self {
+        Self { text: json_rpc::response(&id, answer), id, advance: None }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    /// The text, which must now be sent.
+    pub(super) async fn commit(self, client: &Client) -> String {
+        match self.advance {
+            Some(advance) => match Box::pin(advance.make(client)).await {
+                true => self.text,
+                false => json_rpc::response(&self.id, Ok(eth_filters::nothing())),
+            },
+            None => self.text,
+        }
+    }
+}
+
 /// Returns the response, unless the call is a notification.
 pub(super) async fn run(
     client: &Client,
     entry: Entry,
     arrival: Arrival,
     subscriptions: Option<&Subscriptions>,
-) -> Option<String> {
+) -> Option<Response> {
     let answer: Answer = match entry.action {
         Ok(Action::Call(request)) => {
             let patience = if entry.id.is_some() { Patience::Clients } else { Patience::None };
             call(client, request, arrival, patience).await.map_err(Into::into)
         }
         Ok(Action::Eth(call)) => Box::pin(eth_calls::carry_out(client, call, arrival)).await,
-        Ok(Action::Filter(call)) => Box::pin(eth_filters::carry_out(client, *call, arrival)).await,
+        Ok(Action::Filter(call)) => {
+            let (answer, advance) = Box::pin(eth_filters::carry_out(client, *call, arrival)).await;
+            return entry.id.map(|id| Response { advance, ..Response::new(id, answer) });
+        }
         Ok(Action::Discover) => {
             client.session.until_flowing().await;
             client.check_room_for(&DISCOVERY).map(|()| DISCOVERY.clone()).map_err(Into::into)
@@ -46,7 +78,7 @@ pub(super) async fn run(
         }
         Err(error) => Err(error),
     };
-    entry.id.map(|id| json_rpc::response(&id, answer))
+    entry.id.map(|id| Response::new(id, answer))
 }
 
 async fn call(

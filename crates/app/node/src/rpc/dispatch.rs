@@ -45,7 +45,10 @@ pub(super) async fn handle(
             Handled::Subscribe(Opening { id, call, arrival }.into())
         }
         (id, action) => {
-            let response = calls::run(client, Entry { id, action }, arrival, subscriptions).await;
+            let response = match calls::run(client, Entry { id, action }, arrival, subscriptions).await {
+                Some(response) => Some(response.commit(client).await),
+                None => None,
+            };
             response.map_or(Handled::Silence, Handled::Answer)
         }
     }

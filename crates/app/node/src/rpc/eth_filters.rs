@@ -1,8 +1,8 @@
 //! Serves installed filters.
 //!
 //! A filter is in its id. Its *cursor*, the block up to which it has told, is in the memory of each gateway that has served it, and
-//! of the ledger's leader. A poll goes on from the later of those two. If both are lost, it begins again at the filter's first
-//! block, since a client can drop a repeat but cannot make up for a gap. Journal: journal/bugs/ethers-hears-events-twice.md.
+//! of the ledger's leader. A poll goes on from the later of those two. If both are lost, it fails once, and then begins again at
+//! the filter's first block, since a client can drop a repeat but cannot make up for a gap. Journal: journal/bugs/ethers-hears-events-twice.md.
 
 use std::time::Instant;
 
@@ -22,20 +22,79 @@ use super::{
     session::{Client, Patience},
 };
 
+const LOST: &str = "how far it had got is forgotten, so it will tell all again from its first block";
+const REPLACED: &str = "a restore has replaced a block that it has told of, so install another";
+const PRUNED: &str = "the last block that it has told of is pruned, so install another";
+const UNREADABLE: &str = "its ledger cannot be read just now, so ask again or use eth_getLogs";
+
+/// The move of a cursor past what a poll has found.
+pub(super) struct Advance {
+    ledger: Name,
+    key: B256,
+    from: Cursor,
+    to: Cursor,
+}
+
+impl Advance {
+    /// Returns whether it has moved the cursor. If not, another poll has told of those blocks.
+    pub(super) async fn make(self, client: &Client) -> bool {
+        let Self { ledger, key, from, to } = self;
+        let has_moved = client.session.port.cursors.advance((ledger, key), from, to);
+        if has_moved {
+            // The leader may have heard this though no answer comes, so what was found must be told in any case.
+            let _ =
+                Chain { client, ledger }.result(EthMethod::RaiseCursor { filter: key, at_least: to.0 }).await;
+        }
+        has_moved
+    }
+}
+
+/// The result of a poll that has found nothing.
+pub(super) fn nothing() -> Json {
+    json(&[(); 0])
+}
+
+/// A poll leaves its filter where it was. Its caller makes the [`Advance`] once it is sure to send the answer.
 pub(super) async fn carry_out(
     client: &Client,
     (ledger, call): (Name, FilterCall),
     arrival: Arrival,
-) -> Answer {
-    let chain = Chain { client, ledger };
+) -> (Answer, Option<Advance>) {
+    let (chain, mut advance) = (Chain { client, ledger }, None);
     let answer = match call {
-        FilterCall::Install(wanted) => chain.install(wanted, arrival).await,
-        FilterCall::Changes(filter) => chain.changes(&filter, arrival).await,
+        FilterCall::Install { wanted, after } => {
+            chain.install(wanted, after, arrival).await.map_err(as_left_out)
+        }
+        FilterCall::Changes(filter) => {
+            chain.changes(&filter, arrival).await.map_err(as_interruption).map(|(found, past_it)| {
+                advance = past_it;
+                found
+            })
+        }
         FilterCall::Logs(filter) => chain.all_logs(filter, arrival).await,
         FilterCall::Uninstall(Some(filter)) => chain.uninstall(&filter, arrival).await,
         FilterCall::Uninstall(None) => Ok(json(&false)),
     };
-    answer.map_err(|error| error.into_object(false))
+    (answer.map_err(|error| error.into_object(false)), advance)
+}
+
+fn as_left_out(error: CallError) -> CallError {
+    match error {
+        CallError::Api(it) if it.is_transient() || matches!(it, ApiError::OverLimit(_)) => {
+            EthError::without_filters(UNREADABLE).into()
+        }
+        other => other,
+    }
+}
+
+fn as_interruption(error: CallError) -> CallError {
+    match error {
+        CallError::Api(ApiError::Forked) => EthError::FilterInterrupted(REPLACED).into(),
+        CallError::Eth(EthError::Unanswerable(Unanswerable::Pruned { .. })) => {
+            EthError::FilterInterrupted(PRUNED).into()
+        }
+        other => other,
+    }
 }
 
 struct Chain<'a> {
@@ -44,30 +103,52 @@ struct Chain<'a> {
 }
 
 impl Chain<'_> {
-    async fn install(&self, wanted: EthSubscription, arrival: Arrival) -> Result<Json, CallError> {
-        let start = self.block(newest_for(&wanted), arrival).await?;
-        Ok(json(&InstalledFilter { wanted, start, salt: rand::random() }.id()?))
+    async fn install(
+        &self,
+        wanted: EthSubscription,
+        after: Option<u64>,
+        arrival: Arrival,
+    ) -> Result<Json, CallError> {
+        let mut start = self.block(newest_for(&wanted), arrival).await?;
+        if let Some(after) = after.filter(|&after| after < start.number()) {
+            start = self.block(At::Number(after), Arrival::now()).await?;
+        }
+        let filter = InstalledFilter { wanted, start, salt: rand::random() };
+        let id = filter.id()?;
+        // From now on, a cursor that nobody knows has been lost.
+        self.told(&filter, start, Arrival::now()).await?;
+        Ok(json(&id))
     }
 
     async fn uninstall(&self, filter: &InstalledFilter, arrival: Arrival) -> Result<Json, CallError> {
-        match self.told(filter, arrival).await {
+        match self.told(filter, Cursor::UNKNOWN, arrival).await {
             Err(CallError::Eth(EthError::NoSuchFilter)) => Ok(json(&false)),
-            told => told.map(drop).and(Ok(json(&self.advance(filter, Cursor::END, Cursor::END).await))),
+            told => told
+                .map(drop)
+                .and(Ok(json(&self.advance(filter, Cursor::END, Cursor::END).make(self.client).await))),
         }
     }
 
     async fn all_logs(&self, filter: InstalledFilter, arrival: Arrival) -> Result<Json, CallError> {
-        self.told(&filter, arrival).await?;
+        self.told(&filter, Cursor::UNKNOWN, arrival).await?;
         let EthSubscription::Logs(wanted) = filter.wanted else { return Err(EthError::NoSuchFilter.into()) };
         self.result(EthMethod::Logs(wanted)).await
     }
 
-    /// A call that fails leaves the filter where it was.
-    async fn changes(&self, filter: &InstalledFilter, arrival: Arrival) -> Result<Json, CallError> {
-        let (told, nothing) = (self.told(filter, arrival).await?, json(&[(); 0]));
+    async fn changes(
+        &self,
+        filter: &InstalledFilter,
+        arrival: Arrival,
+    ) -> Result<(Json, Option<Advance>), CallError> {
+        let told = self.told(filter, Cursor::UNKNOWN, arrival).await?;
+        if told == Cursor::UNKNOWN {
+            self.advance(filter, told, filter.start).make(self.client).await;
+            return Err(EthError::FilterInterrupted(LOST).into());
+        }
+        let told = told.max(filter.start);
         let mut last = self.block(newest_for(&filter.wanted), Arrival::now()).await?;
         if last == told {
-            return Ok(nothing);
+            return Ok((nothing(), None));
         }
         let most = if filter.wanted == EthSubscription::Heads { MAX_HEADS } else { MAX_LOG_BLOCKS };
         let after = told.number();
@@ -81,7 +162,7 @@ impl Chain<'_> {
                 return Err(ApiError::Forked.into());
             }
             let Some(search) = search(&filter.wanted, after + 1, after + blocks) else {
-                break nothing.clone();
+                break nothing();
             };
             match self.result(search).await {
                 Err(CallError::Eth(
@@ -90,13 +171,19 @@ impl Chain<'_> {
                 found => break found?,
             }
         };
-        Ok(if self.advance(filter, told, last).await { found } else { nothing })
+        Ok((found, Some(self.advance(filter, told, last))))
     }
 
-    async fn told(&self, filter: &InstalledFilter, arrival: Arrival) -> Result<Cursor, CallError> {
+    /// The later of the two cursors. This gateway's begins at `if_new`.
+    async fn told(
+        &self,
+        filter: &InstalledFilter,
+        if_new: Cursor,
+        arrival: Arrival,
+    ) -> Result<Cursor, CallError> {
         let (port, key) = (&self.client.session.port, filter.key());
         let room = (&port.memory.filters, self.client.origin);
-        let here = port.cursors.look_up(room, (self.ledger, key), filter.start, Instant::now());
+        let here = port.cursors.look_up(room, (self.ledger, key), if_new, Instant::now());
         let here = here.ok_or_else(|| ApiError::OverLimit("too many filters are in use".into()))?;
         match Cursor(self.read(EthMethod::RaiseCursor { filter: key, at_least: here.0 }, arrival).await?) {
             Cursor::END => Err(EthError::NoSuchFilter.into()),
@@ -104,14 +191,8 @@ impl Chain<'_> {
         }
     }
 
-    /// Returns whether this call has moved the cursor.
-    async fn advance(&self, filter: &InstalledFilter, from: Cursor, to: Cursor) -> bool {
-        let has_moved = self.client.session.port.cursors.advance((self.ledger, filter.key()), from, to);
-        if has_moved {
-            // The leader may have heard this though no answer comes, so what was found must be told in any case.
-            let _ = self.result(EthMethod::RaiseCursor { filter: filter.key(), at_least: to.0 }).await;
-        }
-        has_moved
+    fn advance(&self, filter: &InstalledFilter, from: Cursor, to: Cursor) -> Advance {
+        Advance { ledger: self.ledger, key: filter.key(), from, to }
     }
 
     async fn block(&self, at: At, arrival: Arrival) -> Result<Cursor, CallError> {

@@ -88,6 +88,9 @@ pub enum EthError {
     /// The id is no filter's, or it has been uninstalled. The words are geth's.
     #[error("filter not found")]
     NoSuchFilter,
+    /// A filter cannot go on from where it was. On this code viem installs another, from the last block that it has heard of.
+    #[error("the filter cannot go on: {0}")]
+    FilterInterrupted(&'static str),
     /// There is no such method here.
     #[error("the method {method} does not exist/is not available: {why}")]
     LeftOut {
@@ -96,6 +99,13 @@ pub enum EthError {
         /// Why not, or what to use instead.
         why: &'static str,
     },
+}
+
+impl EthError {
+    /// ethers asks for a filter only once. On these words it searches by itself, and on any others its listener hears nothing.
+    pub fn without_filters(why: &'static str) -> Self {
+        Self::LeftOut { method: "for filters".into(), why }
+    }
 }
 
 /// What Solidity's `require` or a panic has put in revert data, as geth shows it.
@@ -129,6 +139,7 @@ impl From<EthError> for ErrorObjectOwned {
             EthError::Halted(_)
             | EthError::NoSuchBlock
             | EthError::NoSuchFilter
+            | EthError::FilterInterrupted(_)
             | EthError::BadTransaction(_)
             | EthError::Unanswerable(_) => (INVALID_INPUT, None),
         };

@@ -3,7 +3,7 @@
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use sb_eth::{At, LogFilter};
 use sb_protocol::wire;
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 
 use super::{
     EthError, EthSubscription,
@@ -19,7 +19,12 @@ const ID_TAG: u8 = 0xf1;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FilterCall {
     /// `eth_newFilter` or `eth_newBlockFilter`.
-    Install(EthSubscription),
+    Install {
+        /// What it tells of.
+        wanted: EthSubscription,
+        /// The block after which it tells, if that is not to be the newest.
+        after: Option<u64>,
+    },
     /// `eth_getFilterChanges`.
     Changes(InstalledFilter),
     /// `eth_getFilterLogs`.
@@ -33,7 +38,9 @@ impl FilterCall {
     pub fn parse(method: &str, parameters: &str) -> Option<Result<Self, EthError>> {
         let read: fn(Parameters<'_>) -> Result<Self, EthError> = match method {
             "eth_newFilter" => new_filter,
-            "eth_newBlockFilter" => return Some(Ok(Self::Install(EthSubscription::Heads))),
+            "eth_newBlockFilter" => {
+                return Some(Ok(Self::Install { wanted: EthSubscription::Heads, after: None }));
+            }
             "eth_getFilterChanges" => |it| named(&it)?.map(Self::Changes).ok_or(EthError::NoSuchFilter),
             "eth_getFilterLogs" => |it| named(&it)?.map(Self::Logs).ok_or(EthError::NoSuchFilter),
             "eth_uninstallFilter" => |it| named(&it).map(Self::Uninstall),
@@ -45,17 +52,25 @@ impl FilterCall {
 
 fn new_filter(parameters: Parameters<'_>) -> Result<FilterCall, EthError> {
     #[derive(Deserialize)]
+    #[serde(rename_all = "camelCase")]
     struct Form {
         address: Option<serde_json::Value>,
+        to_block: Option<IgnoredAny>,
     }
-    let filter = parameters.filter(0)?;
-    if parameters.get::<Form>(0)?.address.is_some_and(|it| it.is_string()) {
+    let (filter, Form { address, to_block }) = (parameters.filter(0)?, parameters.get(0)?);
+    if address.is_some_and(|it| it.is_string()) {
         return Err(EthError::FilterNotInstalled);
     }
     if matches!(filter.from, At::Hash(_)) {
         return Err(bad("a filter cannot name a block by its hash, so use eth_getLogs"));
     }
-    Ok(FilterCall::Install(EthSubscription::Logs(filter)))
+    // viem's watchers name no `toBlock`, and count on the logs from their `fromBlock`. web3.py's contracts name one, and
+    // get past logs from `eth_getFilterLogs`.
+    let after = match filter.from {
+        At::Number(first) if to_block.is_none() && !filter.skips_pruned => Some(first.saturating_sub(1)),
+        _ => None,
+    };
+    Ok(FilterCall::Install { wanted: EthSubscription::Logs(filter), after })
 }
 
 fn named(parameters: &Parameters<'_>) -> Result<Option<InstalledFilter>, EthError> {
@@ -67,6 +82,8 @@ fn named(parameters: &Parameters<'_>) -> Result<Option<InstalledFilter>, EthErro
 pub struct Cursor(pub U256);
 
 impl Cursor {
+    /// That of a filter which is not remembered.
+    pub const UNKNOWN: Self = Self(U256::ZERO);
     /// That of a filter which has been uninstalled.
     pub const END: Self = Self(U256::MAX);
 
@@ -86,7 +103,7 @@ impl Cursor {
 pub struct InstalledFilter {
     /// The hashes of new blocks, or their logs.
     pub wanted: EthSubscription,
-    /// The newest block when it was installed.
+    /// The block after which it begins.
     pub start: Cursor,
     /// Keeps it apart from another client's equal filter.
     pub salt: u128,

@@ -67,8 +67,8 @@ impl Gateway {
                 return Ok(());
             }
         };
-        let sealed_height = self.caller.pulse(ledger).map(|pulse| pulse.height);
-        self.send_raw(host, call, queued_ms, RawSend { chain, origin, transaction, wanted, sealed_height });
+        let newest_cut = self.newest_cut_of(host, ledger);
+        self.send_raw(host, call, queued_ms, RawSend { chain, origin, transaction, wanted, newest_cut });
         Ok(())
     }
 }

@@ -96,8 +96,9 @@ pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan
             Query::BlockHeads { newest: At::Number(newest), count },
             show!(Answer::BlockHeads(heads) => Ok(EthReply::Hashes(heads.iter().map(|it| it.hash).collect()))),
         ),
-        EthMethod::RaiseCursor { at_least, .. } if chain.format < since::SHARED_CURSORS => {
-            known(EthReply::Quantity(at_least))
+        // A gateway that counted alone would tell everything again after each restart.
+        EthMethod::RaiseCursor { .. } if chain.format < since::SHARED_CURSORS => {
+            done(Err(EthError::without_filters("the network has yet to be switched to format 11")))
         }
         EthMethod::RaiseCursor { filter, at_least } => chain.read(Query::RaiseCursor { filter, at_least }, word),
         EthMethod::AtLength(read) => plan(host, Chain { is_read_at_length: true, ..chain }, *read),

@@ -53,8 +53,8 @@ pub(super) struct RawSend {
     pub(super) origin: Origin,
     pub(super) transaction: Box<SignedTransaction>,
     pub(super) wanted: Wanted,
-    /// The ledger's last sealed block as the call came, as far as the gateway knew.
-    pub(super) sealed_height: Option<u64>,
+    /// The newest block that may have been cut as the call came, as far as the gateway knew.
+    pub(super) newest_cut: Option<u64>,
 }
 
 /// A call whose wrapper has come to an end, and what is left to do for it.
@@ -118,6 +118,13 @@ impl Gateway {
         self.raw_sends.waiting.insert(call, send);
         let sending = Sending::waiting(call, queued_ms, host.uptime_ms() + life_ms);
         self.send(host, sending, origin, vec![SignedBundle::new(wrapper, Default::default()).into()], None);
+    }
+
+    /// The last block that `ledger` has sealed, or the next once a later slot has begun by either clock.
+    pub(super) fn newest_cut_of(&self, host: &dyn Host, ledger: Name) -> Option<u64> {
+        let pulse = self.caller.pulse(ledger)?;
+        let slot = pulse.time_ms.max(host.wall_ms()) / self.config.network.slot_ms;
+        Some(pulse.height.saturating_add(u64::from(slot > pulse.slot)))
     }
 
     /// By the ledger's own clock if its leader is being heard, since a client cannot make up for a wrong one here.
@@ -189,11 +196,10 @@ impl RawSend {
     }
 
     /// This call's wrapper has failed, at the cut of the block at `height` or before. A transaction that had landed when the
-    /// call came is in an earlier block than that, and at most in the one after the last that was sealed.
+    /// call came is in an earlier block than that.
     fn landed_in_another_wrapper(self, height: u64) -> Plan {
         let RawTransaction { hash, from, .. } = self.transaction.decoded;
-        let before =
-            height.saturating_sub(1).min(self.sealed_height.map_or(u64::MAX, |it| it.saturating_add(1)));
+        let before = height.saturating_sub(1).min(self.newest_cut.unwrap_or(u64::MAX));
         let question = request(&Query::Nonce { account: from, at: At::Number(before) });
         Plan::ask(self.chain.ledger, question, move |heard| match answer_in(heard) {
             Ok(Answer::Word(next)) if next > self.transaction.decoded.envelope.nonce() => Ok(self.landed()),

@@ -11,6 +11,7 @@ use sb_client::{
 use sb_eth::{Answer, At, Call, Detail, Heads, LogFilter, Outcome, Query, Unanswerable, chain_id, from_eth};
 use sb_gateway::CallId;
 use sb_group::{Request, Response, Trouble};
+use sb_host::Host;
 use sb_protocol::{AsOf, Failure, Hash, Name, Reason, Refusal, Status, Wallet, action::kind, wire};
 
 use crate::stage::{APPLIED, Asked, MONEY, PENDING, Stage, id_of, network, payment};
@@ -173,6 +174,41 @@ fn only_one_of_two_calls_that_overlap_gets_the_hash() {
         scene.stage.pass(2_100);
         assert_eq!(scene.answer(), Some(expected));
     }
+}
+
+/// The gateway is paused, so block 7 has been cut by the time that it asks.
+#[test]
+fn a_call_that_came_before_the_cut_gets_no_hash_however_late_it_hears_of_that() {
+    let another = Ok(Err(EthError::LandedByAnother(transaction().decoded.hash)));
+    for (slots_since_seal, expected) in [(0, another), (1, its_hash())] {
+        let mut scene = Scene::new(EthMethod::ChainId);
+        let (stage, slot_ms) = (&mut scene.stage, network(1).slot_ms);
+        stage.seal(MONEY, 4);
+        stage.seal_in(MONEY, stage.host.wall_ms() / slot_ms + 1 - slots_since_seal);
+        stage.pass(slot_ms);
+        scene.call = send_nonce(stage, NONCE);
+        stage.pass_batch_gap();
+        let save = stage.asked(MONEY);
+        stage.judge(&save, &Ok(PENDING));
+        let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
+        stage.notify(MONEY, vec![(id_of(&save.bundles()[0]), too_low)]);
+        let landed_in_5 = |query| match query {
+            Query::Nonce { at: At::Number(number), .. } => {
+                Some(said(&Answer::Word(U256::from(NONCE + u64::from(number >= 5)))))
+            }
+            query => Some(after_earlier_landing(query)),
+        };
+        (0..2).for_each(|_| scene.respond(landed_in_5));
+        assert_eq!(scene.answer(), Some(expected));
+    }
+}
+
+/// Every call about a filter begins with its cursor.
+#[test]
+fn there_are_no_filters_until_a_leader_can_keep_their_cursors() {
+    let mut scene = Scene::new(EthMethod::RaiseCursor { filter: B256::ZERO, at_least: U256::ONE });
+    assert!(matches!(scene.answer(), Some(Ok(Err(EthError::LeftOut { .. })))));
+    assert!(scene.stage.all_asked(MONEY).is_empty());
 }
 
 /// The stage's random number is always 42.

@@ -87,6 +87,7 @@ struct Leader {
     /// The replicas that the gateway cannot reach.
     cut_off: &'static [u16],
     height: u64,
+    slot: u64,
     pending: u64,
     /// The revision of the network that its pulses name.
     revision: u64,
@@ -151,6 +152,7 @@ impl Stage {
             is_held_up: false,
             cut_off: &[],
             height: 0,
+            slot: 0,
             pending: 0,
             revision: network.revision,
             inbox: Vec::new(),
@@ -327,6 +329,11 @@ impl Stage {
         self.leader(ledger).height = height;
     }
 
+    /// Has `ledger` say from now on that its last sealed block is of this `slot`.
+    pub(crate) fn seal_in(&mut self, ledger: Name, slot: u64) {
+        self.leader(ledger).slot = slot;
+    }
+
     /// Has `group` say from now on that it has committed this `revision` of the network.
     pub(crate) fn revise(&mut self, group: Name, revision: u64) {
         self.leaders.get_mut(&group).unwrap().revision = revision;
@@ -354,6 +361,7 @@ impl Stage {
         let old = self.leader(group);
         let stamp = Stamp { session: old.stamp.session + 1, ..Stamp::default() };
         *old = Leader {
+            slot: old.slot,
             pending: 0,
             revision: old.revision,
             number: (old.number + 1) % 3,
@@ -461,6 +469,7 @@ impl Stage {
                     Pulse {
                         pending: leader.pending,
                         height: leader.height,
+                        slot: leader.slot,
                         revision: leader.revision,
                         ..Pulse::default()
                     },
