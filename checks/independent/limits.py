@@ -18,6 +18,7 @@ from wire import ledgers_of
 
 SHARE_OF_RATE = 0.5
 CALM_S = 15
+NODE_SETTINGS = {"vector_signatures": "false"}
 LETS_GO_S, AT_ONCE_S = 0.8, 0.25  # docs/reference/api.md says "about 0.4 s", and "at once".
 
 
@@ -115,7 +116,7 @@ def too_heavy_is_refused(history):
 
 
 def bounds_hold(history):
-    """Also that no node has entered the vector code, which is off by default."""
+    """Also that no node has entered the vector code, which this trial turns off."""
     yield from (f"{what}: {answer}" for what, answer in history.bounds.items()
                 if (answer is None) != (what in ("2000 items", "100 calls", "256 subscriptions")))
     yield from (f"{node} has entered the vector code {count} times" for node, count in history.vector_calls.items() if count != 0)

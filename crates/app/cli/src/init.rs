@@ -30,8 +30,8 @@ pub(crate) struct Arguments {
     // Gain: about a quarter of the CPU for each signature (9.7 µs against 37.7). Off because that code is
     // unaudited, and its yes moves money. Turn it on if signatures limit the nodes and you accept that risk.
     // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
-    /// Let our own, unaudited vector code check users' signatures, on the hosts that can run it.
-    #[arg(long)]
+    /// Turns on the vector code, which is now the default. Older scripts pass it.
+    #[arg(long, hide = true)]
     vector_signatures: bool,
 }
 
@@ -68,7 +68,7 @@ pub(crate) fn run(
             let recipe = Recipe { set, scenario };
             let shape = recipe.scenario()?.network;
             description.network = shape.applied_to(description.network);
-            description.hosts.vector_signatures |= shape.vector_signatures;
+            description.hosts.vector_signatures &= shape.vector_signatures;
             description.hosts.client_hints |= shape.client_hints;
             Deployment::create(&out, description, &recipe.genesis()?, Some(&toml::to_string(&recipe)?))?
         }

@@ -45,8 +45,8 @@ pub(crate) struct Arguments {
     // Gain: about a quarter of the CPU for each signature (9.7 µs against 37.7). Off because that code is
     // unaudited, and its yes moves money. Turn it on if signatures limit the nodes and you accept that risk.
     // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
-    /// Let our own, unaudited vector code check users' signatures, if the processor can run it.
-    #[arg(long)]
+    /// Does nothing, since the vector code is now on by default. Older scripts pass it.
+    #[arg(long, hide = true)]
     vector_signatures: bool,
 }
 
@@ -143,12 +143,11 @@ fn kind_and_count(text: &str) -> Result<(Name, u16)> {
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     until_stopped(async {
-        let Arguments { directory, port, no_indexer, shaping, vector_signatures } = arguments;
+        let Arguments { directory, port, no_indexer, shaping, vector_signatures: _ } = arguments;
         let controls = Controls::bind().await?;
         let site = Site {
             rpc_port: (port != 0).then_some(port),
             controls_port: Some(controls.port()?),
-            vector_signatures,
             ..Site::new(&directory, std::env::current_exe()?)
         };
         let network = if site.holds_network() {

@@ -392,7 +392,7 @@ fn the_busy_seconds_leave_out_the_quiet_ones() {
 #[test]
 fn the_report_says_which_code_checked_the_signatures() {
     let can_run = sb_protocol::SignatureCode::new(true).is_vector();
-    for (setting, is_vector) in [("seed=1", false), ("network.vector_signatures=true", can_run)] {
+    for (setting, is_vector) in [("seed=1", can_run), ("network.vector_signatures=false", false)] {
         let (output, report) = superbuilder("run", "", &["--set", "duration_s=1", "--set", setting]);
         assert_eq!([&report["vector_signatures"], &report["signature_floor_is_vector"]], [is_vector; 2]);
         let code = if is_vector { "the vector code" } else { "libsecp256k1" };

@@ -29,13 +29,9 @@ pub struct NodeConfig {
     /// Its data directory. The default is `data`, beside this file.
     #[serde(default = "default_data")]
     pub data: PathBuf,
-    // Gain: recovering a signer takes 9.7 µs, eight at a time, against 37.7 µs (best of 200 tries on a busy Xeon).
-    // Its share in a whole network's CPU was not measured apart. Off because the curve arithmetic and the Keccak
-    // are our own and unaudited: an error could let a forger spend another's money. Turn it on if signatures limit
-    // a node, its processor has AVX-512 IFMA, and you have reviewed `crates/core/signatures` or accept that risk. Journal:
-    // journal/vector-code-opt-in.md, journal/cpu.md.
-    /// Lets our own vector code check users' signatures, if the processor can run it.
-    #[serde(default)]
+    /// Whether our own vector code helps to check users' signatures, if the processor can run it. It is on by default.
+    /// That is left unwritten, since 0.3.0 would take it as leave to trust that code alone.
+    #[serde(default = "is_on", skip_serializing_if = "Clone::clone")]
     pub vector_signatures: bool,
     // Gain: at 400, a step from an idle network to a heavy load adds to no wait; otherwise it adds up to 400 ms in one slot.
     // Off because a failover then has less of the slot left, and headers and singles' receipts come that much later, even
@@ -71,6 +67,10 @@ pub struct NodeConfig {
 
 fn is_zero(number: &u64) -> bool {
     *number == 0
+}
+
+fn is_on() -> bool {
+    true
 }
 
 fn default_data() -> PathBuf {

@@ -210,6 +210,10 @@ impl<P: Hosted> Core<P> {
             health => health,
         });
         role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
+        if sb_protocol::have_vectors_erred() {
+            let why = "the vector code made an error, so libsecp256k1 now checks every signature: suspect this processor";
+            role.worsen(Health::Degraded(why.into()));
+        }
         let out_of_reach = self.host.transport.out_of_reach();
         role.gauges.insert("peers_out_of_reach".into(), out_of_reach.len() as f64);
         let Batched { confirmed, unconfirmed } = Batched::count();

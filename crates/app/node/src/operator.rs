@@ -208,7 +208,7 @@ impl OperatorFolder {
             group_key: is_replica.then(|| GROUP_KEY.into()),
             genesis: is_replica.then(|| shared.join(GENESIS)),
             data: DATA.into(),
-            vector_signatures: false,
+            vector_signatures: true,
             min_close_ms: 0,
             client_hints: false,
             reserve_bytes: None,

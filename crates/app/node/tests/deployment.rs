@@ -167,8 +167,8 @@ fn groups_are_dealt_round_the_sets_of_archives_or_go_to_that_of_their_region() {
 }
 
 #[test]
-fn vector_code_fault_switches_and_open_ports_must_each_be_asked_for() {
-    let all = "hosts = { vector_signatures = true, client_hints = true, lab = true, expose = ['rpc', 'monitor'] }\n";
+fn clients_hints_fault_switches_open_ports_and_doing_without_vector_code_must_each_be_asked_for() {
+    let all = "hosts = { vector_signatures = false, client_hints = true, lab = true, expose = ['rpc', 'monitor'] }\n";
     for (settings, expected) in [("", false), (all, true)] {
         let (description, directory) = (
             toml::from_str(&format!("network.retention_s = 60\n{settings}{}", hosts(3))),
@@ -180,9 +180,12 @@ fn vector_code_fault_switches_and_open_ports_must_each_be_asked_for() {
         let host = &deployment.hosts()[0];
         for id in deployment.nodes_on(host) {
             let config = NodeConfig::load(&deployment.folder(host.name).config_file(id)).unwrap();
+            // To 0.3.0, `vector_signatures = true` means that the vector code is the only check.
+            let text = std::fs::read_to_string(deployment.folder(host.name).config_file(id)).unwrap();
+            assert_eq!(text.contains("vector_signatures"), expected);
             let [rpc, monitor] = [config.listen.rpc, config.listen.monitor].map(|it| !it.is_loopback());
             assert_eq!(
-                [config.vector_signatures, config.client_hints, config.lab.is_some(), rpc, monitor],
+                [!config.vector_signatures, config.client_hints, config.lab.is_some(), rpc, monitor],
                 [expected; 5]
             );
         }

@@ -1,21 +1,51 @@
 //! The check of users' signatures.
 //!
 //! Every no comes from `libsecp256k1`'s recovery. A batch on hints, or the vector code, can only spare it the work
-//! of saying yes, and only for a caller that asks for them.
+//! of saying yes, and only for a caller that asks for them. Digests and addresses are always the library's hashes.
 
-use sb_signatures::{Claim, MIN_BATCH, SignatureCode, all_hold, keccak};
+use sb_signatures::{Claim, Finding, MIN_BATCH, Secret, SignatureCode, all_hold, keccak, note_vectors_erred};
 
 use crate::{Address, CheckedBundle, Hash, Hint, Network, Refusal, SignedBundle, eip712, raw, sabotage::Bug};
 
 /// How signatures are checked. By default `libsecp256k1` recovers the key of each.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Checks {
-    /// The code that hashes, and that finds keys.
-    pub code: SignatureCode,
+    /// What the vector code may do.
+    pub vectors: Vectors,
     /// Whether signatures that come with hints are confirmed in one batch, instead of being recovered.
     pub reads_hints: bool,
     /// Whether the checked bundles are to have hints, for those who will check them again.
     pub gives_hints: bool,
+}
+
+/// What the vector code may do in a check.
+#[derive(Debug, Clone, Copy, Default)]
+pub enum Vectors {
+    /// Nothing.
+    #[default]
+    Unused,
+    /// Say yes [twice](sb_signatures#two-yeses), which needs no trust in it. The secret is for this one check.
+    Twice(SignatureCode, Secret),
+}
+
+impl Vectors {
+    /// [`Vectors::Twice`], if `code` is the vector code. Only then is anything drawn from `random`.
+    pub fn twice(code: SignatureCode, random: impl FnMut() -> u64) -> Self {
+        if code.is_vector() { Self::Twice(code, Secret::draw(random)) } else { Self::Unused }
+    }
+
+    fn confirm(self, pending: &mut [Pending]) {
+        let (claims, signers): (Vec<_>, Vec<_>) =
+            pending.iter().filter_map(|it| Some((it.claim?, it.signer))).unzip();
+        let is_signer = |at: usize, key: &_| is_key_of(key, signers[at]);
+        let findings = match self {
+            Self::Unused => return,
+            Self::Twice(code, secret) => code.check_twice(&claims, is_signer, &secret),
+        };
+        for (it, finding) in pending.iter_mut().filter(|it| it.claim.is_some()).zip(findings) {
+            it.finding = finding;
+        }
+    }
 }
 
 /// One signature, on its way through the check.
@@ -25,23 +55,14 @@ struct Pending {
     signer: Address,
     /// What came with it.
     hint: Option<sb_signatures::Hint>,
-    /// Set once the batch or the vector code has said yes.
-    confirmed: Option<sb_signatures::Hint>,
+    /// What the batch or the vector code has said.
+    finding: Finding,
 }
 
 impl SignedBundle {
     /// Checks its form and its signatures. This is the costly step: about 40 µs a signature.
     pub fn check(self, network: &Network) -> Result<CheckedBundle, Refusal> {
         Checks::default().run(vec![self], network).pop().expect("a verdict for each")
-    }
-
-    /// [`SignedBundle::check`] for each. With the vector code, many cost about a quarter.
-    pub fn check_all(
-        all: Vec<Self>,
-        network: &Network,
-        code: SignatureCode,
-    ) -> Vec<Result<CheckedBundle, Refusal>> {
-        Checks { code, ..Checks::default() }.run(all, network)
     }
 
     /// Bounds the number of its signatures and hints, before any work is spent on them.
@@ -75,7 +96,7 @@ impl SignedBundle {
             },
             signer,
             hint: self.hints.get(at).map(Hint::parts),
-            confirmed: None,
+            finding: Finding::Unknown,
         })
     }
 }
@@ -88,14 +109,14 @@ impl Checks {
             .map(|signed| signed.bundle.check_form(network).and_then(|()| signed.check_counts()))
             .collect();
         let formed = || all.iter().zip(&forms).filter(|(_, form)| form.is_ok()).map(|(signed, _)| signed);
-        let digests = eip712::bundle_digests(&formed().map(|it| &it.bundle).collect::<Vec<_>>(), self.code);
+        let digests: Vec<_> = formed().map(|it| eip712::bundle_digest(&it.bundle)).collect();
         let mut pending = Vec::with_capacity(digests.len());
         formed().zip(&digests).for_each(|(signed, digest)| pending.extend(signed.pending(digest)));
         // The vector code finds a key as fast as the batch confirms one, and no forger can spoil it for the others.
-        if self.code.is_vector() {
-            self.confirm_by_vectors(&mut pending);
-        } else if self.reads_hints {
-            confirm_by_hints(&mut pending);
+        match self.vectors {
+            Vectors::Unused if self.reads_hints => confirm_by_hints(&mut pending),
+            Vectors::Unused => {}
+            vectors => vectors.confirm(&mut pending),
         }
         let (mut pending, mut digests) = (pending.as_slice(), digests.iter());
         let judge = |(signed, form): (SignedBundle, Result<(), Refusal>)| {
@@ -109,24 +130,17 @@ impl Checks {
         all.into_iter().zip(forms).map(judge).collect()
     }
 
-    fn confirm_by_vectors(self, pending: &mut [Pending]) {
-        let claims: Vec<_> = pending.iter().filter_map(|it| it.claim).collect();
-        let found = self.code.recover_ordinary(&claims);
-        let hashes = self.code.keccak_all(&found.iter().flatten().map(|it| &it.key).collect::<Vec<_>>());
-        let with_claims = pending.iter_mut().filter(|it| it.claim.is_some());
-        let with_keys = with_claims.zip(found).filter_map(|(it, found)| Some((it, found?)));
-        for ((it, found), hash) in with_keys.zip(hashes) {
-            it.confirmed = (Address::from_hash_of_key(&hash) == it.signer).then_some(found);
-        }
-    }
-
     /// Recovers those of one bundle's signatures that are not confirmed. If all are good, returns any hints to give.
     fn judge(self, signatures: &[Pending]) -> Option<Vec<Hint>> {
         let mut hints = Vec::with_capacity(if self.gives_hints { signatures.len() } else { 0 });
-        for &Pending { claim, signer, confirmed, .. } in signatures {
+        for &Pending { claim, signer, finding, .. } in signatures {
             let claim = claim?;
+            let confirmed = if let Finding::Signed(hint) = finding { Some(hint) } else { None };
             let recover = || claim.recover().filter(|key| is_key_of(key, signer));
             let key = confirmed.map(|it| it.key).or_else(recover)?;
+            if finding == Finding::Doubted {
+                note_vectors_erred();
+            }
             if self.gives_hints {
                 hints.push(
                     confirmed.or_else(|| claim.hint(key)).expect("a good signature has a point").into(),
@@ -149,7 +163,7 @@ fn confirm_by_hints(pending: &mut [Pending]) {
     }
     let batch: Vec<_> = pending.iter().filter_map(|it| it.claim.zip(it.hint)).collect();
     if batch.len() >= MIN_BATCH && (all_hold(&batch) || Bug::BelieveHints.is_planted()) {
-        pending.iter_mut().for_each(|it| it.confirmed = it.hint);
+        pending.iter_mut().for_each(|it| it.finding = it.hint.map_or(Finding::Unknown, Finding::Signed));
     }
 }
 

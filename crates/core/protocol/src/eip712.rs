@@ -5,7 +5,7 @@
 use std::{cell::RefCell, hash::BuildHasher, sync::LazyLock};
 
 use foldhash::fast::FixedState;
-use sb_signatures::{SignatureCode, keccak};
+use sb_signatures::keccak;
 use serde_json::{Value, json};
 use smallvec::SmallVec;
 
@@ -82,22 +82,6 @@ pub fn bundle_digest(bundle: &Bundle) -> Hash {
     digest(&bundle_words(bundle, keccak(steps.as_flattened())))
 }
 
-/// [`bundle_digest`] for each. The vector code goes level by level, since its hashes are cheaper many at a time.
-pub fn bundle_digests(bundles: &[&Bundle], code: SignatureCode) -> Vec<Hash> {
-    if !code.is_vector() {
-        return bundles.iter().copied().map(bundle_digest).collect();
-    }
-    let steps = step_hashes(bundles, code);
-    let mut rest = steps.as_slice();
-    let lists = bundles
-        .iter()
-        .map(|it| rest.split_off(..it.steps.len()).expect("a hash for each step").as_flattened());
-    let lists = code.keccak_all(&lists.collect::<Vec<_>>());
-    let messages =
-        struct_hashes(bundles.iter().zip(lists).map(|(bundle, steps)| bundle_words(bundle, steps)), code);
-    code.keccak_all(&messages.into_iter().map(envelope).collect::<Vec<_>>()).into_iter().map(Hash).collect()
-}
-
 /// What a signer signs to cancel the bundle `id`.
 pub fn cancel_digest(network: Name, id: &BundleId) -> Hash {
     digest(&[CONSTANTS.cancel, name_hash(network), id.0])
@@ -108,21 +92,6 @@ fn bundle_words(bundle: &Bundle, steps: Word) -> [Word; 5] {
     salt[..8].copy_from_slice(&bundle.salt.0);
     let kind = if bundle.has_data() { CONSTANTS.bundle_with_data } else { CONSTANTS.bundle };
     [kind, name_hash(bundle.network), steps, padded(&bundle.expires_at.to_be_bytes()), salt]
-}
-
-/// The hashes of all steps, in order. Only those of bundles without data are hashed many at a time.
-fn step_hashes(bundles: &[&Bundle], code: SignatureCode) -> Vec<Word> {
-    let plain = bundles.iter().filter(|bundle| !bundle.has_data()).flat_map(|bundle| &bundle.steps);
-    let mut plain = struct_hashes(plain.map(step_words), code).into_iter();
-    let mut hashes = Vec::with_capacity(plain.len());
-    for bundle in bundles {
-        if bundle.has_data() {
-            hashes.extend(bundle.steps.iter().map(step_hash_with_data));
-        } else {
-            hashes.extend(plain.by_ref().take(bundle.steps.len()));
-        }
-    }
-    hashes
 }
 
 fn step_hash(step: &Step) -> Word {
@@ -173,14 +142,6 @@ fn names_hash(names: &[Name]) -> Word {
         return CONSTANTS.no_words;
     }
     keccak(names.iter().copied().map(name_hash).collect::<SmallVec<[Word; 4]>>().as_flattened())
-}
-
-fn struct_hashes<const WORDS: usize>(
-    structs: impl Iterator<Item = [Word; WORDS]>,
-    code: SignatureCode,
-) -> Vec<Word> {
-    let structs: Vec<_> = structs.collect();
-    code.keccak_all(&structs.iter().map(|words| words.as_flattened()).collect::<Vec<_>>())
 }
 
 fn digest(message: &[Word]) -> Hash {

@@ -48,7 +48,7 @@ pub use bundle::{
     Bundle, BundleId, Cancellation, CheckedBundle, MAX_AMOUNT, MAX_PARTS, MAX_STEPS, Payment, Salt,
     SignedBundle, Step,
 };
-pub use check::Checks;
+pub use check::{Checks, Vectors};
 pub use data::Data;
 pub use genesis::{Genesis, ScarceEvent};
 pub use group_key::{GroupKey, GroupSignature, PublicKey};
@@ -63,7 +63,7 @@ pub use pulse::Pulse;
 pub use receipt::{CommitProof, Forgery, PartProof, Receipt};
 pub use reference::{BadReference, Reference};
 pub use refusal::Refusal;
-pub use sb_signatures::{Batched, SignatureCode, vector_calls};
+pub use sb_signatures::{Batched, Secret, SignatureCode, have_vectors_erred, vector_calls};
 pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
 pub use summary::{BlockSummary, LinkSummary};
 pub use timing::Timing;

@@ -1,10 +1,10 @@
-//! Prints what a signature and a hash cost, in each way and for several sizes of batch: the best of many tries.
+//! Prints what a signature costs, in each way and for several sizes of batch: the best of many tries.
 
 #![allow(clippy::print_stdout, reason = "a benchmark may panic")]
 
 use std::{hint::black_box, time::Instant};
 
-use sb_signatures::{Claim, SignatureCode, all_hold, keccak};
+use sb_signatures::{Claim, Finding, Secret, SignatureCode, all_hold, keccak};
 
 fn best_us<T>(count: usize, work: impl Fn() -> T) -> f64 {
     let time = |_| {
@@ -23,27 +23,28 @@ fn main() {
         let claim = Claim { digest: keccak(half), signature, is_odd: false };
         Some((claim, claim.hint(claim.recover()?)?))
     };
-    let all: Vec<_> = (0..).filter_map(draw).take(1024).collect();
+    let all: Vec<_> = (0..).filter_map(draw).take(256).collect();
     let (claim, hint) = all[0];
     println!("libsecp256k1: {:.1} µs a recovery", best_us(1, || claim.recover()));
     println!("and {:.1} µs more for its hint", best_us(1, || claim.hint(hint.key)));
-    println!(
-        "the last two columns are by {}",
-        if code.is_vector() { "the vector code" } else { "the libraries" }
-    );
-    for count in [1, 3, 8, 12, 16, 32, 64, 256, 1024] {
+    println!("the vector code {}", if code.is_vector() { "runs" } else { "cannot run here" });
+    println!("µs a signature, with the hash of its key:\n  job  library  on hints  two yeses");
+    let secret = Secret::draw(rand::random);
+    for count in [1, 2, 3, 4, 5, 6, 8, 12, 16, 32, 64, 128, 256] {
         let claims: Vec<_> = all[..count].iter().map(|&(claim, _)| claim).collect();
-        let inputs: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
-        let or_alone = |(found, claim): (Option<sb_signatures::Hint>, &Claim)| {
-            found.map(|it| it.key).or_else(|| claim.recover())
+        let signers: Vec<_> = all[..count].iter().map(|(_, hint)| keccak(hint.key)).collect();
+        let is_signer = |at: usize, key: &[u8; 64]| keccak(key) == signers[at];
+        let finish = |findings: Vec<Finding>| {
+            for (at, finding) in findings.into_iter().enumerate() {
+                let recover = || claims[at].recover().is_some_and(|key| is_signer(at, &key));
+                assert!(matches!(finding, Finding::Signed(_)) || recover());
+            }
         };
-        let recover_all =
-            || code.recover_ordinary(&claims).into_iter().zip(&claims).map(or_alone).collect::<Vec<_>>();
-        let batch_us = best_us(count, || assert!(all_hold(&all[..count])));
-        let (recovery_us, hash_us) =
-            (best_us(count, recover_all), best_us(count, || code.keccak_all(&inputs)));
-        println!(
-            "{count:4} at once: {batch_us:5.1} µs on hints, {recovery_us:5.1} µs a recovery, {hash_us:.3} µs a hash"
-        );
+        let library_us = best_us(count, || finish(vec![Finding::Unknown; count]));
+        let hints_us = best_us(count, || {
+            assert!((0..count).all(|at| is_signer(at, &all[at].1.key)) && all_hold(&all[..count]));
+        });
+        let twice_us = best_us(count, || finish(code.check_twice(&claims, is_signer, &secret)));
+        println!("{count:5} {library_us:8.1} {hints_us:9.1} {twice_us:10.1}");
     }
 }

@@ -1,14 +1,43 @@
 //! The two costly steps of checking a signature: Keccak-256, and finding or confirming the key. No I/O.
 //!
-//! A key is found by `libsecp256k1` ([`Claim::recover`]). Whoever is then given that key as a [`Hint`] can confirm
-//! many signatures together, at about a third of the cost ([`all_hold`]).
+//! Every hash is `keccak-asm`'s, and every no is `libsecp256k1`'s ([`Claim::recover`]). Where the processor has
+//! AVX-512 IFMA, our own *vector code* spares that library the work of saying yes, with one signature in each of a
+//! vector's eight *places*. Elsewhere, whoever is given keys as [`Hint`]s can confirm many together ([`all_hold`]).
 //!
-//! The vector code hashes and finds keys eight at a time. It is our own and unaudited, so it runs only for a caller
-//! whose [`SignatureCode`] asks for it, and only where the processor has AVX-512 with 52-bit multiplication. Each of
-//! a vector's eight *places* then holds one hash or one signature. The answers are the same either way.
+//! # Two yeses
 //!
-//! Nothing here sees a secret, so nothing needs to take constant time. The batch and the vector code handle only
-//! the ordinary case, and can only say yes. The audit recovers with `libsecp256k1` alone, so every run compares them.
+//! The vector code is unaudited, so [`SignatureCode::check_twice`] does not trust it. A signature `(r, s)` of the digest
+//! `z` is by the key `Q` exactly if `s R - r Q = z G`, where `R` has `x = r` and the signature's parity.
+//!
+//! 1. The vector code **proposes** `Q`, and the `y` of `R`. The first yes is that `Q` hashes to the signer.
+//! 2. `k256` checks that `r` and `s` are in range, that `Q` and `(r, y)` are on the curve, and the parity.
+//! 3. Each claim gets a secret factor `a` of 256 bits, new for each job. Each place in a job has two secret *masks*,
+//!    `m G` and `n G`, which last as long as the process. `k256` adds them to the points, and multiplies the numbers.
+//! 4. The vector code **sums** `(a s) (R + m G)` over the job. In another call, it sums `(-a r) (Q + n G)`.
+//! 5. `libsecp256k1` adds up the answers, and multiplies `G` by the sum of `a z + a s m - a r n`. The second yes is
+//!    that the two are equal.
+//!
+//! Call `E = s R - r Q - z G` a claim's error, and `D` the error of the two sums together. The second yes is given
+//! exactly if `D` and all the `a E` add up to nothing.
+//!
+//! **If the proposals are wrong in any way**, and the sums are right, that has a chance of about `2^-256`: the group's
+//! order is prime, and the code that proposes sees no secret.
+//!
+//! **If the sums are wrong too**, what counts is what that code sees. It keeps nothing between calls. In each call it
+//! gets points and factors that are uniformly random and independent, whatever the claims are: no key, digest,
+//! signature, mask or `a`. It learns only how many there are. So:
+//!
+//! - No sender can steer it into a rare case. It errs on a forger's job exactly as often as on an honest one of that
+//!   size, or on a test's random terms. **Whatever the code is, a wrong yes is no likelier than that**, plus `2^-256`.
+//! - An error is not enough, either. A term that is dropped, repeated, negated, swapped or wrongly multiplied leaves a
+//!   multiple of a mask in `D`, which no sender can cancel. A wrong carry leaves the curve, or depends on masks likewise.
+//! - `D` must be exactly the forger's `-a E`, though neither call is told anything of `E`. Code that was written around
+//!   one forgery could do that, by adding its factor times that fixed point. Such a back door is not ruled out, and it
+//!   would fail honest jobs as often as it passed the forger's.
+//!
+//! The first job that fails ends the use of vectors in the process ([`have_vectors_erred`]).
+//! The vector code's time depends a little on its factors, which are used once, and not on the masks.
+//! Journal: journal/two-yeses.md.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
@@ -16,8 +45,10 @@ mod batch;
 #[cfg(test)]
 mod samples;
 mod scalar;
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+mod two_yeses;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 #[cfg(target_arch = "x86_64")]
 use avx512::Vectors;
@@ -27,6 +58,10 @@ use secp256k1::{
     Message, PublicKey, SECP256K1,
     ecdsa::{RecoverableSignature, RecoveryId},
 };
+pub use two_yeses::{Finding, Secret};
+
+/// Fewer signatures than this are recovered faster one by one than they get two yeses.
+const MIN_TWICE: usize = 6;
 
 /// A point of the curve: `x` and then `y`, big-endian.
 pub type Key = [u8; 64];
@@ -75,8 +110,6 @@ pub fn keccak(bytes: impl AsRef<[u8]>) -> [u8; 32] {
 }
 
 /// Which code checks users' signatures. The default is the libraries alone.
-///
-/// It governs hashing too. A wrong hash of a bundle or of a key would let money move, just as a wrong key would.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SignatureCode {
     #[cfg(target_arch = "x86_64")]
@@ -93,34 +126,45 @@ impl SignatureCode {
         }
     }
 
-    /// Whether it is the vector code.
+    /// Whether it is the vector code, and that has not [erred](have_vectors_erred).
     pub fn is_vector(self) -> bool {
         #[cfg(target_arch = "x86_64")]
         if self.vectors.is_some() {
-            return true;
+            return !have_vectors_erred();
         }
         false
     }
 
-    /// [`Claim::recover`] and [`Claim::hint`] for those that the vector code can do. `None` says nothing about a claim.
-    pub fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Hint>> {
+    /// Gives [two yeses](crate#two-yeses) to those claims that it can. `is_signer` takes a claim's place, and a key.
+    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    pub fn check_twice(
+        self,
+        claims: &[Claim],
+        is_signer: impl Fn(usize, &Key) -> bool,
+        secret: &Secret,
+    ) -> Vec<Finding> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(vectors) = self.vectors {
-            let mut keys = vectors.recover_ordinary(claims);
-            keys.resize(claims.len(), None);
-            return keys;
+        if let Some(vectors) = self.vectors.filter(|_| self.is_vector() && claims.len() >= MIN_TWICE) {
+            let findings = two_yeses::propose(&vectors, claims, is_signer);
+            match two_yeses::confirm(&vectors, claims, &findings, secret) {
+                Ok(()) => return findings,
+                Err(two_yeses::Disagreement) => note_vectors_erred(),
+            }
         }
-        vec![None; claims.len()]
+        vec![Finding::Unknown; claims.len()]
     }
+}
 
-    /// [`keccak`] for each.
-    pub fn keccak_all<T: AsRef<[u8]>>(self, inputs: &[T]) -> Vec<[u8; 32]> {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(vectors) = self.vectors.filter(|_| inputs.len() > 1) {
-            return vectors.keccak_all(&inputs.iter().map(T::as_ref).collect::<Vec<_>>());
-        }
-        inputs.iter().map(keccak).collect()
-    }
+static HAVE_VECTORS_ERRED: AtomicBool = AtomicBool::new(false);
+
+/// Whether the vector code has disagreed with itself or with the library. This process then no longer uses it.
+pub fn have_vectors_erred() -> bool {
+    HAVE_VECTORS_ERRED.load(Relaxed)
+}
+
+/// For a caller who finds that a [doubted](Finding::Doubted) signature is good.
+pub fn note_vectors_erred() {
+    HAVE_VECTORS_ERRED.store(true, Relaxed);
 }
 
 static VECTOR_CALLS: AtomicU64 = AtomicU64::new(0);
@@ -133,7 +177,7 @@ pub fn vector_calls() -> u64 {
 /// The standard harness cannot skip a test at run time, which is when the processor is known.
 #[cfg(test)]
 fn main() {
-    let trials = batch::tests::all();
+    let trials: Vec<_> = batch::tests::all().into_iter().chain(two_yeses::tests::all()).collect();
     #[cfg(target_arch = "x86_64")]
     let trials = trials.into_iter().chain(avx512::tests::all()).collect();
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit();

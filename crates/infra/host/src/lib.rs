@@ -67,7 +67,7 @@ pub trait Host {
     /// This machine's idea of the time since 1970. It may be wrong, and may jump either way.
     fn wall_ms(&self) -> u64;
 
-    /// 64 random bits.
+    /// 64 random bits. A host that runs the vector code must give bits that nobody can foresee.
     fn random(&mut self) -> u64;
 
     /// Sends a message, which may be lost, delayed, repeated or overtaken, but never altered.

@@ -36,7 +36,7 @@ async fn the_records_of_all_shares_make_one_report() {
     fleet.run(&format!("report {common} --record share-0 --from {address} --report out.json")).await.unwrap();
     let report: Value = serde_json::from_slice(&fs::read(fleet.path("out.json")).unwrap()).unwrap();
     assert!((340..460).contains(&report["bundles"]["sent"].as_u64().unwrap()), "{report}");
-    assert_eq!(report["vector_signatures"], false);
+    assert_eq!(report["vector_signatures"], sb_protocol::SignatureCode::new(true).is_vector());
     assert_eq!(report["checked_transactions"], report["bundles"]["sent"]);
     assert!(report["bundles"]["applied"].as_u64().unwrap() > 0);
 

@@ -169,7 +169,7 @@ async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
 
 /// What the nodes say of the vector code after some traffic: whether it is in effect, and whether it ran.
 async fn use_of_vector_code(lab: Lab) -> (bool, bool) {
-    Load::start(lab.client.clone()).await.check().await;
+    assert!(!is_batched_at_home(&lab, true).await);
     let statuses = lab.local.admin().statuses(lab.local.nodes()).await;
     let statuses: Vec<_> = statuses.into_values().map(Result::unwrap).collect();
     let calls: f64 = statuses.iter().map(|status| status.role.gauges["vector_calls_total"]).sum();
@@ -177,11 +177,11 @@ async fn use_of_vector_code(lab: Lab) -> (bool, bool) {
 }
 
 #[tokio::test]
-async fn the_vector_code_is_never_entered_unless_it_is_turned_on() {
-    assert_eq!(use_of_vector_code(Lab::start().await).await, (false, false));
-    let turned_on = Lab::start_at(|site| Site { vector_signatures: true, ..site }).await;
+async fn the_vector_code_runs_where_it_can_and_is_never_entered_if_it_is_turned_off() {
     let can_run = sb_protocol::SignatureCode::new(true).is_vector();
-    assert_eq!(use_of_vector_code(turned_on).await, (can_run, can_run));
+    assert_eq!(use_of_vector_code(Lab::start().await).await, (can_run, can_run));
+    let turned_off = Lab::start_at(|site| Site { vector_signatures: false, ..site }).await;
+    assert_eq!(use_of_vector_code(turned_off).await, (false, false));
 }
 
 /// Sends many transactions with hints in one call. Says whether their home has confirmed any in a batch.
@@ -203,7 +203,7 @@ async fn has_batched(lab: &Lab, group: Name) -> bool {
 #[tokio::test]
 async fn a_batch_is_the_first_check_of_a_signature_only_if_clients_hints_are_turned_on() {
     for client_hints in [false, true] {
-        let lab = Lab::start_at(|site| Site { client_hints, ..site }).await;
+        let lab = Lab::start_at(|site| Site { client_hints, vector_signatures: false, ..site }).await;
         assert_eq!(is_batched_at_home(&lab, false).await, client_hints, "singles");
         assert_eq!(is_batched_at_home(&lab, true).await, client_hints, "bundles");
         assert!(has_batched(&lab, PAYMENTS).await, "a ledger checks its parts on the builder's hints");

@@ -67,9 +67,6 @@ pub struct HostSettings {
     // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
     /// Makes every node a lab node, with fault switches. For rehearsals only.
     pub lab: bool,
-    // Gain: about a quarter of the CPU for each signature (9.7 µs against 37.7). Off because that code is
-    // unaudited, and its yes moves money. Turn it on if signatures limit the nodes and you accept that risk.
-    // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Gives every node [`NodeConfig::vector_signatures`](crate::NodeConfig::vector_signatures).
     pub vector_signatures: bool,
     // Gain: about half of the CPU for each signature that comes with a hint. Off because its only check is then our
@@ -85,7 +82,7 @@ impl Default for HostSettings {
             data: None,
             expose: BTreeSet::new(),
             lab: false,
-            vector_signatures: false,
+            vector_signatures: true,
             client_hints: false,
         }
     }

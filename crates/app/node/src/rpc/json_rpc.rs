@@ -11,7 +11,7 @@ use sb_client::{
     api::{self, MAX_REQUEST_BYTES, Request},
     eth::{self, EthCall, EthError, EthMethod, EthSubscription, FilterCall},
 };
-use sb_protocol::{Name, SignatureCode};
+use sb_protocol::Name;
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{Error, IgnoredAny, MapAccess, SeqAccess, Visitor},
@@ -56,7 +56,6 @@ pub(super) enum Action {
 #[derive(Clone, Copy)]
 pub(super) struct Parser {
     pub(super) batch_calls: usize,
-    pub(super) code: SignatureCode,
     /// The ledger that Ethereum's methods go to. With none, they are not served.
     pub(super) eth_ledger: Option<Name>,
 }
@@ -121,7 +120,7 @@ impl Entry {
             }
         };
         if let Ok(Action::Call(request)) = &mut action {
-            request.digest_bundles(parser.code);
+            request.digest_bundles();
         }
         Self { id: id.map(ToOwned::to_owned), action }
     }

@@ -4,7 +4,6 @@ use std::{num::NonZero, sync::Arc};
 
 use sb_client::ApiError;
 use sb_gateway::Origin;
-use sb_protocol::SignatureCode;
 
 use super::{
     Limits, RpcConfig,
@@ -51,13 +50,12 @@ impl Port {
     pub(super) fn new(
         config: &RpcConfig,
         cores: NonZero<usize>,
-        code: SignatureCode,
         bridge: BridgeHandle,
         (pages, monitor): (Pages, Monitor),
     ) -> Self {
         Self {
             limits: config.limits,
-            parser: Parser { batch_calls: config.limits.batch_calls as usize, code, eth_ledger: None },
+            parser: Parser { batch_calls: config.limits.batch_calls as usize, eth_ledger: None },
             proxies: config.proxies(),
             pages,
             monitor,

@@ -48,13 +48,7 @@ impl Node {
             let listener = bind(self.config.listen.rpc, rpc_port)?;
             let rpc =
                 RpcConfig { limits: within_open_files(self.config.rpc.limits), ..self.config.rpc.clone() };
-            let port = Port::new(
-                &rpc,
-                cores,
-                host.signature_code(),
-                bridge_of(remote.clone()),
-                (pages, monitor_of(remote.clone())),
-            );
+            let port = Port::new(&rpc, cores, bridge_of(remote.clone()), (pages, monitor_of(remote.clone())));
             let workers = Workers::start(cores)?.into();
             let server = Server { port: port.into(), places: Places::new(&rpc.limits), tls, workers };
             // No busy connection is to hold up a new one.

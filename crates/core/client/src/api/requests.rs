@@ -1,6 +1,6 @@
 //! What a server needs to know of a call before it carries it out.
 
-use sb_protocol::{MAX_STEPS, Name, SignatureCode, SignedBundle, eip712, text};
+use sb_protocol::{MAX_STEPS, Name, SignedBundle, eip712, text};
 use serde::{Deserialize, Deserializer, de::DeserializeSeed};
 
 use super::{MAX_ITEMS, Method, Request, SendAndWait, SendBundle, SendBundles, Submission, bounded};
@@ -42,7 +42,7 @@ impl Request {
 
     /// Works out the digests of the bundles that it sends. That needs no state, and costs more than all else that a
     /// gateway does for a bundle, so any thread may do it beforehand.
-    pub fn digest_bundles(&mut self, code: SignatureCode) {
+    pub fn digest_bundles(&mut self) {
         let submissions = match self {
             Self::SendBundle(SendBundle { bundle }) | Self::SendAndWait(SendAndWait { bundle, .. }) => {
                 std::slice::from_mut(bundle)
@@ -55,14 +55,14 @@ impl Request {
             signed.bundle.steps.len() <= MAX_STEPS
                 && signed.bundle.steps.iter().all(|step| step.accepts.len() <= MAX_STEPS)
         };
-        let mut wanted: Vec<_> = (submissions.iter_mut())
-            .filter_map(|it| match it {
-                Submission::Signed(signed, digest) if is_small(signed) => Some((&signed.bundle, digest)),
-                _ => None,
-            })
-            .collect();
-        let digests = eip712::bundle_digests(&Vec::from_iter(wanted.iter().map(|it| it.0)), code);
-        wanted.iter_mut().zip(digests).for_each(|((_, place), digest)| place.0 = Some(digest));
+        for submission in submissions {
+            match submission {
+                Submission::Signed(signed, digest) if is_small(signed) => {
+                    digest.0 = Some(eip712::bundle_digest(&signed.bundle))
+                }
+                _ => {}
+            }
+        }
     }
 }
 

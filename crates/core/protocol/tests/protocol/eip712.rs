@@ -2,7 +2,7 @@
 
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use proptest::{collection::vec, prelude::*};
-use sb_protocol::{Address, Bundle, BundleId, Data, Name, Salt, SignatureCode, Step, eip712, wire};
+use sb_protocol::{Address, Bundle, BundleId, Data, Name, Salt, Step, eip712, wire};
 
 use crate::sample;
 
@@ -84,12 +84,6 @@ proptest! {
             salt: ours.salt.0.into(),
         };
         prop_assert_eq!(eip712::bundle_digest(&ours).0, theirs.eip712_signing_hash(&DOMAIN).0);
-    }
-
-    #[test]
-    fn bundles_with_and_without_data_may_be_hashed_together(bundles in vec(mixed_bundle(), 0..12)) {
-        let together = eip712::bundle_digests(&bundles.iter().collect::<Vec<_>>(), SignatureCode::new(true));
-        prop_assert_eq!(together, bundles.iter().map(eip712::bundle_digest).collect::<Vec<_>>());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use sb_protocol::{
     Bundle, CheckedBundle, Checks, Hasher, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, SignatureCode,
-    SignedBundle, Step, action, eip712, wire,
+    SignedBundle, Step, Vectors, action, eip712, wire,
 };
 
 use crate::sample::{PAYMENTS, TICKETING, checkout, network, single, wallet};
@@ -142,7 +142,9 @@ fn bundles_checked_together_get_the_verdicts_that_they_get_alone() {
     assert!(alone.iter().step_by(2).all(Result::is_ok) && alone.contains(&Err(BadSignature)));
     for count in 0..=all.len() {
         for code in [false, true].map(SignatureCode::new) {
-            assert_eq!(SignedBundle::check_all(all[..count].to_vec(), &network, code), alone[..count]);
+            let checks = Checks { vectors: Vectors::twice(code, || count as u64), ..Checks::default() };
+            assert_eq!(checks.run(all[..count].to_vec(), &network), alone[..count]);
+            assert!(!sb_protocol::have_vectors_erred());
         }
     }
 }
@@ -198,7 +200,11 @@ fn no_hint_changes_a_verdict_and_those_that_are_given_are_true() {
         let alone: Vec<_> = all.iter().map(|signed| signed.clone().check(&network)).collect();
         assert_eq!(alone[at].as_ref().err(), (!is_good).then_some(&BadSignature), "flaw {at}");
         for (reads_hints, wants_vectors) in [(true, false), (false, false), (true, true)] {
-            let checks = Checks { code: SignatureCode::new(wants_vectors), reads_hints, gives_hints: true };
+            let checks = Checks {
+                vectors: Vectors::twice(SignatureCode::new(wants_vectors), || at as u64),
+                reads_hints,
+                gives_hints: true,
+            };
             let verdicts = checks.run(all.clone(), &network);
             assert_eq!(verdicts, alone, "flaw {at}, {checks:?}");
             for (verdict, honest) in verdicts.iter().zip(&honest) {

@@ -3,7 +3,8 @@
 //! The formulas do not cover adding a point to itself or to its opposite. Both give `z = 0`, and
 //! every later step keeps it so. Such a place ends at `(0, 0)`, which is not on the curve.
 
-use super::{Mask, field::Field};
+use super::{Mask, PLACES, field::Field};
+use crate::Key;
 
 #[derive(Clone, Copy)]
 pub(super) struct Affine {
@@ -48,6 +49,12 @@ impl Affine {
         self.y.squared().places_equal_to(&square_of_y(&self.x))
     }
 
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn to_bytes(self) -> [Key; PLACES] {
+        let (x, y) = (self.x.to_bytes(), self.y.to_bytes());
+        std::array::from_fn(|place| bytemuck::cast([x[place], y[place]]))
+    }
+
     /// `(x factor², y factor³)`.
     #[target_feature(enable = "avx512ifma")]
     fn scaled(&self, factor: &Field) -> Self {
@@ -71,6 +78,28 @@ impl Affine {
             points[at - 1] = points[at - 1].scaled(&factor);
         }
         Multiples { points, z: last.z }
+    }
+}
+
+impl<const COUNT: usize> Multiples<COUNT> {
+    /// Gives all of them one `z`, which is the product of theirs, and returns it.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn share_z(all: &mut [Self]) -> Field {
+        if let [only] = all {
+            return only.z;
+        }
+        let (mut product, mut after) = (Field::small(1), Field::small(1));
+        let mut before = Vec::with_capacity(all.len());
+        for multiples in &*all {
+            before.push(product);
+            product = product.times(&multiples.z);
+        }
+        for (multiples, before) in all.iter_mut().zip(before).rev() {
+            let others = before.times(&after);
+            after = after.times(&multiples.z);
+            *multiples = Self { points: multiples.points.map(|it| it.scaled(&others)), z: product };
+        }
+        product
     }
 }
 

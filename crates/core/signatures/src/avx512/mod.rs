@@ -2,7 +2,7 @@
 
 mod curve;
 mod field;
-mod keccak;
+mod multiply;
 mod recover;
 mod scalar;
 #[cfg(test)]
@@ -10,7 +10,10 @@ pub(crate) mod tests;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{Claim, Hint, VECTOR_CALLS};
+use crate::{
+    Claim, Hint, Key, VECTOR_CALLS,
+    two_yeses::{Arithmetic, Term},
+};
 
 /// How many 64-bit numbers a vector holds.
 const PLACES: usize = 8;
@@ -22,24 +25,27 @@ type Mask = u8;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Vectors(());
 
-#[allow(unsafe_code, reason = "the compiler cannot know which processor will run the program")]
 impl Vectors {
     pub(crate) fn detect() -> Option<Self> {
         let is_there = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
         is_there.then_some(Self(()))
     }
+}
 
-    /// The keys and points of the first claims. `None` says nothing about a claim but that it is not ordinary.
-    pub(crate) fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Hint>> {
+#[allow(unsafe_code, reason = "the compiler cannot know which processor will run the program")]
+impl Arithmetic for Vectors {
+    fn propose(&self, claims: &[Claim]) -> Vec<Option<Hint>> {
         VECTOR_CALLS.fetch_add(1, Relaxed);
         // SAFETY: `detect` has found the instructions, which is all that the function needs.
-        unsafe { recover::ordinary(claims) }
+        let mut hints = unsafe { recover::ordinary(claims) };
+        hints.resize(claims.len(), None);
+        hints
     }
 
-    pub(crate) fn keccak_all(self, inputs: &[&[u8]]) -> Vec<[u8; 32]> {
+    fn sum(&self, terms: &[Term]) -> Vec<Key> {
         VECTOR_CALLS.fetch_add(1, Relaxed);
         // SAFETY: as above.
-        unsafe { keccak::hash_all(inputs) }
+        unsafe { multiply::sum(terms) }
     }
 }
 

@@ -14,25 +14,23 @@ pub(super) const POINT_DIGITS: usize = 128 / POINT_BITS + 1;
 pub(super) const GENERATOR_BITS: usize = 8;
 pub(super) const GENERATOR_DIGITS: usize = 256 / GENERATOR_BITS + 1;
 
-/// The key is `(s / r) R - (digest / r) G`. Digits are signed, and the lowest comes first.
-pub(super) struct Factors {
-    /// Of `R`, and of `LAMBDA R`.
-    pub(super) halves: [[i16; POINT_DIGITS]; 2],
-    pub(super) generator: [i16; GENERATOR_DIGITS],
+/// The factors of a point, and of `LAMBDA` times it. Digits are signed, and the lowest comes first.
+pub(super) type Halves = [[i16; POINT_DIGITS]; 2];
+
+pub(super) fn halves(factor: Scalar) -> Halves {
+    split(factor).map(digits::<POINT_BITS, _>)
 }
 
-/// `None` for a claim whose `r` or `s` is out of range.
-pub(super) fn factors(claims: &[Claim]) -> Vec<Option<Factors>> {
+/// The key is `(s / r) R - (digest / r) G`. Both factors are zero for a claim whose `r` or `s` is out of range.
+pub(super) fn factors(claims: &[Claim]) -> (Vec<Halves>, Vec<[i16; GENERATOR_DIGITS]>) {
     let numbers: Vec<_> = claims.iter().map(Numbers::of).collect();
     let mut inverses = invert_all(numbers.iter().flatten().map(|it| it.r)).into_iter();
     let factors = numbers.into_iter().map(|numbers| {
         let (Numbers { digest, s, .. }, inverse) = (numbers?, inverses.next()?);
-        Some(Factors {
-            halves: split(s * inverse).map(digits::<POINT_BITS, _>),
-            generator: digits::<GENERATOR_BITS, _>(-digest * inverse),
-        })
+        Some((s * inverse, -digest * inverse))
     });
-    factors.collect()
+    let in_digits = |(of_point, of_generator)| (halves(of_point), digits::<GENERATOR_BITS, _>(of_generator));
+    factors.map(Option::unwrap_or_default).map(in_digits).unzip()
 }
 
 /// Digits within `2^(BITS - 1)` of zero.

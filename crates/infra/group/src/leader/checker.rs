@@ -4,7 +4,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_host::{Host, Lane};
-use sb_protocol::{BundleId, CheckedBundle, Checks, Hint, Name, Network, NodeId, Refusal, SignedBundle};
+use sb_protocol::{
+    BundleId, CheckedBundle, Checks, Hint, Name, Network, NodeId, Refusal, SignedBundle, Vectors,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -81,9 +83,14 @@ impl Purpose {
         }
     }
 
-    fn checks(self, host: &dyn Host) -> Checks {
-        let reads_hints = self == Self::Parts || host.takes_client_hints();
-        Checks { code: host.signature_code(), reads_hints, gives_hints: self == Self::Bundles }
+    fn reads_hints(self, host: &dyn Host) -> bool {
+        self == Self::Parts || host.takes_client_hints()
+    }
+
+    /// For one job, since they hold its secret.
+    fn checks(self, host: &mut dyn Host) -> Checks {
+        let vectors = Vectors::twice(host.signature_code(), || host.random());
+        Checks { vectors, reads_hints: self.reads_hints(host), gives_hints: self == Self::Bundles }
     }
 }
 
@@ -199,7 +206,7 @@ impl<T> Checker<T> {
     ) {
         let has_backlog = self.local_bundles > FEW_BUNDLES && self.delay_ms(host) >= SHARE_AFTER_MS;
         let followers = if has_backlog { followers() } else { Vec::new() };
-        let is_hinted = Purpose::of(self.next_job, self.group, network).checks(host).reads_hints
+        let is_hinted = Purpose::of(self.next_job, self.group, network).reads_hints(host)
             && bundles.iter().filter(|it| it.hints.is_empty()).count() <= JOB_BUNDLES / 2;
         let jobs = bundles.len().div_ceil(if is_hinted { HINTED_JOB_BUNDLES } else { JOB_BUNDLES }).max(1);
         let job_bundles = bundles.len().div_ceil(jobs);

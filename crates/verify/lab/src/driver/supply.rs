@@ -11,7 +11,9 @@ use std::{
 use bytes::Bytes;
 use rayon::prelude::*;
 use sb_audit::{Flaw, Sent};
-use sb_protocol::{Address, Bundle, BundleId, Network, SignatureCode, SignedBundle, Step, Wallet, wire};
+use sb_protocol::{
+    Address, Bundle, BundleId, Checks, Network, SignatureCode, SignedBundle, Step, Vectors, Wallet, wire,
+};
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
@@ -31,8 +33,8 @@ const WINDOWS_AT_ONCE_WHILE_RUNNING: u64 = 2;
 const MIN_ORDERS_FOR_A_CORE: usize = 128;
 /// How many signatures each core makes to estimate how long signing will take.
 const TRIAL_SIGNATURES: usize = 1_000;
-/// As many as fill a vector.
-const TRIAL_BATCH: usize = 8;
+/// As many as a full job of a node has.
+const TRIAL_BATCH: usize = 64;
 /// Drawing and encoding, and an estimate's error, come on top of the signatures.
 const SIGNING_MARGIN: f64 = 1.2;
 /// Between the end of signing and the start of traffic, for connections to open.
@@ -195,7 +197,8 @@ impl SignatureCheck {
         let code = SignatureCode::new(scenario.network.vector_signatures);
         let time_ns = |batch: &[SignedBundle]| {
             let (batch, began) = (batch.to_vec(), Instant::now());
-            let verdicts = black_box(SignedBundle::check_all(batch, network, code));
+            let checks = Checks { vectors: Vectors::twice(code, rand::random), ..Checks::default() };
+            let verdicts = black_box(checks.run(batch, network));
             assert!(verdicts.iter().all(Result::is_ok), "a specimen is well formed");
             began.elapsed().as_nanos()
         };

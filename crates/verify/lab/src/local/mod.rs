@@ -62,7 +62,7 @@ impl Site {
             binary: binary.into(),
             rpc_port: None,
             controls_port: None,
-            vector_signatures: false,
+            vector_signatures: true,
             client_hints: false,
             min_close_ms: 0,
             delays: Delays::default(),

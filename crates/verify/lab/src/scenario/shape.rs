@@ -43,9 +43,6 @@ pub struct Shape {
     pub regions: u16,
     /// The one-way delay that is added between nodes in different regions.
     pub region_delay_ms: u64,
-    // Gain: about a quarter of the CPU for each signature (9.7 µs against 37.7). Off because a scenario should
-    // measure what a node does by default, and that code is unaudited. Turn it on to measure a network that has
-    // chosen it. Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Whether nodes may check users' signatures with our own vector code.
     pub vector_signatures: bool,
     // Gain: see `NodeConfig::client_hints`. Off because scenarios measure what a node does by default. Turn it on to
@@ -84,7 +81,7 @@ impl Default for Shape {
             delay_ms: 0,
             regions: 1,
             region_delay_ms: 0,
-            vector_signatures: false,
+            vector_signatures: true,
             client_hints: false,
             min_close_ms: 0,
             accounts: 1_000_000,

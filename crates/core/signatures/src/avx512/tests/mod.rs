@@ -1,12 +1,12 @@
 //! The vector code's tests. On a processor that cannot run them, they are reported as skipped.
 
 mod field;
-mod keccak;
 mod recover;
 
 use libtest_mimic::Trial;
 
 use super::Vectors;
+use crate::two_yeses;
 
 macro_rules! trials {
     ($($test:path,)*) => { vec![$(trial(stringify!($test), $test)),*] };
@@ -15,7 +15,7 @@ macro_rules! trials {
 pub(crate) fn all() -> Vec<Trial> {
     trials![
         field::arithmetic_agrees_with_another_library,
-        keccak::inputs_of_any_lengths_hash_together_as_they_do_alone,
+        two_yeses::tests::agrees_with_the_library,
         recover::finds_every_key_of_random_signatures_by_itself,
         recover::agrees_on_numbers_at_and_beyond_their_bounds,
         recover::agrees_where_a_point_is_added_to_itself_or_its_opposite,

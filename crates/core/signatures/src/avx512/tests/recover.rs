@@ -9,15 +9,16 @@ use rand_chacha::ChaCha8Rng;
 use secp256k1::constants::CURVE_ORDER;
 
 use crate::{
-    Claim, SignatureCode,
+    Claim,
     avx512::Vectors,
     samples::{any_scalar, awkward_scalar, by_library, claim, crafted, numbers_near_bounds, rounds},
     scalar::LAMBDA,
+    two_yeses::Arithmetic,
 };
 
 /// Every key that is given must be right. Returns how many claims have a key that was not given.
 fn compare(vectors: Vectors, claims: &[Claim]) -> usize {
-    let keys = SignatureCode { vectors: Some(vectors) }.recover_ordinary(claims);
+    let keys = vectors.propose(claims);
     assert_eq!(keys.len(), claims.len());
     let is_left_out = |(key, claim): &(Option<_>, &Claim)| {
         let expected = by_library(claim);
@@ -33,7 +34,7 @@ pub(super) fn finds_every_key_of_random_signatures_by_itself(vectors: Vectors) {
     for count in [3, 7, 8, 11, 64].repeat(400 * rounds()) {
         let draw = |_| claim(random.random(), random.random(), random.random(), random.random());
         let claims: Vec<_> = (0..count).map(draw).collect();
-        assert_eq!(vectors.recover_ordinary(&claims), claims.iter().map(by_library).collect::<Vec<_>>());
+        assert_eq!(vectors.propose(&claims), claims.iter().map(by_library).collect::<Vec<_>>());
     }
 }
 
@@ -101,7 +102,7 @@ pub(super) fn a_claim_without_a_key_leaves_the_other_places_alone(vectors: Vecto
             }
         };
         let claims: Vec<_> = (0..13).map(draw).collect();
-        let keys = vectors.recover_ordinary(&claims);
+        let keys = vectors.propose(&claims);
         assert_eq!(keys, claims.iter().map(by_library).collect::<Vec<_>>());
         assert!(keys.iter().enumerate().all(|(at, key)| key.is_some() == has_key(at)));
     }

@@ -1,0 +1,69 @@
+# Two yeses: vector code that needs no trust
+
+## The problem
+
+Recovering users' keys was a third of all CPU at capacity, and a quarter at a light load. The vector code does it in a fifth of the time,
+but was [opt-in](vector-code-opt-in.md), since one error in it could let anyone spend another's money. To be the default, its errors had to become harmless.
+
+## The design
+
+The vector code proposes each key `Q` and point `R`. A library hashes the key to the signer. Libraries then test one random combination of
+`s R - r Q = z G` for the whole job. That needs a sum of multiples of points, which is nearly all of the test's cost, and which no library does fast
+([hints.md](hints.md#which-arithmetic)). So the vector code does that sum too, and the question is why we may believe it.
+
+The front page of `crates/core/signatures` has the steps. `two_yeses/mod.rs` is all that a yes rests on, and has no arithmetic of its own.
+
+| | done by |
+| --- | --- |
+| the digest, and the address of a key | `keccak-asm`. The vector Keccak is deleted. |
+| the ranges of `r` and `s`; that `Q` and `R` are on the curve; `R`'s parity | `k256`. `R` is built from the signature's own `r`, so its `x` cannot differ. |
+| every product and sum of scalars in the equation; adding masks to points | `k256`. The equation is multiplied by `s`, so nothing is inverted. |
+| adding up the answers, the right side, and comparing them | `libsecp256k1` |
+| every no | `libsecp256k1`'s recovery |
+| proposing; summing, which includes cutting factors into digits | our vector code |
+
+## The argument
+
+Let `E = s R - r Q - z G` for each claim. It is the neutral point exactly if recovery would find `Q`. Let `D` be what our two sums are off by.
+The job passes exactly if `D + Σ a E` is neutral.
+
+**What the sum sees.** One call gets `(R + m G, a s)` for each claim, and the other `(Q + n G, -a r)`. The numbers `m`, `n` and `a` are independent, secret, and of 256 bits.
+`r` and `s` are not zero, and the order is prime. So each call's input is uniformly random, whatever the claims are. It shows their count, and nothing else.
+The secrets are in that input, but none can be worked out from it. The code that proposes sees the claims, and no secret.
+
+**If both were arbitrarily wrong.** Take any two functions that keep no state, and any job with a false claim. If neither call errs, the job passes for one value of
+that claim's `a`. So the chance of a wrong yes is at most `2^-256` plus the chance that the sum errs *on random terms*. The forger has no say in that chance.
+It is the same in every honest job of that size, where an error ends the use of vectors, and in the tests.
+
+**And an error is not enough.** It must equal `-Σ a E`. Any error that is a combination of the input points holds a multiple of a mask, and equals that with a chance of `2^-256`.
+That covers terms that are dropped, repeated, negated or swapped, wrong digits, and a wrong split. A wrong carry gives a point off the curve, which the library refuses,
+or one that depends on a mask. That last step is reasoned, and not proved.
+
+**What is left.**
+
+- A back door. Code that holds one forgery's `E` can subtract its factor times `E / s`. No cheap check can stop that: to it, this looks like a right sum for the point `R - E / s`.
+  Only multiplying each point by a secret would, and that is the work that we wanted to avoid. Such code fails honest jobs as often as it passes the forgery.
+- State. The vector code is safe Rust with one static table, of the generator's multiples. Code that kept one call's factors for the next would learn `r / s`.
+- Masks last as long as the process, since each costs a quarter of a recovery. Nothing that leaves the process depends on them while the sums are right. Whoever read them from
+  its memory could choose the points that the sum sees, but still not the factors, and would need a false proposal as well.
+- `Host::random` must be unforeseeable. A real node's is the operating system's seed through ChaCha. The simulator never uses vectors, and draws nothing for them, so its traces are as before on every processor.
+
+## Options
+
+| | cost, if a recovery is 1 | a wrong yes needs |
+| --- | --- | --- |
+| vector code alone | 0.22 | one error that a forger can reach |
+| then the `k256` batch | 0.57 to 0.75 | an error in each. That batch is our own summing code too, on points that the forger chooses. |
+| then a vector sum, with factors of 64 bits and no masks (the prototype) | 0.34 | an error in each |
+| **then a vector sum of masked points, in two calls** | **0.4** | a false proposal, and the back door above |
+
+**Our wrong guess** was that secret factors are enough, if libraries do all else. They are not. A sum that drops a key's term tests `s R = z G`, which anyone can satisfy, whatever the factor is.
+One that takes a neighbour's key, or the opposite key, is as bad. The tests have those forgeries. One mask for all keys would still miss the neighbour.
+Factors of 64 bits, or both sums in one call, would show `r / s` to the sum, and a forger chooses that.
+
+Masks also remove the special cases. Equal and opposite keys, and repeated signatures, reach the sum as unrelated points. So it uses the recovery's own formulas, and the prototype's complete ones are not needed.
+
+## The setting
+
+`vector_signatures` stays, as a way to turn it off. It is not written while it is on, because 0.3.0 reads `true` as leave to trust the vector code alone.
+Configs that 0.3.0 wrote say `false`, and keep that meaning. Hints and `batch/` stay for processors without IFMA, and a builder still gives hints, which now cost it nothing.
