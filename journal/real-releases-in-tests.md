@@ -33,7 +33,7 @@ The audit judges about 46,000 transactions on built-in and EVM ledgers. The four
 | Build it in the checkout's `target` | Would share the dependencies. But Cargo tells a workspace's crates apart by name, version and relative path, and both programs are `debug/superbuilder`. Not tried. |
 | **Build it apart, in the background, at the lowest priority** | Chosen. It starts with `scripts/test`, and is needed only after the lints, the simulator and the model checks. It took 48 minutes of CPU on a busy machine, or a minute and a half of 32 cores. Only the program is kept. |
 
-A checkout without the commit is told so before any check begins. `LAST_RELEASE` names a program that is already built.
+A checkout without the commit is told so before any check begins, runs the rest, and is told again at the end. `LAST_RELEASE` names a program that is already built.
 
 The made-up format was the only user of `Packing` and `Format::add_to_program`, which are gone, and with them a comparison of a prefix for every message and command.
 
