@@ -172,6 +172,7 @@ fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, N
         gateways: vec![0],
     };
     let (mut file, mut drawn) = (NetworkFile::new(network, &Genesis::default()), Vec::new());
+    operator.switch_to_newest_format(&mut file).unwrap();
     let mut draw = || drawn.push_mut(TcpListener::bind((interface, 0)).unwrap()).local_addr().unwrap().port();
     for id in file.members() {
         let (address, rpc_port) = (interface.to_string(), id.is_gateway().then(&mut draw));
