@@ -26,12 +26,19 @@ pub enum Vectors {
     Unused,
     /// Say yes [twice](sb_signatures#two-yeses), which needs no trust in it. The secret is for this one check.
     Twice(SignatureCode, Secret),
+    /// Say yes by itself. This is only for what another replica has checked in full.
+    Once(SignatureCode),
 }
 
 impl Vectors {
     /// [`Vectors::Twice`], if `code` is the vector code. Only then is anything drawn from `random`.
     pub fn twice(code: SignatureCode, random: impl FnMut() -> u64) -> Self {
         if code.is_vector() { Self::Twice(code, Secret::draw(random)) } else { Self::Unused }
+    }
+
+    /// [`Vectors::Once`], if `code` is the vector code.
+    pub fn once(code: SignatureCode) -> Self {
+        if code.is_vector() { Self::Once(code) } else { Self::Unused }
     }
 
     fn confirm(self, pending: &mut [Pending]) {
@@ -41,6 +48,7 @@ impl Vectors {
         let findings = match self {
             Self::Unused => return,
             Self::Twice(code, secret) => code.check_twice(&claims, is_signer, &secret),
+            Self::Once(code) => code.check_once(&claims, is_signer),
         };
         for (it, finding) in pending.iter_mut().filter(|it| it.claim.is_some()).zip(findings) {
             it.finding = finding;

@@ -28,7 +28,7 @@ fn main() {
     println!("libsecp256k1: {:.1} µs a recovery", best_us(1, || claim.recover()));
     println!("and {:.1} µs more for its hint", best_us(1, || claim.hint(hint.key)));
     println!("the vector code {}", if code.is_vector() { "runs" } else { "cannot run here" });
-    println!("µs a signature, with the hash of its key:\n  job  library  on hints  two yeses");
+    println!("µs a signature, with the hash of its key:\n  job  library  on hints  two yeses  one yes");
     let secret = Secret::draw(rand::random);
     for count in [1, 2, 3, 4, 5, 6, 8, 12, 16, 32, 64, 128, 256] {
         let claims: Vec<_> = all[..count].iter().map(|&(claim, _)| claim).collect();
@@ -45,6 +45,7 @@ fn main() {
             assert!((0..count).all(|at| is_signer(at, &all[at].1.key)) && all_hold(&all[..count]));
         });
         let twice_us = best_us(count, || finish(code.check_twice(&claims, is_signer, &secret)));
-        println!("{count:5} {library_us:8.1} {hints_us:9.1} {twice_us:10.1}");
+        let once_us = best_us(count, || finish(code.check_once(&claims, is_signer)));
+        println!("{count:5} {library_us:8.1} {hints_us:9.1} {twice_us:10.1} {once_us:8.1}");
     }
 }

@@ -153,6 +153,17 @@ impl SignatureCode {
         }
         vec![Finding::Unknown; claims.len()]
     }
+
+    /// Gives the first yes alone, at half the cost. That does trust the vector code, so it is only for checking
+    /// again what another replica has checked in full.
+    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    pub fn check_once(self, claims: &[Claim], is_signer: impl Fn(usize, &Key) -> bool) -> Vec<Finding> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(vectors) = self.vectors.filter(|_| self.is_vector()) {
+            return two_yeses::propose(&vectors, claims, is_signer);
+        }
+        vec![Finding::Unknown; claims.len()]
+    }
 }
 
 static HAVE_VECTORS_ERRED: AtomicBool = AtomicBool::new(false);

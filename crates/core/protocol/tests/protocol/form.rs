@@ -141,8 +141,9 @@ fn bundles_checked_together_get_the_verdicts_that_they_get_alone() {
     let alone: Vec<_> = all.iter().map(|signed| signed.clone().check(&network)).collect();
     assert!(alone.iter().step_by(2).all(Result::is_ok) && alone.contains(&Err(BadSignature)));
     for count in 0..=all.len() {
-        for code in [false, true].map(SignatureCode::new) {
-            let checks = Checks { vectors: Vectors::twice(code, || count as u64), ..Checks::default() };
+        let code = SignatureCode::new(true);
+        for vectors in [Vectors::Unused, Vectors::once(code), Vectors::twice(code, || count as u64)] {
+            let checks = Checks { vectors, ..Checks::default() };
             assert_eq!(checks.run(all[..count].to_vec(), &network), alone[..count]);
             assert!(!sb_protocol::have_vectors_erred());
         }

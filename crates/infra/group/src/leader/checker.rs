@@ -89,7 +89,11 @@ impl Purpose {
 
     /// For one job, since they hold its secret.
     fn checks(self, host: &mut dyn Host) -> Checks {
-        let vectors = Vectors::twice(host.signature_code(), || host.random());
+        let code = host.signature_code();
+        let vectors = match self {
+            Self::Singles | Self::Bundles => Vectors::twice(code, || host.random()),
+            Self::Parts => Vectors::once(code),
+        };
         Checks { vectors, reads_hints: self.reads_hints(host), gives_hints: self == Self::Bundles }
     }
 }

@@ -373,6 +373,10 @@ impl<L: Leader> Process for Server<L> {
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.replica.renew_lead_after_sleep(host);
         self.replica.wait_for_archives(L::waits_for_archives(&self.settings));
+        // A checkpoint may have brought a new machine.
+        if let Some((machine, _)) = self.replica.machine() {
+            machine.signature_code.set(host.signature_code());
+        }
         self.return_lead(host);
         self.review_outside_time(host);
         self.drain(host)?;

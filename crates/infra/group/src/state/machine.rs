@@ -1,10 +1,17 @@
 //! The replicated state of a group: what all groups share, around a role's [`RoleState`].
 
-use std::{cell::RefCell, collections::VecDeque, mem, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    mem,
+    sync::Arc,
+};
 
 use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::Format;
-use sb_protocol::{BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, Status, wire};
+use sb_protocol::{
+    BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, SignatureCode, Status, wire,
+};
 use sb_replica::{EncodeHead, Machine, archive::Incarnations};
 use sb_store::{Needed, Store, StoreError};
 use serde::{Serialize, de::DeserializeOwned};
@@ -256,6 +263,8 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) trusted_archives: Incarnations,
     /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
     pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
+    /// Not part of the state: the code with which this replica checks singles again. No result depends on it.
+    pub(crate) signature_code: Cell<SignatureCode>,
 }
 
 /// A leader has the bundles of its own entry already, and need not decode them again.
@@ -302,6 +311,7 @@ impl<C: RoleState> GroupMachine<C> {
             given_up,
             trusted_archives,
             proposed: RefCell::default(),
+            signature_code: Cell::default(),
         })
     }
 
@@ -383,7 +393,7 @@ impl<C: RoleState> GroupMachine<C> {
         let (mut event, mut tidied, mut pace) = (None, false, None);
         let unsigned = match &mut command {
             Command::VerifyAndSave(bundles, count) => {
-                take_unsigned(bundles, *count as usize, change.network())
+                take_unsigned(bundles, *count as usize, change.network(), self.signature_code.get())
             }
             _ => Vec::new(),
         };

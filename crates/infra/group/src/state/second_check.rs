@@ -7,9 +7,9 @@
 
 use std::sync::Arc;
 
-use sb_protocol::{BundleId, CheckedBundle, Network};
+use sb_protocol::{BundleId, CheckedBundle, Checks, Network, SignatureCode, Vectors};
 
-/// At about 50 µs a signature, this is a tenth of the thread...
+/// At about 50 µs a signature, on a replica without the vector code, this is a tenth of the thread...
 const SIGNATURES_PER_MS: u64 = 2;
 /// ...and this holds it up for 25 ms.
 const BURST_SIGNATURES: u64 = 512;
@@ -46,13 +46,18 @@ impl SecondCheckBudget {
 }
 
 /// Takes out those of the first so many `bundles` that their signers have not signed, and returns their ids.
+/// Each has passed a full check, so the vector code's one yes will do. Every no is the library's, on any replica.
 pub(crate) fn take_unsigned(
     bundles: &mut Vec<Arc<CheckedBundle>>,
     count: usize,
     network: &Network,
+    code: SignatureCode,
 ) -> Vec<BundleId> {
+    let again = bundles.iter().take(count).map(|it| it.to_signed()).collect();
+    let mut verdicts =
+        Checks { vectors: Vectors::once(code), ..Checks::default() }.run(again, network).into_iter();
     let is_unsigned = |bundle: &mut Arc<CheckedBundle>| {
-        !bundle.to_signed().check(network).is_ok_and(|it| it.id == bundle.id)
+        !verdicts.next().expect("a verdict for each").is_ok_and(|it| it.id == bundle.id)
     };
     bundles.extract_if(..count.min(bundles.len()), is_unsigned).map(|bundle| bundle.id).collect()
 }

@@ -316,8 +316,12 @@ fn a_leader_whose_followers_have_moved_on_reads_again_and_keeps_the_lead() {
 
 /// Sends so many well signed overdrafts, and then `forged`. The first check passes them all, that one as `id`.
 #[track_caller]
-fn assert_no_forgery_lands(good: u64, (id, forged): (BundleId, SignedBundle)) {
-    let mut trio = start(NOBODY);
+fn assert_no_forgery_lands(good: u64, forgery: (BundleId, SignedBundle)) {
+    assert_no_forgery_lands_on(start(NOBODY), good, forgery);
+}
+
+#[track_caller]
+fn assert_no_forgery_lands_on(mut trio: Trio, good: u64, (id, forged): (BundleId, SignedBundle)) {
     trio.are_first_checks_stuck = true;
     let mut singles = Vec::from_iter((0..good).map(|it| bundle_of(pay(&ALICE, 1000 + it)).1));
     singles.push(forged.clone());
@@ -358,6 +362,14 @@ fn badly_signed() -> (BundleId, SignedBundle) {
 #[test]
 fn no_single_lands_whose_bad_signature_one_replica_has_passed() {
     assert_no_forgery_lands(499, badly_signed());
+}
+
+/// The leader's first checks never run, so only its second can enter the vector code.
+#[test]
+fn a_second_check_by_the_vector_code_agrees_with_the_librarys_on_other_replicas() {
+    assert_no_forgery_lands_on(start(NOBODY).with_vector_code_on(0), 499, badly_signed());
+    assert_eq!(sb_protocol::vector_calls() > 0, sb_protocol::SignatureCode::new(true).is_vector());
+    assert!(!sb_protocol::have_vectors_erred());
 }
 
 #[test]

@@ -47,6 +47,12 @@ impl Trio {
         Self { nodes, are_first_checks_stuck: false }
     }
 
+    /// Lets one replica use the vector code, if the processor can run it.
+    pub(crate) fn with_vector_code_on(mut self, number: usize) -> Self {
+        self.nodes[number].1.signature_code = sb_protocol::SignatureCode::new(true);
+        self
+    }
+
     pub(crate) fn status(&self, number: u16) -> ServerStatus {
         self.nodes[usize::from(number)].0.status()
     }
