@@ -18,7 +18,15 @@ byte_string!(
     64
 );
 
+/// Room for the votes of some links among a hundred ledgers, with few collisions.
+const PASSED_PLACES: usize = 2048;
+
+/// A signature, with all that its check depends on.
+type Signed = (PublicKey, Hash, GroupSignature);
+
 thread_local! {
+    /// For each place, the last signature that has passed this thread's own check.
+    static PASSED: RefCell<Vec<Option<Signed>>> = RefCell::new(vec![None; PASSED_PLACES]);
     /// `None` unless [`GroupKey::remember_signatures`] has been called.
     static MADE: RefCell<Option<BTreeMap<(Hash, PublicKey), GroupSignature>>> = const { RefCell::new(None) };
 }
@@ -56,9 +64,45 @@ impl GroupKey {
 
 impl PublicKey {
     /// Whether it made `signature` for `digest`. For a group's signature, ask its [`Keyring`](crate::Keyring) instead.
+    ///
+    /// A ledger's leader meets each vote as it takes a certificate, as it applies it, and in any later certificate of
+    /// that link. So a thread does not check again what it has lately passed, if every byte is the same.
     pub fn signed(&self, digest: &Hash, signature: &GroupSignature) -> bool {
         MADE.with_borrow(|made| made.as_ref().is_some_and(|it| it.get(&(*digest, *self)) == Some(signature)))
-            || VerifyingKey::from_bytes(&self.0)
-                .is_ok_and(|key| key.verify_strict(&digest.0, &(&signature.0).into()).is_ok())
+            || once((*self, *digest, *signature), check)
+    }
+}
+
+fn check((key, digest, signature): &Signed) -> bool {
+    VerifyingKey::from_bytes(&key.0)
+        .is_ok_and(|key| key.verify_strict(&digest.0, &(&signature.0).into()).is_ok())
+}
+
+fn once(signed: Signed, check: impl FnOnce(&Signed) -> bool) -> bool {
+    let [low, high, ..] = signed.2.0;
+    PASSED.with_borrow_mut(|passed| {
+        let place = &mut passed[usize::from(u16::from_le_bytes([low, high])) % PASSED_PLACES];
+        if *place != Some(signed) && check(&signed) {
+            *place = Some(signed);
+        }
+        *place == Some(signed)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_that_has_passed_is_not_checked_again_and_vouches_for_nothing_else() {
+        let (key, digest) = (GroupKey::from_secret([1; 32]), Hash([7; 32]));
+        let good = (key.public(), digest, key.sign(&digest));
+        assert!(good.0.signed(&good.1, &good.2));
+        for at in 0..128 {
+            let (mut key, mut digest, mut signature) = good;
+            *key.0.iter_mut().chain(&mut digest.0).chain(&mut signature.0).nth(at).unwrap() ^= 1;
+            assert!(!key.signed(&digest, &signature) && !key.signed(&digest, &signature), "byte {at}");
+        }
+        assert!(once(good, |_| panic!("it was checked again")));
     }
 }
