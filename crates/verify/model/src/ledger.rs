@@ -100,6 +100,11 @@ impl Ledger {
         }
     }
 
+    /// The opening values of all that the scenario touches here.
+    pub(crate) fn opening(&self) -> Values {
+        self.fixed.opening.clone()
+    }
+
     fn next_slot(&self) -> u64 {
         self.log.core().height() + 1
     }

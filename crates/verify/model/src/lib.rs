@@ -14,6 +14,7 @@
 //!   places is offered, as new leaders may, and a ledger logs any of them in any order.
 //!
 //! What must hold is listed in [`Promise`]. [`rejoin`] is a second model, of one group whose disks fail.
+//! [`rounds`] is a third, of a design that the nodes do not have yet.
 
 mod builder;
 mod group;
@@ -21,6 +22,7 @@ mod ledger;
 mod log;
 mod promises;
 pub mod rejoin;
+pub mod rounds;
 mod scenario;
 mod search;
 mod values;

@@ -26,6 +26,16 @@ pub enum Promise {
     Settles,
     /// A replica that restarts from a checkpoint goes on as one that has kept running.
     RestartsAlike,
+    /// A ledger seals and ends its singles by itself. With its builder, it finalizes its blocks whatever its peers do.
+    Isolation,
+    /// A ledger has one block a slot, a block has one link, and a link has one block on each ledger.
+    OneBlock,
+    /// A bundle fails only for a reason that is true of the chain, and that no saved single would cure.
+    HonestFailure,
+    /// A single fails as `held` only once a deadline has passed, and a loser waits for no cut that cannot help it.
+    Prompt,
+    /// A link's last certificate lists each id that was offered, as committed or as void and never as both.
+    LiesAreProvable,
 }
 
 /// A broken promise, and a shortest way to it.

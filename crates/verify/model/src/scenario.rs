@@ -14,12 +14,12 @@ const LAST_SLOT: u64 = 2;
 /// Every bundle expires just after the last slot.
 pub(crate) const EXPIRY_S: u32 = LAST_SLOT as u32 + 1;
 
-const CASH: Name = Name::new("payments-0");
-const TICKETS: Name = Name::new("ticketing-0");
-const POINTS: Name = Name::new("loyalty-0");
-const OPERA: Name = Name::new("opera");
-const BUILDERS: [Name; 2] = [Name::new("builder-0"), Name::new("builder-1")];
-const SEAT_PRICE: u64 = 60;
+pub(crate) const CASH: Name = Name::new("payments-0");
+pub(crate) const TICKETS: Name = Name::new("ticketing-0");
+pub(crate) const POINTS: Name = Name::new("loyalty-0");
+pub(crate) const OPERA: Name = Name::new("opera");
+pub(crate) const BUILDERS: [Name; 2] = [Name::new("builder-0"), Name::new("builder-1")];
+pub(crate) const SEAT_PRICE: u64 = 60;
 
 /// What a ledger's policy may make of a candidate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -175,7 +175,7 @@ impl Scenario {
         if self.time_goes_back { 1 } else { height }
     }
 
-    fn new(stances: Vec<(Name, Stance)>) -> Self {
+    pub(crate) fn new(stances: Vec<(Name, Stance)>) -> Self {
         let kinds = [(CASH, kind::PAYMENTS), (TICKETS, kind::TICKETING), (POINTS, kind::LOYALTY)];
         let ledger = |(name, kind)| LedgerInfo { name, kind, key: key_of(name).public(), members: vec![0] };
         let builder =
@@ -203,7 +203,7 @@ impl Scenario {
     }
 
     /// Adds a bundle, with a salt that makes `home` the group that saves it.
-    fn with(mut self, home: Name, signer: &Wallet, steps: Vec<Step>) -> Self {
+    pub(crate) fn with(mut self, home: Name, signer: &Wallet, steps: Vec<Step>) -> Self {
         let salted = (0u64..).map(|salt| {
             let (network, salt) = (self.network.name, Salt(salt.to_be_bytes()));
             let bundle = Bundle { network, steps: steps.clone(), expires_at: EXPIRY_S, salt };
@@ -240,35 +240,35 @@ pub(crate) static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
     Genesis { users, merchants: vec![organizer], balance: 100, events: vec![opera], ..Genesis::default() }
 });
 
-fn alice() -> Wallet {
+pub(crate) fn alice() -> Wallet {
     Wallet::derive(0, "user", 0)
 }
 
-fn bob() -> Wallet {
+pub(crate) fn bob() -> Wallet {
     Wallet::derive(0, "user", 1)
 }
 
-fn shop() -> Wallet {
+pub(crate) fn shop() -> Wallet {
     Wallet::derive(0, "merchant", 0)
 }
 
 /// Buys the first seat.
-fn checkout(buyer: &Wallet) -> Vec<Step> {
+pub(crate) fn checkout(buyer: &Wallet) -> Vec<Step> {
     let payment = Step::transfer(CASH, buyer.address(), shop().address(), SEAT_PRICE);
     vec![payment, Step { seat: 1, ..Step::buy_ticket(TICKETS, buyer.address(), OPERA, 1, 1) }]
 }
 
 /// Pays the shop more than half of the payer's cash, and a point.
-fn spend(payer: &Wallet) -> Vec<Step> {
+pub(crate) fn spend(payer: &Wallet) -> Vec<Step> {
     vec![Step::transfer(CASH, payer.address(), shop().address(), SEAT_PRICE), tip(POINTS, payer)]
 }
 
 /// The shop pays back all that one sale brings.
-fn refund_to(payee: &Wallet) -> Step {
+pub(crate) fn refund_to(payee: &Wallet) -> Step {
     Step::transfer(CASH, shop().address(), payee.address(), SEAT_PRICE)
 }
 
 /// So little that it could land twice.
-fn tip(ledger: Name, giver: &Wallet) -> Step {
+pub(crate) fn tip(ledger: Name, giver: &Wallet) -> Step {
     Step::transfer(ledger, giver.address(), shop().address(), 1)
 }

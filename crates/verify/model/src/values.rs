@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::{CellView, Effect, Key, Range, State, View};
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Values(pub(crate) BTreeMap<Key, View>);
 
 impl Values {
