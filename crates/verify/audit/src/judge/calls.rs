@@ -111,8 +111,9 @@ impl Judge<'_> {
                     && id.single_on().is_none()
                     && known.seen_landed_ms >= self.audit.surely_before(call.asked_ms) => {}
             PartStatus::Absent => {
-                let sealed_ms = landing.map(|point| self.progress[place].reached_ms(point));
-                if sealed_ms.is_some_and(|sealed_ms| sealed_ms < self.audit.surely_before(call.asked_ms)) {
+                let placed_ms =
+                    landing.map(|point| self.progress[place].reached_ms(point).min(known.seen_landed_ms));
+                if placed_ms.is_some_and(|placed_ms| placed_ms < self.audit.surely_before(call.asked_ms)) {
                     let said =
                         format_args!("said that {ledger} lacks it, after it was seen to have its place");
                     self.wrong(Promise::NeverHalf, id, call, said);

@@ -135,10 +135,7 @@ impl Judge<'_> {
 
     /// The value of a watched key on the ledger at `place`.
     fn value(&self, place: usize, key: &Key, position: u64) -> Value {
-        match self.traces[place].version(key, position) {
-            Some((_, value)) => value.clone(),
-            None => self.audit.opening.value(&self.audit.network.ledgers[place], key),
-        }
+        self.traces[place].value(self.audit, place, key, position)
     }
 
     fn place(&self, ledger: Name) -> Option<usize> {

@@ -1,6 +1,6 @@
 //! Whether what was read of a ledger is what its chain holds, and was fresh.
 
-use sb_protocol::{AsOf, Name};
+use sb_protocol::{AsOf, BundleId, Name};
 
 use super::Judge;
 use crate::{Call, Fact, Promise, Sighting, findings::Gap};
@@ -33,12 +33,24 @@ impl Judge<'_> {
         };
         let (key, said) = fact.entry();
         let value = self.value(place, &key, position);
-        if value != said {
+        // A read waits for the key's open parts, so what has landed in the open block is the start of its writes there.
+        let answered_ms = self.audit.surely_after(call.answered_ms);
+        let mut writes = trace.writes_in_open_block(&key, as_of, answered_ms).rev();
+        let newest = writes.find(|&(written, writer)| *written == said || self.was_told_before(writer, call));
+        if let Some((written, writer)) = newest.filter(|&(written, _)| *written != said) {
+            wrong(format_args!("{writer} had been seen to land before, and left {written:?}"));
+        } else if value != said && (newest.is_none() || !self.audit.setting.allowances.has_rounds) {
             wrong(format_args!("the replay has {value:?} there"));
         }
-        if position > trace.furthest_by(self.audit.surely_after(call.answered_ms)) {
+        if position > trace.furthest_by(answered_ms) {
             wrong(format_args!("the chain up to there holds a transaction that was sent later"));
         }
+    }
+
+    /// Whether anyone knew that `id` had landed before `call` began. A lying home's parts land at times of their own.
+    fn was_told_before(&self, id: BundleId, call: &Call) -> bool {
+        let seen_ms = self.audit.index.with(id, |known| known.seen_landed_ms);
+        seen_ms < self.audit.surely_before(call.asked_ms) && !self.audit.has_lying_home(&id)
     }
 
     pub(super) fn sighting(&self, call: &Call, sighting: &Sighting) {

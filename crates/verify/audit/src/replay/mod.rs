@@ -259,6 +259,7 @@ impl<'a> Replay<'a> {
         let reads = self.watch.keys.get(&key);
         if (reads.is_some() || self.watch.room) && value != self.value(&key) {
             self.trace.versions.entry(key).or_default().push((self.position, value.clone()));
+            self.trace.writers.entry(key).or_default().push(writer);
             // Whoever read the key from this point on has seen that the writer landed.
             let read_ms = reads.map_or(NEVER, |reads| reads.reached_ms(point));
             if read_ms != NEVER {

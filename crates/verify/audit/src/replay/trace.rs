@@ -4,10 +4,12 @@
 
 use std::ops::Range;
 
-use sb_protocol::{AsOf, Hash, Name};
+use sb_protocol::{AsOf, BundleId, Hash, Name};
 
 use crate::{
-    LedgerFigures, Map, evm,
+    LedgerFigures, Map,
+    audit::Audit,
+    evm,
     findings::Gap,
     model::{Key, Value},
     transactions::Transaction,
@@ -116,6 +118,8 @@ pub(crate) struct Trace {
     pub(crate) evm: Option<evm::Chain>,
     /// Each watched key's values, with the positions from which they hold.
     pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
+    /// The transaction that wrote each of those.
+    pub(crate) writers: Map<Key, Vec<BundleId>>,
     /// For each watched key, the claims of sealed parts on it, in order.
     pub(crate) holds: Map<Key, Vec<Hold>>,
     /// The parts that have such a claim, in order. It has all parts if the cap is in reach.
@@ -166,6 +170,29 @@ impl Trace {
     pub(crate) fn version(&self, key: &Key, position: u64) -> Option<&(u64, Value)> {
         let versions = self.versions.get(key)?;
         versions[..versions.partition_point(|&(since, _)| since <= position)].last()
+    }
+
+    /// The value of a watched key at `position` of this chain, which is that of the ledger at `place`.
+    pub(crate) fn value(&self, audit: &Audit, place: usize, key: &Key, position: u64) -> Value {
+        match self.version(key, position) {
+            Some((_, value)) => value.clone(),
+            None => audit.opening.value(&audit.network.ledgers[place], key),
+        }
+    }
+
+    /// The values that a watched key took between `point` and the end of that block, each with its writer, as far as
+    /// the ledger can have come by `time_ms`.
+    pub(crate) fn writes_in_open_block(
+        &self,
+        key: &Key,
+        point: AsOf,
+        time_ms: u64,
+    ) -> impl DoubleEndedIterator<Item = (&Value, BundleId)> {
+        let versions = self.versions.get(key).map_or(&[][..], Vec::as_slice);
+        let writers = self.writers.get(key).map_or(&[][..], Vec::as_slice);
+        let up_to = |position: u64| versions.partition_point(|&(since, _)| since <= position);
+        let [first, last] = [point, AsOf { sealed: true, ..point }].map(|it| self.position(it).unwrap_or(0));
+        (up_to(first)..up_to(last.min(self.furthest_by(time_ms)))).map(|at| (&versions[at].1, writers[at]))
     }
 
     /// Works out each block's [`Mark::open_until`] from the date of its settling.

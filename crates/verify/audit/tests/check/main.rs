@@ -7,6 +7,7 @@ mod honest;
 mod losses;
 mod mutations;
 mod references;
+mod rounds;
 mod rules;
 mod saved;
 mod sections;
