@@ -99,6 +99,11 @@ fn new_leader_forgets_end() {
 }
 
 #[test]
+fn end_before_logged() {
+    breaks(Flaw::EndBeforeLogged, Story::three_ledgers().within(1, 2), Promise::NeverHalf);
+}
+
+#[test]
 fn new_leader_forgets_vote() {
     breaks(Flaw::NewLeaderForgetsVote, Story::vetoes(), Promise::Once);
 }

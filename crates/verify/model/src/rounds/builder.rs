@@ -151,6 +151,11 @@ impl Builder {
     /// A new leader has the log, and nothing else.
     pub(super) fn change_leader(&mut self, story: &Story) {
         self.losers = Set::EMPTY;
+        if let Some(last) =
+            self.links.last_mut().filter(|it| !it.is_forgotten && story.has(Flaw::EndBeforeLogged))
+        {
+            last.end = None;
+        }
         self.has_lost_track =
             story.has(Flaw::NewLeaderForgetsEnd) && self.links.last().is_some_and(|last| last.end.is_none());
     }

@@ -37,6 +37,8 @@ pub enum Flaw {
     ForgetLinkBeforeSeals,
     /// Only the leader that opened a link ends it.
     NewLeaderForgetsEnd,
+    /// A leader sends `End` before it is logged, so that its successor may add a round.
+    EndBeforeLogged,
     /// A ledger's last vote is only in its leader's memory.
     NewLeaderForgetsVote,
     /// A ledger does not cut while a part is open.

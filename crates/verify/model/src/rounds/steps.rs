@@ -73,7 +73,7 @@ pub(super) enum Event {
 }
 
 impl Event {
-    /// Whether it can happen while `ledger` hears nobody, or nobody but the builder.
+    /// Whether it can happen while the ledger `own` hears nobody, or nobody but the builder.
     pub(super) fn needs_only(self, own: usize, with_builder: bool) -> bool {
         match self {
             Self::LedgerCuts { ledger }
@@ -136,7 +136,7 @@ impl World {
         steps.of_builder();
         for ledger in 0..self.ledgers.len() {
             steps.of_ledger(ledger);
-            steps.to_ledger(ledger);
+            steps.messages_for(ledger);
             steps.answers_of(ledger);
         }
         steps.found
@@ -235,7 +235,7 @@ impl Steps<'_> {
 
     /// The builder repeats the open round's offers. It repeats the decisions of a link that a ledger lists, or once
     /// the link has ended only its `End`. Anything else is a late copy.
-    fn to_ledger(&mut self, ledger: usize) {
+    fn messages_for(&mut self, ledger: usize) {
         let (story, builder, own) = (self.story, &*self.world.builder, &*self.world.ledgers[ledger]);
         let site = &story.sites[ledger];
         for (round, offered) in builder.rounds.iter().enumerate().filter(|it| it.1.bundles.meets(site.parts))
