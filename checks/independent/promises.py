@@ -304,12 +304,18 @@ def linearizable_reads(history):
                 yield f"stale or early: {call}"
 
 
+DOUBT_ENDS_S = 10  # After the last fault.
+
+
 def stands_for_expired(history: History, id: str, send: Send) -> bool:
-    """Rule 17: a ledger that may have been put back answers an expired single with *in doubt*. That is judged as the refusal is."""
+    """Rule 17: a ledger that may have been put back answers an expired single with *in doubt*. That is judged as the refusal is.
+
+    The doubt takes a fault on that ledger or on archives. A fault on any group can make it last, and nothing else can."""
     if send.code != 2003 or history.may_be_given_up(id) or len(ledgers_of(history.bundles[id]["bundle"])) > 1:
         return False
-    return any(fault["start"] < send.end and (fault["group"] == history.home(id) or fault["group"].startswith("archive"))
-               for fault in history.faults)
+    earlier = [fault for fault in history.faults if fault["start"] < send.end and fault["group"] != "gateway"]
+    return (any(fault["group"] == history.home(id) or fault["group"].startswith("archive") for fault in earlier)
+            and any(send.start < fault["end"] + DOUBT_ENDS_S for fault in earlier))
 
 
 def only_what_was_signed(history):

@@ -39,6 +39,9 @@ pub(crate) struct Transaction {
     pub(crate) pruned_ms: Option<u64>,
 }
 
+/// A ledger's doubt of rule 17 has ended once every group has been able to answer for so long.
+const DOUBT_ENDS_MS: u64 = 10_000;
+
 impl Clients {
     /// Sends the transactions that are due in this millisecond, and returns their ids.
     pub(crate) fn send_traffic(&mut self, world: &mut World) -> Vec<BundleId> {
@@ -211,7 +214,7 @@ impl Clients {
                 Answer::Unknown
             }
             // It takes the place of that refusal, and is judged as strictly.
-            Err(ApiError::InDoubt) if may_fear_a_rollback(world, &id) => {
+            Err(ApiError::InDoubt) if may_fear_a_rollback(world, &id, call.asked_ms) => {
                 self.transaction(id).answered_ms.get_or_insert(world.now_ms);
                 Answer::Refused(Refusal::Expired)
             }
@@ -319,14 +322,32 @@ fn is_in_doubt(world: &World, id: &BundleId, error: &ApiError) -> bool {
     *error == ApiError::InDoubt && world.given_up.may_leave_in_doubt(&world.network, id)
 }
 
-/// Whether `id` is a single whose ledger may be in the doubt of rule 17: one of its archives has been disturbed, or it
-/// has a replica that has not heard them all along.
-fn may_fear_a_rollback(world: &World, id: &BundleId) -> bool {
+/// Whether `id` is a single whose ledger may have been in the doubt of rule 17 when a call was made at `asked_ms`. That
+/// begins only once half of its archives have been disturbed, or a replica that must then hear them anew. It ends once
+/// every group can answer.
+fn may_fear_a_rollback(world: &World, id: &BundleId, asked_ms: u64) -> bool {
     let Some(ledger) = world.network.home(id).filter(|_| id.single_on().is_some()) else { return false };
-    let groups = world.archives().serving(ledger).map(|set| set.name).into_iter().chain([ledger]);
-    let is_disturbed =
-        |id| world.node(id).undisturbed_since_ms != Some(0) || world.clock_moves.contains_key(&id);
-    groups.flat_map(|group| world.members(group)).any(is_disturbed)
+    let archives = world.archives().serving(ledger).map_or_else(Vec::new, |set| world.members(set.name));
+    let disturbed = |ids: &[NodeId]| ids.iter().filter(|&&id| !is_left_alone_since(world, id, 0)).count();
+    let may_have_begun = disturbed(&world.members(ledger)) > 0 || 2 * disturbed(&archives) >= archives.len();
+    may_have_begun && !asked_ms.checked_sub(DOUBT_ENDS_MS).is_some_and(|ms| can_all_answer_since(world, ms))
+}
+
+/// Whether no group or archive lies, or has had a fault since `since_ms`, and each has the present file and any leader.
+fn can_all_answer_since(world: &World, since_ms: u64) -> bool {
+    let (network, archives) = (&world.network, world.archives());
+    let can_answer = |id: NodeId| {
+        is_left_alone_since(world, id, since_ms)
+            && world.node(id).is_informed
+            && (archives.has_node(id) || world.leader(id.group).is_some())
+    };
+    let is_listed = |&id: &NodeId| !id.is_gateway() && (network.has_node(id) || archives.has_node(id));
+    world.plan.liar.is_none() && world.ids().into_iter().filter(is_listed).all(can_answer)
+}
+
+fn is_left_alone_since(world: &World, id: NodeId, since_ms: u64) -> bool {
+    world.node(id).undisturbed_since_ms.is_some_and(|from_ms| from_ms <= since_ms)
+        && world.clock_moves.get(&id).into_iter().flatten().all(|&(at_ms, _)| at_ms < since_ms)
 }
 
 /// Whether the gateway or some group had yet to hear of a new `ledger`. Rule 11 says to send again.
@@ -349,6 +370,26 @@ mod tests {
 
     use super::*;
     use crate::Story;
+
+    #[test]
+    fn only_a_doubt_that_can_have_begun_and_not_ended_excuses_in_doubt() {
+        let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+        let [ledger, other] = [0, 1].map(|place| network.ledgers[place].name);
+        let mut story = Story::start(0, network.clone(), Story::genesis(2, 2));
+        let id = story.sign_payment(&Story::user(1), 1, &[ledger]).bundle.id(&network).unwrap();
+        let is_excused = |story: &Story| may_fear_a_rollback(&story.world, &id, story.now_ms());
+        let (archives, others) = (story.archives(), story.members(other));
+
+        others.iter().chain(&archives[..1]).for_each(|&id| story.kill(id));
+        assert!(!is_excused(&story), "two archives have run all along");
+        story.kill(archives[1]);
+        archives[..2].iter().for_each(|&id| story.boot(id));
+        story.wait_ms(2 * DOUBT_ENDS_MS);
+        assert!(is_excused(&story), "the other ledger may know better");
+        others.iter().for_each(|&id| story.boot(id));
+        story.wait_ms(DOUBT_ENDS_MS + 100);
+        assert!(!is_excused(&story), "every group has had time to answer");
+    }
 
     #[test]
     fn a_single_that_was_on_its_way_at_a_cut_counts_towards_the_next_block() {

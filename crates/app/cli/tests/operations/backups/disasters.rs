@@ -46,8 +46,11 @@ async fn every_machine_is_lost_under_load_and_the_last_backup_brings_the_network
     let config = |fleet: &Fleet, host| {
         fleet.path(&format!("hosts/h{host}/{}/node.toml", node_folder(fleet.node_on(host, PAYMENTS))))
     };
-    let policy = toml::toml! { deny = ["0x0101010101010101010101010101010101010101"] };
-    for host in 0..3 {
+    let common = toml::toml! { deny = ["0x0101010101010101010101010101010101010101"] };
+    // It means the same, and shows that a replica gets its own config back.
+    let mut policy = common.clone();
+    policy.insert("order".into(), "offered".into());
+    for (host, policy) in [(0, &common), (1, &policy), (2, &common)] {
         NodeConfig::edit(&config(&fleet, host), |config| config.policy = policy.clone()).unwrap();
     }
     let buyers = Buyers::start(&fleet).await;
