@@ -39,6 +39,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Check signatures in batches, with hints](hints.md) | The ledgers' second check went from 26.5 to 10.5 µs a transaction. |
 | [Recover eight signatures at a time](cpu.md) | 9.7 µs each, against 37.7. |
 | [That vector code is opt-in](vector-code-opt-in.md) | Reasoned: it is unaudited, and its yes moves money. |
+| [Two yeses make it the default](two-yeses.md) | A signature costs 0.4 of a recovery, and no forger can steer the code into an error. |
 | [Bundles stay decoded](decoded-bodies.md) | Reasoned: keeping bytes would gain 5 to 8 µs of 348. |
 | [Compress long entries, and write fewer zeros](bytes-on-disk.md) | 11.2 KB a transaction became 5.7. |
 | [The core thread does its own socket I/O](transport.md) | Reasoned: one thread is woken for a message, against three. |
@@ -86,6 +87,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [A builder group may disown its decisions, once](disowned-decisions.md) | A link's parts had been held for ever. |
 | [Open format 8 without converting it](format-9.md) | Reasoned: 40 lines, against a converter that must survive a kill. |
 | [Upgrade node by node, and switch formats by a signed notice](rolling-upgrades.md) | Between two release builds, none of 129,640 transactions was refused or lost. The switch took 0.3 s. |
+| [Read three old formats, and run only one](read-three-formats-run-one.md) | About 33 branches kept format 9 running, with bugs that lose data. |
 | [Go on trying a part that format 8 owes](owed-parts.md) | Reasoned: about 50 lines, against a bundle that stays half applied. |
 
 ## Overload, strangers and liars
@@ -104,6 +106,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Grants, and a cap on the state](state-limits.md) | One empty key had added 5.1 million keys in 50 s. |
 | [Check all that other groups send](other-groups-are-input.md) | One flipped bit had split bundles. Checking votes costs 0.6 µs a bundle. |
 | [A checksum on each value that a builder reads](checksums-on-values.md) | Reasoned: four bytes a key, against a round trip for each failure. |
+| [One place for keys](one-place-for-keys.md) | Reasoned: a mark under a later key would have counted as a forgery. |
 
 ## EVM ledgers
 
@@ -146,6 +149,8 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Run the fixes against each other](medley.md) | One bug in about 1,000 stories. |
 | [Tighten seven checks](tighter-checks.md) | The old audit passed all of 19 planted errors. |
 | [Tighten more of them](kind-checks-made-strict.md) | No false alarm in 1,640 seeds. |
+| [Tighten eight checks that could hide a loss](stricter-checks.md) | In 14 of 15 stories of restores, no denial could have shown. |
+| [Test against real releases](real-releases-in-tests.md) | A change that the last release cannot read had passed. |
 | [Fuzz with mutated real messages](fuzzing.md) | Seven panics, none of them in a decoder. |
 | [Judge the EVM's holds by stock revm](evm-fuzzer.md) | It catches all 30 planted bugs, and at first 16 of 23 others. |
 | [Attacks are scenarios](attacks.md) | Before any fix, one took bundles' p99 to 27 s. |

@@ -243,9 +243,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A restore left a lost builder group's announcement behind](a-restore-announced-the-wrong-group.md)
 - [`status` was content with an empty mirror](content-with-an-empty-mirror.md)
 - [One failed read stopped the indexer for good](one-failed-read-stopped-the-indexer.md)
-- [A stale gateway repeated an old builder group's lie](32-a-stale-gateway-and-an-old-builder-group.md)
 - [After an outage, calls landed minutes after their contract's deadline](calls-beat-their-deadlines.md)
-- [Over HTTP, ethers hears an event up to four times (open)](ethers-hears-events-twice.md)
 - [Over HTTP, ethers heard an event up to four times](ethers-hears-events-twice.md)
 - [A ledger that was late with its revision made every home unknown](a-late-ledger-made-homes-unknown.md)
 - [A damaged reserve stopped the indexer](a-damaged-reserve.md)
@@ -255,13 +253,13 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The indexer kept going back to a frozen gateway](the-indexer-went-back-to-a-frozen-gateway.md)
 - [After an outage, `eth_call` ran at the time of the crash](reads-saw-a-stale-time.md)
 - [The command and the indexer garbled a proxy's password](a-garbled-password.md)
-- [With a retention, a restore to before the upgrade empties the index (open)](a-restore-to-before-the-first-mark.md)
+- [With a retention, a restore to before the upgrade emptied the index](a-restore-to-before-the-first-mark.md)
 - [`PREVRANDAO` gave zero in a call at a block's number](prevrandao-at-an-earlier-block.md)
 - [Four tests of overload had been loosened](four-loosened-tests-of-overload.md)
 - [A bundle failed as `held` by one that never landed](issue-25-held-by-a-void-part.md)
 - [Near the cap, one shared account made a good single `too_busy`](issue-12-one-account-tied-all-fates.md)
 - [A restore left the store empty](a-restore-left-the-store-empty.md)
-- [Backups fail after a restore from before an earlier restore (open)](backups-after-a-second-restore.md)
+- [Backups of networks that a restore has separated](backups-after-a-second-restore.md)
 - [A rehearsal advised giving up history that the mirror had](a-rehearsal-ignored-the-mirror.md)
 - [A repeated restore said that emptied folders had its data](a-used-restore-called-done.md)
 - [A frozen history store held up a restore](a-frozen-store-held-up-a-restore.md)
@@ -274,8 +272,6 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The indexer lists an open part before the singles that ran ahead of it](history-order-on-evm-ledgers.md)
 - [The loss of a city could cost bundles one more slot](a-lost-city-cost-a-slot.md)
 - [A follower's restart hid recent EVM state](a-restarted-follower-hides-state.md)
-- [The archives' warning ends too soon, or never comes (open)](warnings-that-end-too-soon.md)
-- [A follower's restart hides recent EVM state (open)](a-restarted-follower-hides-state.md)
 - [The archives' warning ended too soon, or never came](warnings-that-end-too-soon.md)
 - [Lost singles read as unknown, although a builder group knew better](a-builder-group-kept-a-loss-to-itself.md)
 - [A peer outbid an override that had just begun](a-peer-outbid-an-override.md)
@@ -286,3 +282,15 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [The audit misplaced a settlement after a step back](the-audit-and-a-short-step-back.md)
 - [The second check of signatures overloaded an on-sale](the-second-check-overloaded-an-on-sale.md)
 - [Cross-checks flooded a leader's line](cross-checks-flooded-the-line.md)
+
+## In release 0.3.0
+
+- [A leader whose link dropped large packets kept the lead](601-a-wrong-mtu-kept-its-leader.md)
+- [One paused archive stopped all bundles](one-paused-archive-stopped-all-bundles.md)
+- [Two ledgers list two builder groups in opposite orders](opposite-orders.md)
+- [A buyer paid for a call that did nothing](paid-for-a-call-that-did-nothing.md)
+- [Replicas acknowledged on files that were gone](removed-files.md)
+- [`sales` showed a refund of 30 as one of 80](sales-misstated-refunds.md)
+- [Searches of logs that stock tools gave up on](searches-of-logs-that-tools-gave-up-on.md)
+- [One step of a bundle stopped a stock indexer for good](step-nonces-stopped-indexers.md)
+- [The indexer left out tokens, and said that it had covered their ledger](the-indexer-left-out-tokens.md)

@@ -11,7 +11,7 @@ An independent review of the tests, bounds, seeds and checkers that changed from
 | `every_machine_is_lost_under_load_…` | All replicas got the same policy, so one could have been restored with another's config. | One replica spells that policy differently. |
 | `the_vector_code_runs_where_it_can_…` | One call of bundles had replaced the load. | It has both. |
 
-SEEDS
+The simulator's bound raised no false alarm in 207 default seeds, though 46 met that answer. The other three changes were compiled, and not run.
 
 ## As strict
 
