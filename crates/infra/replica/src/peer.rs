@@ -17,6 +17,8 @@ const OUTAGE_MS: u64 = 800;
 const LOSS_PENALTY_MS: u64 = 25;
 /// A peer that goes on sending for this long after a ping should have reached it, and does not answer, has lost it.
 const DEAF_AFTER_MS: u64 = 100;
+/// A peer that was held up answers all its pings at once. Pongs that arrive this close together are in no order.
+const TOGETHER_MS: u64 = 1;
 /// A pong slower than the best by more than this waited somewhere, and would skew the clock.
 const CLOCK_SLACK_MS: u64 = 4;
 /// So may any pong that is slower than this, even the best of late: a pause holds them all up.
@@ -83,6 +85,10 @@ impl Peer {
             self.pings_at_adoption = self.pings;
             (self.newest_sent_ms, self.unanswered, self.round_trips_ms) = (0, 0, Samples::default());
         } else if number <= self.newest_answer {
+            let behind = self.newest_answer - number;
+            if now_ms <= self.heard_at_ms + TOGETHER_MS && behind < LOSS_WINDOW.into() {
+                self.unanswered &= !(1 << behind);
+            }
             return News::Stale;
         } else if now_ms > self.heard_at_ms + OUTAGE_MS {
             self.unanswered = 0;

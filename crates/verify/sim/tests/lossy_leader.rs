@@ -8,7 +8,10 @@ use sb_client::{
     api::{SendBundle, WaitForOutcome},
 };
 use sb_group::{Message, Request};
-use sb_protocol::{Address, Name, Network, NodeId, Status, Step, action::kind::PAYMENTS};
+use sb_protocol::{
+    Address, Name, Network, NodeId, Status, Step,
+    action::kind::{PAYMENTS, TICKETING},
+};
 use sb_sim::Story;
 
 const SINGLE_WITHIN_MS: u64 = 2000;
@@ -192,6 +195,20 @@ fn a_gateway_that_is_held_up_twice_takes_no_healthy_group_for_lost() {
             "{status:?}, with {gap_ms} ms between the pauses"
         );
     }
+}
+
+/// It answers the pings that have queued up all at once, and the pongs arrive in any order.
+#[test]
+fn a_leader_that_is_held_up_for_140_ms_is_not_taken_to_have_a_bad_link() {
+    let is_deposed = |&seed: &u64| {
+        let network = Network { delay_ms: 1, ..Story::network(&[(PAYMENTS, 0), (TICKETING, 0)]) };
+        let mut story = Story::start(seed, network, Story::genesis(2, 100));
+        story.wait_until_slot_age(500);
+        story.pause(LEADER, 140);
+        story.wait_until_slot_age(0);
+        story.leader(CASH) != LEADER
+    };
+    assert_eq!(Vec::from_iter((0..100).filter(is_deposed)), [0; 0]);
 }
 
 /// The gateways are further off than the network's file says, so no way answers promptly.
