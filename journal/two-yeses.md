@@ -55,13 +55,53 @@ or one that depends on a mask. That last step is reasoned, and not proved.
 | vector code alone | 0.22 | one error that a forger can reach |
 | then the `k256` batch | 0.57 to 0.75 | an error in each. That batch is our own summing code too, on points that the forger chooses. |
 | then a vector sum, with factors of 64 bits and no masks (the prototype) | 0.34 | an error in each |
-| **then a vector sum of masked points, in two calls** | **0.4** | a false proposal, and the back door above |
+| **then a vector sum of masked points, in two calls** | **0.45** | a false proposal, and the back door above |
 
 **Our wrong guess** was that secret factors are enough, if libraries do all else. They are not. A sum that drops a key's term tests `s R = z G`, which anyone can satisfy, whatever the factor is.
 One that takes a neighbour's key, or the opposite key, is as bad. The tests have those forgeries. One mask for all keys would still miss the neighbour.
 Factors of 64 bits, or both sums in one call, would show `r / s` to the sum, and a forger chooses that.
 
 Masks also remove the special cases. Equal and opposite keys, and repeated signatures, reach the sum as unrelated points. So it uses the recovery's own formulas, and the prototype's complete ones are not needed.
+
+## What it costs
+
+µs a signature, from `cargo run --release -p sb-signatures --example speed` on a Zen 5 VM with a load average over 100. Each cell is the better of two runs, and the worse was up to a half higher.
+The library's own time is the same at every size. It read from 44 to 67, and most often 44 to 47.
+
+| job | 1 | 3 | 4 | 6 | 8 | 16 | 32 | 64 | 128 | 256 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| two yeses | library | library | library | 40 | 31 | 27 | 23 | 24 | 23 | 27 |
+| one yes | library | 33 | 22 | 14 | 11 | 13 | 11 | 12 | 11 | 13 |
+| the batch on hints | 238 | 82 | 68 | 52 | 44 | 33 | 25 | 20 | 18 | 23 |
+
+So two yeses cost about 0.7 of a recovery at 8, and 0.45 from 32 on. Jobs therefore stay at 64. The prototype's 0.34 is the price of a weaker argument.
+
+**The roofline** (counted, not measured). For eight signatures, proposing takes about 2,700 multiplications of the field, and the two sums 1,800, with 2,300 more for each job.
+A multiplication is 62 IFMA instructions and a squaring 42, and a core starts two in a cycle. At 3.5 GHz that is 2.6 µs a signature for proposing, and 1.8 for the sums. The libraries add about 2.5, and we are at about three times that total of 7.
+Part of that is the busy twin thread: alone on a core, proposing took 6.6. The rest is carries, and that each formula waits for its last product.
+Not tried: two independent totals at once, to fill those waits; buckets for the sums of large jobs; one inversion for a whole job's keys.
+
+## How it was checked
+
+The vector code is compared with the library on jobs of 0 to 600 claims, with repeated and opposite keys and signatures, neutral keys, zero digests, and `r` and `s` around every bound.
+Other tests hand the equation false proposals, and sums with five bugs, each with the forgery that it would let through. We also planted nine bugs in the code, one at a time, and tests caught each:
+no masks; one pair of masks for all; a fixed secret; equal factors; no check of parity; only a long job's first equation; no answer taken for yes; a term dropped from the vector sum; the opposite key proposed.
+No test makes a real node's vector code err, so none sees that trouble in `superbuilder status`.
+
+## Later checks take one yes
+
+A ledger's check of a builder's parts, and each replica's second check of singles, use the proposal alone: a quarter of a recovery from six signatures on.
+
+- **Parts.** Before, a forged part needed a faulty builder group and an error in our batch. Now it needs that builder group and an error in our vector code. That is as strong for a dishonest builder, which could always
+  choose the batch by sending 14 or more. Hints with a masked sum would need no trust at all, and cost the same in large jobs (reasoned), but twice as much in the usual small ones.
+- **Singles.** This check is against faulty memory, and was the library's. It is weaker in one case: the leader's memory passes a forgery that was also made for an error in the vector code. Every such forgery that the memory
+  does not pass fails the first check's equation, and is reported. Replicas with and without vectors would differ only in that case too. The budget is unchanged, since a leader does not know its followers' processors.
+
+## Each vote once
+
+A ledger's leader checked each vote as it took the certificate, and again as it applied it. Each thread now remembers up to 2,048 groups' signatures that it has passed, with their keys and digests, and compares every byte.
+That saves one of a group's four checks of a vote (counted, not timed), and all of them in later certificates of the same link. Every replica still checks each vote itself, which is the defence against a faulty leader.
+A leader whose one check errs now applies what its followers refuse, as any replica already did whose check erred while it applied the entry.
 
 ## The setting
 

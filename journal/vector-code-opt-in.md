@@ -1,5 +1,7 @@
 # The vector code is opt-in
 
+It no longer is: see [two-yeses.md](two-yeses.md).
+
 **Problem.** `crates/core/signatures` ran on every processor that could run it, unless an environment variable said no. It is unaudited, and its yes
 lets money move. Nothing in a report said whether it had run.
 

@@ -145,11 +145,7 @@ impl SignatureCode {
     ) -> Vec<Finding> {
         #[cfg(target_arch = "x86_64")]
         if let Some(vectors) = self.vectors.filter(|_| self.is_vector() && claims.len() >= MIN_TWICE) {
-            let findings = two_yeses::propose(&vectors, claims, is_signer);
-            match two_yeses::confirm(&vectors, claims, &findings, secret) {
-                Ok(()) => return findings,
-                Err(two_yeses::Disagreement) => note_vectors_erred(),
-            }
+            return two_yeses::check(&vectors, claims, is_signer, secret);
         }
         vec![Finding::Unknown; claims.len()]
     }

@@ -18,7 +18,7 @@ use k256::{
 };
 use secp256k1::{PublicKey, SECP256K1, SecretKey};
 
-use crate::{Claim, Hint, Key, scalar::Numbers};
+use crate::{Claim, Hint, Key, note_vectors_erred, scalar::Numbers};
 
 /// The most claims in one equation. Each has two masks of its own.
 const MAX_CLAIMS: usize = 256;
@@ -83,7 +83,22 @@ pub enum Finding {
 
 /// Our own arithmetic has been caught in an error.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Disagreement;
+struct Disagreement;
+
+/// Both yeses. If the second fails, nothing is found, and this process stops using vectors.
+pub(crate) fn check(
+    ours: &impl Arithmetic,
+    claims: &[Claim],
+    is_signer: impl Fn(usize, &Key) -> bool,
+    secret: &Secret,
+) -> Vec<Finding> {
+    let mut findings = propose(ours, claims, is_signer);
+    if confirm(ours, claims, &findings, secret).is_err() {
+        note_vectors_erred();
+        findings.fill(Finding::Unknown);
+    }
+    findings
+}
 
 /// The first yes alone. `is_signer` takes the place of a claim, and a key.
 pub(crate) fn propose(
@@ -101,7 +116,7 @@ pub(crate) fn propose(
 }
 
 /// The second yes, for all that have had the first. A forgery gets no first yes, so it cannot spoil this for others.
-pub(crate) fn confirm(
+fn confirm(
     ours: &impl Arithmetic,
     claims: &[Claim],
     findings: &[Finding],

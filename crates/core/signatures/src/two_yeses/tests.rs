@@ -11,6 +11,7 @@ use crate::samples::{any_scalar, awkward_scalar, by_library, claim, crafted, num
 
 pub(crate) fn all() -> Vec<Trial> {
     let tests: [(&str, fn()); _] = [
+        ("an_error_ends_the_use_of_vectors", an_error_ends_the_use_of_vectors),
         ("no_false_proposal_is_confirmed", no_false_proposal_is_confirmed),
         ("a_forgery_made_for_a_bug_in_the_sum_is_refused", a_forgery_made_for_a_bug_in_the_sum_is_refused),
         ("errors_that_cancel_under_one_secret_fail_under_another", errors_that_cancel_under_one_secret),
@@ -81,6 +82,20 @@ fn run(job: &[(Claim, Hint)], bug: Bug, secret: &Secret) -> (bool, Vec<Vec<Term>
 
 fn holds(job: &[(Claim, Hint)], random: &mut ChaCha8Rng) -> bool {
     run(job, &|_, _| {}, &Secret::draw(|| random.random())).0
+}
+
+fn an_error_ends_the_use_of_vectors() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut claims, proposals): (Vec<_>, _) = honest(8, &mut random).into_iter().unzip();
+    let ours = Planted { proposals, bug: &|_, _| {}, seen: RefCell::default() };
+    let (secret, code) = (Secret::draw(|| random.random()), crate::SignatureCode::new(true));
+    assert!(!check(&ours, &claims, |_, _| true, &secret).contains(&Finding::Unknown));
+    assert!(!crate::have_vectors_erred());
+    claims[3].digest[0] ^= 1;
+    assert_eq!(check(&ours, &claims, |_, _| true, &secret), [Finding::Unknown; 8]);
+    assert!(crate::have_vectors_erred());
+    assert_eq!(code.check_twice(&claims, |_, _| true, &secret), [Finding::Unknown; 8]);
+    assert_eq!(code.check_once(&claims, |_, _| true), [Finding::Unknown; 8]);
 }
 
 fn no_false_proposal_is_confirmed() {
