@@ -107,3 +107,24 @@ A leader whose one check errs now applies what its followers refuse, as any repl
 
 `vector_signatures` stays, as a way to turn it off. It is not written while it is on, because 0.3.0 reads `true` as leave to trust the vector code alone.
 Configs that 0.3.0 wrote say `false`, and keep that meaning. Hints and `batch/` stay for processors without IFMA, and a builder still gives hints, which now cost it nothing.
+
+## An independent reading
+
+Someone who wrote none of this tried to break the argument, and then read the code and its callers against it. **It holds, for the check before a save.**
+The bound is proved. That an error is not enough is reasoned, as said above. Nothing here replaces an outside audit.
+
+- **It accepts what the library accepts.** Both refuse `r` or `s` out of range, reduce the digest, and take `R`'s `x` as `r` itself. Both allow a high `s`, and a raw transaction with one is refused before either.
+  A sum that is empty, constant, neutral or off the curve fails.
+- **A forger learns nothing by trying.** While the sums are right, no verdict depends on a secret. The first false proposal that reaches the equation ends the use of vectors, so there is about one try in a process's life.
+  Masks meet only the libraries' constant-time code before they are added. A node's secrets come from `rand::random`.
+- **No stranger can cause the fall-back** without a real bug. The formulas' special cases end off the curve and are left to the library, and masks keep a sender from reaching those of the sum.
+
+It found two gaps in the tests, which are now closed. A sender does choose the number of terms, and most numbers were never tried. And fixed masks, which anyone could know, passed every test.
+Those masks now fail one, as does a sum that is wrong only for 100 terms.
+
+What the argument does not cover:
+
+- **[The later checks](#later-checks-take-one-yes)** trust the vector code, on input that a forger chooses. None was removed, and each is weaker only as said above.
+  A builder of 0.3.0 with `vector_signatures = true` counts as a faulty one there, since it would share the bug.
+  Only a job's queue tells a ledger's singles from parts (`Purpose::of`), so a single in the other queue would get one yes. No path puts one there.
+- **A panic is not a no.** The vector code also runs as entries are applied, so a panic there would come back with each replay, until `vector_signatures = false`. None was found: its one assertion has three bits to spare over a proved bound.

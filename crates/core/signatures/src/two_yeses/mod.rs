@@ -175,13 +175,15 @@ struct Mask {
 /// They take 10 ms to make, so the secret of a process's first job makes them for all its jobs.
 fn masks(secret: &Secret) -> &'static [[Mask; 2]; MAX_CLAIMS] {
     static MASKS: OnceLock<Box<[[Mask; 2]; MAX_CLAIMS]>> = OnceLock::new();
-    MASKS.get_or_init(|| {
-        let mut masks = secret.scalars("superbuilder: masks of two yeses").filter_map(|multiple| {
-            let point = times_generator(multiple)?.serialize_uncompressed();
-            Some(Mask { multiple, point: on_curve(point[1..].first_chunk()?, point.last_chunk()?)?.into() })
-        });
-        Box::new(std::array::from_fn(|_| [(); 2].map(|()| masks.next().expect("they never end"))))
-    })
+    MASKS.get_or_init(|| make_masks(secret))
+}
+
+fn make_masks(secret: &Secret) -> Box<[[Mask; 2]; MAX_CLAIMS]> {
+    let mut masks = secret.scalars("superbuilder: masks of two yeses").filter_map(|multiple| {
+        let point = times_generator(multiple)?.serialize_uncompressed();
+        Some(Mask { multiple, point: on_curve(point[1..].first_chunk()?, point.last_chunk()?)?.into() })
+    });
+    Box::new(std::array::from_fn(|_| [(); 2].map(|()| masks.next().expect("they never end"))))
 }
 
 /// `None` unless both coordinates are in range, and on the curve.

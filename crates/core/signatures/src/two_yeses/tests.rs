@@ -16,6 +16,8 @@ pub(crate) fn all() -> Vec<Trial> {
         ("a_forgery_made_for_a_bug_in_the_sum_is_refused", a_forgery_made_for_a_bug_in_the_sum_is_refused),
         ("errors_that_cancel_under_one_secret_fail_under_another", errors_that_cancel_under_one_secret),
         ("the_sum_sees_no_point_of_a_claim_and_no_factor_twice", the_sum_sees_nothing_of_a_claim),
+        ("every_bit_of_a_secret_counts", every_bit_of_a_secret_counts),
+        ("no_mask_is_another_secrets_mask_or_a_factor", no_mask_is_another_secrets_mask_or_a_factor),
     ];
     let trial = |(name, test): (&str, fn())| {
         Trial::test(format!("two_yeses::{name}"), move || {
@@ -185,6 +187,35 @@ fn the_sum_sees_nothing_of_a_claim() {
     assert_eq!(std::collections::BTreeSet::from_iter(xs).len(), 42);
     let factors = first.iter().chain(&second).flatten().map(|it| it.factor);
     assert_eq!(std::collections::BTreeSet::from_iter(factors).len(), 80);
+}
+
+fn every_bit_of_a_secret_counts() {
+    let first_factor = |bit: usize| {
+        let mut words = (0..4).map(|word| u64::from(word == bit / 64) << (bit % 64));
+        Secret::draw(|| words.next().unwrap()).factors().next()
+    };
+    assert_eq!(std::collections::BTreeSet::from_iter((0..=256).map(first_factor)).len(), 257);
+}
+
+fn no_mask_is_another_secrets_mask_or_a_factor() {
+    let mut numbers = std::collections::BTreeSet::new();
+    for secret in [1, 2].map(|word| Secret::draw(|| word)) {
+        numbers.extend(make_masks(&secret).iter().flatten().map(|it| it.multiple));
+        numbers.extend(secret.factors().take(MAX_CLAIMS));
+    }
+    assert_eq!(numbers.len(), 6 * MAX_CLAIMS);
+}
+
+/// The number of terms is all that a sender can choose of what the sum sees.
+pub(crate) fn sums_every_number_of_terms(ours: impl Arithmetic) {
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    let (mut terms, mut expected) = (Vec::new(), ProjectivePoint::IDENTITY);
+    for count in 1..=MAX_CLAIMS {
+        let (point, factor) = (ProjectivePoint::GENERATOR * any_scalar(&mut random), any_scalar(&mut random));
+        terms.push(Term { point: bytes_of(point), factor });
+        expected += point * factor;
+        assert_eq!(ours.sum(&terms).iter().map(point_of).sum::<ProjectivePoint>(), expected, "{count} terms");
+    }
 }
 
 /// No job that a sender can make up gets a wrong yes from `ours`, or has it taken for faulty.

@@ -16,6 +16,7 @@ pub(crate) fn all() -> Vec<Trial> {
     trials![
         field::arithmetic_agrees_with_another_library,
         two_yeses::tests::agrees_with_the_library,
+        two_yeses::tests::sums_every_number_of_terms,
         recover::finds_every_key_of_random_signatures_by_itself,
         recover::agrees_on_numbers_at_and_beyond_their_bounds,
         recover::agrees_where_a_point_is_added_to_itself_or_its_opposite,
