@@ -10,7 +10,7 @@ It is incomplete. The long parts ran on `28c42830`, before the last twenty or so
 | The README's other commands, and both guides | `28c42830` | They worked. |
 | `total-loss`, `builder-crash`, `builder-outage`, `bad-disks`, `busy-wallets`, `long-outage`, `rough-weather` | `01424cb8` | Met their bounds, three at a time and beside other tests. |
 | `hot-seats`, `slow-ledger`, `three-regions` | `01424cb8` | Missed bounds on waits there, the last with singles of 4.4 s. All three then met them, together on a machine that ran nothing else. |
-| `tidewell`, `on-sale`, `crowd`, `evm-checkout`, alternately with 0.2.0 | `22e968cf` | See [the figures](../../docs/performance.md#this-release-against-020). `crowd` now misses a bound that 0.2.0 meets. |
+| `tidewell`, `on-sale`, `crowd`, `evm-checkout`, alternately with 0.2.0 | `22e968cf` | See [the figures](figures-of-0.4.0.md#030-against-020). `crowd` now misses a bound that 0.2.0 meets. |
 | `burst`, three times | `28c42830` | Met its bounds. |
 | `checks/independent`: all 36 trials, `evm.py` and `killed_commands.py`, with three replicas | `28c42830` | Of about 2 million transactions, none was lost, split or doubled, but for what an operator gave up. See below. |
 | The scripts that first showed the bugs of 0.2.0 | `28c42830` | All passed but five. One shows the case of known issue 2 that has no fix. Four no longer get through their set-up: those for block hashes, `PREVRANDAO`, long lists of lost singles and revert data. |

@@ -1,0 +1,41 @@
+# Figures of 0.4.0, and of 0.3.0 before it
+
+Each comparison had a fresh virtual machine of 32 vCPUs to itself. Both commits were built with `cargo build --release --locked`, and ran in turn, the older first, with default settings:
+
+    target/release/superbuilder run scenarios/NAME.toml --report NAME.json
+    bench/measure.py --brief --bounds NAME.json
+
+Waits are in ms. Withheld cores are the growth of `steal` in `/proc/stat`, over the time of the run.
+
+## What the fixes cost
+
+`c2455b92` (0.3.0) ran against `0a5aef66`, which has this release's fixes and restructuring, but not [two yeses](../two-yeses.md). The machine was an AMD EPYC without AVX-512 IFMA, and at most 0.04 cores were withheld.
+Each scenario ran whole and alone, but only **once** for each commit, so a difference of a few percent means nothing. Each cell is old, then new.
+
+| scenario | bundles' p99 | longest single | refused | cores | µs a transaction | bounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tidewell` | 1,018, 1,019 | 1,025, 1,023 | 0, 0 | 6.1, 6.0 | 759, 751 | met by both |
+| `hot-seats` | 1,030, 1,026 | 1,029, 1,025 | 0, 0 | 6.5, 6.4 | 750, 742 | met by both |
+| `slow-ledger` | 1,017, 1,018 | 1,027, 1,020 | 0, 0 | 5.9, 5.7 | 733, 708 | met by both |
+| `builder-crash` | 1,294, 1,272 | 1,047, 1,050 | 0, 0 | 5.9, 5.7 | 742, 716 | met by both |
+| `total-loss` | 5,574, 5,583 | 1,114, 1,112 | 8,699, 8,572 | 5.6, 5.8 | 669, 691 | one **missed** by both |
+
+In the last three rows, waits and refusals are those of healthy ledgers. Every audit passed, and `demo` passed twice for each commit. So the fixes cost nothing that these runs can see.
+
+`total-loss` wants a p99 of 1,100 for the bundles of its last ten seconds, which begin 7 s after the archives wake. It was 1,348 and 1,288. A run of 0.2.0 had 1,024, and a build shortly before 0.3.0 [met the bound](final-check-of-0.3.0.md). The cause is not known.
+
+## 0.3.0 against 0.2.0
+
+The two ran alternately, three times each ([all runs](../../bench/reports/final/0.3.0.txt)).
+
+| scenario | | 0.2.0 | 0.3.0 |
+| --- | --- | --- | --- |
+| `tidewell` | bundles' p99 | 1,016 and 1,035 | 1,020 and 1,019 |
+| | cores | 4.6 and 5.7 | 6.2 and 6.1 |
+| `on-sale` | bundles' p99 (target 1,100) | 3,173 and 1,332 | 1,082, and 4,078 with 58,000 transactions refused and a single of 2,246 |
+| `crowd` | bundles' p99 | 1,090 and 1,102 | 1,210 and 1,178, which **miss** its bound |
+| | reads' p99 | 105 and 107 | 192 and 593 |
+| `evm-checkout` | healthy bundles' p99 | 1,469 and 1,516 | 1,507 and 1,481 |
+
+In the third pair the host withheld 9 to 13 cores. 0.2.0 then had a p99 of 21 s in `tidewell` and 60 s in `on-sale`, and 0.3.0 had 1,051 and 11 s.
+Its `crowd` had 153 s, and **failed its audit**: 30,461 saved bundles had not been seen final when the load gave up waiting. [That was not reproduced](final-check-of-0.3.0.md#a-starved-crowd).
