@@ -38,6 +38,11 @@ pub trait Hosted: Process + 'static {
         None
     }
 
+    /// The revision that a replica's group decides by.
+    fn committed(&self) -> Option<&Arc<Configuration>> {
+        None
+    }
+
     /// The replicas that a replica lets in on a peer's word.
     fn member_hint(&self) -> Option<&Arc<MemberHint>> {
         None
@@ -123,6 +128,8 @@ pub(crate) struct Core<P> {
     pub(crate) file: Arc<NetworkFile>,
     /// The revision by which a replica's transport finds its peers and lets them in, and any member hint beside it.
     routed_by: Option<(Arc<Configuration>, Option<Arc<MemberHint>>)>,
+    /// Whether its group's log is known to have come to a format in which this program runs.
+    is_log_runnable: bool,
     id: NodeId,
     run: u64,
     policy: PolicySource,
@@ -145,6 +152,7 @@ impl<P: Hosted> Core<P> {
             host,
             file,
             routed_by: None,
+            is_log_runnable: false,
             id,
             run: rand::random(),
             policy_checksum: policy.checksum(),
@@ -160,6 +168,7 @@ impl<P: Hosted> Core<P> {
             self.follow_veto_switch();
             self.host.note_format()?;
             let wake_at_ms = self.process.advance(&mut self.host)?;
+            self.check_logged_format()?;
             self.follow_newest();
             if self.disk_trend.is_due(woke_ms) {
                 let free_bytes = self.host.disk_free_bytes().unwrap_or(0);
@@ -270,6 +279,26 @@ impl<P: Hosted> Core<P> {
         self.host.transport.follow(file.format);
         self.process.configure(file.configuration_for(self.id.group));
         Ok(())
+    }
+
+    /// Fails if its group's log is of a format that is only read, and the node has no later revision to commit.
+    fn check_logged_format(&mut self) -> Result<(), Fatal> {
+        let newest = self.process.newest().filter(|_| !self.is_log_runnable);
+        let Some((logged, newest)) = self.process.committed().zip(newest) else { return Ok(()) };
+        let revision = logged.network.revision;
+        if revision < newest.network.revision {
+            return Ok(());
+        }
+        self.is_log_runnable = NetworkFile::of(logged).check_runnable().is_ok();
+        if self.is_log_runnable {
+            return Ok(());
+        }
+        Err(Fatal::Mismatch(format!(
+            "its group has logged revision {revision} of the network file, from before format {}, and its own file \
+             does not follow that. Stop every host, and run `superbuilder admin switch-format` again with the newest \
+             operator's folder",
+            Format::OLDEST_RUN
+        )))
     }
 
     fn follow_newest(&mut self) {

@@ -169,6 +169,10 @@ impl<L: Governed> Hosted for Server<L> {
         Some(self.newest())
     }
 
+    fn committed(&self) -> Option<&Arc<Configuration>> {
+        self.committed()
+    }
+
     fn member_hint(&self) -> Option<&Arc<MemberHint>> {
         self.member_hint()
     }

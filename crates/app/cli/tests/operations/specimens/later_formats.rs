@@ -1,12 +1,14 @@
 //! Networks of 0.2.0 (format 9) and 0.3.0 (format 10). Each has an EVM ledger, archives, a history store and an index.
 
 use std::fs::{self, File};
+use std::process::Command;
 use std::time::Duration;
 
 use sb_client::{ApiError, api::GetStatus};
+use sb_node::OperatorFolder;
 use sb_protocol::format::Format;
 
-use super::{EVM, HOSTS, Told, assert_answers, send, switch_while_stopped};
+use super::{EVM, HOSTS, Told, assert_answers, send, ship_network_files, switch_while_stopped};
 use crate::backups::{lose_everything, restore_and_start};
 use crate::{BUILDER, PAYMENTS, TICKETING, eventually, fleet::Fleet, indexer::Indexer};
 
@@ -147,6 +149,45 @@ async fn format_9_that_was_killed_while_its_archives_hung_opens_whole() {
 #[tokio::test]
 async fn format_9_that_was_once_overridden_opens_whole() {
     opens_whole(9, "overridden").await;
+}
+
+/// No node runs that could show the folder to be old. Its next revision is one that the logs have already.
+#[tokio::test]
+async fn no_group_stays_in_format_9_after_a_switch_from_an_old_operators_folder() {
+    let mut specimen = Specimen::unpack(9, "overridden");
+    let fleet = &specimen.fleet;
+    let [operator, newest] = ["operator", "newest"].map(|it| fleet.path(it));
+    assert!(Command::new("cp").arg("-a").args([&operator, &newest]).status().unwrap().success());
+    let mut old = fleet.file();
+    old.network.revision -= 1;
+    OperatorFolder::open(&operator).unwrap().seal(&mut old).unwrap();
+    for name in ["operator/network.toml", "operator/network.saved.toml"] {
+        old.save(&fleet.path(name)).unwrap();
+    }
+    specimen.boot().await;
+    for group in old.network.groups() {
+        let logs = Vec::from_iter(old.group(group).iter().map(|&id| specimen.fleet.path_of(id, "node.log")));
+        let says_why =
+            |log| fs::read_to_string(log).is_ok_and(|it| it.contains("the newest operator's folder"));
+        eventually("a replica has stopped, and says why", async || logs.iter().any(says_why).then_some(()))
+            .await;
+    }
+    specimen.fleet.stop_all(0..HOSTS).await;
+
+    fs::remove_dir_all(&operator).and_then(|()| fs::rename(newest, operator)).unwrap();
+    specimen.fleet.run_admin(&format!("switch-format{}", specimen.new_mirror())).await.unwrap();
+    ship_network_files(&specimen.fleet);
+    specimen.boot().await;
+    for group in old.network.groups() {
+        let newest = Some(specimen.fleet.file().revision());
+        let has_switched =
+            async || (specimen.fleet.leader(group).await.role.committed == newest).then_some(());
+        eventually("the group has logged the switch", has_switched).await;
+    }
+    specimen.sells_in_both_moneys().await;
+    let (paid, tickets) = specimen.told.paid_and_tickets(&specimen.fleet).await;
+    assert_eq!(paid, tickets);
+    specimen.end().await;
 }
 
 #[tokio::test]

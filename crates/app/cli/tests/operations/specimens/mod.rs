@@ -116,6 +116,10 @@ async fn switch_while_stopped(fleet: &Fleet, options: &str) {
         assert!(refusal.contains("Stop every host, run `superbuilder admin switch-format`"), "{refusal}");
     }
     fleet.run_admin(&format!("switch-format{options}")).await.unwrap();
+    ship_network_files(fleet);
+}
+
+fn ship_network_files(fleet: &Fleet) {
     for host in 0..HOSTS {
         let [from, to] = ["hosts/h", "machine-"].map(|it| fleet.path(&format!("{it}{host}/network.toml")));
         fs::copy(from, to).unwrap();
