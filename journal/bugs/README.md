@@ -294,3 +294,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Searches of logs that stock tools gave up on](searches-of-logs-that-tools-gave-up-on.md)
 - [One step of a bundle stopped a stock indexer for good](step-nonces-stopped-indexers.md)
 - [The indexer left out tokens, and said that it had covered their ledger](the-indexer-left-out-tokens.md)
+- [A late pong cost a single 120 ms after a failover](a-late-pong-brought-back-a-checked-mark.md)
+- [A leader that was held up for 140 ms was deposed for a bad link](a-burst-of-pongs-looked-like-loss.md)

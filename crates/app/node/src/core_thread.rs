@@ -220,7 +220,7 @@ impl<P: Hosted> Core<P> {
         });
         role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
         if sb_protocol::have_vectors_erred() {
-            let why = "the vector code made an error, so libsecp256k1 now checks every signature: suspect this processor";
+            let why = "the vector code made an error, so it is no longer used: suspect this processor";
             role.worsen(Health::Degraded(why.into()));
         }
         let out_of_reach = self.host.transport.out_of_reach();

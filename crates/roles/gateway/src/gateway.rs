@@ -431,7 +431,9 @@ impl Process for Gateway {
                 (mut message, _) => {
                     let network = &self.config.network;
                     self.latest_marks.hear_pong(host, &route, &message);
-                    self.witness.overhear(network, group, &message);
+                    if !self.witness.is_overtaken_pong(group, &message) {
+                        self.witness.overhear(network, group, &message);
+                    }
                     // A leader on a snapshot has watches that no call has renewed. Asking again shows it the marks.
                     if let Message::Notice { stamp, outcomes } = &mut message
                         && self.witness.has_unchecked(network, group, stamp.mark)

@@ -322,3 +322,25 @@ impl<T> Checker<T> {
         Some((tag, results.into_iter().flatten().flatten().collect()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sb_host::MemoryHost;
+    use sb_protocol::SignatureCode;
+
+    use super::*;
+
+    /// Nobody else has checked what is about to be saved.
+    #[test]
+    fn only_parts_get_by_with_one_yes_and_every_other_job_draws_a_secret() {
+        for purpose in [Purpose::Singles, Purpose::Bundles, Purpose::Parts] {
+            let mut host = MemoryHost::new(0);
+            host.signature_code = SignatureCode::new(true);
+            let vectors = purpose.checks(&mut host).vectors;
+            let (has_vectors, is_parts) = (host.signature_code.is_vector(), purpose == Purpose::Parts);
+            assert_eq!(matches!(vectors, Vectors::Once(_)), has_vectors && is_parts);
+            assert_eq!(matches!(vectors, Vectors::Twice(..)), has_vectors && !is_parts);
+            assert_eq!(host.random != 0, has_vectors && !is_parts);
+        }
+    }
+}

@@ -67,6 +67,17 @@ impl Witness {
         self.note(network, group, message.mark(), !matches!(message, Message::Polled { .. }));
     }
 
+    /// Whether `message` is one of a new leader's first pongs, which carry its predecessor's mark, and that leader's
+    /// own mark has come since. To keep the older one would bring back a mark that the leader may have checked already.
+    pub fn is_overtaken_pong(&self, group: Name, message: &Message) -> bool {
+        let Message::Pong { term, stamp: Stamp { mark: Some(signed), .. }, .. } = *message else {
+            return false;
+        };
+        let is_leaders_own =
+            |held: &SignedMark| held.epoch() == signed.epoch() && held.position().term == term;
+        signed.position().term < term && self.marks.get(&group).is_some_and(is_leaders_own)
+    }
+
     /// Keeps a mark of `group`. One that is not straight from its leader is no ground for vouching.
     pub fn note(&mut self, network: &Network, group: Name, signed: Option<SignedMark>, is_leaders: bool) {
         let Some(signed) = signed.filter(|_| network.members(group).is_some()) else { return };
