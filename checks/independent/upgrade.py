@@ -1,6 +1,7 @@
-"""The trial of a network that the previous release (`--previous`) has founded and filled. It is upgraded under load."""
+"""The trial of a network that the previous release (`--previous`) has founded and filled. It is killed under load, and upgraded."""
 
 import asyncio
+import shutil
 from argparse import Namespace
 from collections.abc import Iterator
 
@@ -37,6 +38,9 @@ async def all_are_killed_and_upgraded(scene: Scene) -> Faults:
     await network.cables.mend(ways, reset=True)
     for user in [network, *network.nodes]:
         user.binary = story["binary"]
+    await scene.must("switch-format")
+    for node in network.nodes:
+        shutil.copy(network.operator / "network.toml", node.config.parent)
     start(network.nodes)
     await network.recovered(network.nodes)
     await asyncio.sleep(3)
