@@ -142,6 +142,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [A simulator on the production code](simulator.md) | It found eight bugs at the start. |
 | [The audit orders events by cause, and not by clocks](record-check.md) | It checks 20 million transactions in 27 s. |
 | [A model check on the real state machines](model-check.md) | Up to 7 million states, and eight planted bugs caught. |
+| [Check rounds in the model before the nodes](rounds-in-the-model.md) | Reasoned: outcomes that are told while their blocks are open change the argument for promise 2. |
 | [A liar in the simulator](lying-group.md) | 42 of 70 seeds failed at first. |
 | [Keep bugs as stories, and not as seeds](stories-and-stalls.md) | 8 of 16 kept seeds passed with their fix reverted. |
 | [Name each loss exactly](seeds-with-archives.md) | 13 of 2,094 fresh seeds then failed. |
