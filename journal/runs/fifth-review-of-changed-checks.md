@@ -35,3 +35,8 @@ By reading, yes, in a narrow case that [the fix for a wrong MTU](../bugs/601-a-w
 Before, such a call counted only by the age of its last attempt, and only lost calls filled the 200 ms. A leader that is slow at work on calls which it has read is safe.
 `a_call_that_a_ping_has_overtaken_by_another_way_is_not_held_against_the_leader` covers only a leader that has the first attempt. To its caller, an unread call looks like one on a stalled connection, so no test was added.
 It costs a hand-over and no answer. The elections in a run of `scenarios/overload.toml` would show whether it happens.
+
+## Two checks that were mended afterwards
+
+- The bounded excuse for `in_doubt` was to end 10 s after the last fault of any group or archive, but its list of nodes left the archives out. Seed 218 then objected to that answer 53 ms after all three archives had restarted, when rule 17 demands it. The list now has the archives, and the unit test has that case.
+- The story for the deliberate bug `ignore-lost-disks` restarted the builder group so that it forgot the ledger's unprotected mark. That mark is now logged, which hid the bug. The story keeps its two cases, and has a third in which the mark is lost on its way.

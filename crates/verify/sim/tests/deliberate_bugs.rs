@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use sb_execution::kinds::Money;
-use sb_group::{Message, Request};
+use sb_group::{Message, Request, WitnessMessage};
 use sb_host::Point;
 use sb_protocol::{
     Address, Hint, Name, Network, NodeId, Status, Step,
@@ -149,17 +149,22 @@ fn vote_on_old_disk_forward_only() {
 }
 
 /// Two replicas land a single while the third and the archives are down. They and the gateways then lose their disks.
-/// A builder group that runs on hides the bug, since it has heard how far the ledger had come.
+/// A builder group that has heard how far the ledger had come hides the bug, even if it restarts.
 #[test]
 fn ignore_lost_disks_saved() {
-    [false, true].into_iter().for_each(land_a_single_and_lose_the_disks);
+    for (restarts_builders, loses_marks) in [(false, false), (true, false), (true, true)] {
+        land_a_single_and_lose_the_disks(restarts_builders, loses_marks);
+    }
 }
 
-fn land_a_single_and_lose_the_disks(restarts_builders: bool) {
+fn land_a_single_and_lose_the_disks(restarts_builders: bool, loses_marks: bool) {
     let network = Story::network(&[(PAYMENTS, 0)]);
     let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
     let ([absent, first, second], alice) =
         ([0, 1, 2].map(|number| NodeId { group: CASH, number }), Story::user(1));
+    story.lose(move |_, _, _, message| {
+        loses_marks && matches!(message, Some(Message::WitnessMessage(WitnessMessage::Unprotected(_))))
+    });
     let archives = story.archives();
     archives.iter().for_each(|&node| story.kill(node));
     story.wait_ms(1000);

@@ -342,7 +342,7 @@ fn can_all_answer_since(world: &World, since_ms: u64) -> bool {
             && (archives.has_node(id) || world.leader(id.group).is_some())
     };
     let is_listed = |&id: &NodeId| !id.is_gateway() && (network.has_node(id) || archives.has_node(id));
-    world.plan.liar.is_none() && world.ids().into_iter().filter(is_listed).all(can_answer)
+    world.plan.liar.is_none() && world.all_ids().into_iter().filter(is_listed).all(can_answer)
 }
 
 fn is_left_alone_since(world: &World, id: NodeId, since_ms: u64) -> bool {
@@ -389,6 +389,9 @@ mod tests {
         others.iter().for_each(|&id| story.boot(id));
         story.wait_ms(DOUBT_ENDS_MS + 100);
         assert!(!is_excused(&story), "every group has had time to answer");
+        archives.iter().for_each(|&id| story.kill(id));
+        archives.iter().for_each(|&id| story.boot(id));
+        assert!(is_excused(&story), "the archives alone have just restarted");
     }
 
     #[test]
