@@ -53,3 +53,8 @@ A builder's replica now gives that answer only on reports to questions that it h
   They see what they would after a power cut and an `add-ledger`, if the builder group gave the new ledger a false mark. To heed that warning would let a lying builder group stop every ledger's singles, against promise 5.
   Expected failure: `copies_that_have_lost_their_doubt_and_then_got_the_present_network_file_deny_nothing`.
 - By reading: a warning that no archive repeats lapses after 3 s, once the ledger has the present file too. And copies whose own changes have raised their revision to that of the added ledger's certificate do not hear that ledger.
+
+## The fix delayed the all-clear
+
+Seed 2227 found singles refused for 3 s after the archives had caught up again. Now that every reminded mark is compared, each of a dozen witnesses began a read of its own for the same few marks. An archive has room for eight reads, and one that finds none waits out its whole time, so the warning lapsed before it was taken back.
+Comparisons of one index now share a read, and the all-clear comes 200 ms after the last warning. The seed was not changed, and is among those that CI runs.

@@ -33,7 +33,7 @@ impl Group {
             comparison.differs =
                 self.kept.newest().and_then(|it| Some(it.checkpoint.as_ref()?.rules_out(mark)));
         } else if comparison.differs.is_none() {
-            let read = *comparison.read.get_or_insert_with(|| self.queries.ask_end(own, index));
+            let read = *comparison.read.get_or_insert_with(|| self.queries.ask_end_together(own, index));
             let found = ready!(self.queries.end(read)).map(|end| Fingerprint::of(&end));
             (comparison.read, comparison.differs) = (None, found.map(|it| it.contradicts(mark.fingerprint)));
         }

@@ -53,6 +53,16 @@ impl Queries {
         self.ask(source, Wanted { after: index, up_to: index })
     }
 
+    /// The same, but joins an equal question that has yet to be put. Many witnesses show one mark at once, and a read
+    /// that finds no room waits out its whole time. The ticket is only for [`Self::end`].
+    pub(super) fn ask_end_together(&mut self, source: u16, index: u64) -> Ticket {
+        let wanted = Wanted { after: index, up_to: index };
+        let is_equal =
+            |query: &Query| (query.source, query.wanted, query.tries.count()) == (source, wanted, 0);
+        let joined = self.open.iter().find(|(_, query)| is_equal(query)).map(|(&ticket, _)| ticket);
+        joined.unwrap_or_else(|| self.ask(source, wanted))
+    }
+
     /// The entries, which the group has signed. `None` if the source lacks them, lies or is silent.
     pub(super) fn take(&mut self, ticket: Ticket) -> Poll<Option<Box<Run>>> {
         self.end(ticket).map(|_| self.open.remove(&ticket)?.answer)
