@@ -139,6 +139,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 
 | decision | what decided it |
 | --- | --- |
+| [Folders in `group`, and one struct for rollbacks](rooms-in-group.md) | 500 seeds gave the same traces before and after. |
 | [A simulator on the production code](simulator.md) | It found eight bugs at the start. |
 | [The audit orders events by cause, and not by clocks](record-check.md) | It checks 20 million transactions in 27 s. |
 | [A model check on the real state machines](model-check.md) | Up to 7 million states, and eight planted bugs caught. |
