@@ -81,6 +81,15 @@ A multiplication is 62 IFMA instructions and a squaring 42, and a core starts tw
 Part of that is the busy twin thread: alone on a core, proposing took 6.6. The rest is carries, and that each formula waits for its last product.
 Not tried: two independent totals at once, to fill those waits; buckets for the sums of large jobs; one inversion for a whole job's keys.
 
+## On whole networks
+
+**What two yeses gain there is not measured.** The quiet machines that we had all lacked IFMA. On a Zen 3, all three steps together changed nothing beyond the noise, in [three runs each](runs/figures-of-0.4.0.md#two-yeses-on-a-processor-that-cannot-use-them):
+a transaction cost 210 to 213 µs before and 210 to 212 after at 119,000 tx/s, and `tidewell` took 5.6 to 6.1 cores before and 5.6 to 6.2 after. So such processors lose nothing, and checking each vote once gains too little to see.
+
+To measure it, run this on a quiet machine whose `/proc/cpuinfo` lists `avx512ifma`, three times, in turn with and without `--set network.vector_signatures=false`:
+
+    bench/measure.py --brief --set duration_s=15 tidewell capacity,x0.7 capacity
+
 ## How it was checked
 
 The vector code is compared with the library on jobs of 0 to 600 claims, with repeated and opposite keys and signatures, neutral keys, zero digests, and `r` and `s` around every bound.

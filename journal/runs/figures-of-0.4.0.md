@@ -22,7 +22,38 @@ Each scenario ran whole and alone, but only **once** for each commit, so a diffe
 
 In the last three rows, waits and refusals are those of healthy ledgers. Every audit passed, and `demo` passed twice for each commit. So the fixes cost nothing that these runs can see.
 
-`total-loss` wants a p99 of 1,100 for the bundles of its last ten seconds, which begin 7 s after the archives wake. It was 1,348 and 1,288. A run of 0.2.0 had 1,024, and a build shortly before 0.3.0 [met the bound](final-check-of-0.3.0.md). The cause is not known.
+`total-loss` wants a p99 of 1,100 for the bundles of its last ten seconds, which begin 7 s after the archives wake. It was 1,348 and 1,288. A run of 0.2.0 had 1,024, and a build shortly before 0.3.0 [met the bound](final-check-of-0.3.0.md). The later runs below met it. So the miss comes and goes, and its cause is not known.
+
+## Two yeses, on a processor that cannot use them
+
+`c6c34850`, the commit before the first step, ran against `2ca916c2`, which has all three steps and some small fixes. No step was timed by itself.
+All four machines that we were given lacked AVX-512 IFMA, so **the vector code never ran**. These runs can show only what checking each vote once gains, and whether other processors lose anything.
+This machine was a Zen 3, and at most 0.38 cores were withheld.
+
+    bench/measure.py --brief tidewell,duration_s=30
+    bench/measure.py --brief --set network.accounts=12000000 --set network.users=500000 --set duration_s=15 capacity,x0.7 capacity,x0.88
+
+Each cell has the three runs in order.
+
+| load | | before | after |
+| --- | --- | --- | --- |
+| `tidewell` | bundles' p99 | 1,019, 1,018, 1,018 | 1,019, 1,016, 1,017 |
+| | cores | 6.1, 6.0, 5.6 | 6.2, 5.6, 6.0 |
+| | µs a transaction | 762, 752, 699 | 778, 694, 748 |
+| `capacity` at 119,000 tx/s | bundles' p99 | 1,932, 1,172, 1,142 | 1,144, 1,234, 1,130 |
+| | singles' p99 | 1,276, 1,128, 1,131 | 1,138, 1,141, 1,124 |
+| | refused | none | none |
+| | cores | 25.3, 25.0, 25.1 | 25.2, 25.0, 25.1 |
+| | µs a transaction | 213, 210, 212 | 212, 210, 211 |
+| `capacity` at 150,000 tx/s | bundles' p99 | 4,378, 3,777, 4,345 | 5,287, 2,628, 3,330 |
+| | thousands served a second | 127, 139, 135 | 125, 135, 139 |
+| | thousands refused | 402, 199, 305 | 427, 278, 207 |
+| | µs a transaction | 202, 189, 193 | 203, 191, 189 |
+
+Nothing changed beyond the noise. Every audit passed, and every run of `capacity` **missed** its p99 of 1,100. The third `tidewell` before the change **missed** its bound of 50 on acknowledgements, with 64.
+
+`total-loss` then ran whole once more for each commit, and met all its bounds. The p99 of its last ten seconds was 1,016 and 1,015, and that of healthy bundles 5,255 and 5,246.
+Bundles were back under 1,100 in the second in which the archives woke. So the earlier miss is probably not their backlog.
 
 ## 0.3.0 against 0.2.0
 
