@@ -36,7 +36,9 @@ Before, such a call counted only by the age of its last attempt, and only lost c
 `a_call_that_a_ping_has_overtaken_by_another_way_is_not_held_against_the_leader` covers only a leader that has the first attempt. To its caller, an unread call looks like one on a stalled connection, so no test was added.
 It costs a hand-over and no answer. The elections in a run of `scenarios/overload.toml` would show whether it happens.
 
-## Two checks that were mended afterwards
+## Checks that were mended afterwards
 
 - The bounded excuse for `in_doubt` was to end 10 s after the last fault of any group or archive, but its list of nodes left the archives out. Seed 218 then objected to that answer 53 ms after all three archives had restarted, when rule 17 demands it. The list now has the archives, and the unit test has that case.
 - The story for the deliberate bug `ignore-lost-disks` restarted the builder group so that it forgot the ledger's unprotected mark. That mark is now logged, which hid the bug. The story keeps its two cases, and has a third in which the mark is lost on its way.
+- Seed 625, in format 10 with a ledger down, paused two archives for 3.3 s, and the bundles waited. Rule 17 demands that in format 10, which must decide as 0.3.0 does, but the simulator's excuse counted only restarts. It now counts pauses of over 2 s too, and only before format 11.
+- The test of the vector code sent its 60 bundles before its load, whose check counts all of the merchant's takings. The load now comes first.

@@ -6,7 +6,7 @@
 //! Each new fault may cost a bundle a slot, so no bound holds from its sending. But no fault may hold it
 //! up by lasting: once no fault on its groups begins or ends, it must land within [`LANDS_WITHIN_MS`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_ledger::BlockSize;
 use sb_protocol::{BundleId, Name, NodeId};
@@ -40,7 +40,14 @@ pub(crate) struct BundleWaits {
     conditions: BTreeMap<NodeId, (Conditions, bool, Option<u64>)>,
     /// When that last changed for any replica of each group.
     changed_ms: BTreeMap<Name, u64>,
+    /// Since when each archive that is paused has been so.
+    paused_since_ms: BTreeMap<NodeId, u64>,
+    /// The archives that have had a pause which the network's format takes for a restart.
+    paused_too_long: BTreeSet<NodeId>,
 }
+
+/// Rule 17: an archive that is paused for longer begins a new incarnation.
+const LONGEST_PAUSE_MS: u64 = 2000;
 
 impl BundleWaits {
     pub(crate) fn look(
@@ -52,9 +59,11 @@ impl BundleWaits {
     ) {
         self.clock_errors.look(world, episode);
         self.note_faults(world);
-        let builders = world.network.builders.iter().map(|builder| builder.name);
-        for builder in builders.filter(|&builder| awaits_an_ill_ledger(world, monitor, builder)) {
-            self.changed_ms.insert(builder, world.now_ms);
+        self.note_paused_archives(world);
+        for builder in world.network.builders.iter().map(|builder| builder.name) {
+            if awaits_an_ill_ledger(world, monitor, builder, &self.paused_too_long) {
+                self.changed_ms.insert(builder, world.now_ms);
+            }
         }
         for id in std::mem::take(&mut clients.timed_probes) {
             let probe = &clients.transactions[&id];
@@ -101,6 +110,20 @@ impl BundleWaits {
         }
     }
 
+    /// From format 11 a leader can rule out a rollback after a pause, so no pause excuses a wait.
+    fn note_paused_archives(&mut self, world: &World) {
+        for id in world.archive_ids() {
+            if !world.node(id).conditions.is_paused || world.format >= sb_protocol::format::since::WHOLE_MARKS
+            {
+                self.paused_since_ms.remove(&id);
+            } else if world.now_ms
+                > *self.paused_since_ms.entry(id).or_insert(world.now_ms) + LONGEST_PAUSE_MS
+            {
+                self.paused_too_long.insert(id);
+            }
+        }
+    }
+
     fn quiet_since_ms(&self, world: &World, id: BundleId, probe: &Transaction) -> u64 {
         let changes_ms = groups(world, id, probe).filter_map(|group| self.changed_ms.get(&group).copied());
         changes_ms.fold(probe.sent_ms, u64::max)
@@ -121,13 +144,15 @@ fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Ite
     probe.signed.bundle.ledgers().into_iter().chain(world.network.home(&id))
 }
 
-/// Whether rule 17 holds the group up: most of its archives have restarted or are new, and its leader tells the operator that it
+/// Whether rule 17 holds the group up: most of its archives have restarted, are new or were `paused`, and its leader tells the operator that it
 /// must therefore hear a ledger which is indeed not healthy. Its bundles must land in time once that ledger is.
-fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name) -> bool {
+fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name, paused: &BTreeSet<NodeId>) -> bool {
     let archives = world.archives().serving(builder).map_or_else(Vec::new, |set| world.members(set.name));
     let restarted = archives
         .iter()
-        .filter(|&&id| world.node(id).life > 1 || usize::from(id.number) >= archives.len())
+        .filter(|&&id| {
+            world.node(id).life > 1 || paused.contains(&id) || usize::from(id.number) >= archives.len()
+        })
         .count();
     let is_awaited = |ledger: Name| {
         let status = world.leader(builder).and_then(|id| world.node(id).role()?.status());

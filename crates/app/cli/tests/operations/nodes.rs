@@ -169,8 +169,9 @@ async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
 
 /// What the nodes say of the vector code after some traffic: whether it is in effect, and whether it ran.
 async fn use_of_vector_code(lab: Lab) -> (bool, bool) {
-    assert!(!is_batched_at_home(&lab, true).await);
+    // The load comes first, since its check counts all that the merchant has taken.
     Load::start(lab.client.clone()).await.check().await;
+    assert!(!is_batched_at_home(&lab, true).await);
     let statuses = lab.local.admin().statuses(lab.local.nodes()).await;
     let statuses: Vec<_> = statuses.into_values().map(Result::unwrap).collect();
     let calls: f64 = statuses.iter().map(|status| status.role.gauges["vector_calls_total"]).sum();
