@@ -83,10 +83,20 @@ Not tried: two independent totals at once, to fill those waits; buckets for the 
 
 ## On whole networks
 
-**What two yeses gain there is not measured.** The quiet machines that we had all lacked IFMA. On a Zen 3, all three steps together changed nothing beyond the noise, in [three runs each](runs/figures-of-0.4.0.md#two-yeses-on-a-processor-that-cannot-use-them):
+On 28 cores with IFMA, one build of 6712efe8 ran `capacity` at 85,000 tx/s for 8 s, with 6 million accounts, three times in turn without and with the vector code. Another test ran on the other four cores.
+The switch covers the first two steps together. Nothing was refused.
+
+| vector code | µs a transaction | cores | bundles' p99, ms | singles' p99, ms |
+| --- | --- | --- | --- | --- |
+| off | 243, 239, 245 | 20.8, 20.4, 20.9 | 1,093, 1,226, 1,990 | 1,114, 1,152, 1,334 |
+| on | 193, 196, 197 | 16.5, 16.7, 16.9 | 1,057, 1,056, 1,051 | 1,064, 1,062, 1,052 |
+
+    bench/measure.py --brief --set duration_s=8 --set warmup_s=2 --set network.accounts=6000000 --set network.vector_signatures=false capacity,x0.5
+
+On a Zen 3, which lacks IFMA, all three steps together changed nothing beyond the noise, in [three runs each](runs/figures-of-0.4.0.md#two-yeses-on-a-processor-that-cannot-use-them):
 a transaction cost 210 to 213 µs before and 210 to 212 after at 119,000 tx/s, and `tidewell` took 5.6 to 6.1 cores before and 5.6 to 6.2 after. So such processors lose nothing, and checking each vote once gains too little to see.
 
-To measure it, run this on a quiet machine whose `/proc/cpuinfo` lists `avx512ifma`, three times, in turn with and without `--set network.vector_signatures=false`:
+Full-size runs are still to be made. Run this on a quiet machine whose `/proc/cpuinfo` lists `avx512ifma`, three times, in turn with and without `--set network.vector_signatures=false`:
 
     bench/measure.py --brief --set duration_s=15 tidewell capacity,x0.7 capacity
 
