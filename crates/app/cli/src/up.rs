@@ -74,6 +74,9 @@ struct Shaping {
     /// Its time between blocks [default: 1000]
     #[arg(long, value_parser = clap::value_parser!(u64).range(10..))]
     slot_ms: Option<u64>,
+    /// Its time between rounds, each of which decides bundles. With 0 they are decided once in a slot
+    #[arg(long)]
+    round_ms: Option<u64>,
 }
 
 impl Shaping {
@@ -93,6 +96,7 @@ impl Shaping {
             builder_groups: self.builder_groups.unwrap_or(usual.builder_groups),
             gateways: self.gateways.unwrap_or(usual.gateways),
             slot_ms: self.slot_ms.unwrap_or(usual.slot_ms),
+            round_ms: self.round_ms,
             ..usual
         })
     }
@@ -119,6 +123,7 @@ impl Shaping {
             ("--builder-groups", is(self.builder_groups, network.builders.len())),
             ("--gateways", is(self.gateways, network.gateways.len())),
             ("--slot-ms", self.slot_ms.is_none_or(|wanted| wanted == network.slot_ms)),
+            ("--round-ms", self.round_ms.is_none_or(|wanted| wanted == file.round_ms)),
         ];
         options.into_iter().find(|(_, agrees)| !agrees).map(|(option, _)| option)
     }

@@ -11,7 +11,7 @@ use sb_protocol::{
     ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, HistorySettings, LedgerInfo,
     Name, Network, NodeId, PublicKey,
     action::kind,
-    format::{Format, MissingFormat},
+    format::{Format, MissingFormat, since},
     wire,
 };
 use serde::{Deserialize, Serialize, de::IgnoredAny};
@@ -39,6 +39,9 @@ pub struct NetworkFile {
     /// Whether the network has ever been restored, and so may have had revisions of which it knows nothing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub restored: bool,
+    /// The time between the starts of rounds. With 0, or with several builder groups, a slot has only one.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub round_ms: u64,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -155,6 +158,7 @@ impl NetworkFile {
             seal: None,
             format: None,
             restored: false,
+            round_ms: 0,
             founding: BTreeSet::new(),
             starting: BTreeSet::new(),
             announcement: None,
@@ -432,6 +436,9 @@ impl NetworkFile {
         if self.restored {
             meaning.extend(wire::encode(&"restored"));
         }
+        if self.round_ms > 0 {
+            meaning.extend(wire::encode(&("round_ms", self.round_ms)));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
@@ -464,6 +471,14 @@ impl NetworkFile {
         let network = &self.network;
         if !(1..=MAX_TIME_MS).contains(&network.slot_ms) {
             return Err(format!("`network.slotMs` must be from 1 to {MAX_TIME_MS}"));
+        }
+        if self.round_ms > network.slot_ms {
+            return Err(format!("`round_ms` must be from 0 to the slot's {}", network.slot_ms));
+        }
+        if self.round_ms > 0 && self.format_number() < since::ROUNDS {
+            return Err(
+                "`round_ms` needs a later format: first run `superbuilder admin switch-format`".into()
+            );
         }
         if network.delay_ms > MAX_TIME_MS {
             return Err(format!("`network.delayMs` must be at most {MAX_TIME_MS}"));
@@ -537,21 +552,24 @@ impl NetworkFile {
         if edited.history != self.history {
             edited.check_new_history()?;
         }
-        let Network { revision, retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
-        let network = Network { revision, retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
-        if *edited == (Self { network, history: edited.history.clone(), ..self.clone() }) {
-            Ok(())
-        } else {
-            Err("only `[history]`, `retentionS`, `delayMs` and `maxLifetimeS` can be changed by hand".into())
-        }
+        let mut allowed = self.with_settings_of(edited);
+        allowed.network.revision = edited.network.revision;
+        let editable = "`round_ms`, `[history]`, `retentionS`, `delayMs` and `maxLifetimeS`";
+        if *edited == allowed { Ok(()) } else { Err(format!("only {editable} can be changed by hand")) }
     }
 
     /// This file, or if `edited` differs in what only an edit by hand changes, the next revision with that edit.
     pub(crate) fn with_edit_of(&self, edited: &Self) -> Self {
+        let mut next = self.with_settings_of(edited);
+        next.network.revision += u64::from(next != *self);
+        next
+    }
+
+    /// This revision, with all that can be changed by hand as `edited` has it.
+    fn with_settings_of(&self, edited: &Self) -> Self {
         let Network { retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
-        let mut network = Network { retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
-        network.revision += u64::from(network != self.network || edited.history != self.history);
-        Self { network, history: edited.history.clone(), ..self.clone() }
+        let network = Network { retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
+        Self { network, round_ms: edited.round_ms, history: edited.history.clone(), ..self.clone() }
     }
 
     /// Whether a node that runs on this file may change to `next`: ids and votes that have been
@@ -601,6 +619,10 @@ impl NetworkFile {
     }
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 fn genesis_hash(encoded: &[u8]) -> Hash {
     Hasher::new("genesis").bytes(encoded).finish()
 }
@@ -648,6 +670,7 @@ mod tests {
             raised.clone(),
             changed(&|file| file.network.retention_s = Some(1)),
             changed(&|file| drop(file.nodes.insert(NodeId { group, number: 7 }, endpoint.clone()))),
+            changed(&|file| file.round_ms = 40),
             changed(&|file| file.seal = None),
             changed(&|file| {
                 file.seal = None;

@@ -15,6 +15,8 @@ use crate::{Balances, EvmGenesis, EvmOpening, NetworkFile, OperatorFolder};
 
 /// The usual size of a set of archives, which outlasts the loss of one.
 pub(super) const FULL_SET: u16 = 3;
+/// The time between rounds in slots of the usual length.
+const ROUND_MS: u64 = 0;
 
 /// The groups and timing of a network. The default is Tidewell's.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -45,6 +47,8 @@ pub struct Shape {
     pub archived_by: BTreeMap<Name, Vec<Name>>,
     /// The time between blocks.
     pub slot_ms: u64,
+    /// The time between the starts of rounds, or 0 for one in a slot. By default it is [`Shape::usual_round_ms`].
+    pub round_ms: Option<u64>,
     /// The least one-way delay for which the nodes leave room. A local network adds it to every message.
     pub delay_ms: u64,
     /// How far ahead a bundle's expiry may lie.
@@ -111,6 +115,7 @@ impl Default for Shape {
             archives: None,
             archived_by: BTreeMap::new(),
             slot_ms: 1000,
+            round_ms: None,
             delay_ms: 0,
             max_lifetime_s: Network::LONGEST_LIFETIME_S,
             retention_s: None,
@@ -120,10 +125,16 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// The time between rounds in slots of `slot_ms`, unless the operator chooses one.
+    pub fn usual_round_ms(slot_ms: u64) -> u64 {
+        ROUND_MS.min(slot_ms / 5)
+    }
+
     /// The first network file of this shape, with no addresses yet.
     pub fn file(&self, operator: &OperatorFolder, genesis: &Genesis) -> Result<NetworkFile> {
         let mut file = NetworkFile::new(self.describe(operator)?, genesis);
         operator.switch_to_newest_format(&mut file)?;
+        file.round_ms = self.round_ms.unwrap_or(Self::usual_round_ms(self.slot_ms));
         file.archives = self.archives_for(&file.network)?;
         file.history.clone_from(&self.history);
         for LedgerInfo { name, .. } in file.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {

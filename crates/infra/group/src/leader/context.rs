@@ -196,6 +196,11 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.format.number
     }
 
+    /// The [`Configuration::round_ms`](crate::Configuration::round_ms) that the group's log has come to.
+    pub fn round_ms(&self) -> u64 {
+        self.machine().0.round_ms
+    }
+
     /// Whether saving the bundle `id` could add to what is pending, whatever the time is by then.
     pub(crate) fn could_be_saved(&self, id: &BundleId) -> bool {
         self.core().pending(id).is_none() && self.statuses().is_open_to(id)

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_protocol::{ArchiveSets, HistorySettings, Network, format::Format, sabotage::Bug};
+use sb_protocol::format::{Format, since};
+use sb_protocol::{ArchiveSets, HistorySettings, Network, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -31,6 +32,8 @@ struct ArchivesInFile {
     format: Option<Numbered>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     restored: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    round_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +63,19 @@ impl Configuration {
     /// The same host's, switched to the format with this `number`.
     pub fn with_format(self, number: u16) -> Self {
         self.with_parts(ArchivesInFile { format: Some(Numbered { number }), ..self.parts() })
+    }
+
+    /// The same host's, with rounds of `round_ms`, or none if that is 0.
+    pub fn with_round_ms(self, round_ms: u64) -> Self {
+        self.with_parts(ArchivesInFile { round_ms: Some(round_ms).filter(|&it| it > 0), ..self.parts() })
+    }
+
+    /// The time between the starts of rounds, or 0 if a slot has one link that is decided at once. That is so with
+    /// several builder groups, whose rounds would interleave. This parses the file, so keep the result.
+    pub fn round_ms(&self) -> u64 {
+        let parts = self.parts();
+        let has_format = parts.format.is_some_and(|it| it.number >= since::ROUNDS);
+        parts.round_ms.filter(|_| has_format && self.confirmed_builders() == 1).unwrap_or(0)
     }
 
     fn with_parts(&self, parts: ArchivesInFile) -> Self {

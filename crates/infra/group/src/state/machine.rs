@@ -105,6 +105,8 @@ pub struct Change<'a> {
     pub time_ms: u64,
     /// The number of the [`Format`] that the group's log has come to. Rules that a format changes go by this.
     pub format: u16,
+    /// The [`Configuration::round_ms`] that the group's log has come to.
+    pub round_ms: u64,
     /// The replica's store.
     pub store: &'a mut Store,
     network: Option<&'a Network>,
@@ -247,6 +249,8 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) configuration: Option<Arc<Configuration>>,
     /// The one that this names.
     pub(crate) format: Format,
+    /// The time between rounds that it sets.
+    pub(crate) round_ms: u64,
     /// The history store that it names.
     pub(crate) history: Option<HistorySettings>,
     /// Whether it says that the network has been restored.
@@ -301,6 +305,7 @@ impl<C: RoleState> GroupMachine<C> {
             time_ms,
             running,
             format,
+            round_ms: configuration.as_ref().map_or(0, |it| it.round_ms()),
             history: configuration.as_ref().and_then(|it| it.history()),
             is_restored: configuration.as_ref().is_some_and(|it| it.is_restored()),
             configuration,
@@ -380,6 +385,7 @@ impl<C: RoleState> GroupMachine<C> {
         let mut change = Change {
             time_ms,
             format,
+            round_ms: self.round_ms,
             store,
             network,
             has_history_store,
@@ -448,6 +454,7 @@ impl<C: RoleState> GroupMachine<C> {
                     }
                     self.format = Configuration::format_by(Some(&next));
                     core.set_format(self.format.number);
+                    self.round_ms = next.round_ms();
                     (self.history, self.configuration) = (next.history(), Some(next));
                 }
             }

@@ -37,6 +37,8 @@ pub struct Shape {
     pub archive_sets: Option<u16>,
     /// The time between blocks.
     pub slot_ms: u64,
+    /// The time between rounds, if not a new network's usual one.
+    pub round_ms: Option<u64>,
     /// The one-way delay between any two nodes.
     pub delay_ms: u64,
     /// How many regions the ledgers of each kind, the builder groups and the gateways are dealt round.
@@ -78,6 +80,7 @@ impl Default for Shape {
             gateways: 2,
             archive_sets: None,
             slot_ms: 1000,
+            round_ms: None,
             delay_ms: 0,
             regions: 1,
             region_delay_ms: 0,
@@ -109,7 +112,7 @@ impl Shape {
 
     /// `base`, with these groups and this timing.
     pub fn applied_to(&self, base: deploy::Shape) -> deploy::Shape {
-        let Self { replicas, builder_groups, gateways, slot_ms, .. } = *self;
+        let Self { replicas, builder_groups, gateways, slot_ms, round_ms, .. } = *self;
         let store = || base.history.clone().unwrap_or(HistorySettings::local());
         let history = self.keep_bytes.map(|keep_bytes| HistorySettings { keep_bytes, ..store() });
         deploy::Shape {
@@ -120,11 +123,17 @@ impl Shape {
             builder_groups,
             gateways,
             slot_ms,
+            round_ms,
             delay_ms: self.longest_delay_ms(),
             archive_sets: self.archives().len() as u16,
             archived_by: if self.archive_sets.is_none() { self.groups_by_region() } else { BTreeMap::new() },
             ..base
         }
+    }
+
+    /// Whether a network of this shape decides bundles in rounds.
+    pub fn has_rounds(&self) -> bool {
+        self.builder_groups == 1 && self.round_ms.unwrap_or(deploy::Shape::usual_round_ms(self.slot_ms)) > 0
     }
 
     /// The groups of each region, by the name of that region's archives.
@@ -215,6 +224,7 @@ impl Shape {
         let groups = self.ledger_count() + u64::from(self.builder_groups);
         within("archive_sets", self.archive_sets.unwrap_or(1).into(), 1, groups)?;
         within("slot_ms", self.slot_ms, 10, 60_000)?;
+        within("round_ms", self.round_ms.unwrap_or(0), 0, self.slot_ms)?;
         within("delay_ms", self.delay_ms, 0, 10_000)?;
         within("regions", self.regions.into(), 1, MAX_GROUPS.into())?;
         within("region_delay_ms", self.region_delay_ms, 0, 10_000)?;
