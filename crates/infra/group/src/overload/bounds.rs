@@ -3,7 +3,9 @@
 
 use sb_execution::{Key, MAX_CELL_BYTES};
 use sb_host::MAX_MESSAGE_BYTES;
-use sb_protocol::{KEYS_PER_WEIGHT, MAX_AMOUNT, Network, NodeId, SignedBundle, sabotage::Bug, wire};
+use sb_protocol::{
+    KEYS_PER_WEIGHT, MAX_AMOUNT, Network, NodeId, SignedBundle, sabotage::Bug, split_round_number, wire,
+};
 
 use crate::{Message, Request};
 
@@ -65,7 +67,7 @@ impl Request {
             Self::Status { ids, .. } => is_gateway && ids.len() <= Self::MAX_IDS,
             Self::Look { .. } if Bug::LookWithoutBound.is_planted() => true,
             Self::Look { keys, .. } if is_gateway => are_at_most(keys, MAX_GATEWAY_KEYS),
-            Self::Look { keys, .. } | Self::Read { keys, .. } => {
+            Self::Look { keys, .. } | Self::LookAhead { keys } | Self::Read { keys, .. } => {
                 is_builder && are_at_most(keys, MAX_BUILDER_KEYS)
             }
             Self::Stage { bundles, forget } => {
@@ -75,7 +77,7 @@ impl Request {
                 let weights = parts.iter().map(|(bundle, _)| bundle.weight().max(1));
                 is_builder && weights.sum::<usize>() <= Self::MAX_BATCH_WEIGHT
             }
-            Self::Check { ids, .. } | Self::Judge { ids, .. } => {
+            Self::Check { ids, .. } | Self::Judge { ids, .. } | Self::JudgeAhead { ids } => {
                 is_builder && ids.len() <= Self::MAX_LINK_WEIGHT
             }
             Self::Query { question, .. } => is_gateway && question.len() <= Self::MAX_QUESTION_BYTES,
@@ -85,6 +87,13 @@ impl Request {
                 is_builder && *number <= MAX_AMOUNT && *first as usize + parts.len() <= max_parts(network)
             }
             Self::Settle(certificate) => is_builder && certificate.parts.len() <= Self::MAX_LINK_WEIGHT,
+            Self::Round { number, parts, .. } => {
+                is_builder && split_round_number(*number).is_some() && parts.len() <= max_parts(network)
+            }
+            Self::End { certificate, rounds } => {
+                let in_rounds: usize = rounds.iter().map(|round| round.parts.len().max(1)).sum();
+                is_builder && certificate.parts.len().max(in_rounds) <= MAX_OFFERED_PARTS
+            }
             Self::Pass { .. } | Self::OpenLinks => is_builder,
             _ => is_gateway,
         }

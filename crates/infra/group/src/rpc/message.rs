@@ -7,8 +7,8 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, Pulse, Reason, Refusal, SignedBundle, SignedHeader,
-    Status, Vote, wire,
+    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, Pulse, Reason, Refusal, RoundVote, SignedBundle,
+    SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -194,6 +194,20 @@ pub enum Request {
     /// hangs on an open part waits briefly, and then gets [`Trouble::InDoubt`]. One about a block that is yet to come waits
     /// likewise, and then gets [`Trouble::NotFound`].
     Query { question: Bytes, cost: u16 },
+
+    /// From format 11, builder to a ledger: the round with this [`number`](sb_protocol::round_number), which was simulated
+    /// on `base`. The last so many of its `parts` are `chained`: they may spend what earlier parts of the round credit.
+    ///
+    /// It is safe to repeat until a later round is offered. The round's decision is a `Settle`, and its keys are asked for
+    /// by `Read` or `Check`. A ledger answers those under all holds, once it has applied the decisions that came before.
+    Round { number: u64, base: Base, parts: Vec<BundleId>, chained: u32 },
+    /// From format 11, builder to a ledger: the `certificate` that ends a link of rounds. Before it, the ledger settles
+    /// the decisions on those `rounds`, which it may lack. An open place that is void needs none.
+    End { certificate: Certificate, rounds: Vec<Certificate> },
+    /// From format 11, builder to a ledger: as a `Look` that is not patient, and what the saved singles may change.
+    LookAhead { keys: Vec<Key> },
+    /// The same for a `Judge`.
+    JudgeAhead { ids: Vec<BundleId> },
 }
 
 impl Request {
@@ -214,6 +228,8 @@ impl Request {
                 | Self::Stage { .. }
                 | Self::Recall(_)
                 | Self::Offer { .. }
+                | Self::Round { .. }
+                | Self::End { .. }
                 | Self::Pass { .. }
                 | Self::Settle(_)
                 | Self::OpenLinks
@@ -259,9 +275,10 @@ pub enum Response {
     /// To an `Offer` that is not the last, or that leaves a gap: the ledger has so many places of the candidate. This is
     /// only a hint of where to go on, since a new leader may have fewer.
     Held { covers: u32 },
-    /// To `Read`, `Check` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
+    /// To `Read`, `Check` or `Offer`: the ledger is not at that base, and has not sealed that candidate. To `Round`: its
+    /// last vote is not on that round, and it can never take it. A block takes only rounds, or only batches.
     Missed,
-    /// To `Pass` or `Settle`.
+    /// To `Pass`, `Settle` or `End`.
     Done,
     /// There is no answer.
     Trouble(Trouble),
@@ -279,6 +296,13 @@ pub enum Response {
     Judged(Vec<PartVerdict>),
     /// To `Query`: the engine's answer, and when it was asked.
     Queried { as_of: AsOf, answer: Bytes },
+    /// To `Round`.
+    RoundVote(Box<RoundVote>),
+    /// To `LookAhead`: as `Seen`. `ahead` has those views that differ if the saved singles count as holds too, each with
+    /// its key's place. A bundle that fails on those as well needs no cut.
+    SeenAhead { as_of: AsOf, views: Vec<View>, checksums: Bytes, ahead: Vec<(u32, View)> },
+    /// To `JudgeAhead`: as `Judged`, and for each id whether it `may_be_helped` by a saved single.
+    JudgedAhead { as_of: AsOf, verdicts: Vec<PartVerdict>, may_be_helped: Vec<bool> },
 }
 
 /// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.
@@ -336,6 +360,9 @@ impl Response {
             | Self::OpenLinks(_)
             | Self::Reran(_)
             | Self::Checked { .. }
+            | Self::RoundVote(_)
+            | Self::SeenAhead { .. }
+            | Self::JudgedAhead { .. }
             | Self::Judged(_) => {}
         }
     }
@@ -357,7 +384,7 @@ impl Response {
 pub struct OpenLinks {
     /// The height of its last sealed block.
     pub height: u64,
-    /// Those with open parts, of all builder groups.
+    /// Those with open parts, of all builder groups. One of rounds is listed until it is sealed, settled and ended.
     pub links: Vec<LinkAt>,
     /// Of those and the ledger's name, so that a builder's replicas notice if either group's leader has garbled them.
     checksum: Hash,
