@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use rusqlite::{Connection, params};
 use sb_execution::kinds::{Event, Ticketing};
-use sb_protocol::action::{BUY_TICKET, EARN, GIVE_TICKET, REFUND_TICKET, TRANSFER, kind};
+use sb_protocol::action::{BUY_TICKET, EARN, GIVE_TICKET, REFUND_TICKET, SELL_TICKET, TRANSFER, kind};
 use sb_protocol::{Address, Bundle, MAX_AMOUNT, Name, Network, Step, wire};
 
 use crate::api::Takings;
@@ -32,17 +32,16 @@ pub(crate) fn store(database: &Connection, network: &Network, bundle: &Bundle, p
     const ADD: &str = "INSERT INTO takings VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET
         sold = min(sold + ?4, ?8), paid = min(paid + ?5, ?8),
         refunded = min(refunded + ?6, ?8), paid_back = min(paid_back + ?7, ?8)";
-    for step in &bundle.steps {
-        let Some(payment) = bundle.payment_of(step).filter(|_| sells_tickets(network, step)) else {
-            continue;
-        };
+    let is_sale = |step: &&Step| [BUY_TICKET, SELL_TICKET, REFUND_TICKET].contains(&step.action);
+    for step in bundle.steps.iter().filter(is_sale).filter(|step| sells_tickets(network, step)) {
+        list(database, step, position)?;
+        // A free seat brings no money of any kind.
+        let Some(payment) = bundle.payment_of(step) else { continue };
         let [sold, paid, refunded, paid_back] = match step.action {
-            BUY_TICKET => [step.amount, payment.amount, 0, 0],
             REFUND_TICKET => [0, 0, step.amount, payment.amount],
-            _ => continue,
+            _ => [step.amount, payment.amount, 0, 0],
         };
         let (ledger, event, money) = (step.ledger.as_str(), step.asset.as_str(), payment.ledger.as_str());
-        list(database, step, position)?;
         execute(database, ADD, params![ledger, event, money, sold, paid, refunded, paid_back, MAX_AMOUNT])?;
     }
     Ok(())
@@ -107,7 +106,7 @@ fn corrections<'a>(
         };
         let payment = usize::from(sale.payment).checked_sub(1).and_then(|index| steps.get(index));
         match (sale.action, payment) {
-            (BUY_TICKET, Some(it)) if it.from == it.to => correct(it, -1, 0),
+            (BUY_TICKET | SELL_TICKET, Some(it)) if it.from == it.to => correct(it, -1, 0),
             (REFUND_TICKET, Some(it)) if it.from == it.to || sale.from == sale.to => correct(it, 0, -1),
             _ => {}
         }

@@ -21,6 +21,9 @@ pub const CREATE_EVENT: Name = Name::new("create-event");
 pub const CREATE_NUMBERED_EVENT: Name = Name::new("create-numbered-event");
 /// Ticketing: `from` buys `amount` seats of `asset` with `payment`; numbered ones start at `seat`.
 pub const BUY_TICKET: Name = Name::new("buy-ticket");
+/// Ticketing: `from`, who must be the organizer of `asset`, sells `to` `amount` seats at `price` each, with `payment`;
+/// numbered ones start at `seat`. Free seats have neither a `price` nor a `payment`. The sale need not be open.
+pub const SELL_TICKET: Name = Name::new("sell-ticket");
 /// Ticketing: `from` hands `to` `amount` tickets of `asset`; numbered ones start at `seat`.
 pub const GIVE_TICKET: Name = Name::new("give-ticket");
 /// Ticketing: `from`, who must be the organizer of `asset`, asks `price` for a seat from now on.
@@ -28,9 +31,9 @@ pub const SET_PRICE: Name = Name::new("set-price");
 /// Ticketing: `from`, who must be the organizer of `asset`, lets no account buy or be given tickets beyond
 /// `amount` in all. Without an `amount` there is no limit.
 pub const SET_LIMIT: Name = Name::new("set-limit");
-/// Ticketing: `from`, who must be the organizer of `asset`, stops selling it.
+/// Ticketing: `from`, who must be the organizer of `asset`, ends [`BUY_TICKET`] for it.
 pub const CLOSE_SALE: Name = Name::new("close-sale");
-/// Ticketing: `from`, who must be the organizer of `asset`, sells it again.
+/// Ticketing: `from`, who must be the organizer of `asset`, allows that again.
 pub const OPEN_SALE: Name = Name::new("open-sale");
 /// Ticketing: `from`, who must be the organizer of `asset`, takes `amount` tickets back from `to`, and puts them on
 /// sale again; numbered ones start at `seat`. The `payment` gives `to` the highest price that the event has had.

@@ -223,8 +223,8 @@ impl Bundle {
 
     /// The further rules for a bundle that has never been saved, on a network of this `format`. Only its home knows
     /// that, so nobody else may refuse a bundle by them.
-    pub fn check_new(&self, format: u16) -> Result<(), Refusal> {
-        self.check_format(format)?;
+    pub fn check_new(&self, network: &Network, format: u16) -> Result<(), Refusal> {
+        self.check_format(network, format)?;
         let has_empty_name = |step: &Step| step.accepts.iter().any(|name| name.is_empty());
         match (1..).zip(&self.steps).find(|(_, step)| has_empty_name(step)) {
             Some((step, _)) if format >= since::NO_EMPTY_ACCEPTS => {
@@ -232,6 +232,23 @@ impl Bundle {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Checks that a network in this `format` knows all its steps.
+    pub fn check_format(&self, network: &Network, format: u16) -> Result<(), Refusal> {
+        // A team's own kind of ledger may have had an action of this name all along.
+        let sells_tickets = |step: &Step| {
+            step.action == action::SELL_TICKET
+                && network.ledger(step.ledger).is_some_and(|it| it.kind == action::kind::TICKETING)
+        };
+        (1..).zip(&self.steps).try_for_each(|(number, step)| {
+            let first = match step {
+                _ if step.expects_log() => since::EXPECTED_LOGS,
+                _ if sells_tickets(step) => since::SIGNED_SALES,
+                _ => return Ok(()),
+            };
+            (format >= first).then_some(()).ok_or(Refusal::NotSwitched { step: number, format: first })
+        })
     }
 
     /// A payment pays for at most one purchase, and earns points at most once.

@@ -6,7 +6,6 @@
 use crate::{
     Address, Bundle, Name, Refusal, Step,
     action::{CALL, EXPECT_LOG, TRANSFER},
-    format::since,
 };
 
 const WORD_BYTES: usize = 32;
@@ -24,14 +23,6 @@ impl Step {
 }
 
 impl Bundle {
-    /// Checks that a network in this `format` knows all its steps.
-    pub fn check_format(&self, format: u16) -> Result<(), Refusal> {
-        match (1..).zip(&self.steps).find(|(_, step)| format < since::EXPECTED_LOGS && step.expects_log()) {
-            Some((step, _)) => Err(Refusal::NotSwitched { step, format: since::EXPECTED_LOGS }),
-            None => Ok(()),
-        }
-    }
-
     /// Checks the place and the length of each [`EXPECT_LOG`] on `ledger`.
     pub fn check_expected_logs(&self, ledger: Name) -> Result<(), Refusal> {
         let mut steps = self.part(ledger).filter(|(_, step)| step.expects_log());

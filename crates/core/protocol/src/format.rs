@@ -64,6 +64,8 @@ pub mod since {
     pub const TOO_LATE_SINGLES: u16 = 11;
     /// A network file can set `round_ms`, which splits each slot's link into rounds.
     pub const ROUNDS: u16 = 11;
+    /// A ticketing ledger takes `sell-ticket` steps.
+    pub const SIGNED_SALES: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use sb_indexer::api::{GetAlarms, ask};
-use sb_protocol::{Bundle, Genesis, Name, Step, Wallet, action};
+use sb_protocol::{Bundle, Genesis, Name, Reason, SignedBundle, Status, Step, Wallet, action, eip712};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -61,6 +61,40 @@ impl Indexer {
 
 async fn land(running: &Running, signer: &Wallet, steps: Vec<Step>) {
     running.land(signer.sign(Bundle { steps, ..payment(signer, 1) })).await;
+}
+
+#[tokio::test]
+async fn a_presale_sells_only_what_the_organizer_signs_and_honours_a_voucher_once() {
+    let running = Running::start(1).await;
+    let [buyer, friend, seller] = [alice(), bob(), merchant()].map(|wallet| wallet.address());
+    let by_seller = |action| Step { asset: EVENT, ..Step::new(TICKETS, action, seller) };
+    let sale = |to, seat| Step { to, amount: 1, seat, ..by_seller(action::SELL_TICKET) };
+    let with_voucher = |seat| {
+        let voucher = Step::reference(MONEY, seller, &"EARLY-7".parse().unwrap());
+        let sale = Step { price: 70, payment: 2, ..sale(buyer, seat) };
+        let steps = vec![voucher, Step::transfer(MONEY, buyer, seller, 70), sale];
+        let bundle = Bundle { steps, ..payment(&alice(), 1) };
+        let signatures = [merchant(), alice()].map(|it| it.sign_digest(&eip712::bundle_digest(&bundle)));
+        SignedBundle::new(bundle, signatures.into_iter().collect())
+    };
+    land(&running, &merchant(), vec![by_seller(action::CLOSE_SALE), sale(friend, 1)]).await;
+
+    running.land(with_voucher(2)).await;
+    for (signed, reason) in
+        [(with_voucher(3), Reason::ReferenceUsed), (alice().sign(purchase(&alice(), 3)), Reason::SaleClosed)]
+    {
+        let status = at_last(running.client.send_and_wait(signed)).await.unwrap().status;
+        assert!(matches!(status, Status::Failed(failure) if failure.reason == reason), "{status:?}");
+    }
+
+    let indexer = Indexer::start(&running).await;
+    indexer.catch_up(&running).await;
+    assert!(indexer.holdings(&bob()).await.contains(&"1 tickets final [1]".into()));
+    assert!(indexer.holdings(&alice()).await.contains(&"1 tickets final [2]".into()));
+    let (_, sales) = indexer.run("sales ticketing-0 final").await;
+    let takings = json!([{ "money": MONEY, "sold": 1, "paid": 70, "refunded": 0, "paidBack": 0 }]);
+    assert_eq!(sales["takings"], takings);
+    assert_eq!(sales["bundles"]["entries"].as_array().unwrap().len(), 2, "the free seat is listed too");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! The record of an event, and what its organizer may change in it.
 
-use sb_protocol::{Reason, Step};
+use sb_protocol::{Address, Payment, Reason, Step, action::BUY_TICKET};
 use serde::{Deserialize, Serialize};
 
 use super::Terms;
@@ -22,7 +22,7 @@ pub struct Event {
 /// The state of an event's sale. The default is that of a new event.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sale {
-    /// Whether purchases fail.
+    /// Whether only the organizer sells.
     pub is_closed: bool,
     /// The most tickets that an account may come to hold, or 0 for any number.
     pub limit: u64,
@@ -39,6 +39,23 @@ impl Event {
     pub(super) fn set_price(&mut self, price: u64) {
         self.sale.highest_price = Some(self.refund_price()).filter(|&highest| highest > price).unwrap_or(0);
         self.terms.price = price;
+    }
+
+    /// Who gets the seats of a purchase or of the organizer's sale, if its terms are met.
+    pub(super) fn buyer(&self, step: &Step, payment: Option<Payment>) -> Result<Address, Reason> {
+        if step.action == BUY_TICKET {
+            (!self.sale.is_closed).then_some(()).ok_or(Reason::SaleClosed)?;
+            return self.terms.check_purchase(payment, step.amount).map(|()| step.from);
+        }
+        self.check_organizer(step)?;
+        if let Some(payment) = payment {
+            self.terms.check_money(&payment)?;
+            // A dearer seat could be taken back for less than it cost.
+            let is_right = step.price <= self.refund_price()
+                && step.price.checked_mul(step.amount) == Some(payment.amount);
+            is_right.then_some(()).ok_or(Reason::WrongAmount)?;
+        }
+        Ok(step.to)
     }
 
     pub(super) fn check_organizer(&self, step: &Step) -> Result<(), Reason> {

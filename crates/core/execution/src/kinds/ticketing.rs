@@ -4,7 +4,7 @@ use sb_protocol::{
     Address, Genesis, Name, Payment, Reason, Step,
     action::{
         BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_NUMBERED_EVENT, GIVE_TICKET, MAX_ADJACENT_SEATS,
-        OPEN_SALE, REFUND_TICKET, SET_LIMIT, SET_PRICE,
+        OPEN_SALE, REFUND_TICKET, SELL_TICKET, SET_LIMIT, SET_PRICE,
     },
 };
 use smallvec::smallvec;
@@ -78,6 +78,10 @@ impl Rules for Ticketing {
         match step.action {
             CREATE_EVENT | CREATE_NUMBERED_EVENT => Field::check(step, &[Asset, Amount, Price, Accepts], &[]),
             BUY_TICKET => Field::check(step, &[Asset, Amount, Payment], &[Seat]),
+            SELL_TICKET if step.price == 0 && step.payment == 0 => {
+                Field::check(step, &[To, Asset, Amount], &[Seat])
+            }
+            SELL_TICKET => Field::check(step, &[To, Asset, Amount, Price, Payment], &[Seat]),
             GIVE_TICKET => Field::check(step, &[To, Asset, Amount], &[Seat]),
             REFUND_TICKET => Field::check(step, &[To, Asset, Amount, Payment], &[Seat]),
             SET_PRICE => Field::check(step, &[Asset, Price], &[]),
@@ -95,6 +99,7 @@ impl Rules for Ticketing {
         let (event, tickets) = (step.asset, |owner| Self::tickets(step.asset, owner));
         let mut keys: Keys = match step.action {
             BUY_TICKET => smallvec![Self::event(event), Self::seats_left(event), tickets(step.from)],
+            SELL_TICKET => smallvec![Self::event(event), Self::seats_left(event), tickets(step.to)],
             GIVE_TICKET => smallvec![Self::event(event), tickets(step.from), tickets(step.to)],
             REFUND_TICKET => smallvec![Self::event(event), tickets(step.to), Self::seats_left(event)],
             CREATE_EVENT | CREATE_NUMBERED_EVENT => smallvec![Self::event(event), Self::seats_left(event)],
@@ -122,11 +127,10 @@ impl Rules for Ticketing {
                 state.credit(seats_left, step.amount)
             }
             (_, None, _) => Err(Reason::NotFound.into()),
-            (BUY_TICKET, Some(event), _) if event.sale.is_closed => Err(Reason::SaleClosed.into()),
-            (BUY_TICKET, Some(event), &[_, seats_left, tickets, ref seats @ ..]) => {
-                event.terms.check_purchase(payment, step.amount)?;
+            (BUY_TICKET | SELL_TICKET, Some(event), &[_, seats_left, tickets, ref seats @ ..]) => {
+                let buyer = event.buyer(step, payment)?;
                 event.check_seats(step)?;
-                move_seats(state, seats, None, Some(step.from))?;
+                move_seats(state, seats, None, Some(buyer))?;
                 state.debit(seats_left, step.amount, Reason::SoldOut)?;
                 hand_over(state, &event, tickets, step.amount)
             }

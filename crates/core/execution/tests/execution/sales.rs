@@ -132,3 +132,45 @@ fn a_refunded_seat_is_for_sale_again() {
     ];
     sold().after(&refunds(3)).table([("afterwards", &purchase(BOB), Does(to_bob))]);
 }
+
+fn sell(to: Address, amount: u64, price: u64) -> Step {
+    Step { to, amount, price, payment: u8::from(price > 0), ..by_shop(action::SELL_TICKET) }
+}
+
+#[test]
+fn the_organizer_sells_at_the_price_that_it_signs_while_the_sale_is_closed() {
+    let presale = || on_sale().after(&[by_shop(action::CLOSE_SALE), set_limit(3)]);
+    let discounted = [pay(ALICE, SHOP, 14), sell(ALICE, 2, 7)];
+    presale().table([
+        ("a discount", &discounted, sells(ALICE, 2)),
+        ("for a friend", &[pay(ALICE, SHOP, 10), sell(BOB, 1, 10)], sells(BOB, 1)),
+        ("free", &[sell(BOB, 1, 0)], sells(BOB, 1)),
+        ("past the shop", &buys(ALICE, 1, 10), Fails(SaleClosed)),
+        ("signed by the buyer", &[Step { from: ALICE, ..sell(ALICE, 1, 0) }], Fails(NotOrganizer)),
+        ("underpaid", &[pay(ALICE, SHOP, 7), sell(ALICE, 2, 7)], Fails(WrongAmount)),
+        ("paid to another", &[pay(ALICE, BOB, 7), sell(ALICE, 1, 7)], Fails(WrongPayee)),
+        ("dearer than a refund", &[pay(ALICE, SHOP, 11), sell(ALICE, 1, 11)], Fails(WrongAmount)),
+        ("beyond the limit", &[sell(BOB, 4, 0)], Fails(OverLimit)),
+        ("too many", &[sell(BOB, 6, 0)], Fails(SoldOut)),
+    ]);
+    presale().holding(&discounted).table([(
+        "at another price, beside an open one",
+        &[pay(BOB, SHOP, 3), sell(BOB, 1, 3)],
+        sells(BOB, 1),
+    )]);
+}
+
+#[test]
+fn the_organizer_sells_a_numbered_seat_once() {
+    let seat = |to, seat| Step { asset: OPERA, seat, ..sell(to, 1, 0) };
+    let sold = Does(vec![
+        set(Ticketing::seat(OPERA, 3), &BOB),
+        add(Ticketing::seats_left(OPERA), -1),
+        add(Ticketing::tickets(OPERA, BOB), 1),
+    ]);
+    on_sale().after(&[seat(ALICE, 2)]).table([
+        ("the next", &[seat(BOB, 3)], sold),
+        ("the same", &[seat(BOB, 2)], Fails(SeatTaken)),
+        ("no seat", &[seat(BOB, 6)], Fails(NoSuchSeat)),
+    ]);
+}

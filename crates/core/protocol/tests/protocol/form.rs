@@ -267,8 +267,8 @@ fn an_expected_log_follows_a_call_on_its_ledger_and_needs_format_11() {
     let ragged = Step { data: vec![1; 33].into(), ..log.clone() };
     let bundle = |steps: &[&Step]| Bundle { steps: steps.iter().copied().cloned().collect(), ..checkout() };
     let good = bundle(&[pay, &call, &log, &log]);
-    assert_eq!((good.check_expected_logs(buy.ledger), good.check_new(11)), (Ok(()), Ok(())));
-    assert_eq!(good.check_new(10), Err(NotSwitched { step: 3, format: 11 }));
+    assert_eq!((good.check_expected_logs(buy.ledger), good.check_new(&network(), 11)), (Ok(()), Ok(())));
+    assert_eq!(good.check_new(&network(), 10), Err(NotSwitched { step: 3, format: 11 }));
     for steps in [&[&log][..], &[&call, pay, &log], &[pay, buy, &log], &[&call, &ragged]] {
         let refusal = bundle(steps).check_expected_logs(buy.ledger);
         assert!(
@@ -276,4 +276,16 @@ fn an_expected_log_follows_a_call_on_its_ledger_and_needs_format_11() {
             "{steps:?}"
         );
     }
+}
+
+#[test]
+fn a_signed_sale_needs_format_11_on_a_ticketing_ledger_alone() {
+    let mut bundle = checkout();
+    bundle.steps[1].action = action::SELL_TICKET;
+    assert_eq!(bundle.check_new(&network(), 11), Ok(()));
+    assert_eq!(bundle.check_new(&network(), 10), Err(NotSwitched { step: 2, format: 11 }));
+
+    let mut other_kinds = network();
+    other_kinds.ledgers.iter_mut().for_each(|ledger| ledger.kind = Name::new("ferry"));
+    assert_eq!(bundle.check_new(&other_kinds, 10), Ok(()));
 }

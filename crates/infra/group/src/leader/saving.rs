@@ -151,7 +151,10 @@ impl<L: Leader> Leadership<L> {
                 return Err(Rule::Delay.refusal());
             }
             let is_late = next_cut_ms > last_cut_ms || self.latecomers.includes(&bundle.id, arrived_ms);
-            match (cx.judge_by_time(&limits, &bundle.id, is_late), bundle.bundle.check_new(cx.format())) {
+            match (
+                cx.judge_by_time(&limits, &bundle.id, is_late),
+                bundle.bundle.check_new(cx.network, cx.format()),
+            ) {
                 (TimeVerdict::Refuse(refusal), _) => return Err(refusal),
                 (TimeVerdict::Expired, _) => return Ok(bundle.id),
                 // It is left out like one that has expired, since an earlier copy may be from before the rule that it breaks.

@@ -36,7 +36,7 @@ struct Ran {
 pub(super) fn simulate(config: &GatewayConfig, format: u16, bundle: Bundle) -> Result<Plan, ApiError> {
     bundle.check_form(&config.network)?;
     config.rulebook.check(&config.network, &bundle)?;
-    bundle.check_new(format)?;
+    bundle.check_new(&config.network, format)?;
     let parts: Vec<_> =
         bundle.ledgers().into_iter().map(|ledger| Part::new(config, &bundle, ledger)).collect();
     let questions = parts.iter().map(|part| (part.ledger, part.request(&bundle))).collect();

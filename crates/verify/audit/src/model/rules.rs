@@ -7,8 +7,8 @@ use sb_protocol::{
     action::{
         ANYONE, BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
         CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
-        NAME_ISSUER, OPEN_SALE, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SET_CAP, SET_LIMIT,
-        SET_PRICE, TRANSFER,
+        NAME_ISSUER, OPEN_SALE, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SELL_TICKET, SET_CAP,
+        SET_LIMIT, SET_PRICE, TRANSFER,
     },
 };
 use smallvec::SmallVec;
@@ -36,6 +36,7 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
         EARN => vec![(Programme(payee), Needs), (Balance(payee), Needs), (Balance(from), Fills)],
         CREATE_EVENT | CREATE_NUMBERED_EVENT => vec![(Event(asset), Needs), (SeatsLeft(asset), Fills)],
         BUY_TICKET => vec![(Event(asset), Needs), (SeatsLeft(asset), Needs), (Tickets(asset, from), Fills)],
+        SELL_TICKET => vec![(Event(asset), Needs), (SeatsLeft(asset), Needs), (Tickets(asset, to), Fills)],
         GIVE_TICKET => {
             vec![(Event(asset), Needs), (Tickets(asset, from), Needs), (Tickets(asset, to), Fills)]
         }
@@ -152,6 +153,7 @@ impl<S: Fn(&Key) -> Value> Run<S> {
                 self.set(Key::SeatsLeft(asset), Value::of(amount));
             }
             (BUY_TICKET, Some(payment)) => self.buy_ticket(step, payment),
+            (SELL_TICKET, payment) => self.sell_ticket(step, payment),
             (GIVE_TICKET, _) => self.give_ticket(step),
             (REFUND_TICKET, Some(payment)) => self.refund_ticket(step, payment),
             _ if manages_a_sale(step) => self.manage_sale(step),
@@ -213,13 +215,27 @@ impl<S: Fn(&Key) -> Value> Run<S> {
     }
 
     fn buy_ticket(&mut self, step: &Step, payment: Payment) {
-        let Step { from, asset, amount, .. } = *step;
-        let Some(event) = self.terms(Key::Event(asset)) else { return };
-        self.pay(&event, amount, payment);
+        let Some(event) = self.terms(Key::Event(step.asset)) else { return };
+        self.pay(&event, step.amount, payment);
         self.require(!event.sale.is_closed, Reason::SaleClosed);
-        self.move_seats(&event, step, None, Some(from));
-        self.shift(Key::SeatsLeft(asset), Key::Tickets(asset, from), amount, Reason::SoldOut);
-        self.keep_limit(&event, Key::Tickets(asset, from));
+        self.take_seats(&event, step, step.from);
+    }
+
+    fn sell_ticket(&mut self, step: &Step, payment: Option<Payment>) {
+        let Some(event) = self.terms(Key::Event(step.asset)) else { return };
+        self.require(step.from == event.seller, Reason::NotOrganizer);
+        self.require(step.price <= event.sale.peak.unwrap_or(event.price), Reason::WrongAmount);
+        if let Some(payment) = payment {
+            self.pay(&Terms { price: step.price, ..Terms::clone(&event) }, step.amount, payment);
+        }
+        self.take_seats(&event, step, step.to);
+    }
+
+    fn take_seats(&mut self, event: &Terms, step: &Step, buyer: Address) {
+        let Step { asset, amount, .. } = *step;
+        self.move_seats(event, step, None, Some(buyer));
+        self.shift(Key::SeatsLeft(asset), Key::Tickets(asset, buyer), amount, Reason::SoldOut);
+        self.keep_limit(event, Key::Tickets(asset, buyer));
     }
 
     fn give_ticket(&mut self, step: &Step) {

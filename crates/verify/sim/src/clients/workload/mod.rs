@@ -262,7 +262,7 @@ impl Workload {
         });
     }
 
-    /// Adds a step by which an organizer changes a sale or, if it `may_pay` on another ledger, refunds a ticket.
+    /// Adds a step by which an organizer changes a sale, gives a seat away or, if it `may_pay` on another ledger, sells or refunds one.
     fn organize(&mut self, network: &Network, ledger: &LedgerInfo, may_pay: bool, steps: &mut Vec<Step>) {
         // The audit counts the scarce events' seats twice, which needs their first terms.
         let is_scarce = |plan: &Plan, ware: &Ware| plan.genesis.events.iter().any(|it| it.name == ware.asset);
@@ -276,7 +276,14 @@ impl Workload {
         let step = match self.dice.below(if may_pay { 20 } else { 10 }) {
             0 => step(action::CLOSE_SALE),
             1..=3 => step(action::OPEN_SALE),
-            4..=6 => Step { amount: self.dice.below(5), ..step(action::SET_LIMIT) },
+            4 => Step { to: self.user(), amount: 1, seat: self.seat(ware), ..step(action::SELL_TICKET) },
+            10..=13 => {
+                let (to, price) = (self.user(), self.dice.within(1..=price + 1));
+                steps.push(Step::transfer(network.ledgers[0].name, to, seller, price));
+                let (payment, seat) = (steps.len() as u8, self.seat(ware));
+                Step { to, amount: 1, price, payment, seat, ..step(action::SELL_TICKET) }
+            }
+            5..=6 => Step { amount: self.dice.below(5), ..step(action::SET_LIMIT) },
             7..=9 => Step { price: price + u64::from(self.dice.percent(20)), ..step(action::SET_PRICE) },
             _ => {
                 let (to, paid) = (self.user(), price + u64::from(self.dice.percent(20)));
