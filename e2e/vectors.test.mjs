@@ -4,7 +4,7 @@ import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { buildBundle, bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
-import { Forgery, verifyReceipt } from '@superbuilder/sdk/receipts'
+import { Forgery, verifyPlaceProof, verifyReceipt } from '@superbuilder/sdk/receipts'
 import { privateKeyToAccount } from 'viem/accounts'
 import { alterations } from './forgeries.mjs'
 
@@ -47,6 +47,13 @@ test('the published receipt passes, but not once anything in it is changed', () 
   const forgeries = [...alterations(vectors.receipt)]
   assert.ok(forgeries.length > 70)
   for (const forged of forgeries) assert.throws(() => verifyReceipt(vectors, forged), Forgery)
+})
+
+test("the published proof of a single's place passes, but not once anything in it is changed", () => {
+  assert.equal(verifyPlaceProof(vectors, vectors.placeProof), vectors.single.id)
+  const forgeries = [...alterations(vectors.placeProof), { ...vectors.placeProof, bundle: vectors.receipt.bundle }]
+  assert.ok(forgeries.length > 15)
+  for (const forged of forgeries) assert.throws(() => verifyPlaceProof(vectors, forged), Forgery)
 })
 
 test('a receipt that is cut down, or that says more than is signed, does not pass', () => {

@@ -693,7 +693,7 @@ export interface Methods {
     result: number
   }
   /**
-   * The signed header of a sealed block, which need not be settled yet.
+   * The signed header of a sealed block, which need not be settled yet. For the block that is open, it waits for the seal.
    */
   sb_getHeader: {
     params: {
@@ -709,7 +709,7 @@ export interface Methods {
     result: SignedHeader
   }
   /**
-   * A sealed and settled block.
+   * A sealed and settled block. For the block that is open, it waits for the end of the slot.
    */
   sb_getBlock: {
     params: {
@@ -758,7 +758,7 @@ export interface Methods {
     result: BlockSummary[]
   }
   /**
-   * A builder group's decisions on what it offered one ledger in one link.
+   * A builder group's decisions on what it offered one ledger in one link. For a link of rounds, it waits for the end of the slot.
    */
   sb_getCertificate: {
     params: {
@@ -803,7 +803,8 @@ export interface Methods {
     result: Certificate
   }
   /**
-   * Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline.
+   * Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline. An outcome comes
+   * before its blocks are sealed, so a call that follows it waits for the end of that slot.
    */
   sb_getReceipt: {
     params: {
@@ -813,6 +814,19 @@ export interface Methods {
       id: BundleId
     }
     result: Receipt
+  }
+  /**
+   * Proof of an applied single's place in its ledger's chain, which can be checked offline. Unlike a receipt, it does
+   * not wait for the block to be sealed. It needs no builder group.
+   */
+  sb_getPlaceProof: {
+    params: {
+      /**
+       * The single.
+       */
+      id: BundleId
+    }
+    result: PlaceProof
   }
   /**
    * The network's ledgers, builder groups and public keys, and the EIP-712 domain and types to sign with.
@@ -1037,9 +1051,13 @@ export interface AsOf {
    */
   height: number
   /**
-   * Whether the read comes after that whole block, or after its own section only.
+   * Whether the read comes after that whole block. If not, it comes after the block's own section.
    */
   sealed: boolean
+  /**
+   * Present if that block is not sealed, and the read also comes after the parts that have landed in it so far.
+   */
+  withParts?: boolean
 }
 /**
  * A signer's wish that a pending bundle should not land.
@@ -1124,6 +1142,11 @@ export interface Head {
    * That block's slot.
    */
   slot: number
+  /**
+   * The height of the next block, if that is open for rounds and already holds something. Outcomes in it may have
+   * been told. A call for that block or its header waits for the end of the slot.
+   */
+  open?: number | null
 }
 /**
  * A header with its ledger's signature.
@@ -1451,6 +1474,56 @@ export interface CommitProof {
    * The builder group's signature.
    */
   signature: GroupSignature
+}
+/**
+ * Proof that a single has its place in its ledger's chain. It can be had before the block is sealed.
+ */
+export interface PlaceProof {
+  /**
+   * The single.
+   */
+  bundle: Bundle
+  /**
+   * The section that holds it.
+   */
+  section: OwnSection
+  /**
+   * Leads from the single's id to the section's root. Its `index` is the single's place in the block.
+   */
+  proof: Proof
+  /**
+   * The ledger's signature of the section.
+   */
+  signature: GroupSignature
+}
+/**
+ * A block's own section, and where in the chain it stands. The block's header has the same fields, with the same values.
+ */
+export interface OwnSection {
+  /**
+   * The network.
+   */
+  network: Name
+  /**
+   * The ledger.
+   */
+  ledger: Name
+  /**
+   * The block's height.
+   */
+  height: number
+  /**
+   * The block's slot.
+   */
+  slot: number
+  /**
+   * The hash of the block before, or zero.
+   */
+  parent: Hash
+  /**
+   * The root of the ids in the section.
+   */
+  own: Hash
 }
 /**
  * The network, and how to sign for it.

@@ -5,7 +5,7 @@
 import { ed25519 } from '@noble/curves/ed25519'
 import { blake3 } from '@noble/hashes/blake3'
 import { type Hex, bytesToHex, concatBytes, hexToBytes, hexToNumber, numberToBytes, slice, stringToBytes } from 'viem'
-import type { CommitProof, Header, LinkAt, Network, PartProof, Proof, Receipt } from './api.js'
+import type { CommitProof, Header, LinkAt, Network, PartProof, PlaceProof, Proof, Receipt } from './api.js'
 import { bundleId, typedDataOf } from './bundle.js'
 import type { Bundle, FullNetworkInfo } from './types.js'
 
@@ -22,20 +22,43 @@ export class Forgery extends Error {
  * Whoever gives you the keys in `trusted` could forge any receipt.
  */
 export function verifyReceipt(trusted: FullNetworkInfo, receipt: Receipt): Hex {
+  return orForgery(() => verify(trusted, receipt))
+}
+
+/** The same for the proof of a single's place, which can be had before its block is sealed. */
+export function verifyPlaceProof(trusted: FullNetworkInfo, placeProof: PlaceProof): Hex {
+  return orForgery(() => {
+    const { bundle, section, proof, signature } = placeProof
+    const { id, ledgers } = identify(trusted, bundle as Bundle, 1)
+    const { network, ledger, height, slot, parent, own } = section
+    const digest = hash('own section', text(network), text(ledger), number(height), number(slot), bytes(parent), bytes(own))
+    const isShown = network === trusted.network.name && ledger === ledgers[0] && rootWith(id, proof) === own.toLowerCase()
+    if (!isShown || !isSigned(keyOf(trusted.network, ledger)!, digest, signature)) throw unshown({ ledger: ledgers[0]! })
+    return id
+  })
+}
+
+function orForgery(check: () => Hex): Hex {
   try {
-    return verify(trusted, receipt)
+    return check()
   } catch (cause) {
     throw cause instanceof Forgery ? cause : new Forgery('the receipt is malformed', { cause })
   }
 }
 
-function verify(trusted: FullNetworkInfo, { parts, commit, ...receipt }: Receipt): Hex {
-  const [{ network }, bundle] = [trusted, receipt.bundle as Bundle]
+/** The id and the ledgers of a bundle of this network, which must have so many parts. */
+function identify(trusted: FullNetworkInfo, bundle: Bundle, partCount: number) {
+  const { network } = trusted
   const ledgers = [...new Set(bundle.steps.map((step) => step.ledger))]
   const isKnown = bundle.network === network.name && ledgers.every((name) => keyOf(network, name))
-  if (!isKnown || ledgers.length !== parts.length) throw new Forgery('the bundle is not one of this network')
+  if (!isKnown || ledgers.length !== partCount) throw new Forgery('the bundle is not one of this network')
   ensure(isJust(bundle, 'Bundle', typedDataOf(trusted, bundle).types), 'a bundle with only the fields that are signed')
-  const id = bundleId(trusted, bundle)
+  return { id: bundleId(trusted, bundle), ledgers }
+}
+
+function verify(trusted: FullNetworkInfo, { bundle, parts, commit }: Receipt): Hex {
+  const { network } = trusted
+  const { id, ledgers } = identify(trusted, bundle as Bundle, parts.length)
   const places = ledgers.map((ledger, index) => place(id, ledger, parts[index]!))
   const uncommitted = new Forgery("the receipt does not show that the bundle's builder group committed it")
   if (places.length > 1 !== Boolean(commit)) throw uncommitted
@@ -58,7 +81,7 @@ function place(id: Hex, ledger: string, { block, proof }: PartProof) {
   return { ledger, block, root, isInOwnSection: root === block.header.own.toLowerCase() }
 }
 
-function unshown({ ledger }: Place): Forgery {
+function unshown({ ledger }: { ledger: string }): Forgery {
   return new Forgery(`the receipt does not show the bundle in a signed block of ${ledger}`)
 }
 

@@ -26,7 +26,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = gateways.client();
     let height = match height {
         Some(height) => height,
-        None => client.call(api::GetHead { ledger }).await?.height,
+        None => client.call(api::GetHead { ledger }).await?.newest(),
     };
     let block = client.call(api::GetBlock { ledger, height }).await?;
     format.print(&block, in_words(&block))?;

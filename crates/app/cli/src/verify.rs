@@ -7,16 +7,16 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use sb_client::api::NetworkInfo;
 use sb_node::NetworkFile;
-use sb_protocol::{BundleId, Network, Receipt};
+use sb_protocol::{Bundle, BundleId, Network, PlaceProof, Receipt};
 use serde_json::json;
 
 use crate::gateways::Format;
-use crate::receipt::places;
+use crate::receipt::{place_of_single, places};
 use crate::up::DEFAULT_DIRECTORY;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The output of `receipt --json`.
+    /// The output of `receipt --json`, with or without --place.
     receipt: PathBuf,
     /// The public keys to trust: the operator's network file or, named *.json, the result of
     /// sb_getNetwork. The default is that of `superbuilder up`.
@@ -30,9 +30,8 @@ pub(crate) struct Arguments {
 pub(crate) fn run(Arguments { receipt, network, format }: Arguments) -> Result<ExitCode> {
     let json = fs::read(&receipt).with_context(|| format!("cannot read {}", receipt.display()))?;
     match verify(&json, &read_network(&network)?) {
-        Ok((id, receipt)) => {
-            let text = format!("{id} is in a signed block of each of its ledgers:{}", places(&receipt));
-            format.print(&json!({ "valid": true, "id": id, "bundle": receipt.bundle }), text)?;
+        Ok((id, bundle, text)) => {
+            format.print(&json!({ "valid": true, "id": id, "bundle": bundle }), text)?;
             Ok(ExitCode::SUCCESS)
         }
         Err(why) => {
@@ -42,9 +41,19 @@ pub(crate) fn run(Arguments { receipt, network, format }: Arguments) -> Result<E
     }
 }
 
-fn verify(json: &[u8], network: &Network) -> Result<(BundleId, Receipt)> {
-    let receipt: Receipt = serde_json::from_str(&sb_protocol::text::decode(json)?)?;
-    Ok((receipt.verify(network)?, receipt))
+/// The bundle that is proved to have landed, and where in words.
+fn verify(json: &[u8], network: &Network) -> Result<(BundleId, Bundle, String)> {
+    let json = sb_protocol::text::decode(json)?;
+    if serde_json::from_str::<serde_json::Value>(&json)?.get("section").is_some() {
+        let proof: PlaceProof = serde_json::from_str(&json)?;
+        let id = proof.verify(network)?;
+        let text = format!("{id} has a place that its ledger has signed:{}", place_of_single(&proof));
+        return Ok((id, proof.bundle, text));
+    }
+    let receipt: Receipt = serde_json::from_str(&json)?;
+    let id = receipt.verify(network)?;
+    let text = format!("{id} is in a signed block of each of its ledgers:{}", places(&receipt));
+    Ok((id, receipt.bundle, text))
 }
 
 fn read_network(path: &Path) -> Result<Network> {

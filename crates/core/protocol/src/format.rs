@@ -66,6 +66,8 @@ pub mod since {
     pub const ROUNDS: u16 = 11;
     /// A ticketing ledger takes `sell-ticket` steps.
     pub const SIGNED_SALES: u16 = 11;
+    /// A ledger signs a block's own section by itself, for the proof of a single's place.
+    pub const PLACE_PROOFS: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -211,12 +211,3 @@ pub enum PartStatus {
     /// It is older than the history that is kept.
     Pruned,
 }
-
-/// The point in a ledger's chain at which a read was made.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
-pub struct AsOf {
-    /// The newest block that had been cut, or 0.
-    pub height: u64,
-    /// Whether the read comes after that whole block, or after its own section only.
-    pub sealed: bool,
-}

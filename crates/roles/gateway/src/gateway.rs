@@ -27,6 +27,7 @@ use crate::{
     outcomes::{Waits, wait_deadline_ms},
     overload::{intake::Intake, waste::Waste},
     plans,
+    postponed::Postponed,
     queries::Query,
     reads::Read,
     sends::{Resends, Save, Sending},
@@ -80,6 +81,7 @@ pub struct Gateway {
     pub(crate) raw_sends: RawSends,
     pub(crate) queries: Map<u64, Query>,
     pub(crate) queries_made: u64,
+    pub(crate) postponed: Postponed,
     pub(crate) waits: Waits,
     pub(crate) feeds: Feeds,
     pub(crate) waste: Waste,
@@ -118,6 +120,7 @@ impl Gateway {
             raw_sends: RawSends::new(&seed),
             queries: Map::with_hasher(seed.clone()),
             queries_made: 0,
+            postponed: Postponed::default(),
             waits: Waits::default(),
             feeds: Feeds::default(),
             waste: Waste::new(&seed, now_ms),
@@ -517,6 +520,7 @@ impl Process for Gateway {
             .sweeps
             .wake_by(batch_due_ms.min(reads_due_ms).min(pings_due_ms))
             .min(sequels_due_ms)
+            .min(self.postponed.due_ms())
             .min(tails_due_ms))
     }
 }

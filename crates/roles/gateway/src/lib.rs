@@ -35,6 +35,7 @@ mod notes;
 mod outcomes;
 mod overload;
 mod plans;
+mod postponed;
 mod queries;
 mod reach;
 mod reads;

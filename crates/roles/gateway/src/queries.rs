@@ -1,7 +1,7 @@
 //! Carries out [`Plan`]s.
 
 use sb_client::ApiError;
-use sb_group::{Response, Trouble};
+use sb_group::{Request, Response, Trouble};
 use sb_host::{Host, Point};
 use sb_protocol::Name;
 
@@ -11,6 +11,7 @@ use crate::{
     group::Group,
     merged_reads::{Merged, Share},
     plans::{Heard, Plan, Sequel},
+    postponed::Postponable,
     reads::{Lane, Question, Read, Topic},
 };
 
@@ -19,11 +20,13 @@ pub(crate) struct Query {
     call: CallId,
     origin: Origin,
     heard: Vec<Heard>,
+    postponable: Vec<Option<Postponable>>,
     missing: usize,
     sequel: Sequel,
 }
 
 /// Where a leader's answer goes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place {
     /// Its key. A call can have two queries, since a wait may end before its read does.
     query: u64,
@@ -51,20 +54,24 @@ impl Gateway {
             Ok(Plan::ForWait(report)) => self.take_status_for_wait(call, report),
             Ok(Plan::Ask(questions, sequel)) => {
                 let heard = questions.iter().map(|_| Err(ApiError::Unavailable)).collect();
-                let query = Query { call, origin, heard, missing: questions.len(), sequel };
+                let postponable = questions.iter().map(|(_, request)| Postponable::of(request)).collect();
+                let query = Query { call, origin, heard, postponable, missing: questions.len(), sequel };
                 self.queries_made += 1;
                 for (index, (name, request)) in questions.into_iter().enumerate() {
-                    let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
-                    let cost = request.read_cost(host.wall_ms());
-                    let topic = Topic::of(&request, self.sealed_height(name));
-                    let lane = Lane::of(&request, cost);
-                    let question = Question { request, topic, lane, cost, deadline_ms };
-                    let place = Place { query: self.queries_made, index };
-                    self.group(name).reads[lane as usize].push(origin, question, place);
+                    self.queue(host, origin, (name, request, Place { query: self.queries_made, index }));
                 }
                 self.resume(host, self.queries_made, query);
             }
         }
+    }
+
+    fn queue(&mut self, host: &dyn Host, origin: Origin, (name, request, place): (Name, Request, Place)) {
+        let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
+        let cost = request.read_cost(host.wall_ms());
+        let topic = Topic::of(&request, self.sealed_height(name));
+        let lane = Lane::of(&request, cost);
+        let question = Question { request, topic, lane, cost, deadline_ms };
+        self.group(name).reads[lane as usize].push(origin, question, place);
     }
 
     /// Puts to each leader the reads that its window has room for, and fails those that cannot wait.
@@ -72,6 +79,9 @@ impl Gateway {
     pub(crate) fn send_reads(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
         let time_ms = host.wall_ms();
+        while let Some((name, request, place)) = self.postponed.take_due(now_ms) {
+            self.queue(host, self.queries[&place.query].origin, (name, request, place));
+        }
         for (name, Group { reads, reach, .. }) in self.groups.stirred() {
             for reads in reads {
                 let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
@@ -120,10 +130,16 @@ impl Gateway {
 
     fn take_answer(&mut self, host: &mut dyn Host, group: Name, place: &Place, response: Option<Response>) {
         let mut query = self.queries.remove(&place.query).expect("an inquiry waits for all its answers");
+        if let Some(Response::Later { after_ms }) = response
+            && let Some(question) = &mut query.postponable[place.index]
+            && self.postponed.keep((group, question, *place), host.uptime_ms(), after_ms)
+        {
+            return self.resume(host, place.query, query);
+        }
         query.missing -= 1;
         query.heard[place.index] = match response {
             None | Some(Response::Trouble(Trouble::Unavailable)) => Err(ApiError::Unavailable),
-            Some(Response::Trouble(Trouble::InDoubt)) => Err(ApiError::InDoubt),
+            Some(Response::Trouble(Trouble::InDoubt) | Response::Later { .. }) => Err(ApiError::InDoubt),
             Some(Response::Trouble(Trouble::NotFound)) => Err(ApiError::NotFound),
             Some(Response::Trouble(Trouble::Pruned)) => Err(ApiError::Pruned),
             Some(Response::Trouble(Trouble::TooLong)) => {

@@ -163,7 +163,7 @@ impl Indexer<'_> {
             }
             Seen::Block(sighting) => {
                 let mut watch = lock(self.watch(sighting.ledger)?);
-                watch.progress.note(AsOf { height: sighting.height, sealed: true }, time_ms);
+                watch.progress.note(AsOf::new(sighting.height, true), time_ms);
                 if sighting.contents.is_some() {
                     let first_ms = watch.whole_blocks_ms.entry(sighting.height).or_insert(NEVER);
                     *first_ms = time_ms.min(*first_ms);

@@ -60,7 +60,19 @@ async fn a_new_key_is_funded_buys_a_ticket_and_proves_it_offline() {
     assert_eq!(header["links"][0]["number"].as_u64(), Some(report["link"].as_u64().unwrap()));
     let block = succeed(&running, &["block", "ticketing-0", &header["height"].to_string()]);
     assert_eq!(block["linked"][0]["committed"][0]["id"], id);
-    for node in running.local.nodes() {
+    let is_builder = |node: &sb_protocol::NodeId| running.local.network().builder(node.group).is_some();
+    let (builder, others): (Vec<_>, Vec<_>) = running.local.nodes().into_iter().partition(is_builder);
+    for node in builder {
+        running.local.kill(node).await;
+    }
+    let single = running.client.send_and_wait(bob().sign(payment(&bob(), 1))).await.unwrap().id;
+    let mut place = succeed(&running, &["receipt", &single.to_string(), "--place"]);
+    let sealed = &succeed(&running, &["receipt", &single.to_string()])["parts"][0]["block"]["header"];
+    for (field, value) in place["section"].as_object().unwrap() {
+        assert_eq!(&sealed[field], value, "the header has another {field}");
+    }
+    assert_eq!(succeed(&running, &["receipt", &single.to_string(), "--place"]), place);
+    for node in others {
         running.local.kill(node).await;
     }
     let verify = |receipt: &Value| {
@@ -72,6 +84,9 @@ async fn a_new_key_is_funded_buys_a_ticket_and_proves_it_offline() {
     assert_eq!(verify(&receipt), (0, json!(true)));
     receipt["bundle"]["steps"][1]["seat"] = 1.into();
     assert_eq!(verify(&receipt), (1, json!(false)));
+    assert_eq!(verify(&place), (0, json!(true)));
+    place["section"]["height"] = 1_000_000.into();
+    assert_eq!(verify(&place), (1, json!(false)));
 }
 
 #[tokio::test]

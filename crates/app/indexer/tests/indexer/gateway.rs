@@ -124,7 +124,7 @@ fn methods(chains: Arc<Mutex<Chains>>) -> RpcModule<Mutex<Chains>> {
         Ok(chains.height(ledger))
     });
     serve(&mut module, |chains, api::GetHead { ledger }| {
-        Ok(api::Head { height: chains.height(ledger), slot: 0 })
+        Ok(api::Head { height: chains.height(ledger), slot: 0, open: None })
     });
     serve(&mut module, |chains, api::GetHeader { ledger, height }| {
         Ok(chains.block(ledger, height)?.seal.clone())

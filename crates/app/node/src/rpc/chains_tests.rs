@@ -83,7 +83,7 @@ async fn a_subscription_ends_as_forked_at_a_block_of_another_chain() {
 
 #[tokio::test]
 async fn a_subscription_ends_as_forked_once_the_head_is_below_what_it_has_sent() {
-    let head = Ok(Reply::GetHead(Head { height: 0, slot: 0 }));
+    let head = Ok(Reply::GetHead(Head { height: 0, slot: 0, open: None }));
     let (script, code) = follow_by([sealed(1), orphan(1), DOWN, sealed(0), head]).await;
     assert_eq!((script.sent.take(), code), (1, 2008));
 }

@@ -1,8 +1,8 @@
 //! The table of all methods and subscriptions.
 
 use sb_protocol::{
-    Address, Block, BlockSummary, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt,
-    Reference, SignedHeader, text,
+    Address, Block, BlockSummary, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, PlaceProof,
+    Receipt, Reference, SignedHeader, text,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -290,7 +290,7 @@ methods! {
         height: u64,
     } -> u64;
 
-    /// The signed header of a sealed block, which need not be settled yet.
+    /// The signed header of a sealed block, which need not be settled yet. For the block that is open, it waits for the seal.
     "sb_getHeader": GetHeader {
         /// The ledger.
         ledger: Name,
@@ -299,7 +299,7 @@ methods! {
         height: u64,
     } -> SignedHeader;
 
-    /// A sealed and settled block.
+    /// A sealed and settled block. For the block that is open, it waits for the end of the slot.
     "sb_getBlock": GetBlock {
         /// The ledger.
         ledger: Name,
@@ -327,7 +327,7 @@ methods! {
         from_height: u64,
     } -> Vec<BlockSummary>;
 
-    /// A builder group's decisions on what it offered one ledger in one link.
+    /// A builder group's decisions on what it offered one ledger in one link. For a link of rounds, it waits for the end of the slot.
     "sb_getCertificate": GetCertificate {
         /// The builder group.
         group: Name,
@@ -353,11 +353,19 @@ methods! {
         disowned: bool,
     } -> Certificate;
 
-    /// Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline.
+    /// Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline. An outcome comes
+    /// before its blocks are sealed, so a call that follows it waits for the end of that slot.
     "sb_getReceipt": GetReceipt {
         /// The bundle.
         id: BundleId,
     } -> Receipt;
+
+    /// Proof of an applied single's place in its ledger's chain, which can be checked offline. Unlike a receipt, it does
+    /// not wait for the block to be sealed. It needs no builder group.
+    "sb_getPlaceProof": GetPlaceProof {
+        /// The single.
+        id: BundleId,
+    } -> PlaceProof;
 
     /// The network's ledgers, builder groups and public keys, and the EIP-712 domain and types to sign with.
     "sb_getNetwork": GetNetwork {} -> NetworkInfo;

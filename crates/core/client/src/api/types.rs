@@ -144,6 +144,17 @@ pub struct Head {
     pub height: u64,
     /// That block's slot.
     pub slot: u64,
+    /// The height of the next block, if that is open for rounds and already holds something. Outcomes in it may have
+    /// been told. A call for that block or its header waits for the end of the slot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open: Option<u64>,
+}
+
+impl Head {
+    /// The height up to which the chain holds every outcome that had been told.
+    pub fn newest(&self) -> u64 {
+        self.open.unwrap_or(self.height)
+    }
 }
 
 /// The network, and how to sign for it.

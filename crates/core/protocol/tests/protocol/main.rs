@@ -1,5 +1,6 @@
 //! The hashes, signatures and proofs, against other implementations and against tampering.
 
+mod as_of;
 mod eip712;
 mod form;
 mod merkle;

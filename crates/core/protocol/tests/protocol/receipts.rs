@@ -1,6 +1,8 @@
 //! Receipts and certificates hold as they were made, and with no change at all.
 
-use sb_protocol::{Certificate, Decision, Forgery, Header, PartProof, Proof, Receipt, root, wire};
+use sb_protocol::{
+    Certificate, Decision, Forgery, Header, OwnSection, PartProof, PlaceProof, Proof, Receipt, root, wire,
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::sample::*;
@@ -27,6 +29,27 @@ fn a_receipt_with_any_bit_flipped_is_rejected() {
             assert!(altered.verify(&network).is_err(), "{altered:?}");
         }
     }
+}
+
+#[test]
+fn the_proof_of_a_place_with_any_bit_flipped_is_rejected() {
+    let network = network();
+    assert_eq!(place_proof().verify(&network), Ok(id(&single())));
+    for altered in with_a_bit_flipped(&place_proof()) {
+        assert!(altered.verify(&network).is_err(), "{altered:?}");
+    }
+}
+
+#[test]
+fn a_ledger_proves_the_places_of_its_own_singles_only() {
+    let sign = |signer, ledger, bundle| {
+        let ids = [id(&bundle)];
+        let section = OwnSection { ledger, own: root(ids), ..place_proof().section };
+        PlaceProof::sign(&key(signer), section, bundle, Proof::new(ids, 0)).verify(&network())
+    };
+    assert_eq!(sign(PAYMENTS, PAYMENTS, checkout()), Err(Forgery::Bundle));
+    assert_eq!(sign(TICKETING, TICKETING, single()), Err(Forgery::Part(PAYMENTS)));
+    assert_eq!(sign(TICKETING, PAYMENTS, single()), Err(Forgery::Part(PAYMENTS)));
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use sb_protocol::{
     BuilderInfo, Bundle, BundleId, Certificate, CommitProof, Decision, GroupKey, Hash, Header, LedgerInfo,
-    LinkAt, Name, Network, PartProof, Proof, Receipt, Salt, SealedLink, Share, SignedHeader, Step, Vote,
-    Wallet, action::kind, root,
+    LinkAt, Name, Network, OwnSection, PartProof, PlaceProof, Proof, Receipt, Salt, SealedLink, Share,
+    SignedHeader, Step, Vote, Wallet, action::kind, root,
 };
 
 pub(crate) const NETWORK: Name = Name::new("example");
@@ -127,4 +127,9 @@ pub(crate) fn checkout_receipt() -> Receipt {
 pub(crate) fn single_receipt() -> Receipt {
     let part = PartProof { block: seal(PAYMENTS), proof: Proof::new(own_section(PAYMENTS), 0) };
     Receipt { bundle: single(), parts: vec![part], commit: None }
+}
+
+pub(crate) fn place_proof() -> PlaceProof {
+    let section = OwnSection::of(&seal(PAYMENTS).header);
+    PlaceProof::sign(&key(PAYMENTS), section, single(), Proof::new(own_section(PAYMENTS), 0))
 }

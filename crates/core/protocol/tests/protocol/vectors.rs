@@ -60,6 +60,7 @@ fn vectors() -> Value {
         "vote": vote_vector(),
         "certificate": { "digest": certificate().digest(NETWORK), "certificate": certificate() },
         "receipt": checkout_receipt(),
+        "placeProof": place_proof(),
     })
 }
 

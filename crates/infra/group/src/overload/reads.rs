@@ -47,7 +47,7 @@ impl Request {
                 }
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
-                Self::PartProof(_) | Self::CommitProof(_) => 512,
+                Self::PartProof(_) | Self::Place(_) | Self::CommitProof(_) => 512,
                 Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } => {
                     Self::LONG_READ_COST.into()
                 }

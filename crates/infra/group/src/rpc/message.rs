@@ -7,8 +7,8 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, Pulse, Reason, Refusal, RoundVote, SignedBundle,
-    SignedHeader, Status, Vote, wire,
+    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Pulse, Reason, Refusal, RoundVote,
+    SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,7 +142,8 @@ pub enum Request {
     Part(BundleId),
     /// Gateway to a ledger: the header of the block at this height, or of the last one sealed.
     Header(Option<u64>),
-    /// Gateway to a ledger: the whole block at this height. Waits briefly for one that is cut but not sealed or settled.
+    /// Gateway to a ledger: the whole block at this height. Waits briefly for one that is cut but not sealed or settled,
+    /// or says [`Response::Later`].
     Block(u64),
     /// Gateway to a ledger: the summaries that it has of its last blocks, from this height on.
     Summaries { from_height: u64 },
@@ -208,6 +209,8 @@ pub enum Request {
     LookAhead { keys: Vec<Key> },
     /// The same for a `Judge`.
     JudgeAhead { ids: Vec<BundleId> },
+    /// Gateway to a ledger, from format 11: the proof of this single's place.
+    Place(BundleId),
 }
 
 impl Request {
@@ -303,6 +306,13 @@ pub enum Response {
     SeenAhead { as_of: AsOf, views: Vec<View>, checksums: Bytes, ahead: Vec<(u32, View)> },
     /// To `JudgeAhead`: as `Judged`, and for each id whether it `may_be_helped` by a saved single.
     JudgedAhead { as_of: AsOf, verdicts: Vec<PartVerdict>, may_be_helped: Vec<bool> },
+    /// To `Place`.
+    Place(Box<PlaceProof>),
+    /// To a gateway's question about a block or a link of rounds: the answer cannot exist until the slot ends, in `after_ms`.
+    /// The gateway asks again then, so that the wait takes no room from other reads.
+    Later { after_ms: u64 },
+    /// To `Header(None)`, while the block that is open for rounds holds something: that block's `height`, and the `tip` before it.
+    OpenBlock { height: u64, tip: Option<Box<SignedHeader>> },
 }
 
 /// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.
@@ -346,6 +356,9 @@ impl Response {
             | Self::Block(_)
             | Self::Summaries(_)
             | Self::PartProof(_)
+            | Self::Place(_)
+            | Self::Later { .. }
+            | Self::OpenBlock { .. }
             | Self::Certificate(_)
             | Self::CommitProof(_)
             | Self::CommittedInLostLink
@@ -372,6 +385,7 @@ impl Response {
         match self {
             // If one of these is wrong, a bundle waits a slot or a call is repeated.
             Self::Staged(_) | Self::Held { .. } | Self::Missed | Self::Trouble(Trouble::Unavailable) => false,
+            Self::Later { .. } => false,
             // No state went into it.
             Self::Reran(_) => false,
             _ => true,

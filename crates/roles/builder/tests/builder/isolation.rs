@@ -113,11 +113,7 @@ fn start_an_outage(balance: u64) -> Stage {
     stage.ledger(hub).lie = Box::new(move |request, response| match (request, response) {
         (Request::Look { keys, .. }, response) => {
             let views = vec![view.clone(); keys.len()];
-            *response = Response::Seen {
-                as_of: AsOf { height: 0, sealed: true },
-                views,
-                checksums: Default::default(),
-            };
+            *response = Response::Seen { as_of: AsOf::new(0, true), views, checksums: Default::default() };
         }
         (_, Response::Base { views, .. }) => views.fill(view.clone()),
         _ => {}

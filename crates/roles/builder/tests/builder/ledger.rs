@@ -214,7 +214,7 @@ impl Ledger {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
             }
             Request::Look { ref keys, patient: false } => Response::Seen {
-                as_of: AsOf { height: 0, sealed: true },
+                as_of: AsOf::new(0, true),
                 views: self.views(keys, true),
                 checksums: Default::default(),
             },

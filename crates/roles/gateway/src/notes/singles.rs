@@ -40,6 +40,9 @@ fn in_answer(request: &Request, response: &Response) -> Vec<NotedSingle> {
         (&Request::PartProof(id), Response::PartProof(proof)) => {
             vec![bare(id, Status::Applied { at: proof.1.block.header.height })]
         }
+        (&Request::Place(id), Response::Place(proof)) => {
+            vec![bare(id, Status::Applied { at: proof.section.height })]
+        }
         _ => Vec::new(),
     }
 }

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_client::{ApiError, Item, Report, api::Reply};
 use sb_group::{CancelOutcome, NoStatus, Request, Response};
 use sb_protocol::{
-    Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
+    Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, format::since,
+    sabotage::Bug,
 };
 
 use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
@@ -75,6 +76,20 @@ pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Pl
         Ok(Response::Cancelled(CancelOutcome::NotSigner)) => Err(Refusal::BadSignature.into()),
         Ok(_) | Err(ApiError::Unavailable) => Err(ApiError::OutcomeUnknown),
         Err(error) => Err(error),
+    }))
+}
+
+pub(super) fn place_proof(network: &Network, format: u16, id: BundleId) -> Result<Plan, ApiError> {
+    let instead = |why| Err(ApiError::InvalidRequest(format!("{why}: use sb_getReceipt")));
+    if id.single_on().is_none() {
+        return instead("this id is not that of a single");
+    }
+    if format < since::PLACE_PROOFS {
+        return instead("the network has yet to be switched to format 11");
+    }
+    Ok(Plan::ask(known_home(network, &id)?, Request::Place(id), |heard| match heard? {
+        Response::Place(proof) => reply(Reply::GetPlaceProof(*proof)),
+        _ => Err(MISFIT),
     }))
 }
 

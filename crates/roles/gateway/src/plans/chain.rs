@@ -34,13 +34,16 @@ pub(super) fn part(network: &Network, call: &GetPart) -> Result<Plan, ApiError> 
 }
 
 pub(super) fn head(network: &Network, ledger: Name) -> Result<Plan, ApiError> {
-    ask_ledger(network, ledger, Request::Header(None), |heard| match heard {
-        Ok(Response::Header(it)) => {
-            reply(Reply::GetHead(Head { height: it.header.height, slot: it.header.slot }))
-        }
-        Ok(_) => Err(MISFIT),
-        Err(ApiError::NotFound) => reply(Reply::GetHead(Head { height: 0, slot: 0 })),
-        Err(error) => Err(error),
+    ask_ledger(network, ledger, Request::Header(None), |heard| {
+        let (tip, open) = match heard {
+            Ok(Response::Header(tip)) => (Some(tip), None),
+            Ok(Response::OpenBlock { height, tip }) => (tip, Some(height)),
+            Ok(_) => return Err(MISFIT),
+            Err(ApiError::NotFound) => (None, None),
+            Err(error) => return Err(error),
+        };
+        let (height, slot) = tip.map_or((0, 0), |tip| (tip.header.height, tip.header.slot));
+        reply(Reply::GetHead(Head { height, slot, open }))
     })
 }
 

@@ -114,6 +114,7 @@ pub(crate) fn plan(config: &GatewayConfig, format: u16, call: Call) -> Result<Pl
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
+        Call::GetPlaceProof(it) => bundles::place_proof(network, format, it.id),
         Call::Simulate(it) => simulation::simulate(config, format, it.bundle),
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),

@@ -29,7 +29,7 @@ fn look(stage: &mut Stage) -> (Asked, Vec<Key>, bool) {
 
 fn show(stage: &mut Stage, asked: &Asked, ranges: &[[u64; 2]]) {
     let views = ranges.iter().map(|&[low, high]| View::Counter(Range { low, high })).collect();
-    let as_of = AsOf { height: 4, sealed: true };
+    let as_of = AsOf::new(4, true);
     stage.respond(asked, Response::Seen { as_of, views, checksums: Default::default() });
 }
 

@@ -43,7 +43,7 @@ fn failed(reason: Reason, message: &str) -> Result<EthResult, ApiError> {
 }
 
 fn said(answer: &Answer) -> Response {
-    Response::Queried { as_of: AsOf { height: 7, sealed: true }, answer: wire::encode(answer).into() }
+    Response::Queried { as_of: AsOf::new(7, true), answer: wire::encode(answer).into() }
 }
 
 /// What a ledger says of a transaction that had landed before the call came.

@@ -7,6 +7,7 @@ mod eth;
 mod faulty_groups;
 mod floods;
 mod notes;
+mod open_blocks;
 mod outcomes;
 mod overload;
 mod partitions;

@@ -15,7 +15,7 @@ use sb_protocol::{
 
 use crate::stage::*;
 
-const AS_OF: AsOf = AsOf { height: 4, sealed: true };
+const AS_OF: AsOf = AsOf::new(4, true);
 
 /// Answers a look with this range for every counter, and with every cell empty.
 fn show(stage: &mut Stage, ledger: Name, low: u64, high: u64) {

@@ -134,7 +134,7 @@ impl Judge<'_> {
         let place = self.place(ledger)?;
         let trace = Some(&self.traces[place]).filter(|trace| trace.is_replayed)?;
         let seen = self.progress[place].reached_before(self.audit.surely_before(known.sent_ms));
-        let opens = seen.unwrap_or(AsOf { height: 0, sealed: true });
+        let opens = seen.unwrap_or(AsOf::new(0, true));
         let last = trace.furthest_by(self.audit.surely_after(known.outcome_ms));
         let sealed_height = opens.height.saturating_sub((!opens.sealed).into());
         Some(Window { place, sealed_height, positions: trace.position(opens)?..=last })

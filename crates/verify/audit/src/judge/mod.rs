@@ -67,8 +67,7 @@ impl Judge<'_> {
         // When height 0 would have been, at the fastest pace allowed, judging by the blocks so far.
         let mut origin_ms = i128::MIN;
         for block in &trace.blocks {
-            let seen_ms =
-                self.audit.surely_after(progress.reached_ms(AsOf { height: block.height, sealed: false }));
+            let seen_ms = self.audit.surely_after(progress.reached_ms(AsOf::new(block.height, false)));
             let height = i128::from(block.height);
             if i128::from(seen_ms) - (height - i128::from(SPARE_BLOCKS)) * block_ms < origin_ms {
                 let detail =
@@ -91,7 +90,7 @@ impl Judge<'_> {
             }
             // The first block's date may be that of its cut, which came after the seal before it.
             let sent_ms = at.checked_sub(1).map_or(0, |before| trace.blocks[before].last_sent_ms);
-            let seen_ms = progress.reached_ms(AsOf { height: pair[1].height, sealed: true });
+            let seen_ms = progress.reached_ms(AsOf::new(pair[1].height, true));
             let (from_ms, to_ms) = (self.audit.surely_before(sent_ms), self.audit.surely_after(seen_ms));
             let [ahead_ms, behind_ms] =
                 [1, -1].map(|sign| self.audit.wrong_by_ms(Some(trace.ledger), from_ms, to_ms, sign));
@@ -113,7 +112,7 @@ impl Judge<'_> {
         // A block's date may be that of its cut, which came after the seal before it.
         let mut sent_ms = 0;
         for block in trace.blocks.iter().filter(|_| !allowances.unrecorded_clocks) {
-            let seen_ms = progress.reached_ms(AsOf { height: block.height, sealed: true });
+            let seen_ms = progress.reached_ms(AsOf::new(block.height, true));
             let (from_ms, to_ms) = (self.audit.surely_before(sent_ms), self.audit.surely_after(seen_ms));
             let Mark { height, sealed_at_ms: date_ms, .. } = *block;
             for (way, sign, off_ms) in

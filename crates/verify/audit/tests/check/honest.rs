@@ -19,7 +19,7 @@ pub(crate) struct Cast {
 }
 
 pub(crate) fn balance(who: Who, amount: u64, height: u64, sealed: bool) -> Seen {
-    Seen::State(PAY, AsOf { height, sealed }, Fact::Balance { account: who.address(), amount })
+    Seen::State(PAY, AsOf::new(height, sealed), Fact::Balance { account: who.address(), amount })
 }
 
 pub(crate) fn held() -> Failure {
@@ -48,7 +48,7 @@ pub(crate) fn history() -> (Story, Cast) {
     story.place(seat, 6, None);
     story.see(6100, Seen::Status(seat, applied(seat, 6)));
     let owner = Fact::SeatOwner { event: OPERA, seat: 7, owner: Some(Cat.address()) };
-    story.see(6200, Seen::State(TICKETS, AsOf { height: 6, sealed: true }, owner));
+    story.see(6200, Seen::State(TICKETS, AsOf::new(6, true), owner));
 
     story.send(100, vec![pay(Ann, Bob, 1)], Answer::Refused(Refusal::Overloaded { retry_after_ms: 1 }));
     story.send(100, vec![pay(Ann, Bob, 1)], Answer::Unknown);

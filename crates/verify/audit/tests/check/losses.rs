@@ -28,11 +28,7 @@ fn recovery(listed: &[BundleId]) -> LedgerRecovery {
 }
 
 fn read_of_70(ledger: Name) -> Seen {
-    Seen::State(
-        ledger,
-        AsOf { height: 3, sealed: true },
-        Fact::Balance { account: Ann.address(), amount: 70 },
-    )
+    Seen::State(ledger, AsOf::new(3, true), Fact::Balance { account: Ann.address(), amount: 70 })
 }
 
 #[test]

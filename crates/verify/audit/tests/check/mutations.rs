@@ -75,7 +75,7 @@ fn halves_at_the_end_and_on_the_way() {
         (Reads, "had been seen before", |s, _| {
             s.see(2070, balance(Ann, 60, 2, true));
             let tickets = Fact::Tickets { event: GIG, owner: Ann.address(), count: 0 };
-            s.see(2080, Seen::State(TICKETS, AsOf { height: 2, sealed: false }, tickets));
+            s.see(2080, Seen::State(TICKETS, AsOf::new(2, false), tickets));
         }),
         (NeverHalf, "lacks it", |s, c| {
             s.see(2070, Seen::Block(Sighting::of_block(second_block(&mut s.chains()))));

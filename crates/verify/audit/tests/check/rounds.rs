@@ -29,7 +29,7 @@ fn cash(amount: u64) -> Seen {
 
 fn seat(seat: u32, is_sold: bool) -> Seen {
     let owner = is_sold.then(|| Ann.address());
-    Seen::State(TICKETS, AsOf { height: 2, sealed: false }, Fact::SeatOwner { event: OPERA, seat, owner })
+    Seen::State(TICKETS, AsOf::new(2, false), Fact::SeatOwner { event: OPERA, seat, owner })
 }
 
 #[track_caller]

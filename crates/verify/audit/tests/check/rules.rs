@@ -121,7 +121,7 @@ fn every_action_has_its_effect() {
         ),
     ];
     for (ledger, fact) in facts {
-        story.see(3200, Seen::State(ledger, AsOf { height: 3, sealed: true }, fact));
+        story.see(3200, Seen::State(ledger, AsOf::new(3, true), fact));
     }
     assert_clean(&story);
 }
@@ -134,11 +134,7 @@ fn with_room(bytes: u64) -> Story {
     story.applies(1, vec![step(PAY, SET_CAP, Issuer, Name::default(), opening_bytes + bytes)]);
     story.see(
         1200,
-        Seen::State(
-            PAY,
-            AsOf { height: 1, sealed: true },
-            Fact::Balance { account: Ann.address(), amount: 100 },
-        ),
+        Seen::State(PAY, AsOf::new(1, true), Fact::Balance { account: Ann.address(), amount: 100 }),
     );
     story
 }
