@@ -1530,9 +1530,13 @@ export interface OwnSection {
  */
 export interface NetworkInfo {
   /**
-   * Its description, which is all that is needed to check blocks and receipts.
+   * Its description. With `keyChanges`, that is all that is needed to check blocks and receipts.
    */
   network: Network
+  /**
+   * Present once the key of a group has changed.
+   */
+  keyChanges?: KeyChanges
   /**
    * The EIP-712 `domain` and `types`. The primary type is `Bundle`, or `Cancel`.
    */
@@ -1599,7 +1603,7 @@ export interface LedgerInfo {
    */
   kind: Name
   /**
-   * Checks its blocks and votes.
+   * Its first key, which checks its blocks and votes unless `keyChanges` names a later one.
    */
   key: PublicKey
   /**
@@ -1616,7 +1620,7 @@ export interface BuilderInfo {
    */
   name: Name
   /**
-   * Checks its certificates.
+   * Its first key, which checks its certificates unless `keyChanges` names a later one.
    */
   key: PublicKey
   /**
@@ -1628,6 +1632,68 @@ export interface BuilderInfo {
    * later this lies beyond the expiry of any bundle yet saved, so that no id changes its group.
    */
   fromExpiryS: number
+}
+/**
+ * For each group whose key has changed, the changes in order. Its first key stays in the network's list, as its id.
+ */
+export interface KeyChanges {
+  /**
+   * This interface was referenced by `KeyChanges`'s JSON-Schema definition
+   * via the `patternProperty` "^[a-z0-9._-]{0,23}$".
+   */
+  [k: string]: KeyChange[]
+}
+/**
+ * A group's change from one key to the next.
+ */
+export interface KeyChange {
+  /**
+   * The revision of the network that has announced it.
+   */
+  revision: number
+  /**
+   * The new key.
+   */
+  key: PublicKey
+  /**
+   * Whether the group has been told to sign with it.
+   */
+  isUsed: boolean
+  /**
+   * Once the key before it is retired, how far that one is still good.
+   */
+  oldKeyUpTo?: Reach | null
+}
+/**
+ * How far a group had come when it stopped signing with a key.
+ */
+export interface Reach {
+  /**
+   * The last block.
+   */
+  height: number
+  /**
+   * The number of each builder group's last link.
+   */
+  links: {
+    /**
+     * This interface was referenced by `undefined`'s JSON-Schema definition
+     * via the `patternProperty` "^[a-z0-9._-]{0,23}$".
+     */
+    [k: string]: number
+  }
+  /**
+   * The latest expiry of any bundle by then. A receipt for a later one is forged, whatever height it names.
+   */
+  expiryS: number
+  /**
+   * The generation of its log.
+   */
+  generation: number
+  /**
+   * The last entry of that generation.
+   */
+  index: number
 }
 /**
  * The network as one gateway sees it. It is for people to look at, and promises nothing.

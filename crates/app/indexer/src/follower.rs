@@ -157,9 +157,14 @@ pub(crate) async fn follow_network(shared: Arc<Shared>, events: Sender<Event>) {
         let served = shared.client.call(api::GetNetwork {}).await.map(|info| info.network);
         let network = shared.files.network()?;
         served.iter().chain([&network]).for_each(|it| shared.note_retention(it));
+        let lacks_keys = served.as_ref().is_ok_and(|it| !network.key_changes.extends(&it.key_changes));
         let unknown =
             served.into_iter().flat_map(|it| it.ledgers).find(|ledger| network.ledger(ledger.name).is_none());
         let _ = events.send(Event::Network(network));
+        anyhow::ensure!(
+            !lacks_keys,
+            "it lacks a change of keys that the gateways have: copy the operator's again"
+        );
         unknown.map_or(Ok(()), |ledger| {
             Err(anyhow!("it lacks {}, which the index leaves out so far", ledger.name))
         })

@@ -80,7 +80,7 @@ struct Chain {
 }
 
 impl Writer<'_> {
-    /// Returns when the indexer stops, or a chain or a ledger has been replaced.
+    /// Returns when the indexer stops, or a chain, a ledger or a key has been replaced.
     fn follow(mut self, events: &mpsc::Receiver<Event>) -> Result<()> {
         if let Some(replaced) = self.adopt_network()? {
             return self.go_back(replaced);
@@ -99,6 +99,10 @@ impl Writer<'_> {
                     }
                     Event::Outdated => bail!("a block has changed since it was read, so it is read again"),
                     Event::Network(network) if !self.is_kept_in(&network) => return Ok(()),
+                    // The followers hold the keys that they began with.
+                    Event::Network(network) if network.key_changes != self.network.key_changes => {
+                        return Ok(());
+                    }
                     Event::Network(network) => {
                         self.network = Arc::new(network);
                         self.follow_new_ledgers()?;

@@ -9,9 +9,8 @@ use std::io;
 use sb_host::Disk;
 use sb_protocol::format::{Format, MissingFormat};
 use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, PublicKey};
+use sb_replica::note;
 use serde::{Deserialize, Serialize};
-
-use crate::note;
 
 const FILE: &str = "format";
 

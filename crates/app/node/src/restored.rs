@@ -12,10 +12,11 @@ use std::path::Path;
 
 use sb_host::Disk;
 use sb_protocol::{Hash, NodeId, PublicKey};
+use sb_replica::note;
 use serde::{Deserialize, Serialize};
 
+use crate::SetupError;
 use crate::files::{self, InFile};
-use crate::{SetupError, note};
 
 /// In a node's folder, the data that a restore has laid out.
 pub(crate) const LAID_OUT: &str = "restored";

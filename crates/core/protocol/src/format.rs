@@ -62,6 +62,8 @@ pub mod since {
     pub const LOGGED_UNPROTECTED_MARKS: u16 = 11;
     /// A saved single never runs once a cut has heard from outside that it has expired.
     pub const TOO_LATE_SINGLES: u16 = 11;
+    /// Keys can change.
+    pub const KEY_CHANGES: u16 = 11;
     /// A network file can set `round_ms`, which splits each slot's link into rounds.
     pub const ROUNDS: u16 = 11;
     /// A ticketing ledger takes `sell-ticket` steps.

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, Tree, root, wire};
+use crate::{
+    Base, BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Place, Proof, Tree, root, wire,
+};
 
 /// Names a link, and the block of one ledger that it was offered to. A group that has been restored from
 /// old disks can repeat a number or a height, so all of it must match.
@@ -133,7 +135,8 @@ impl Vote {
     /// Whether `voter` signed these shares for `link`.
     pub fn is_signed_by(&self, network: &Network, voter: Name, link: LinkAt) -> bool {
         let digest = link.vote_digest(network.name, voter, &root(self.shares.iter().map(Share::leaf)));
-        network.ledger(voter).is_some() && network.has_signed(voter, &digest, &self.signature)
+        network.ledger(voter).is_some()
+            && network.has_signed(voter, Place::link(&link), &digest, &self.signature)
     }
 
     /// The tree over its shares, which serves all its peers.
@@ -229,8 +232,12 @@ impl Certificate {
     /// The ledger must still see that each committed part has all its votes: [`Self::has_vote`].
     pub fn verify(&self, network: &Network) -> Option<Hash> {
         let digest = self.digest(network.name);
-        let genuine = network.has_signed(network.builder(self.link.group)?.name, &digest, &self.signature)
-            && self.votes.len() <= network.ledgers.len()
+        let genuine = network.has_signed(
+            network.builder(self.link.group)?.name,
+            Place::link(&self.link),
+            &digest,
+            &self.signature,
+        ) && self.votes.len() <= network.ledgers.len()
             && self.votes.iter().all(|vote| self.is_genuine(vote, network));
         genuine.then_some(digest)
     }
@@ -248,7 +255,12 @@ impl Certificate {
         let share = Share { peer: self.ledger, accepted: root(ids?) };
         let link = LinkAt { height: vote.height, ..self.link };
         let digest = link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
-        Some(network.has_signed(network.ledger(vote.voter)?.name, &digest, &vote.signature))
+        Some(network.has_signed(
+            network.ledger(vote.voter)?.name,
+            Place::link(&link),
+            &digest,
+            &vote.signature,
+        ))
     }
 
     /// A bundle that this certificate commits and `other` voids, or the other way round, if both are genuine

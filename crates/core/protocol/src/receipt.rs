@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleId, Certificate, Decision, GroupSignature, Hash, LinkAt, Name, Network, Proof,
+    Bundle, BundleId, Certificate, Decision, GroupSignature, Hash, LinkAt, Name, Network, Place, Proof,
     SignedHeader, Tree, root,
 };
 
@@ -103,7 +103,11 @@ impl CommitProof {
         let digest =
             self.link.decision_digest(network.name, ledger, &self.proof.root_with(&id.0)?, &self.void);
         let group = network.builder(self.link.group)?.name;
-        Some(network.home(id) == Some(group) && network.has_signed(group, &digest, &self.signature))
+        let keyring = network.keyring(group)?.for_receipt_of(id);
+        Some(
+            network.home(id) == Some(group)
+                && keyring.has_signed(Place::link(&self.link), &digest, &self.signature),
+        )
     }
 }
 
@@ -120,9 +124,10 @@ impl PartProof {
             None => header.own,
             Some(link) => header.link_of(link.group).filter(|(sealed, _)| sealed.is_same_link(&link))?.1,
         };
+        let keyring = network.keyring(network.ledger(ledger)?.name)?.for_receipt_of(id);
         Some(
             (header.network, header.ledger, header.hash()) == (network.name, ledger, *hash)
-                && network.has_signed(network.ledger(ledger)?.name, hash, signature)
+                && keyring.has_signed(Place::Block(header.height), hash, signature)
                 && self.proof.root_with(&id.0)? == section,
         )
     }

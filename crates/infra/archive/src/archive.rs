@@ -6,12 +6,13 @@ use std::{
     sync::Arc,
 };
 
-use sb_group::{Configuration, HistoryMessage, Message, SealCheck, WitnessMessage};
+use sb_group::{Configuration, HistoryMessage, Message, SealCheck, SignedMark, WitnessMessage};
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
-use sb_protocol::{ArchiveSets, Keyring, Name, NodeId, format::since, wire};
+use sb_protocol::{ArchiveSets, KeyChanges, Name, NodeId, format::since, wire};
 use sb_replica::{
     Heard,
     archive::{FromArchive, ToArchive},
+    note,
 };
 
 use crate::{
@@ -39,6 +40,9 @@ const LEAST_PAUSE_MS: u64 = 2_000;
 const SLOW_FSYNC_MS: u64 = 1_000;
 /// Bounds the work of decoding one message. See [`wire::decode_within`].
 const MAX_PIECES: usize = 16 << 20;
+/// The note of the last network file that has changed a key. The host's file may be older than one that a peer has told,
+/// and by that file all that the new key has signed would be dropped as forged.
+const KEYS_NOTE: &str = "keys";
 
 /// The archive role.
 pub struct Archive {
@@ -51,6 +55,8 @@ pub struct Archive {
     /// What the disk holds of any others. It stays, since the file may be old.
     unlisted: BTreeMap<Name, Kept>,
     has_new_file: bool,
+    /// Those of [`KEYS_NOTE`].
+    noted_keys: KeyChanges,
     /// The groups that have had an input in this turn.
     stirred: BTreeSet<Name>,
     /// The groups whose logs have had a mark of a ledger. As a rule those are the few builder groups.
@@ -77,6 +83,7 @@ impl Archive {
             return Err(Fatal::Mismatch(format!("the network file does not list {id} as an archive")));
         }
         let Opened { groups: unlisted, segments } = disk::open(&*disk, &owner, sizes.span_bytes)?;
+        let noted = note::read::<Configuration>(&*disk, KEYS_NOTE)?.filter(|it| (seal_check.0)(it));
         let journal = Journal::new(disk.clone(), owner, sizes, segments);
         let (file, peers) = (Arc::new(file), Peers::new(id.number, host.random()));
         let mut archive = Self {
@@ -97,6 +104,7 @@ impl Archive {
             groups: BTreeMap::new(),
             unlisted,
             has_new_file: true,
+            noted_keys: noted.as_ref().map(|it| it.network.key_changes.clone()).unwrap_or_default(),
             stirred: BTreeSet::new(),
             hearers_of_ledgers: BTreeSet::new(),
             other_sets: OtherSets::default(),
@@ -109,6 +117,9 @@ impl Archive {
             kept_bytes: 0,
             is_measuring: false,
         };
+        if let Some(noted) = noted.filter(|it| it.network.revision > archive.revision()) {
+            archive.configure(noted);
+        }
         archive.witnessing.began_ms = archive.clocks_ms[0];
         archive.begin_turn(host);
         Ok(archive)
@@ -258,10 +269,12 @@ impl Archive {
             .extract_if(.., |name, group| keyrings.get(name).is_none_or(|it| it.id() != group.keyring.id()));
         self.unlisted.extend(gone.map(|(name, group)| (name, group.kept)));
         for (name, keyring) in keyrings {
-            self.groups.entry(name).and_modify(|group| group.keyring = keyring).or_insert_with(|| {
-                let kept = self.unlisted.remove(&name).unwrap_or_default();
-                Group::new(&mut Context::new(host, &mut self.shared, name), keyring, kept)
-            });
+            self.groups.entry(name).and_modify(|group| group.keyring = keyring.clone()).or_insert_with(
+                || {
+                    let kept = self.unlisted.remove(&name).unwrap_or_default();
+                    Group::new(&mut Context::new(host, &mut self.shared, name), keyring, kept)
+                },
+            );
             self.note_hearer(name);
         }
         self.tick_at_ms = 0;
@@ -312,7 +325,8 @@ impl Archive {
             }
             Ok(Message::WitnessMessage(WitnessMessage::Ask { .. })) => {
                 if let Some(heard) = self.heard_of(from.group) {
-                    Message::WitnessMessage(WitnessMessage::Show(heard.into())).send(host, from);
+                    let signed = SignedMark::of_heard(heard, &self.shared.file.network);
+                    Message::WitnessMessage(WitnessMessage::Show(signed)).send(host, from);
                 }
             }
             _ => {}
@@ -370,11 +384,9 @@ impl Archive {
         };
         let mut logs = self.other_sets.logs(&self.sets, set);
         logs.extend(summaries(&self.groups));
-        let is_forged = |Heard { group, mark, signature }: &Heard| {
-            logs.get(group).is_none_or(|log| log.forged.contains(&mark.lead))
-                || network
-                    .verify(*group, Keyring::FIRST_KEY, &mark.digest(network.name, *group), signature)
-                    .is_forged()
+        let is_forged = |heard: &Heard| {
+            logs.get(&heard.group).is_none_or(|log| log.forged.contains(&heard.mark.lead))
+                || network.members(heard.group).is_some() && !heard.is_signed(&network)
         };
         for group in self.groups.values_mut() {
             group.kept.heard.drop_forged(|name| logs.get(&name).map_or(0, |log| log.span.last), is_forged);
@@ -451,6 +463,10 @@ impl Process for Archive {
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.begin_turn(host);
+        if self.noted_keys != self.shared.file.network.key_changes {
+            note::write(&*self.shared.disk, KEYS_NOTE, &self.shared.file)?;
+            self.noted_keys = self.shared.file.network.key_changes.clone();
+        }
         let now_ms = host.uptime_ms();
         if now_ms >= self.tick_at_ms {
             self.tick_at_ms = now_ms + TICK_MS;

@@ -67,6 +67,7 @@ mod machine;
 mod membership;
 mod message;
 mod migrate;
+pub mod note;
 mod pace;
 mod peer;
 pub mod probe;

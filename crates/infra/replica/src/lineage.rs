@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use sb_protocol::{GroupSignature, Hash, Hasher, Name};
+use sb_protocol::{GroupSignature, Hash, Hasher, Name, Network, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -69,6 +69,11 @@ impl Mark {
         hasher.number(lead).finish()
     }
 
+    /// Where its signature belongs.
+    pub fn place(&self) -> Place {
+        Place::Log { generation: self.generation(), index: self.progress.position.index }
+    }
+
     /// The generation that made it. Each has terms of its own.
     pub fn generation(&self) -> u64 {
         self.progress.position.term / crate::archival::Generation::first_term(1)
@@ -84,6 +89,14 @@ pub struct Heard {
     pub mark: Mark,
     /// Its signature of [`Mark::digest`]. The hearer need not have checked it.
     pub signature: GroupSignature,
+}
+
+impl Heard {
+    /// Whether its group has signed it, as far as `network` can tell.
+    pub fn is_signed(&self, network: &Network) -> bool {
+        let digest = self.mark.digest(network.name, self.group);
+        network.has_signed(self.group, self.mark.place(), &digest, &self.signature)
+    }
 }
 
 /// Each lead's random number and last entry, oldest first.

@@ -181,6 +181,7 @@ impl World {
             ledgers: [(ledger, own_kind), (CASH, kind::PAYMENTS)].map(info).into(),
             builders: GROUPS.map(builder).into(),
             gateways: vec![0],
+            key_changes: Default::default(),
         });
         let genesis = Genesis {
             issuer: ISSUER,

@@ -82,6 +82,7 @@ fn setting() -> Setting {
         ledgers: (0..12).map(ledger).collect(),
         builders: vec![BuilderInfo { name: BUILDER, key: key().public(), members: vec![], from_expiry_s: 0 }],
         gateways: vec![],
+        key_changes: Default::default(),
     };
     let address = |number| Address(*Hasher::new("scale").number(number).finish().0.first_chunk().unwrap());
     let genesis = Genesis {

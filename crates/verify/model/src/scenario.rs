@@ -190,6 +190,7 @@ impl Scenario {
             ledgers: kinds.map(ledger).into(),
             builders: BUILDERS.map(builder).into(),
             gateways: Vec::new(),
+            key_changes: Default::default(),
         };
         Self {
             network,

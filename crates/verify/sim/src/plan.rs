@@ -517,6 +517,7 @@ fn draw_network(dice: &mut Dice) -> Network {
         ledgers: kinds.into_iter().map(|(kind, number)| ledger_info(kind, number, members())).collect(),
         builders: (0..builders).map(|number| builder_info(number, members(), 0)).collect(),
         gateways: (0..gateways).collect(),
+        key_changes: Default::default(),
     }
 }
 

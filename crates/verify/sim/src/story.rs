@@ -73,6 +73,7 @@ impl Story {
             ledgers: ledgers.iter().map(|&(kind, number)| ledger_info(kind, number, vec![0, 1, 2])).collect(),
             builders: vec![Self::builder(0, 0)],
             gateways: vec![0, 1],
+            key_changes: Default::default(),
         }
     }
 

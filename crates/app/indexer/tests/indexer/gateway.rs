@@ -80,6 +80,7 @@ impl Gateway {
             ledgers: Vec::new(),
             builders: vec![builder],
             gateways: vec![0],
+            key_changes: Default::default(),
         };
         let mut chains = Chains {
             network,

@@ -226,6 +226,7 @@ impl Shape {
             ledgers: self.ledger_kinds()?.into_iter().map(ledger).collect::<Result<_>>()?,
             builders: (0..self.builder_groups).map(builder).collect::<Result<_>>()?,
             gateways: (0..self.gateways).collect(),
+            key_changes: Default::default(),
         })
     }
 }

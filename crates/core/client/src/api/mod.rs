@@ -2,6 +2,7 @@
 
 mod bounded;
 mod error;
+mod keys_beside;
 mod methods;
 mod openrpc;
 mod reference;

@@ -162,6 +162,8 @@ impl Head {
 #[serde(rename_all = "camelCase")]
 pub struct NetworkInfo {
     /// Its description, which is all that is needed to check blocks and receipts.
+    #[serde(flatten, with = "super::keys_beside")]
+    #[schemars(with = "super::keys_beside::Published")]
     pub network: Network,
     /// The EIP-712 `domain` and `types`. The primary type is `Bundle`, or `Cancel`.
     pub typed_data: serde_json::Value,

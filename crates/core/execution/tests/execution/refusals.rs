@@ -29,6 +29,7 @@ fn check(step: Step) -> Result<(), Refusal> {
         ledgers: kinds.map(ledger).into(),
         builders: Vec::new(),
         gateways: Vec::new(),
+        key_changes: Default::default(),
     };
     Rulebook::standard().check(&network, &bundle(&[pay(ALICE, SHOP, 1), step]))
 }

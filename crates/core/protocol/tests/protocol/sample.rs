@@ -45,6 +45,7 @@ pub(crate) fn network() -> Network {
             from_expiry_s: 0,
         }],
         gateways: vec![0],
+        key_changes: Default::default(),
     }
 }
 

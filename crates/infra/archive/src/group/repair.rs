@@ -100,7 +100,8 @@ impl Group {
 
     /// A frame does not show which history it is of, so a repair may have brought one of another.
     pub(super) fn check_signatures(&self, context: &mut Context) {
-        let (keyring, files) = (self.keyring, Vec::from_iter(self.kept.checkpoints.iter().map(|it| it.file)));
+        let (keyring, files) =
+            (self.keyring.clone(), Vec::from_iter(self.kept.checkpoints.iter().map(|it| it.file)));
         context.spawn(Lane::Store, move |disk| {
             let mut falsified = Vec::new();
             for file in files {

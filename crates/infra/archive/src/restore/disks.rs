@@ -26,7 +26,7 @@ pub struct Disks<'a> {
     pub network: &'a Network,
     /// With theirs.
     pub archives: &'a ArchiveSets,
-    /// Each group's.
+    /// The one that each group is to sign with.
     pub keys: &'a BTreeMap<Name, GroupKey>,
     /// Each replica's and each archive's.
     pub disks: &'a BTreeMap<NodeId, Arc<dyn Disk>>,
@@ -62,7 +62,7 @@ impl Disks<'_> {
         let is_first = self.members(id.group).first() == Some(&id.number);
         let (checkpoint, disk) = (kept.log.checkpoint(), &*self.disks[&id]);
         if is_first
-            && !(checkpoint.is_signed(&kept.log.keyring(), disk).map_err(io::Error::other)?
+            && !(checkpoint.is_signed(kept.log.keyring(), disk).map_err(io::Error::other)?
                 && checkpoint.manifest.is_borne_out_by(disk)?)
         {
             return Err(Fatal::Mismatch(format!(

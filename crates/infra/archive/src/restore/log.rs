@@ -27,8 +27,8 @@ impl GroupLog {
     }
 
     /// The group's.
-    pub fn keyring(&self) -> Keyring {
-        self.keyring
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// Where it begins.

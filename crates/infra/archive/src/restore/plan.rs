@@ -101,11 +101,10 @@ fn heard_in(log: &GroupLog) -> impl Iterator<Item = (u64, &sb_replica::Heard)> {
 }
 
 fn span(log: &GroupLog, own: &History, histories: &BTreeMap<Name, History>, network: &Network) -> LogSpan {
-    let heard = heard_in(log).filter_map(|(at, &sb_replica::Heard { group, mark, signature })| {
+    let heard = heard_in(log).filter_map(|(at, heard @ &sb_replica::Heard { group, mark, .. })| {
         let needed = histories.get(&group).and_then(|history| history.needed_for(&mark, own));
         // No length of a log is enough for a mark that it lacks, unless its group never made that mark.
-        let is_signed = || network.has_signed(group, &mark.digest(network.name, group), &signature);
-        let index = needed.or_else(|| is_signed().then_some(u64::MAX))?;
+        let index = needed.or_else(|| heard.is_signed(network).then_some(u64::MAX))?;
         Some(Heard { at, group, index })
     });
     LogSpan {
@@ -142,8 +141,8 @@ impl<'a, S: Source> Survivors<'a, S> {
                 lost_groups.extend(Some(group).filter(|it| !known.founding.contains(it)));
                 continue;
             }
-            check_same_restore(group, keyring, &candidates)?;
-            let (log, shortfall) = longest_log(group, keyring, &candidates)?;
+            check_same_restore(group, &keyring, &candidates)?;
+            let (log, shortfall) = longest_log(group, &keyring, &candidates)?;
             damage.extend(shortfall);
             logs.insert(group, log);
             holders.insert(group, candidates);
@@ -178,7 +177,7 @@ fn check_added_later(
 /// Refuses logs that a restore has parted. Neither length nor generation says which of them was given up.
 fn check_same_restore<S: Source>(
     group: Name,
-    keyring: Keyring,
+    keyring: &Keyring,
     holders: &[(&S, &Listing)],
 ) -> Result<(), Unrestorable> {
     if holders.len() < 2 {
@@ -198,15 +197,15 @@ fn check_same_restore<S: Source>(
 /// The log that reaches furthest, from the oldest checkpoint that leads there, and any damage that ends it.
 fn longest_log<S: Source>(
     group: Name,
-    keyring: Keyring,
+    keyring: &Keyring,
     holders: &[(&S, &Listing)],
 ) -> Result<(GroupLog, Option<Unrestorable>), Unrestorable> {
     let mut best: Result<(GroupLog, _), _> = Err(Unrestorable::NoLog(group));
     for &(source, listing) in holders {
         for &index in &listing.checkpoints {
             match source
-                .checkpoint(group, &keyring, index)
-                .map(|checkpoint| GroupLog::new(group, keyring, checkpoint))
+                .checkpoint(group, keyring, index)
+                .map(|checkpoint| GroupLog::new(group, keyring.clone(), checkpoint))
             {
                 Ok(mut log) => {
                     let shortfall = log.read_all(source, &listing.holding).err();
@@ -246,7 +245,7 @@ impl Kept {
         offers.sort_by_key(|&(index, _)| index);
         let mut failure = Unrestorable::NoCut { group, index: self.index };
         while let Some((index, source)) = offers.pop() {
-            let intact = source.checkpoint(group, &self.log.keyring(), index).and_then(|checkpoint| {
+            let intact = source.checkpoint(group, self.log.keyring(), index).and_then(|checkpoint| {
                 fetch::ranges(&checkpoint.manifest)
                     .try_for_each(|range| source.frames(group, range).map(drop))?;
                 Ok(checkpoint)

@@ -44,6 +44,7 @@ pub(crate) fn file(revision: u64, sets: Vec<ArchiveSet>) -> Configuration {
         ledgers: [CASH, FEES].map(ledger).into(),
         builders: Vec::new(),
         gateways: Vec::new(),
+        key_changes: Default::default(),
     };
     Configuration::with_archives(network.into(), ArchiveSets(sets))
 }

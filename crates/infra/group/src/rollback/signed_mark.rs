@@ -18,7 +18,7 @@ pub struct SignedMark {
     /// The ledger's generation, if the archives may lack what it marks. Only gateways are told such marks, and only
     /// such marks can be given up by a recovery.
     pub(crate) unprotected_in: Option<u64>,
-    /// Names the key that has signed it, as in [`Keyring::verify`].
+    /// A revision of the network file that has the key which signed it, as in [`Keyring::verify`].
     pub(crate) key_revision: u64,
 }
 
@@ -58,13 +58,12 @@ impl From<Encoded> for SignedMark {
     }
 }
 
-impl From<Heard> for SignedMark {
-    fn from(Heard { mark, signature, .. }: Heard) -> Self {
-        Self { mark, signature, unprotected_in: None, key_revision: Keyring::FIRST_KEY }
-    }
-}
-
 impl SignedMark {
+    /// A mark from a log, which does not say what key has signed it. That is one of those in `network`.
+    pub fn of_heard(Heard { group, mark, signature }: Heard, network: &Network) -> Self {
+        Self { mark, signature, unprotected_in: None, key_revision: last_key_revision(network, group) }
+    }
+
     /// Signs a mark of `group` with its `key`.
     pub fn new(key: &GroupKey, network: &Network, group: Name, mark: Mark) -> Self {
         Signer { key, network, group }.sign(mark, None)
@@ -107,7 +106,9 @@ impl SignedMark {
     /// Whether `group` has signed it, as far as `network` can tell.
     pub fn verify(&self, network: &Network, group: Name) -> Authenticity {
         let digest = digest(network, group, self.mark, self.unprotected_in);
-        network.verify(group, self.key_revision, &digest, &self.signature)
+        let judge =
+            |keyring: Keyring| keyring.verify(self.key_revision, self.mark.place(), &digest, &self.signature);
+        network.keyring(group).map_or(Authenticity::UnknownKey, judge)
     }
 
     /// Whether it may be acted on.
@@ -151,7 +152,12 @@ impl Signer<'_> {
     /// Signs `mark`, as archived or as unprotected in a generation.
     pub fn sign(self, mark: Mark, unprotected_in: Option<u64>) -> SignedMark {
         let signature = self.key.sign(&digest(self.network, self.group, mark, unprotected_in));
-        SignedMark { mark, signature, unprotected_in, key_revision: Keyring::FIRST_KEY }
+        SignedMark {
+            mark,
+            signature,
+            unprotected_in,
+            key_revision: last_key_revision(self.network, self.group),
+        }
     }
 }
 
@@ -237,6 +243,10 @@ impl Tellable {
     pub(crate) fn is_unprotected(self) -> bool {
         self.to_gateways > self.to_groups
     }
+}
+
+fn last_key_revision(network: &Network, group: Name) -> u64 {
+    network.keyring(group).map_or(Keyring::FIRST_KEY, |it| it.last_key_revision())
 }
 
 fn digest(network: &Network, group: Name, mark: Mark, unprotected_in: Option<u64>) -> Hash {

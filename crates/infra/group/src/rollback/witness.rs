@@ -43,7 +43,7 @@ impl Witness {
     ) -> Self {
         let mut witness = replica.machine().map(|(it, _)| it.witness.clone()).unwrap_or_default();
         for heard @ Heard { group, mark, .. } in groups.into_iter().filter_map(|it| replica.heard_of(it)) {
-            let heard = SignedMark::from(heard);
+            let heard = SignedMark::of_heard(heard, network);
             if witness.all(group).all(|it| it.mark.progress < mark.progress)
                 && heard.may_be_signed_by(network, group)
             {

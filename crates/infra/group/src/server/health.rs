@@ -31,6 +31,8 @@ pub struct ServerStatus {
     pub replica: ReplicaStatus,
     /// That of its group, as far as this replica has applied the log.
     pub pulse: Pulse,
+    /// Which keys it has, and how far it has signed.
+    pub keys: crate::KeyStatus,
     /// Its figures.
     pub gauges: Vec<Gauge>,
     /// What is amiss with the group, in words.

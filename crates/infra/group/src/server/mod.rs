@@ -6,6 +6,7 @@ mod connections;
 mod cross_checks;
 pub(crate) mod health;
 mod jobs;
+pub(crate) mod keys;
 mod lead;
 pub(crate) mod member_hint;
 mod polls;
@@ -47,6 +48,8 @@ use crate::{
 /// A ledger's saved singles gather for up to this long on their way to the archives. That delays their
 /// acknowledgements, and no outcome. It is shorter than a beat, so what comes on the beat leaves at once.
 const LEDGER_SHIPPING_PERIOD_MS: u64 = 16;
+/// The time between the empty turns of a replica that lacks its group's key.
+const STANDING_STILL_MS: u64 = 100;
 
 /// What a [`Server`] needs to start, whatever its role.
 pub struct ServerConfig {
@@ -56,14 +59,16 @@ pub struct ServerConfig {
     pub file: Configuration,
     /// Which revisions in its log are the operator's.
     pub seal_check: SealCheck,
-    /// The group's key.
+    /// The group's first key. [`Server::hold_key`] takes any later ones.
     pub key: GroupKey,
 }
 
 /// One replica of a group whose leader is an `L`.
 pub struct Server<L: Leader> {
     group: Name,
+    /// The one in use, by the newest revision.
     key: GroupKey,
+    secrets: keys::Secrets,
     /// The node's own file, or the log's if that is newer. It says whom to talk to, which must work
     /// with no leader. Nothing is decided by it.
     newest: Arc<Configuration>,
@@ -113,9 +118,9 @@ impl<L: Leader> Server<L> {
         let mut replica = Replica::new(config, disk, Arc::new((setup, seal_check)), host)?;
         replica.promote_only(&[]);
         let archive_sets = file.archives();
-        archive_sets.serving(group).into_iter().for_each(|set| replica.set_archives(set, &key));
-        Ok(Self {
+        let mut server = Self {
             group,
+            secrets: keys::Secrets::of(&key),
             key,
             distances: Distances::new(file.network.clone()),
             connections: Default::default(),
@@ -142,7 +147,9 @@ impl<L: Leader> Server<L> {
             fence_at_ms: 0,
             time: Default::default(),
             hints: Default::default(),
-        })
+        };
+        server.follow_newest_key();
+        Ok(server)
     }
 
     /// The group's state as far as this replica has applied the log, once it is loaded.
@@ -199,6 +206,10 @@ impl<L: Leader> Server<L> {
         loop {
             self.with_rollback(host, Rollback::follow_archives);
             self.follow_configuration(host);
+            self.follow_logged_key();
+            if self.stands_still() {
+                return Ok(false);
+            }
             self.replica.set_logged_time(self.replica.machine().map_or(0, |(machine, _)| machine.time_ms));
             let Some(event) = self.replica.poll(host)? else { break };
             any = true;
@@ -323,6 +334,9 @@ impl<L: Leader> Server<L> {
 
 impl<L: Leader> Process for Server<L> {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        if self.stands_still() {
+            return;
+        }
         self.replica.renew_lead_after_sleep(host);
         match channel {
             Channel::Replication => {
@@ -371,6 +385,9 @@ impl<L: Leader> Process for Server<L> {
     }
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        if self.stands_still() {
+            return Ok(host.uptime_ms() + STANDING_STILL_MS);
+        }
         self.replica.renew_lead_after_sleep(host);
         self.replica.wait_for_archives(L::waits_for_archives(&self.settings));
         // A checkpoint may have brought a new machine.
@@ -380,6 +397,9 @@ impl<L: Leader> Process for Server<L> {
         self.return_lead(host);
         self.review_outside_time(host);
         self.drain(host)?;
+        if self.stands_still() {
+            return Ok(host.uptime_ms());
+        }
         self.follow_distances(host);
         self.advance_recovery(host);
         self.ask_for_newer(host);
@@ -394,6 +414,9 @@ impl<L: Leader> Process for Server<L> {
                 lead.advance(cx).min(cx.resources.cross_checks.due_ms())
             });
             if !self.drain(host)? {
+                if self.stands_still() {
+                    return Ok(host.uptime_ms());
+                }
                 self.with_rollback(host, Rollback::advance);
                 self.tell_time(host);
                 if self.lead.as_ref().is_some_and(|(_, resources)| resources.responder.holds_urgent()) {

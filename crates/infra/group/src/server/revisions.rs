@@ -41,10 +41,8 @@ impl<L: Leader> Server<L> {
         self.review_recovery(&newest);
         self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
         self.archive_sets = newest.archives();
-        if let Some(set) = self.archive_sets.serving(self.group) {
-            self.replica.set_archives(set, &self.key);
-        }
         self.newest = newest;
+        self.follow_newest_key();
         self.hints.forget();
     }
 
@@ -62,7 +60,7 @@ impl<L: Leader> Server<L> {
                 self.adopt(logged);
             }
         }
-        if !self.replica.is_leading() {
+        if !self.replica.is_leading() || self.stands_still() {
             return;
         }
         let revision = self.newest.network.revision;

@@ -58,7 +58,12 @@ impl<L: Leader> Server<L> {
             .or(replica.waiting_for);
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.time.log_ahead_ms);
-        ServerStatus { replica, pulse, gauges, troubles, recovery: self.recovery_status() }
+        if self.stands_still() {
+            replica.waiting_for = Some("its group's new key: run `superbuilder admin finish`".into());
+            replica.leading = false;
+        }
+        let keys = self.key_status(replica.commit_index);
+        ServerStatus { replica, keys, pulse, gauges, troubles, recovery: self.recovery_status() }
     }
 
     /// How the group is doing, as far as this replica has applied the log.

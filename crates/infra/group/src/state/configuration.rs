@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sb_protocol::format::{Format, since};
-use sb_protocol::{ArchiveSets, HistorySettings, Network, sabotage::Bug};
+use sb_protocol::{ArchiveSets, HistorySettings, KeyChanges, Network, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded")]
 pub struct Configuration {
     /// What the group decides by.
     pub network: Arc<Network>,
@@ -19,6 +20,20 @@ pub struct Configuration {
     pub has_announcement: bool,
     /// The whole file, as JSON. A replica that missed it needs the addresses and the archives in it.
     pub file: Bytes,
+}
+
+/// The binary form of a network lacks its key changes, so those are read from the file.
+#[derive(Deserialize)]
+struct Encoded(Network, bool, Bytes);
+
+impl From<Encoded> for Configuration {
+    fn from(Encoded(mut network, has_announcement, file): Encoded) -> Self {
+        // A file that cannot be read has yet to fail its seal.
+        if let Ok(ArchivesInFile { network: Some(keys), .. }) = serde_json::from_slice(&file) {
+            network.key_changes = keys.key_changes;
+        }
+        Self { network: Arc::new(network), has_announcement, file }
+    }
 }
 
 /// The part of a network file that the roles read. The rest is the host's.
@@ -33,7 +48,16 @@ struct ArchivesInFile {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     restored: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    network: Option<KeysInFile>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     round_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct KeysInFile {
+    #[serde(default)]
+    key_changes: KeyChanges,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +68,9 @@ struct Numbered {
 impl Configuration {
     /// For a host that needs no addresses.
     pub fn with_archives(network: Arc<Network>, archives: ArchiveSets) -> Self {
-        let file = serde_json::to_vec(&ArchivesInFile { archives, ..Default::default() })
+        let changes = Some(&network.key_changes).filter(|it| !it.is_empty());
+        let keys = changes.map(|it| KeysInFile { key_changes: it.clone() });
+        let file = serde_json::to_vec(&ArchivesInFile { archives, network: keys, ..Default::default() })
             .expect("its keys are strings")
             .into();
         Self { network, has_announcement: false, file }

@@ -10,7 +10,8 @@ use std::{
 use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::Format;
 use sb_protocol::{
-    BundleId, CheckedBundle, Failure, HistorySettings, Name, Network, Reason, SignatureCode, Status, wire,
+    BundleId, CheckedBundle, Failure, GroupKey, HistorySettings, Name, Network, PublicKey, Reach, Reason,
+    SignatureCode, Status, wire,
 };
 use sb_replica::{EncodeHead, Machine, archive::Incarnations};
 use sb_store::{Needed, Store, StoreError};
@@ -49,6 +50,12 @@ pub trait RoleState: Sized + Send + 'static {
 
     /// Learns the format that a revision names, before any command or checkpoint in that format.
     fn set_format(&mut self, _format: u16) {}
+
+    /// Signs with `key` from now on, in place of the first, which its setup has.
+    fn use_key(&mut self, key: GroupKey);
+
+    /// The last block and the last links that it may have signed for so far. A key that is retired stays good up to those.
+    fn reach(&self) -> Reach;
 
     /// A copy of all its state that is not in the store. Bundles are shared with it, and not copied.
     fn head(&self) -> impl Serialize + Send + 'static;
@@ -269,6 +276,8 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
     /// Not part of the state: the code with which this replica checks singles again. No result depends on it.
     pub(crate) signature_code: Cell<SignatureCode>,
+    /// Not part of the state: the last key that the role has been told to [use](RoleState::use_key).
+    pub(crate) later_key: Option<PublicKey>,
 }
 
 /// A leader has the bundles of its own entry already, and need not decode them again.
@@ -317,6 +326,7 @@ impl<C: RoleState> GroupMachine<C> {
             trusted_archives,
             proposed: RefCell::default(),
             signature_code: Cell::default(),
+            later_key: None,
         })
     }
 

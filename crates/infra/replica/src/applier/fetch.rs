@@ -186,7 +186,7 @@ impl<M: Machine> Applier<M> {
         fetch.stuck_since_ms = fetch.stuck_since_ms.or(Some(now_ms)).filter(|_| is_stuck);
         let has_given_up = fetch.stuck_since_ms.is_some_and(|since_ms| now_ms >= since_ms + GIVE_UP_MS);
         if is_done {
-            self.install(host, consensus.archives().map(|archives| archives.keyring));
+            self.install(host, consensus.archives().map(|archives| archives.keyring.clone()));
         } else if is_stuck && now_ms >= fetch.ask_at_ms {
             fetch.ask_at_ms = now_ms + ASK_EVERY_MS;
             if !(has_given_up && self.fall_back(host, consensus)) {

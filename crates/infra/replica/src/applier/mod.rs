@@ -363,6 +363,11 @@ impl<M: Machine> Applier<M> {
         Some((&running.machine, &running.store))
     }
 
+    pub(crate) fn machine_mut(&mut self) -> Option<&mut M> {
+        let State::Running(running) = &mut self.state else { return None };
+        Some(&mut running.machine)
+    }
+
     /// What the machine has applied.
     pub(crate) fn applied(&self) -> Option<&SnapshotMeta> {
         let State::Running(running) = &self.state else { return None };

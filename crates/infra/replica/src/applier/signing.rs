@@ -48,8 +48,9 @@ impl Checkpoint {
 
     /// The same, but for its head too.
     pub fn has_signed_streams(&self, keyring: &Keyring) -> bool {
-        self.signature
-            .is_some_and(|it| keyring.has_signed(&self.digest(it.live_state, it.head), &it.signature))
+        self.signature.is_some_and(|it| {
+            keyring.has_signed(self.end().place(), &self.digest(it.live_state, it.head), &it.signature)
+        })
     }
 
     /// The same, without reading the `known` ranges. If it is signed, this gives what the next check may know.

@@ -1,6 +1,6 @@
 //! The running hash of a log, and what a group signs for its archives.
 
-use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Keyring, wire};
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Keyring, Place, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Entry, Payload, Position};
@@ -27,6 +27,10 @@ impl End {
     /// Greater for a log of a later generation, and then for a longer one.
     pub fn rank(&self) -> (u64, u64) {
         (self.generation, self.index())
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        Place::Log { generation: self.generation, index: self.index() }
     }
 
     /// Whether the log has named its archives by here.
@@ -91,7 +95,7 @@ impl SignedEnd {
 
     /// Whether the group with this key signed it. This takes about 50 µs, so skip it for an end that is known.
     pub fn is_signed(&self, keyring: &Keyring) -> bool {
-        keyring.has_signed(&self.end.digest(), &self.signature)
+        keyring.has_signed(self.end.place(), &self.end.digest(), &self.signature)
     }
 }
 
@@ -115,7 +119,12 @@ impl SignedFence {
 
     /// Whether the group with this key signed it.
     pub fn is_signed(&self, keyring: &Keyring) -> bool {
-        self.generation == 0 || keyring.has_signed(&Self::digest(self.generation), &self.signature)
+        self.generation == 0
+            || keyring.has_signed(
+                Place::fence(self.generation),
+                &Self::digest(self.generation),
+                &self.signature,
+            )
     }
 
     fn digest(generation: u64) -> Hash {

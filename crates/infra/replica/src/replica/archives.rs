@@ -1,7 +1,7 @@
 //! What a role learns of the archives from its replica, and its part in a recovery.
 
 use sb_host::{Bytes, Channel, Host};
-use sb_protocol::{ArchiveSet, GroupKey, Name, NodeId, wire};
+use sb_protocol::{ArchiveSet, GroupKey, Keyring, Name, NodeId, wire};
 
 use super::{MAX_COMMAND_BYTES, Replica};
 use crate::{
@@ -10,10 +10,10 @@ use crate::{
 };
 
 impl<M: Machine> Replica<M> {
-    /// Takes the archives that the newest network file gives its group, and the key to sign for them with.
-    pub fn set_archives(&mut self, set: &ArchiveSet, key: &GroupKey) {
+    /// Takes the archives that the newest network file gives its group, the key to sign for them with, and all its keys.
+    pub fn set_archives(&mut self, set: &ArchiveSet, key: &GroupKey, keyring: Keyring) {
         self.is_stirred = true;
-        self.consensus.set_archives(set, key);
+        self.consensus.set_archives(set, key, keyring);
     }
 
     /// Whether it has been given any.

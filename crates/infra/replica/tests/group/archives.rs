@@ -49,6 +49,7 @@ fn file() -> Configuration {
         }],
         builders: Vec::new(),
         gateways: Vec::new(),
+        key_changes: Default::default(),
     };
     Configuration::with_archives(Arc::new(network), ArchiveSets(vec![set()]))
 }
@@ -243,4 +244,8 @@ impl World {
         );
         kept
     }
+}
+
+pub(crate) fn keyring() -> sb_protocol::Keyring {
+    sb_protocol::Keyring::of_first_key(key().public())
 }

@@ -162,7 +162,9 @@ fn one_archive_that_the_others_cannot_fill_is_seeded_only_at_the_operators_word(
 fn a_group_that_gets_archives_late_serves_on_while_they_are_seeded() {
     let mut world = World::running(1, 3).with_archives();
     world.part(0..3, &ARCHIVES);
-    (0..3).for_each(|number| world.replica_mut(number).set_archives(&set(), &key()));
+    (0..3).for_each(|number| {
+        world.replica_mut(number).set_archives(&set(), &key(), crate::archives::keyring())
+    });
     assert!(matches!(gains(&mut world, 1_000), (49.., 49..)));
     assert_eq!(world.status(0).protection, Protection::NeedsSeeding);
 

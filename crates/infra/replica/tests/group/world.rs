@@ -166,7 +166,7 @@ impl World {
         (self.tune)(&mut config);
         let mut replica = Replica::new(config, disk, Arc::new(build), &mut self.host).unwrap();
         if !self.archives.is_empty() {
-            replica.set_archives(&archives::set(), &archives::key());
+            replica.set_archives(&archives::set(), &archives::key(), archives::keyring());
         }
         self.node(number).process = Some(Process::new(replica, build, self.host.now_ms));
         self.carry_out(number);

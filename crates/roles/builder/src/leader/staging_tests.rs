@@ -18,6 +18,7 @@ fn network() -> Network {
         ledgers: LEDGERS.map(|name| LedgerInfo { name, kind: kind::PAYMENTS, key, members: vec![0] }).into(),
         builders: vec![builder; 5000],
         gateways: vec![0],
+        key_changes: Default::default(),
     }
 }
 

@@ -50,6 +50,7 @@ pub(crate) fn network(builder_groups: usize) -> Network {
         ledgers: vec![ledger(MONEY, kind::PAYMENTS), ledger(TICKETS, kind::TICKETING)],
         builders: (0..builder_groups).map(builder).collect(),
         gateways: vec![0],
+        key_changes: Default::default(),
     }
 }
 

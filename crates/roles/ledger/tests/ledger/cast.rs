@@ -51,6 +51,7 @@ pub(crate) fn network() -> Network {
             .into(),
         builders: [BUILDER.group, RIVAL.group].map(builder).into(),
         gateways: vec![0],
+        key_changes: Default::default(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Whether a block is the signed successor of the one before, and holds what its header says.
 
-use sb_protocol::{Block, Hash, LedgerInfo, Network, SignedHeader, root};
+use sb_protocol::{Block, Hash, LedgerInfo, Network, Place, SignedHeader, root};
 
 use super::Mark;
 
@@ -19,7 +19,10 @@ pub(super) fn faults(
     let rules = [
         ((header.network, header.ledger) == (network.name, ledger.name), "names another network or ledger"),
         (header.hash() == *hash, "does not have the hash of its header"),
-        (network.has_signed(ledger.name, hash, signature), "is not signed by its ledger"),
+        (
+            network.has_signed(ledger.name, Place::Block(header.height), hash, signature),
+            "is not signed by its ledger",
+        ),
         (
             previous.map_or(may_start_here, |previous| previous.height.checked_add(1) == Some(header.height)),
             "is not at the next height",

@@ -125,6 +125,7 @@ fn setting() -> Setting {
             from_expiry_s: 0,
         }],
         gateways: vec![0],
+        key_changes: Default::default(),
     };
     let organizer = Who::Shop.address();
     let event =

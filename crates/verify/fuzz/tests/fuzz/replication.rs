@@ -110,7 +110,11 @@ fn file() -> Configuration {
 pub(crate) fn start(world: &mut World, number: u16, disk: Arc<dyn Disk>) {
     world.start(scribe(number), |host| {
         let mut replica = Replica::new(config(number), disk, Arc::new(()), host).ok()?;
-        replica.set_archives(&file().archives().0[0], &roles::key(PAYMENTS));
+        replica.set_archives(
+            &file().archives().0[0],
+            &roles::key(PAYMENTS),
+            file().network.keyring(PAYMENTS).unwrap(),
+        );
         Some(Scribe(replica))
     });
 }

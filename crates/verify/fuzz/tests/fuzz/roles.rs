@@ -58,6 +58,7 @@ pub(crate) fn network(replicas: u16) -> Network {
             from_expiry_s: 0,
         }],
         gateways: vec![0],
+        key_changes: Default::default(),
     }
 }
 

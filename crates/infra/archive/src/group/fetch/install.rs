@@ -112,7 +112,8 @@ impl Group {
         let checkpoint = &self.fetcher.target.as_ref().expect("a download has a target").checkpoint;
         let series = self.series + u64::from(first_run.is_some());
         let file = CheckpointFile { group, series, index: checkpoint.index(), store };
-        let (keyring, head, mut checkpoint) = (self.keyring, std::mem::take(head), checkpoint.clone());
+        let (keyring, head, mut checkpoint) =
+            (self.keyring.clone(), std::mem::take(head), checkpoint.clone());
         let is_same_store = self.kept.newest().is_some_and(|newest| newest.file.store == store);
         let known = if is_same_store { self.fetcher.hashes.clone() } else { RangeHashes::new() };
         context.spawn(Lane::Store, move |disk| {

@@ -17,7 +17,7 @@ mod trail;
 
 use bytes::Bytes;
 use sb_host::Host;
-use sb_protocol::{ArchiveSet, GroupKey, Name};
+use sb_protocol::{ArchiveSet, GroupKey, Keyring, Name};
 
 pub use self::continuity::Continuity;
 pub(crate) use self::seats::Archives;
@@ -61,8 +61,8 @@ pub(super) struct Archiving {
 }
 
 impl Consensus {
-    pub(crate) fn set_archives(&mut self, set: &ArchiveSet, key: &GroupKey) {
-        self.archiving.archives = Some(Archives::new(set, key, self.archiving.archives.take()));
+    pub(crate) fn set_archives(&mut self, set: &ArchiveSet, key: &GroupKey, keyring: Keyring) {
+        self.archiving.archives = Some(Archives::new(set, key, keyring, self.archiving.archives.take()));
     }
 
     pub(crate) fn archives(&self) -> Option<&Archives> {

@@ -487,7 +487,7 @@ impl Consensus {
     pub(super) fn hear_run(&mut self, host: &mut dyn Host, from: NodeId, wanted: Wanted, run: Option<&Run>) {
         let is_wanted =
             matches!(self.recovery_step(), Some(RecoveryStep::Comparing | RecoveryStep::Fetching));
-        let keyring = self.archives().map(|archives| archives.keyring).filter(|_| is_wanted);
+        let keyring = self.archives().map(|archives| &archives.keyring).filter(|_| is_wanted);
         let Some((run, _)) = run.zip(keyring).filter(|(run, it)| run.end.is_signed(it)) else { return };
         let Some(ends) = run.ends() else { return };
         let end_at =

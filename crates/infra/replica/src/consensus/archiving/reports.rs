@@ -157,7 +157,7 @@ impl Consensus {
         let Heard { mark, signature, .. } =
             report.heard.filter(|it| lacks(self, &it.mark) && !self.disowns(&it.mark))?;
         let digest = mark.digest(self.config.network, self.config.id.group);
-        self.archives()?.keyring.has_signed(&digest, &signature).then_some(mark)
+        self.archives()?.keyring.has_signed(mark.place(), &digest, &signature).then_some(mark)
     }
 
     /// An archive may lie. A signature is checked unless the claim is one that this replica knows to be true.

@@ -74,17 +74,10 @@ impl Seat {
 
 impl Archives {
     /// It keeps what was `known` of those that are still in the set.
-    pub(super) fn new(set: &ArchiveSet, key: &GroupKey, known: Option<Self>) -> Self {
+    pub(super) fn new(set: &ArchiveSet, key: &GroupKey, keyring: Keyring, known: Option<Self>) -> Self {
         let (mut seats, round) = known.map(|it| (it.seats, it.round)).unwrap_or_default();
         let seats = set.nodes().map(|id| (id, seats.remove(&id).unwrap_or_default())).collect();
-        Self {
-            set: set.clone(),
-            key: key.clone(),
-            keyring: Keyring::of_first_key(key.public()),
-            seats,
-            round,
-            fence: SignedFence::FIRST,
-        }
+        Self { set: set.clone(), key: key.clone(), keyring, seats, round, fence: SignedFence::FIRST }
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {

@@ -3,13 +3,14 @@
 use std::io;
 
 use sb_host::Disk;
-use sb_replica::record;
 use serde::{Serialize, de::DeserializeOwned};
+
+use crate::record;
 
 const COPIES: usize = 2;
 
 /// `None` if the note is missing, or every copy in it is damaged.
-pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+pub fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
     let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| file == name) else {
         return Ok(None);
     };
@@ -19,7 +20,7 @@ pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Resu
 }
 
 /// Durably, and in one step.
-pub(crate) fn write(disk: &dyn Disk, name: &str, value: &impl Serialize) -> io::Result<()> {
+pub fn write(disk: &dyn Disk, name: &str, value: &impl Serialize) -> io::Result<()> {
     let (mut bytes, draft) = (Vec::new(), format!("{name}.draft"));
     (0..COPIES).for_each(|_| record::append(&mut bytes, 0, value));
     disk.remove(&draft)?;
