@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{LinkAt, Name, PublicKey};
+use crate::{LinkAt, Name, PublicKey, round::split_round_number};
 
 /// Where in a group's life a signature belongs. What is signed must cover it.
 #[derive(Debug, Clone, Copy)]
@@ -28,9 +28,9 @@ pub enum Place {
 }
 
 impl Place {
-    /// That of a vote or a decision on `link`. Its height would not do, since no peer can check a voter's.
+    /// That of a vote or a decision on `link`, or on a round of it. Its height would not do, since no peer can check a voter's.
     pub fn link(link: &LinkAt) -> Self {
-        Self::Link(link.group, link.number)
+        Self::Link(link.group, link.whole().number)
     }
 
     /// That of the word that `generation` has begun.
@@ -85,7 +85,7 @@ impl Reach {
         self.expiry_s = self.expiry_s.max(other.expiry_s);
         for (&builder, &number) in &other.links {
             let last = self.links.entry(builder).or_default();
-            *last = number.max(*last);
+            *last = split_round_number(number).map_or(number, |(link, _)| link).max(*last);
         }
     }
 }
