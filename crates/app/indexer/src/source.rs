@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sb_client::{ApiError, api};
-use sb_protocol::{Block, Name, Network, Place, SignedHeader, action::kind, root};
+use sb_protocol::{Block, Name, Network, SignedAt, SignedHeader, action::kind, root};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::Shared;
@@ -144,7 +144,7 @@ impl Source {
         let wanted = (network.name, self.ledger, height);
         ensure!((header.network, header.ledger, header.height) == wanted, "another block came");
         ensure!(
-            header.hash() == *hash && keyring.has_signed(Place::Block(height), hash, signature),
+            header.hash() == *hash && keyring.has_signed(SignedAt::Block(height), hash, signature),
             "its ledger has not signed it"
         );
         let sections = block.linked.iter().map(|section| (section.group, root(section.accepted())));

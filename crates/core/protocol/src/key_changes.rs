@@ -13,7 +13,7 @@ use crate::{LinkAt, Name, PublicKey, round::split_round_number};
 
 /// Where in a group's life a signature belongs. What is signed must cover it.
 #[derive(Debug, Clone, Copy)]
-pub enum Place {
+pub enum SignedAt {
     /// The block at this height.
     Block(u64),
     /// A vote or a decision on the link to which this builder group gave this number.
@@ -27,7 +27,7 @@ pub enum Place {
     },
 }
 
-impl Place {
+impl SignedAt {
     /// That of a vote or a decision on `link`, or on a round of it. Its height would not do, since no peer can check a voter's.
     pub fn link(link: &LinkAt) -> Self {
         Self::Link(link.group, link.whole().number)
@@ -57,11 +57,11 @@ pub struct Reach {
 
 impl Reach {
     /// Whether the group had come to `place`.
-    pub fn covers(&self, place: Place) -> bool {
+    pub fn covers(&self, place: SignedAt) -> bool {
         match place {
-            Place::Block(height) => height <= self.height,
-            Place::Link(builder, number) => self.links.get(&builder).is_some_and(|&last| number <= last),
-            Place::Log { generation, index } => (generation, index) <= (self.generation, self.index),
+            SignedAt::Block(height) => height <= self.height,
+            SignedAt::Link(builder, number) => self.links.get(&builder).is_some_and(|&last| number <= last),
+            SignedAt::Log { generation, index } => (generation, index) <= (self.generation, self.index),
         }
     }
 

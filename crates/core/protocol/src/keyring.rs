@@ -3,7 +3,9 @@
 //! Code that asks *who is this?* takes the [`GroupId`], which is the group's first key. Code that asks *did it sign this?*
 //! takes the [`Keyring`], which also has every [`KeyChange`].
 
-use crate::{BundleId, GroupSignature, Hash, KeyChange, Name, Network, Place, PublicKey, Reach, byte_string};
+use crate::{
+    BundleId, GroupSignature, Hash, KeyChange, Name, Network, PublicKey, Reach, SignedAt, byte_string,
+};
 
 byte_string!(
     /// A group's first key. It tells the group from another of its name, as in a rehearsal, and checks no signature.
@@ -91,7 +93,7 @@ impl Keyring {
     pub fn verify(
         &self,
         key_revision: u64,
-        place: Place,
+        place: SignedAt,
         digest: &Hash,
         signature: &GroupSignature,
     ) -> Authenticity {
@@ -105,7 +107,7 @@ impl Keyring {
     }
 
     /// Whether `signature` is by one of its keys, and that one was not retired before `place`.
-    pub fn has_signed(&self, place: Place, digest: &Hash, signature: &GroupSignature) -> bool {
+    pub fn has_signed(&self, place: SignedAt, digest: &Hash, signature: &GroupSignature) -> bool {
         let is_within = |reach: &Reach| reach.covers(place) && self.expiry_s <= reach.expiry_s;
         let ends = [None].into_iter().chain(self.changes.iter().rev().map(|it| it.old_key_up_to.as_ref()));
         self.keys()
@@ -133,7 +135,13 @@ impl Network {
     }
 
     /// [`Keyring::has_signed`] for `group`.
-    pub fn has_signed(&self, group: Name, place: Place, digest: &Hash, signature: &GroupSignature) -> bool {
+    pub fn has_signed(
+        &self,
+        group: Name,
+        place: SignedAt,
+        digest: &Hash,
+        signature: &GroupSignature,
+    ) -> bool {
         self.keyring(group).is_some_and(|it| it.has_signed(place, digest, signature))
     }
 }
@@ -168,7 +176,7 @@ mod tests {
         for (signer, key_revision, expected) in cases {
             let signature = key(signer).sign(&DIGEST);
             let found =
-                keyring(&KeyChanges::default()).verify(key_revision, Place::Block(1), &DIGEST, &signature);
+                keyring(&KeyChanges::default()).verify(key_revision, SignedAt::Block(1), &DIGEST, &signature);
             assert_eq!(found, expected, "key {signer}, revision {key_revision}");
         }
     }
@@ -191,12 +199,12 @@ mod tests {
 
         changes.announce(GROUP, key(2).public(), 2);
         assert_eq!(
-            (signers(&changes, Place::Block(99)), keyring(&changes).key_in_use()),
+            (signers(&changes, SignedAt::Block(99)), keyring(&changes).key_in_use()),
             (vec![1, 2], key(1).public())
         );
         changes.use_announced(GROUP);
         assert_eq!(
-            (signers(&changes, Place::Block(99)), keyring(&changes).key_in_use()),
+            (signers(&changes, SignedAt::Block(99)), keyring(&changes).key_in_use()),
             (vec![1, 2], key(2).public())
         );
         changes.retire_old(GROUP, reach(10));
@@ -206,17 +214,18 @@ mod tests {
         changes.retire_old(GROUP, reach(20));
 
         for (at, expected) in [(10, &[1, 2, 3][..]), (11, &[2, 3]), (20, &[2, 3]), (21, &[3])] {
-            for place in [Place::Block(at), Place::Link(BUILDER, at), Place::Log { generation: 1, index: at }]
+            for place in
+                [SignedAt::Block(at), SignedAt::Link(BUILDER, at), SignedAt::Log { generation: 1, index: at }]
             {
                 assert_eq!(signers(&changes, place), expected, "{place:?}");
             }
         }
-        assert_eq!(signers(&changes, Place::Log { generation: 0, index: 99 }), [1, 2, 3]);
-        assert_eq!(signers(&changes, Place::fence(2)), [3]);
-        assert_eq!(signers(&changes, Place::Link(Name::new("builder-1"), 1)), [3]);
+        assert_eq!(signers(&changes, SignedAt::Log { generation: 0, index: 99 }), [1, 2, 3]);
+        assert_eq!(signers(&changes, SignedAt::fence(2)), [3]);
+        assert_eq!(signers(&changes, SignedAt::Link(Name::new("builder-1"), 1)), [3]);
         let backdated = |expiry_s| {
             Keyring { expiry_s, ..keyring(&changes) }.has_signed(
-                Place::Block(1),
+                SignedAt::Block(1),
                 &DIGEST,
                 &key(1).sign(&DIGEST),
             )

@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Base, BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Place, Proof, Tree, root, wire,
+    Base, BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, SignedAt, Tree, root, wire,
 };
 
 /// Names a link, and the block of one ledger that it was offered to. A group that has been restored from
@@ -136,7 +136,7 @@ impl Vote {
     pub fn is_signed_by(&self, network: &Network, voter: Name, link: LinkAt) -> bool {
         let digest = link.vote_digest(network.name, voter, &root(self.shares.iter().map(Share::leaf)));
         network.ledger(voter).is_some()
-            && network.has_signed(voter, Place::link(&link), &digest, &self.signature)
+            && network.has_signed(voter, SignedAt::link(&link), &digest, &self.signature)
     }
 
     /// The tree over its shares, which serves all its peers.
@@ -234,7 +234,7 @@ impl Certificate {
         let digest = self.digest(network.name);
         let genuine = network.has_signed(
             network.builder(self.link.group)?.name,
-            Place::link(&self.link),
+            SignedAt::link(&self.link),
             &digest,
             &self.signature,
         ) && self.votes.len() <= network.ledgers.len()
@@ -257,7 +257,7 @@ impl Certificate {
         let digest = link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
         Some(network.has_signed(
             network.ledger(vote.voter)?.name,
-            Place::link(&link),
+            SignedAt::link(&link),
             &digest,
             &vote.signature,
         ))

@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleId, Forgery, GroupKey, GroupSignature, Hash, Hasher, Header, Name, Network, Proof,
+    Bundle, BundleId, Forgery, GroupKey, GroupSignature, Hash, Hasher, Header, Name, Network, Proof, SignedAt,
 };
 
 /// A block's own section, and where in the chain it stands. The block's header has the same fields, with the same values.
@@ -70,7 +70,13 @@ impl PlaceProof {
         };
         let is_shown = (self.section.network, self.section.ledger) == (network.name, ledger)
             && self.proof.root_with(&id.0) == Some(self.section.own)
-            && network.has_signed(ledger, &self.section.digest(), &self.signature);
+            && network.keyring(ledger).is_some_and(|keyring| {
+                keyring.for_receipt_of(&id).has_signed(
+                    SignedAt::Block(self.section.height),
+                    &self.section.digest(),
+                    &self.signature,
+                )
+            });
         is_shown.then_some(id).ok_or(Forgery::Part(ledger))
     }
 }

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, BundleId, Certificate, Decision, GroupSignature, Hash, LinkAt, Name, Network, Place, Proof,
+    Bundle, BundleId, Certificate, Decision, GroupSignature, Hash, LinkAt, Name, Network, Proof, SignedAt,
     SignedHeader, Tree, root,
 };
 
@@ -106,7 +106,7 @@ impl CommitProof {
         let keyring = network.keyring(group)?.for_receipt_of(id);
         Some(
             network.home(id) == Some(group)
-                && keyring.has_signed(Place::link(&self.link), &digest, &self.signature),
+                && keyring.has_signed(SignedAt::link(&self.link), &digest, &self.signature),
         )
     }
 }
@@ -127,7 +127,7 @@ impl PartProof {
         let keyring = network.keyring(network.ledger(ledger)?.name)?.for_receipt_of(id);
         Some(
             (header.network, header.ledger, header.hash()) == (network.name, ledger, *hash)
-                && keyring.has_signed(Place::Block(header.height), hash, signature)
+                && keyring.has_signed(SignedAt::Block(header.height), hash, signature)
                 && self.proof.root_with(&id.0)? == section,
         )
     }

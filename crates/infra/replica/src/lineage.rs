@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use sb_protocol::{GroupSignature, Hash, Hasher, Name, Network, Place};
+use sb_protocol::{GroupSignature, Hash, Hasher, Name, Network, SignedAt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -70,8 +70,8 @@ impl Mark {
     }
 
     /// Where its signature belongs.
-    pub fn place(&self) -> Place {
-        Place::Log { generation: self.generation(), index: self.progress.position.index }
+    pub fn place(&self) -> SignedAt {
+        SignedAt::Log { generation: self.generation(), index: self.progress.position.index }
     }
 
     /// The generation that made it. Each has terms of its own.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use sb_host::Host;
-use sb_protocol::{GroupSignature, Hash, Hasher, Name, Network, NodeId, Place};
+use sb_protocol::{GroupSignature, Hash, Hasher, Name, Network, NodeId, SignedAt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, NotedSingle, SignedMark, Signer};
@@ -49,7 +49,7 @@ impl Fence {
     /// Whether `group` has signed it.
     pub fn is_signed_by(&self, network: &Network, group: Name) -> bool {
         let digest = Self::digest(network, group, self.generation);
-        network.has_signed(group, Place::fence(self.generation), &digest, &self.signature)
+        network.has_signed(group, SignedAt::fence(self.generation), &digest, &self.signature)
     }
 
     fn digest(network: &Network, group: Name, generation: u64) -> Hash {

@@ -1,6 +1,6 @@
 //! The running hash of a log, and what a group signs for its archives.
 
-use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Keyring, Place, wire};
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Keyring, SignedAt, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Entry, Payload, Position};
@@ -29,8 +29,8 @@ impl End {
         (self.generation, self.index())
     }
 
-    pub(crate) fn place(&self) -> Place {
-        Place::Log { generation: self.generation, index: self.index() }
+    pub(crate) fn place(&self) -> SignedAt {
+        SignedAt::Log { generation: self.generation, index: self.index() }
     }
 
     /// Whether the log has named its archives by here.
@@ -121,7 +121,7 @@ impl SignedFence {
     pub fn is_signed(&self, keyring: &Keyring) -> bool {
         self.generation == 0
             || keyring.has_signed(
-                Place::fence(self.generation),
+                SignedAt::fence(self.generation),
                 &Self::digest(self.generation),
                 &self.signature,
             )

@@ -1,6 +1,6 @@
 //! Whether a block is the signed successor of the one before, and holds what its header says.
 
-use sb_protocol::{Block, Hash, LedgerInfo, Network, Place, SignedHeader, root};
+use sb_protocol::{Block, Hash, LedgerInfo, Network, SignedAt, SignedHeader, root};
 
 use super::Mark;
 
@@ -20,7 +20,7 @@ pub(super) fn faults(
         ((header.network, header.ledger) == (network.name, ledger.name), "names another network or ledger"),
         (header.hash() == *hash, "does not have the hash of its header"),
         (
-            network.has_signed(ledger.name, Place::Block(header.height), hash, signature),
+            network.has_signed(ledger.name, SignedAt::Block(header.height), hash, signature),
             "is not signed by its ledger",
         ),
         (
