@@ -9,7 +9,8 @@ use crate::{
     index,
     judge::{Crowds, Judge},
     model::Opening,
-    replay, timeline,
+    replay,
+    timeline::{self, Timeline},
     transactions::Index,
 };
 
@@ -31,8 +32,16 @@ pub fn check(
     };
     let watches = index::build(&audit)?;
     let traces = replay::all(&audit, chains, &watches)?;
-    let progress = timeline::of_ledgers(&audit, &watches, &traces)?;
+    let Timeline { points, positions } = timeline::of_ledgers(&audit, &watches, &traces)?;
     let crowds = Crowds::of(&audit)?;
-    Judge { audit: &audit, watches: &watches, traces: &traces, progress: &progress, crowds }.judge_all()?;
+    Judge {
+        audit: &audit,
+        watches: &watches,
+        traces: &traces,
+        progress: &points,
+        told_positions: &positions,
+        crowds,
+    }
+    .judge_all()?;
     Ok(audit.findings.verdict())
 }

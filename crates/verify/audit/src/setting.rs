@@ -59,8 +59,7 @@ pub struct Allowances {
     #[serde(default = "yes")]
     pub before_format_11: bool,
     /// Parts may have landed in blocks that were still open. So an outcome proves no seal, and a read's `asOf` is only
-    /// a lower bound within its block. Off, because the nodes have no rounds: turn it on for a run whose nodes do.
-    /// Journal: journal/rounds-in-the-model.md.
+    /// a lower bound within its block. Set it if the network has had rounds at any time in the run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rounds: bool,
 }

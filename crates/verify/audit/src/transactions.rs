@@ -48,7 +48,7 @@ pub(crate) struct Transaction {
     pub(crate) seen_landed_ms: u64,
     /// How many ledgers it touches, if it has landed.
     pub(crate) parts: u8,
-    /// The places of the ledgers whose chains hold it, each with the place of that block among those fetched.
+    /// The places of the ledgers whose chains hold it, each with the position after it there.
     pub(crate) landed_on: SmallVec<[(u16, u32); 2]>,
     /// The slot of the first of those blocks, and what its status must say: a single's height, or a bundle's link.
     pub(crate) slot: u64,
@@ -63,9 +63,9 @@ impl Transaction {
         self.saved_ms.min(self.taken_back_ms)
     }
 
-    /// Which of the fetched blocks of the ledger at `place` holds it, if any does.
-    pub(crate) fn block_on(&self, place: usize) -> Option<usize> {
-        self.landed_on.iter().find(|it| usize::from(it.0) == place).map(|it| it.1 as usize)
+    /// The position after it in the fetched chain of the ledger at `place`, if that holds it.
+    pub(crate) fn position_on(&self, place: usize) -> Option<u64> {
+        self.landed_on.iter().find(|it| usize::from(it.0) == place).map(|it| it.1.into())
     }
 }
 

@@ -42,12 +42,14 @@ pub(crate) struct BundleWaits {
     changed_ms: BTreeMap<Name, u64>,
     /// Since when each archive that is paused has been so.
     paused_since_ms: BTreeMap<NodeId, u64>,
-    /// The archives that have had a pause which the network's format takes for a restart.
+    /// The archives that have had a pause which the network's format takes for a restart, since all was last well.
     paused_too_long: BTreeSet<NodeId>,
 }
 
 /// Rule 17: an archive that is paused for longer begins a new incarnation.
 const LONGEST_PAUSE_MS: u64 = 2000;
+/// By then a builder group that hears every ledger trusts the new incarnations.
+const TRUSTED_AFTER_MS: u64 = 2000;
 
 impl BundleWaits {
     pub(crate) fn look(
@@ -59,7 +61,7 @@ impl BundleWaits {
     ) {
         self.clock_errors.look(world, episode);
         self.note_faults(world);
-        self.note_paused_archives(world);
+        self.note_paused_archives(world, monitor);
         for builder in world.network.builders.iter().map(|builder| builder.name) {
             if awaits_an_ill_ledger(world, monitor, builder, &self.paused_too_long) {
                 self.changed_ms.insert(builder, world.now_ms);
@@ -111,9 +113,13 @@ impl BundleWaits {
     }
 
     /// From format 11 a leader can rule out a rollback after a pause, so no pause excuses a wait.
-    fn note_paused_archives(&mut self, world: &World) {
+    /// Before that, pauses excuse none once every node has been well for [`TRUSTED_AFTER_MS`].
+    fn note_paused_archives(&mut self, world: &World, monitor: &Monitor) {
+        if monitor.has_all_been_well(world, TRUSTED_AFTER_MS) {
+            self.paused_too_long.clear();
+        }
         for id in world.archive_ids() {
-            if !world.node(id).conditions.is_paused || world.format >= sb_protocol::format::since::WHOLE_MARKS
+            if !world.node(id).conditions.is_paused || world.format >= sb_protocol::format::since::TOLD_PAUSES
             {
                 self.paused_since_ms.remove(&id);
             } else if world.now_ms

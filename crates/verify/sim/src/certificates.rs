@@ -73,7 +73,13 @@ fn fault(certificate: &Certificate, is_disowned: bool, section: &LinkedSection) 
     } else if !section.committed.iter().all(|part| commits(part.id)) {
         Some("does not commit a part that has landed")
     } else {
-        section.void.iter().any(|&(_, id)| commits(id)).then_some("commits a part that is void")
+        // With rounds a bundle may be void in one place of a section, and land in a later one.
+        let has_landed = |id| section.committed.iter().any(|part| part.id == id);
+        section
+            .void
+            .iter()
+            .any(|&(_, id)| commits(id) && !has_landed(id))
+            .then_some("commits a part that is void")
     }
 }
 

@@ -164,6 +164,14 @@ impl Monitor {
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
     }
 
+    /// Whether every replica and archive has been well for `duration_ms`.
+    pub(crate) fn has_all_been_well(&self, world: &World, duration_ms: u64) -> bool {
+        let mut ids = world.all_ids().into_iter().filter(|id| !id.is_gateway());
+        ids.all(|id| {
+            self.well_since_ms(world, id).is_some_and(|since_ms| since_ms + duration_ms <= world.now_ms)
+        })
+    }
+
     /// Whether `group` has been healthy for `sent` so far, and its gateways sound.
     pub(crate) fn is_healthy_for(&self, world: &World, group: Name, sent: &Transaction) -> bool {
         self.has_had_majority(world, group, sent.sent_ms)

@@ -43,6 +43,9 @@ const LONG_OUTAGE_MS: u64 = 25_000;
 /// A rush lies between a close and the next cut.
 const RUSH_MS: u64 = 250;
 
+/// Off until the nodes have rounds.
+const DRAWS_ROUNDS: bool = false;
+
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Focus {
@@ -62,6 +65,9 @@ pub struct Focus {
     /// a link is one batch.
     #[arg(long, value_parser = clap::value_parser!(u64).range(..=100))]
     pub close_percent: Option<u64>,
+    /// Give every seed one builder group and rounds of this length, or with 0 no rounds, instead of what it draws.
+    #[arg(long)]
+    pub round_ms: Option<u64>,
     /// Give every seed this retention, instead of the one that it draws.
     #[arg(long)]
     pub retention_s: Option<u32>,
@@ -152,6 +158,8 @@ pub(crate) struct Plan {
     pub(crate) has_damaged_tails: bool,
     /// Of every builder. Only a rush is so much load that a link would grow by batches without it.
     pub(crate) min_close_ms: u64,
+    /// As the network is founded. It has no effect with several builder groups, or in format 10.
+    pub(crate) round_ms: u64,
     /// The longest that a healthy disk takes over a job.
     pub(crate) disk_ms: u64,
     /// Every process stalls briefly before one call on its host in so many.
@@ -181,6 +189,9 @@ impl Plan {
         let kinds = FaultKind::value_variants().iter().take(focus.fault_kinds.unwrap_or(usize::MAX));
         let dice = &mut Dice::new(seed, "plan");
         let mut network = draw_network(dice);
+        if focus.round_ms > Some(0) {
+            network.builders.truncate(1);
+        }
         let liar = if focus.rush { None } else { LiarPlan::draw(seed, focus, &mut network) };
         let (users, merchants) = (dice.within(4..=12) as usize, 2);
         let wallets: Vec<_> =
@@ -228,6 +239,7 @@ impl Plan {
             format: focus.format.unwrap_or(Format::newest().number),
             has_damaged_tails: focus.damaged_tails,
             min_close_ms: 0,
+            round_ms: 0,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
             storm_ms: dice.within(10_000..=22_000) + if focus.long_outage { LONG_OUTAGE_MS } else { 0 },
@@ -255,6 +267,7 @@ impl Plan {
         .with_close(focus)
         .with_evm(focus)
         .with_rush(focus)
+        .with_rounds(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -275,6 +288,7 @@ impl Plan {
             policies: BTreeMap::new(),
             has_tiny_files: false,
             min_close_ms: 0,
+            round_ms: 0,
             disk_ms: 2,
             short_stalls_one_in: None,
             storm_ms: 0,
@@ -413,6 +427,23 @@ impl Plan {
         }
     }
 
+    /// Rounds have dice of their own too. A seed that is run as it was found has none, nor has one that is aimed at batches.
+    /// Some networks are switched to or from them under load, or lose them to a second builder group.
+    fn with_rounds(mut self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "rounds");
+        let is_free =
+            DRAWS_ROUNDS && focus.fault_kinds.is_none() && focus.close_percent.is_none() && !focus.rush;
+        let drawn_ms =
+            if dice.percent(85) && is_free { draw_round_ms(dice, self.network.slot_ms) } else { 0 };
+        self.round_ms = focus.round_ms.unwrap_or(drawn_ms).min(self.network.slot_ms);
+        let may_have_rounds = focus.round_ms.map_or(is_free, |it| it > 0) && self.network.builders.len() == 1;
+        if may_have_rounds && focus.changes.is_none() && self.episode.is_none() && !focus.rush {
+            let changes = [Change::SetRounds, Change::SetRounds, Change::AddBuilder];
+            self.changes.splice(..0, dice.some_of(changes, 8));
+        }
+        self
+    }
+
     fn narrowed(mut self, focus: &Focus) -> Self {
         let Focus { faults, changes, delay_ms, .. } = focus.clone();
         if let Some(delay_ms) = delay_ms {
@@ -475,7 +506,7 @@ impl fmt::Display for Plan {
             groups.join(", "),
             gateways.len()
         )?;
-        write!(f, "close {} ms, ", self.min_close_ms)?;
+        write!(f, "close {} ms, round {} ms, ", self.min_close_ms, self.round_ms)?;
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
         for ArchiveSet { name, members, groups } in &self.archives.0 {
             write!(f, "{name} x{} for {groups:?}; ", members.len())?;
@@ -519,6 +550,11 @@ fn draw_network(dice: &mut Dice) -> Network {
         gateways: (0..gateways).collect(),
         key_changes: Default::default(),
     }
+}
+
+/// Mostly a new network's share of a slot.
+pub(crate) fn draw_round_ms(dice: &mut Dice, slot_ms: u64) -> u64 {
+    slot_ms * dice.pick(&[4, 4, 4, 4, 1, 20, 100]) / 100
 }
 
 /// So many sets of three. `set_of` gives the number of a group's set, by the group's place.

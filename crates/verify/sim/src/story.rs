@@ -46,14 +46,15 @@ pub struct Story {
     overrides: Vec<OverrideCommand>,
 }
 
-/// A story's links are one batch each, unless it asks for a close. `STORY_CLOSE_PERCENT=15` gives one to all the others.
+/// A story's links are one batch each, unless it asks for a close or for rounds. `STORY_CLOSE_PERCENT=15` gives all the
+/// others a close, and `STORY_ROUND_MS=40` gives them rounds.
 fn shaped(plan: Plan) -> Arc<Plan> {
-    let percent = env::var("STORY_CLOSE_PERCENT").map_or(0, |it| it.parse().expect("a percentage"));
-    let otherwise_ms = plan.network.slot_ms * percent / 100;
-    Arc::new(Plan {
-        min_close_ms: if plan.min_close_ms > 0 { plan.min_close_ms } else { otherwise_ms },
-        ..plan
-    })
+    if plan.min_close_ms > 0 || plan.round_ms > 0 {
+        return plan.into();
+    }
+    let number = |name| env::var(name).map_or(0, |it| it.parse().expect("a number"));
+    let min_close_ms = plan.network.slot_ms * number("STORY_CLOSE_PERCENT") / 100;
+    Arc::new(Plan { min_close_ms, round_ms: number("STORY_ROUND_MS"), ..plan })
 }
 
 /// Setting the scene.
@@ -125,6 +126,11 @@ impl Story {
     /// The same, with links that grow by batches until `close_ms` into each slot, and with frequent checkpoints.
     pub fn start_with_close(seed: u64, network: Network, genesis: Genesis, close_ms: u64) -> Self {
         Self::of(Plan { min_close_ms: close_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    }
+
+    /// The same, with rounds of `round_ms`, and with frequent checkpoints.
+    pub fn start_with_rounds(seed: u64, network: Network, genesis: Genesis, round_ms: u64) -> Self {
+        Self::of(Plan { round_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
     }
 
     /// The same, with a policy of its own on `ledger`.
@@ -481,6 +487,17 @@ impl Story {
     /// No node that runs has heard of that switch any more.
     pub fn forget_switch(&mut self) {
         self.world.format = sb_protocol::format::Format::OLDEST_RUN;
+    }
+
+    /// Sets the time between rounds in a new revision, or with 0 turns them off.
+    pub fn set_round_ms(&mut self, round_ms: u64) {
+        self.world.round_ms = round_ms;
+        self.revise(|_| {});
+    }
+
+    /// Whether bundles are decided in rounds, by the operator's newest revision.
+    pub fn has_rounds(&self) -> bool {
+        self.world.has_rounds()
     }
 
     /// Names a history store in a new revision, so that each group keeps only so many bytes.

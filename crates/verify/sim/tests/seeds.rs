@@ -57,7 +57,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
                 ],
                 &tally.failures,
             ),
-            lacking(Change::value_variants(), &[], &tally.changes),
+            lacking(Change::value_variants(), &[Change::SetRounds], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]
         .concat()
@@ -139,7 +139,10 @@ fn the_seeds_that_ever_failed_pass() {
 fn the_seeds_that_ever_failed_with_options_pass() {
     thread::scope(|scope| {
         for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
-            scope.spawn(|| pass(seeds.into_iter(), &focus_of(options)));
+            // One that was found without rounds gets none.
+            let focus = focus_of(options);
+            let focus = Focus { round_ms: focus.round_ms.or(Some(0)), ..focus };
+            scope.spawn(move || pass(seeds.into_iter(), &focus));
         }
     });
 }

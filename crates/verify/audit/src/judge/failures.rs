@@ -1,6 +1,6 @@
 //! Whether a failure's reason was true at some moment between submission and outcome.
 //!
-//! That *window* is bounded without any node's clock. It opens at the furthest point that anyone had
+//! That *window* is bounded without any node's clock. It opens at the furthest point or part that anyone had
 //! seen before the transaction was sent, and closes before the first transaction in the chain that was
 //! sent after the failure was known.
 
@@ -133,11 +133,13 @@ impl Judge<'_> {
     fn window(&self, known: &Transaction, ledger: Name) -> Option<Window> {
         let place = self.place(ledger)?;
         let trace = Some(&self.traces[place]).filter(|trace| trace.is_replayed)?;
-        let seen = self.progress[place].reached_before(self.audit.surely_before(known.sent_ms));
-        let opens = seen.unwrap_or(AsOf::new(0, true));
+        let sent_ms = self.audit.surely_before(known.sent_ms);
+        let opens = self.progress[place].reached_before(sent_ms).unwrap_or(AsOf::new(0, true));
+        let first =
+            trace.position(opens)?.max(self.told_positions[place].reached_before(sent_ms).unwrap_or(0));
         let last = trace.furthest_by(self.audit.surely_after(known.outcome_ms));
         let sealed_height = opens.height.saturating_sub((!opens.sealed).into());
-        Some(Window { place, sealed_height, positions: trace.position(opens)?..=last })
+        Some(Window { place, sealed_height, positions: first..=last })
     }
 
     /// Whether, on some state in the window, the part gets as far as the blamed step and fails there for
@@ -206,7 +208,10 @@ impl Judge<'_> {
         let Some(ledger) = bundle.only_ledger().or(blamed) else { return Ok(Some(false)) };
         let Some(window) = self.window(known, ledger) else { return Ok(None) };
         let is_single = bundle.only_ledger().is_some();
-        for cut in self.cuts(&window, !is_single) {
+        let meets_rounds = !is_single && self.audit.setting.allowances.has_rounds;
+        for cut in
+            self.cuts(&window, !is_single).chain(self.open_blocks(&window).take_while(|_| meets_rounds))
+        {
             let during = (&window, &cut);
             let is_true = match failure.reason {
                 _ if !is_single => self.held_up_bundle(during, bundle, self.audit.network.home(&id)),

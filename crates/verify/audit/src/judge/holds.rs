@@ -13,7 +13,8 @@ use crate::{
     replay::{Claim, Hold, Trace},
 };
 
-/// The time from one seal to the next, and so one cut, as far as it lies in a window.
+/// The time from one seal to the next, and so one cut, as far as it lies in a window. With rounds it may also be the time
+/// for which a block takes parts.
 pub(super) struct Cut {
     /// The parts that may have been open during it, as runs of places in [`Trace::sealed`].
     open: Vec<Range<usize>>,
@@ -23,8 +24,23 @@ pub(super) struct Cut {
 impl Cut {
     /// The one after the block at the place `sealed`.
     fn after(trace: &Trace, sealed: usize, positions: RangeInclusive<u64>) -> Self {
-        let first_of = |at| trace.sealed.partition_point(|part| part.at < at);
         let open = (0..=sealed).filter(|&at| trace.blocks[at].may_be_open_after(trace.blocks[sealed].height));
+        Self::with_parts_of(trace, open, positions)
+    }
+
+    /// The rounds of the block at the place `unsealed`, whose own parts are open one round after another.
+    fn within(trace: &Trace, unsealed: usize, positions: RangeInclusive<u64>) -> Self {
+        let sealed_height = trace.blocks[unsealed].height - 1;
+        let earlier = (0..unsealed).filter(|&at| trace.blocks[at].may_be_open_after(sealed_height));
+        Self::with_parts_of(trace, earlier.chain([unsealed]), positions)
+    }
+
+    fn with_parts_of(
+        trace: &Trace,
+        open: impl Iterator<Item = usize>,
+        positions: RangeInclusive<u64>,
+    ) -> Self {
+        let first_of = |at| trace.sealed.partition_point(|part| part.at < at);
         Self { open: open.map(|at| first_of(at)..first_of(at + 1)).collect(), positions }
     }
 
@@ -55,6 +71,16 @@ impl Judge<'_> {
                 .or(after_the_last.then_some(block.end))?;
             let positions = block.end.max(first)..=end.min(last);
             (!positions.is_empty()).then(|| Cut::after(trace, sealed, positions))
+        })
+    }
+
+    /// With rounds a builder also looks at a ledger while parts of its open block are undecided. No single meets those.
+    pub(super) fn open_blocks<'a>(&'a self, window: &'a Window) -> impl Iterator<Item = Cut> {
+        let (trace, (first, last)) = (&self.traces[window.place], window.positions.clone().into_inner());
+        let blocks = trace.blocks.iter().enumerate().filter(|(_, block)| block.height > window.sealed_height);
+        blocks.take_while(move |(_, block)| block.own_end <= last).filter_map(move |(at, block)| {
+            let positions = block.own_end.max(first)..=block.end.min(last);
+            (!positions.is_empty()).then(|| Cut::within(trace, at, positions))
         })
     }
 

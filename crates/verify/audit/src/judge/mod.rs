@@ -37,6 +37,8 @@ pub(crate) struct Judge<'a> {
     pub(crate) watches: &'a [Watch],
     pub(crate) traces: &'a [Trace],
     pub(crate) progress: &'a [Progress],
+    /// The positions after the parts that were seen to land in open blocks.
+    pub(crate) told_positions: &'a [Progress<u64>],
     pub(crate) crowds: Crowds,
 }
 
@@ -57,7 +59,22 @@ impl Judge<'_> {
             self.steps_back(trace, progress);
             self.dates(trace, progress);
         }
+        self.traces.iter().zip(self.told_positions).for_each(|(trace, told)| self.order(trace, told));
         Ok(())
+    }
+
+    /// Once a part is told, its block is fixed up to its place, though it is open.
+    fn order(&self, trace: &Trace, told: &Progress<u64>) {
+        let is_late =
+            |&(position, told_ms): &_| position > trace.furthest_by(self.audit.surely_after(told_ms));
+        let late = told.firsts().find(is_late).filter(|_| self.audit.options.liar != Some(trace.ledger));
+        if let Some((position, told_ms)) = late {
+            let ledger = trace.ledger;
+            let detail = format_args!(
+                "transaction {position} of {ledger} was told at {told_ms}, and comes after one that was sent later"
+            );
+            self.broken(Promise::NeverHalf, None, detail);
+        }
     }
 
     /// Slot numbers are the ledger's own claim, so blocks are also counted against the clients' clock:

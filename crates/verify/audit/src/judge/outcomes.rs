@@ -83,7 +83,7 @@ impl Judge<'_> {
 
     fn lacks_only_liars_part(&self, known: &Transaction) -> io::Result<bool> {
         let (Some(liar), Some(body)) = (self.audit.options.liar, known.body) else { return Ok(false) };
-        let has_part = |ledger| self.place(ledger).is_some_and(|place| known.block_on(place).is_some());
+        let has_part = |ledger| self.place(ledger).is_some_and(|place| known.position_on(place).is_some());
         let ledgers = self.audit.record.sent.get(body)?.signed.bundle.ledgers();
         Ok(ledgers.into_iter().all(|ledger| ledger == liar || has_part(ledger)))
     }
@@ -132,7 +132,7 @@ impl Judge<'_> {
         // A liar's own part of a bundle may be missing whatever became of the others.
         let must_be_there = |ledger: &&_| ledgers.len() == 1 || Some(**ledger) != self.audit.options.liar;
         let places = ledgers.iter().filter(must_be_there).filter_map(|&ledger| self.place(ledger));
-        let mut missing = places.filter(|&place| known.block_on(place).is_none());
+        let mut missing = places.filter(|&place| known.position_on(place).is_none());
         Ok(missing.try_fold(Gap::Pruned, |worst, place| Some(worst.max(gap_at(place)?))))
     }
 

@@ -20,14 +20,22 @@ impl Replay<'_> {
         // What the sections so far have overwritten.
         let mut base = Values::default();
         for section in &block.linked {
-            if self.watch.holds {
-                self.note_holds(section)?;
-            }
             self.overwritten = has_several.then(Values::default);
             let mut has_succeeded = true;
+            let mut void = if self.watch.holds { &section.void[..] } else { &[] }.iter().peekable();
+            let mut index = 0;
             for part in &section.committed {
+                while let Some(&(_, id)) = void.next_if(|it| it.0 <= index) {
+                    self.note_void_hold(id, section.group)?;
+                    index += 1;
+                }
+                if self.watch.holds {
+                    self.note_hold(&part.bundle, section.group, true);
+                }
                 has_succeeded &= self.part(part, block, Some(section.group));
+                index += 1;
             }
+            void.try_for_each(|&(_, id)| self.note_void_hold(id, section.group))?;
             let mut before = self.overwritten.take().unwrap_or_default();
             if has_succeeded && self.trace.is_replayed && !base.is_empty() {
                 self.check_alone(section, &base, &before, block.seal.header.height);

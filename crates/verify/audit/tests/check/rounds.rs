@@ -1,10 +1,11 @@
 //! A read shows every outcome that has been told, whether or not parts may land in a block that is still open.
 
 use sb_audit::{Answer, Fact, Promise, Seen};
-use sb_protocol::{AsOf, BundleId, PartStatus};
+use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Status, Step, action};
 
 use crate::{
-    honest::{assert_clean, balance},
+    excuses::keeps,
+    honest::{assert_clean, balance, held},
     story::{Who::*, *},
 };
 
@@ -23,13 +24,15 @@ fn checkouts(has_rounds: bool) -> (Story, BundleId) {
     (story, first)
 }
 
+const OPEN: AsOf = AsOf { height: 2, sealed: false, with_parts: true };
+
 fn cash(amount: u64) -> Seen {
-    balance(Ann, amount, 2, false)
+    Seen::State(PAY, OPEN, Fact::Balance { account: Ann.address(), amount })
 }
 
 fn seat(seat: u32, is_sold: bool) -> Seen {
     let owner = is_sold.then(|| Ann.address());
-    Seen::State(TICKETS, AsOf::new(2, false), Fact::SeatOwner { event: OPERA, seat, owner })
+    Seen::State(TICKETS, OPEN, Fact::SeatOwner { event: OPERA, seat, owner })
 }
 
 #[track_caller]
@@ -57,6 +60,16 @@ fn with_rounds_a_read_of_an_open_block_shows_what_has_landed_in_it() {
 fn without_rounds_an_outcome_proves_the_seal_and_a_read_is_exactly_as_of_its_point() {
     assert_caught(false, &[(2200, cash(70))], Promise::Reads, "sealed: true } had been seen before");
     assert_caught(false, &[(2050, cash(70))], Promise::Reads, "the replay has Count(100) there");
+}
+
+#[test]
+fn with_rounds_a_read_that_shows_parts_must_say_so() {
+    assert_caught(
+        true,
+        &[(2200, balance(Ann, 70, 2, false))],
+        Promise::Reads,
+        "the replay has Count(100) there",
+    );
 }
 
 #[test]
@@ -92,4 +105,50 @@ fn with_rounds_a_read_shows_nothing_unsent_or_invented_or_of_a_later_block() {
 fn with_rounds_a_part_is_not_absent_once_its_outcome_was_told() {
     let absent = Seen::Part(checkouts(true).1, TICKETS, PartStatus::Absent);
     assert_caught(true, &[(2200, absent)], Promise::NeverHalf, "lacks it");
+}
+
+/// Cat has 100. A bundle that is told at 2,100 ms gives her 50 more, in the block that is open.
+#[test]
+fn with_rounds_a_failure_must_be_true_after_the_last_part_that_was_told() {
+    let is_believed = |sent_ms| {
+        let mut story = Story::new();
+        story.setting.allowances.has_rounds = true;
+        let points = |from: Who| Step::transfer(POINTS, from.address(), Shop.address(), 1);
+        story.applies(2, vec![pay(Bob, Cat, 50), points(Bob)]);
+        let id = story.send(sent_ms, vec![pay(Cat, Shop, 120), points(Cat)], Answer::Acknowledged);
+        story.see(2250, Seen::Status(id, Status::Failed(Failure::at(1, PAY, Reason::InsufficientFunds))));
+        keeps(Promise::HonestFailure, &story.verdict())
+    };
+    assert!(is_believed(2050));
+    assert!(!is_believed(2200));
+}
+
+/// Seven of these weigh enough to leave no room for one more. They fail before anyone can know of a seal of block 2.
+#[test]
+fn with_rounds_a_bundle_may_be_held_by_a_part_of_the_open_block() {
+    let is_believed = |has_rounds, amount| {
+        let mut story = Story::new();
+        story.setting.allowances.has_rounds = has_rounds;
+        story.applies(2, vec![pay(Cat, Shop, 30), Step::transfer(POINTS, Cat.address(), Shop.address(), 1)]);
+        story.applies(3, vec![pay(Bob, Bob, 1)]);
+        let late = story.send(2500, checkout(Ann, 1), Answer::Unknown);
+        story.place(late, 2, None);
+        let gift = Step::new(TICKETS, action::GIVE_TICKET, Cat.address());
+        let gift = Step { to: Issuer.address(), asset: OPERA, seat: 1, amount: 64, ..gift };
+        for _ in 0..7 {
+            story.fails(2, [vec![pay(Cat, Issuer, amount)], vec![gift.clone(); 3]].concat(), held());
+        }
+        keeps(Promise::HonestFailure, &story.verdict())
+    };
+    assert!(is_believed(true, 71));
+    assert!(!is_believed(true, 70), "it is covered either way");
+    assert!(!is_believed(false, 71), "without rounds no builder sees a part before its seal");
+}
+
+#[test]
+fn with_rounds_nothing_that_is_sent_after_an_outcome_takes_a_place_before_it() {
+    let (mut story, _) = checkouts(true);
+    let single = story.send(2200, vec![pay(Bob, Cat, 1)], Answer::Unknown);
+    story.place(single, 2, None);
+    assert!(!keeps(Promise::NeverHalf, &story.verdict()));
 }

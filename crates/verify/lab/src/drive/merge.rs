@@ -58,7 +58,7 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     let drained_us = summaries.iter().map(|summary| summary.drained_us).fold(0, u64::max);
 
     chains::fetch(&Entrances::at(&sources.gateway_urls), &network, &directory).await?;
-    let mut setting = setting(network, genesis, summaries[0].share, sources.clock_error_ms);
+    let mut setting = setting(scenario, network, genesis, summaries[0].share, sources.clock_error_ms);
     setting.allowances.other_clients = sources.other_clients;
     setting.allowances.unrecorded_clocks = sources.wrong_clocks;
     let record = Arc::new(record);

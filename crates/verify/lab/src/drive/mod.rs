@@ -100,7 +100,7 @@ pub async fn drive_until(scenario: &Scenario, options: &Options, stop: impl Futu
     }
     fs::create_dir_all(&summaries).with_context(|| format!("cannot create {}", summaries.display()))?;
 
-    setting(network.clone(), genesis, share, USUAL_CLOCK_ERROR_MS).save(&directory)?;
+    setting(scenario, network.clone(), genesis, share, USUAL_CLOCK_ERROR_MS).save(&directory)?;
 
     let own_traffic = scenario.clone().with_rates_times(1.0 / f64::from(share.count));
     let spill_to = Needs::of(&own_traffic).record_spills().then(|| directory.clone());
@@ -158,12 +158,19 @@ async fn meet(scenario: &Scenario, gateway_urls: &[String]) -> Result<(u64, Arc<
 }
 
 /// What the check of the records of all who drive such a share needs to know.
-fn setting(network: Arc<Network>, genesis: Arc<Genesis>, share: Share, clock_error_ms: u64) -> Setting {
+fn setting(
+    scenario: &Scenario,
+    network: Arc<Network>,
+    genesis: Arc<Genesis>,
+    share: Share,
+    clock_error_ms: u64,
+) -> Setting {
     let allowances = Allowances {
         client_clocks_ms: if share.count > 1 { clock_error_ms } else { 0 },
         group_clocks_ms: GROUP_CLOCK_ERROR_MS + clock_error_ms + network.delay_ms,
         // A gateway does not tell its clients which formats the network has used.
         before_format_11: true,
+        has_rounds: scenario.network.has_rounds(),
         ..Allowances::default()
     };
     Setting { network, genesis, allowances }

@@ -225,6 +225,7 @@ impl Run<'_> {
         Allowances {
             group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.longest_delay_ms(),
             wrong_times: wrong_times.collect(),
+            has_rounds: self.scenario.network.has_rounds(),
             ..Allowances::default()
         }
     }

@@ -25,7 +25,7 @@ use crate::{
     archived::{self, Archived},
     dice::Dice,
     faults::{Faults, MAX_SKEW_MS, is_whole},
-    plan::{builder_info, ledger_info},
+    plan::{builder_info, draw_round_ms, ledger_info},
     world::{Conditions, EPOCH_MS, World},
 };
 
@@ -60,6 +60,8 @@ pub enum Change {
     ReplaceArchive,
     /// Every machine is lost, and the network is restored from copies of archives' disks.
     Restore,
+    /// Rounds are turned on or off, or get another length.
+    SetRounds,
 }
 
 /// One step of a change. It is tried again and again until it is done.
@@ -249,6 +251,12 @@ impl Operator {
                 tasks.insert(0, Task::Confirm);
             }
             Change::RaiseRetention => world.revise(|network| network.retention_s = Some(86_400)),
+            Change::SetRounds => {
+                let turns_off = world.round_ms > 0 && self.dice.percent(70);
+                world.round_ms =
+                    if turns_off { 0 } else { draw_round_ms(&mut self.dice, world.network.slot_ms) };
+                world.revise(|_| {});
+            }
             Change::RestartInTurn => tasks = members.into_iter().map(Task::Restart).collect(),
             Change::AddReplicas => {
                 give_up(world, group, &[]);

@@ -110,6 +110,10 @@ pub(crate) struct World {
     pub(crate) keep_bytes: Option<u64>,
     /// The number of the network's format.
     pub(crate) format: u16,
+    /// What the newest revision sets. [`World::has_rounds`] says whether that is in effect.
+    pub(crate) round_ms: u64,
+    /// Whether it has been in effect in any revision.
+    pub(crate) has_had_rounds: bool,
     lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
@@ -152,6 +156,8 @@ impl World {
             history: Default::default(),
             keep_bytes: plan.keep_bytes,
             format: plan.format,
+            round_ms: plan.round_ms,
+            has_had_rounds: false,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
             switched_off: BTreeSet::new(),
@@ -183,6 +189,7 @@ impl World {
             stall_dice: Dice::new(plan.seed, "stalls"),
             plan,
         };
+        world.has_had_rounds = world.has_rounds();
         world.ids().into_iter().for_each(|id| world.add_node(id, !id.is_gateway()));
         world.archive_ids().into_iter().for_each(|id| world.add_node(id, true));
         world
