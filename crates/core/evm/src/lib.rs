@@ -20,6 +20,7 @@ mod world;
 
 pub use evm::{
     Config, Decided, Evm, Held, Landed, MAX_REVERTS, MAX_REVERTS_PER_SENDER, Owed, Reading, Reverts, Settled,
+    SpentFuel,
 };
 pub use guards::{
     claims::{Claim, Claims, Column, KeyOp},

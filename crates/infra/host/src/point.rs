@@ -38,7 +38,7 @@ points! {
     MidBulk = "mid_bulk",
     /// A builder has handed out half of a link's candidates.
     MidOffer = "mid_offer",
-    /// A ledger's leader has applied a batch, and its block is not yet sealed.
+    /// A ledger's leader has applied a batch or a round, and has yet to send a vote on it.
     AfterHold = "after_hold",
     /// A ledger has sealed a block with a link in it, and has not yet sent its vote.
     AfterSeal = "after_seal",
@@ -52,6 +52,10 @@ points! {
     AfterDecide = "after_decide",
     /// A ledger has applied a certificate.
     AfterSettle = "after_settle",
+    /// A ledger has applied the end of a link of rounds.
+    LinkEnded = "link_ended",
+    /// A cut has left its own section open, for singles that depend on an undecided round.
+    SinglesDeferred = "singles_deferred",
     /// A ledger has dropped a part that it had sealed.
     VoidPart = "void_part",
     /// A ledger has turned down a part that was offered in time. Reached once for each part.

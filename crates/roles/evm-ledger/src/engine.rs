@@ -9,8 +9,8 @@ use sb_evm::{Config, Decided, Evm, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World
 use sb_execution::{CellView, Key, Range, View};
 use sb_group::Change;
 use sb_ledger::engine::{
-    Authority, Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing, PartVerdict,
-    Queried, Settling, Single, Turn, Usage,
+    Ahead, Authority, Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing,
+    PartVerdict, Queried, Settling, Single, Turn, Usage,
 };
 use sb_protocol::{
     Address, Bundle, CheckedBundle, Failure, Genesis, Hash, Hasher, LinkAt, Name, Reason, action,
@@ -62,6 +62,7 @@ impl EngineKind for Setup {
             undo: None,
             is_time_stale: false,
             reverts: Default::default(),
+            spent: Default::default(),
         };
         self.assemble(ledger, store, checkpoint, latest, state, trie)
     }
@@ -88,7 +89,7 @@ impl Setup {
         state: State,
         trie: StateTrie,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        let Checkpoint { head, new_signatures_from, low_nonces_from, is_time_stale, reverts, .. } =
+        let Checkpoint { head, new_signatures_from, low_nonces_from, is_time_stale, reverts, spent, .. } =
             checkpoint;
         let Head { settings, tip, links, held, owed } = head;
         let config = Config {
@@ -103,7 +104,8 @@ impl Setup {
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
             links: Links::restore(links, owed, &config),
-            evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held, reverts),
+            evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held, reverts)
+                .with_spent(spent),
             state,
             blocks,
             cursors: Cursors::default(),
@@ -130,7 +132,14 @@ impl Engine for EvmEngine {
         let tried = singles.iter().take(block.max_landed);
         let tried = Vec::from_iter(tried.map(|single| single.bundle));
         let present = Present { state: &self.state, blocks: &self.blocks };
+        // An Ethereum block is closed at once and whole. So if one single is deferred, all are.
+        let before = (block.may_defer && !tried.is_empty()).then(|| self.evm.clone());
         let landed = self.evm.land(&present, self.blocks.tip().next, &tried);
+        let depends = |(given, verdict)| verdict == &Verdict::Depends && !landed.early.contains(&given);
+        if let Some(before) = before.filter(|_| landed.verdicts.iter().enumerate().any(depends)) {
+            self.evm = before;
+            return vec![Landing::Deferred; singles.len()];
+        }
         self.state.apply(store, landed.changes, Author::Singles);
 
         let closing = Closing { singles: landed.landed, changes: self.state.take_unhashed() };
@@ -184,6 +193,18 @@ impl Engine for EvmEngine {
         self.links.drop_empty();
     }
 
+    fn set_unfinalized(&mut self, heights: Vec<u64>) {
+        self.links.unfinalized = heights;
+    }
+
+    fn foresee(&self, singles: &[&CheckedBundle], ahead: &mut Ahead) {
+        crate::ahead::foresee(singles, ahead);
+    }
+
+    fn may_be_helped(&self, part: &CheckedBundle, ahead: &Ahead) -> bool {
+        crate::ahead::may_be_helped(self.evm.config(), part, ahead)
+    }
+
     fn settle(&mut self, store: &mut Store, link: LinkAt, parts: &[Settling]) {
         let (mut decided, mut hashes) = (Vec::with_capacity(parts.len()), Vec::with_capacity(parts.len()));
         for &Settling { number, bundle, is_committed } in parts {
@@ -233,6 +254,7 @@ impl Engine for EvmEngine {
             undo,
             is_time_stale,
             reverts: self.evm.reverts().clone(),
+            spent: self.evm.spent(),
         };
         Box::new(move || checkpoint.encode(latest.get(), format))
     }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use alloy_primitives::{B256, KECCAK256_EMPTY, U256};
 use bytes::Bytes;
 use sb_eth::{BlockTime, Executed, Settings};
-use sb_evm::{Account, Code, Held, Owed, Reverts};
+use sb_evm::{Account, Code, Held, Owed, Reverts, SpentFuel};
 use sb_protocol::{BundleId, LinkAt, format::since, wire};
 use sb_store::{StreamId, Value};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ pub(crate) struct Checkpoint {
     pub(crate) is_time_stale: bool,
     pub(crate) reverts: Reverts,
     pub(crate) low_nonces_from: Option<u64>,
+    pub(crate) spent: SpentFuel,
 }
 
 impl Checkpoint {
@@ -65,6 +66,7 @@ impl Checkpoint {
                 is_time_stale,
                 reverts: Reverts::default(),
                 low_nonces_from: None,
+                spent: SpentFuel::default(),
             },
             latest,
         ))

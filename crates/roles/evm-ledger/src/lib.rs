@@ -13,6 +13,7 @@
 //! | `blocks` | blocks, receipts and the indexes of hashes | from the store, but the newest block from the head |
 //! | `queries` | answers, and says which are in doubt | filters' cursors begin empty |
 
+mod ahead;
 mod blocks;
 mod engine;
 mod format;

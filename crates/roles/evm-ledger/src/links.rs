@@ -18,6 +18,8 @@ pub(crate) struct Links {
     open_hashes: B256Set,
     owed: Vec<Owed>,
     owed_hashes: B256Set,
+    /// The heights of the blocks with rounds that the chain has not finalized.
+    pub(crate) unfinalized: Vec<u64>,
 }
 
 impl Links {
@@ -86,7 +88,7 @@ impl Links {
         self.open_hashes.contains(hash) || self.owed_hashes.contains(hash)
     }
 
-    /// The lowest height at which a part is open or owed.
+    /// The lowest height at which a part is open or owed, or a link of rounds is not finalized.
     pub(crate) fn oldest_height(&self) -> Option<u64> {
         self.heights().min()
     }
@@ -94,7 +96,7 @@ impl Links {
     /// Every such height.
     pub(crate) fn heights(&self) -> impl Iterator<Item = u64> {
         let owed = self.owed.iter().map(|part| part.block.number - 1);
-        self.open.iter().map(|it| it.link.height).chain(owed)
+        self.open.iter().map(|it| it.link.height).chain(owed).chain(self.unfinalized.iter().copied())
     }
 
     /// The alarm about the parts that are owed, if any is.

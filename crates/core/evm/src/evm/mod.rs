@@ -87,6 +87,13 @@ pub struct Held {
     pub loggers: Vec<Address>,
 }
 
+/// The shared fuel that one block's settled parts have taken. Its later rounds get only what is left.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpentFuel {
+    block: u64,
+    fuel: u64,
+}
+
 /// The open parts and the reverts of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
 #[derive(Debug, Clone)]
 pub struct Evm {
@@ -94,12 +101,19 @@ pub struct Evm {
     open: BTreeMap<BundleId, Held>,
     holds: Holds,
     reverts: Reverts,
+    spent: SpentFuel,
 }
 
 impl Evm {
     /// One with nothing open.
     pub fn new(config: Config) -> Self {
-        Self { config, open: BTreeMap::new(), holds: Holds::default(), reverts: Reverts::default() }
+        Self {
+            config,
+            open: BTreeMap::new(),
+            holds: Holds::default(),
+            reverts: Reverts::default(),
+            spent: SpentFuel::default(),
+        }
     }
 
     /// One with these parts open, in any order.
@@ -154,6 +168,16 @@ impl Evm {
     /// All open parts, by id.
     pub fn open(&self) -> impl ExactSizeIterator<Item = &Held> {
         self.open.values()
+    }
+
+    /// What a checkpoint keeps, beside the open parts and the reverts.
+    pub fn spent(&self) -> SpentFuel {
+        self.spent
+    }
+
+    /// The same, with what a checkpoint has kept.
+    pub fn with_spent(self, spent: SpentFuel) -> Self {
+        Self { spent, ..self }
     }
 
     /// The raw transactions that can never land.

@@ -1,10 +1,10 @@
 //! A part's life: it is checked for a builder, held, and at last settled.
 
 use sb_eth::{BlockTime, Executed, to_eth};
-use sb_protocol::{Bundle, CheckedBundle, sabotage::Bug};
+use sb_protocol::{Bundle, CheckedBundle, format::since, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
-use super::{Evm, Held, fit, holds_of, sharing::Sharing, verdict_on_stop};
+use super::{Evm, Held, SpentFuel, fit, holds_of, sharing::Sharing, verdict_on_stop};
 use crate::{
     Changes, Claims, Key, Rejection, Verdict, World,
     guards::{
@@ -82,6 +82,12 @@ impl Trial {
     }
 }
 
+impl SpentFuel {
+    fn in_block(self, block: BlockTime) -> u64 {
+        if self.block == block.number { self.fuel } else { 0 }
+    }
+}
+
 impl Evm {
     /// Tries `parts` in line, and holds nothing. Any subset of the *yeses* can then be held, in any order.
     pub fn check(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
@@ -152,7 +158,12 @@ impl Evm {
         let (mut machine, mut settled) =
             (Machine::new(&self.config, world, BlockTime::default()), Settled::default());
         for &Decided { bundle, is_committed } in parts {
-            let Held { block, .. } = self.open.remove(&bundle.id).expect("a part that is settled was held");
+            let held = self.open.remove(&bundle.id).expect("a part that is settled was held");
+            let Held { block, shared_fuel, .. } = held;
+            if self.config.format >= since::ROUNDS && block.number >= self.spent.block {
+                self.spent =
+                    SpentFuel { block: block.number, fuel: self.spent.in_block(block) + shared_fuel };
+            }
             if is_committed {
                 let is_late = Bug::EvmPartSeesLaterBlock.is_planted();
                 machine.enter(if is_late {
@@ -195,8 +206,8 @@ impl Evm {
 
     /// The room for more parts in `block`. It follows from the open parts, so a restart keeps it.
     fn room_in(&self, block: BlockTime) -> Room {
-        let taken =
-            self.open().filter(|held| held.block.number == block.number).map(|held| held.shared_fuel).sum();
+        let open = self.open().filter(|held| held.block.number == block.number);
+        let taken = self.spent.in_block(block) + open.map(|held| held.shared_fuel).sum::<u64>();
         let claimed = self.open().map(|held| held.claims.words.len()).sum();
         self.room(SHARED_BY_PARTS.saturating_sub(taken), MAX_CLAIMS.saturating_sub(claimed))
     }

@@ -79,6 +79,7 @@ fn run_block(engine: &mut dyn Engine, store: &mut Store, height: u64, singles: &
         start_ms: 1000 * height,
         max_leap_ms: u64::MAX,
         max_landed: usize::MAX,
+        may_defer: false,
         is_of_format_8: false,
     };
     let (all_before, own_before) = (process_cpu_ms(), thread_cpu_ms());

@@ -149,6 +149,11 @@ impl Admission {
         *singles = *singles + mem::take(&mut self.gathered);
     }
 
+    /// The cut is applied, but will be finished by another entry. What was logged behind the first is ahead of that one.
+    pub(super) fn was_deferred(&mut self) {
+        self.logged = self.logged + mem::take(&mut self.behind_cut);
+    }
+
     pub(super) fn was_cut(&mut self, cx: &Context) {
         if let Some(base) = cx.core().base().filter(|_| self.runs_contracts) {
             let is_crowded = self.logged.load.total() / 2 >= self.max_transfers(cx) * 9 / 10

@@ -3,12 +3,13 @@
 //! The engine runs those parts on the node's thread, which must soon be back for its followers and its singles. So each
 //! call, and each builder group's calls in one slot, get a bounded time. What does not fit is left untried.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use sb_group::{Call, PartVerdict, Request, Response};
-use sb_protocol::{BundleId, CheckedBundle, Name};
+use sb_host::Point;
+use sb_protocol::{Base, BundleId, CheckedBundle, Name};
 
-use super::{Context, readers::patience_ms};
+use super::{Context, ahead::Foresight, readers::patience_ms, staging::Staging};
 use crate::engine::Engine;
 
 /// The shares of a slot that one call may take, and all calls together.
@@ -33,12 +34,13 @@ pub(super) struct Trials {
     to_judge: Vec<ToJudge>,
 }
 
-/// As in [`sb_group::Request::Judge`].
+/// As in [`Request::Judge`] or [`Request::JudgeAhead`].
 struct ToJudge {
     call: Call,
     ids: Vec<BundleId>,
     /// Until this uptime it waits for its group's links to be settled.
     until_ms: u64,
+    looks_ahead: bool,
 }
 
 impl Trials {
@@ -58,37 +60,86 @@ impl Trials {
         }
     }
 
-    /// The verdicts on the parts that `group` has staged as `ids`, one after the other.
-    pub(super) fn check(&mut self, cx: &Context, group: Name, ids: &[BundleId]) -> Vec<PartVerdict> {
-        self.run(cx, group, ids, |engine, parts| engine.check(parts))
+    /// Answers `call` with the verdicts on the parts that its group has staged as `ids`, one after the other.
+    pub(super) fn check(
+        &mut self,
+        cx: &mut Context,
+        staging: &Staging,
+        call: Call,
+        base: Base,
+        ids: &[BundleId],
+    ) {
+        let verdicts = self.run(cx, staging, call.from.group, ids, |engine, parts| engine.check(parts));
+        cx.answer(call, Response::Checked { base, verdicts });
+        cx.reach_once_answered(Point::AfterRead);
     }
 
     /// Takes a call for the verdict on each part alone.
     pub(super) fn judge(&mut self, cx: &Context, call: Call, ids: Vec<BundleId>, is_patient: bool) {
         let until_ms = if is_patient { cx.host.uptime_ms() + patience_ms(cx) } else { 0 };
-        self.to_judge.push(ToJudge { call, ids, until_ms });
+        self.to_judge.push(ToJudge { call, ids, until_ms, looks_ahead: false });
+    }
+
+    /// The same, with what the saved singles may change.
+    pub(super) fn judge_ahead(&mut self, call: Call, ids: Vec<BundleId>) {
+        self.to_judge.push(ToJudge { call, ids, until_ms: 0, looks_ahead: true });
     }
 
     /// Answers those calls that need wait no longer, and returns when to be called again.
-    pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
-        let is_due = |it: &mut ToJudge| {
-            it.until_ms <= cx.host.uptime_ms()
-                || cx.core().open_links().all(|link| link.group != it.call.from.group)
-        };
-        for ToJudge { call, ids, .. } in Vec::from_iter(self.to_judge.extract_if(.., is_due)) {
-            let verdicts = self.run(cx, call.from.group, &ids, |engine, parts| engine.judge(parts));
-            cross_check(cx, call, ids, &verdicts);
-            cx.answer(call, Response::Judged(verdicts));
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        staging: &mut Staging,
+        foresight: &mut Foresight,
+    ) -> u64 {
+        let mut wake_ms = u64::MAX;
+        for asked in mem::take(&mut self.to_judge) {
+            let is_patient = cx.host.uptime_ms() < asked.until_ms
+                && cx.core().links_with_open_parts().any(|link| link.group == asked.call.from.group);
+            if is_patient {
+                wake_ms = wake_ms.min(asked.until_ms);
+            }
+            // A follower can repeat a verdict only on a part that the log has given it.
+            if staging.hurry(cx, &asked.ids) || is_patient || asked.looks_ahead && cx.core().is_own_open() {
+                self.to_judge.push(asked);
+            } else {
+                self.answer(cx, staging, foresight, asked);
+            }
         }
-        self.to_judge.iter().map(|it| it.until_ms).min().unwrap_or(u64::MAX)
+        wake_ms
     }
 
-    fn run(&mut self, cx: &Context, group: Name, ids: &[BundleId], trial: Trial) -> Vec<PartVerdict> {
+    fn answer(&mut self, cx: &mut Context, staging: &Staging, foresight: &mut Foresight, asked: ToJudge) {
+        let (ToJudge { call, ids, looks_ahead, .. }, group) = (&asked, asked.call.from.group);
+        let verdicts = self.run(cx, staging, group, ids, |engine, parts| engine.judge(parts));
+        cross_check(cx, &asked, &verdicts);
+        if !looks_ahead {
+            return cx.answer(*call, Response::Judged(verdicts));
+        }
+        let (chain, as_of) = (cx.core(), cx.core().as_of());
+        let ahead = foresight.ahead(chain);
+        let may_be_helped = |id| {
+            chain.singles_waiting() > 0
+                && chain.staged(group, id).is_none_or(|part| chain.engine().may_be_helped(part, ahead))
+        };
+        let may_be_helped = ids.iter().map(may_be_helped).collect();
+        cx.answer(*call, Response::JudgedAhead { as_of, verdicts, may_be_helped });
+    }
+
+    fn run(
+        &mut self,
+        cx: &Context,
+        staging: &Staging,
+        group: Name,
+        ids: &[BundleId],
+        trial: Trial,
+    ) -> Vec<PartVerdict> {
         let (chain, max_weight) = (cx.core(), self.max_weight(cx, group));
         let (mut places, mut parts, mut weight) = (Vec::new(), Vec::new(), 0);
         for (place, id) in ids.iter().enumerate() {
             // A part that is held, from a link that is not yet settled, would stand in its own way.
-            let Some(bundle) = chain.staged(group, id).filter(|_| !chain.is_held(id) && cx.is_new(id)) else {
+            let Some(bundle) = staging.find(chain, group, id).filter(|_| !chain.is_held(id) && cx.is_new(id))
+            else {
                 continue;
             };
             let with_it = weight + bundle.bundle.weight_on(cx.group);
@@ -131,11 +182,12 @@ impl Trials {
 }
 
 /// A bundle may fail on any verdict but *yes*. A follower tries all the same parts, since they share their fuel.
-fn cross_check(cx: &mut Context, call: Call, ids: Vec<BundleId>, verdicts: &[PartVerdict]) {
-    let tried = ids.iter().zip(verdicts).filter(|(_, verdict)| **verdict != PartVerdict::Untried);
+fn cross_check(cx: &mut Context, asked: &ToJudge, verdicts: &[PartVerdict]) {
+    let tried = asked.ids.iter().zip(verdicts).filter(|(_, verdict)| **verdict != PartVerdict::Untried);
     let (tried, found): (Vec<BundleId>, Vec<PartVerdict>) = tried.unzip();
     if found.iter().any(|verdict| *verdict != PartVerdict::Yes) {
-        let [question, retry] = [tried, ids].map(|ids| Request::Judge { ids, patient: false });
-        cx.cross_check(call, question, &Response::Judged(found), Some(retry));
+        let (judge, ids) = (|ids| Request::Judge { ids, patient: false }, asked.ids.clone());
+        let retry = if asked.looks_ahead { Request::JudgeAhead { ids } } else { judge(ids) };
+        cx.cross_check(asked.call, judge(tried), &Response::Judged(found), Some(retry));
     }
 }

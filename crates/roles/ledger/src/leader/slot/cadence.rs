@@ -1,7 +1,5 @@
 //! When to cut: once a slot, whatever the time does. Deadlines are uptimes, so that no step of the time moves them.
 
-use std::mem;
-
 use crate::{LedgerCommand, leader::Context};
 
 /// The promise to singles.
@@ -35,7 +33,7 @@ pub(super) struct Cadence {
 
 impl Cadence {
     pub(super) fn new(cx: &Context) -> Self {
-        let slot = cx.core().base().map_or(cx.core().sealed_slot(), |base| base.slot);
+        let slot = cx.core().cut_slot();
         Self {
             leading_since_ms: cx.time_ms(),
             seen_slot: cx.slot(),
@@ -68,9 +66,31 @@ impl Cadence {
     /// A slot later than the last is cut at once. After a step back of the time, the next slot to begin
     /// is cut, unless the last block is still young: that shifts the blocks by half a slot at most.
     pub(super) fn is_cut_due(&mut self, cx: &Context, slot: u64) -> bool {
-        let has_begun = slot > mem::replace(&mut self.seen_slot, slot);
+        let is_due = self.would_cut(cx, slot);
+        self.seen_slot = slot;
+        is_due
+    }
+
+    /// The same for the present slot, while a block is open. If so, the cut is still due once that block is sealed.
+    pub(super) fn has_next_slot_begun(&mut self, cx: &Context) -> bool {
+        let slot = cx.slot();
+        self.would_cut(cx, slot) || self.is_cut_due(cx, slot)
+    }
+
+    fn would_cut(&self, cx: &Context, slot: u64) -> bool {
+        let has_begun = slot > self.seen_slot;
         let age_ms = cx.host.uptime_ms() as i64 - self.start_ms;
         slot > self.slot || has_begun && 2 * age_ms >= cx.network.slot_ms as i64
+    }
+
+    /// The uptime until which the last cut's deferred singles can wait, and still end in time.
+    pub(super) fn defers_until_ms(&self, cx: &Context) -> u64 {
+        let slot_ms = cx.network.slot_ms;
+        // A new leader's singles may have been sent again, and so be older than they look.
+        let knows_ages = self.leading_since_ms + slot_ms < cx.start_ms(self.slot);
+        let spare_ms = SINGLE_WITHIN_MS
+            .saturating_sub(slot_ms.min(1000) + SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms);
+        if knows_ages { spare_ms.min(slot_ms / 2).saturating_add_signed(self.start_ms) } else { 0 }
     }
 
     pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64) {

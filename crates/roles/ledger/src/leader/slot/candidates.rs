@@ -7,28 +7,16 @@
 
 use std::collections::BTreeMap;
 
-use sb_execution::kinds::review_refunds;
-use sb_protocol::{Base, BundleId, LinkAt, Name, Veto};
+use sb_protocol::{Base, LinkAt, Name};
 
+use super::review::{Limit, Offer, review};
 use crate::{
     Batch, HeldCandidate,
-    leader::Context,
-    state::{MAX_LINKED_WEIGHT, goes_by_offers},
+    leader::{Context, staging::Staging},
 };
 
-/// A builder group with so many links open here has all its parts put off until it settles one.
-const MAX_OPEN_LINKS: usize = 4;
 /// The most log entries that one candidate's batches get before the seal. Any further places go in with that.
 const MAX_ENTRIES: usize = 16;
-
-/// One batch, as in [`sb_group::Request::Offer`].
-pub(in crate::leader) struct Offer {
-    pub(in crate::leader) number: u64,
-    pub(in crate::leader) first: u32,
-    pub(in crate::leader) parts: Vec<BundleId>,
-    pub(in crate::leader) chained: u32,
-    pub(in crate::leader) last: bool,
-}
 
 impl Offer {
     /// The place after its last part.
@@ -162,7 +150,12 @@ impl Candidates {
     }
 
     /// The batches to hold now, while the block waits for more. It `expects` offers from some groups that have made none.
-    pub(super) fn ready(&mut self, cx: &mut Context, expects: impl Fn(Name) -> bool) -> Vec<Batch> {
+    pub(super) fn ready(
+        &mut self,
+        cx: &mut Context,
+        staging: &Staging,
+        expects: impl Fn(Name) -> bool,
+    ) -> Vec<Batch> {
         let may_hold =
             |it: &Candidate| !it.progress.has_ended && it.queued.is_some() && it.entries < MAX_ENTRIES;
         if !self.by_group.values().any(may_hold) {
@@ -172,18 +165,23 @@ impl Candidates {
         let has_more = |group: &Name| self.progress(*group).is_none_or(|it| !it.has_ended);
         match line.iter().position(has_more) {
             Some(front) if self.by_group.get(&line[front]).is_some_and(may_hold) => {
-                self.review(cx, &line, front + 1)
+                self.review(cx, staging, &line, front + 1)
             }
             _ => Vec::new(),
         }
     }
 
     /// The whole candidates at the front of the line, to be held now because the next group waits to read.
-    pub(super) fn ended(&mut self, cx: &mut Context, expects: impl Fn(Name) -> bool) -> Vec<Batch> {
+    pub(super) fn ended(
+        &mut self,
+        cx: &mut Context,
+        staging: &Staging,
+        expects: impl Fn(Name) -> bool,
+    ) -> Vec<Batch> {
         let line = self.line(cx, expects);
         let ended =
             line.iter().take_while(|&&group| self.progress(group).is_some_and(|it| it.has_ended)).count();
-        self.review(cx, &line, ended)
+        self.review(cx, staging, &line, ended)
     }
 
     /// Whether `group` is in line behind some group of which the block does not yet hold all.
@@ -197,10 +195,10 @@ impl Candidates {
     }
 
     /// The batches that go into the log with the seal.
-    pub(super) fn rest(&mut self, cx: &mut Context) -> Vec<Batch> {
+    pub(super) fn rest(&mut self, cx: &mut Context, staging: &Staging) -> Vec<Batch> {
         self.by_group.values_mut().for_each(|candidate| candidate.progress.has_ended = true);
         let line = self.line(cx, |_| false);
-        self.review(cx, &line, line.len())
+        self.review(cx, staging, &line, line.len())
     }
 
     /// The groups whose parts may yet go into the block, in order. That rotates, so that no group always comes last.
@@ -213,13 +211,12 @@ impl Candidates {
     }
 
     /// Puts all that the first so many groups of the `line` have queued to the policy.
-    fn review(&mut self, cx: &mut Context, line: &[Name], groups: usize) -> Vec<Batch> {
+    fn review(&mut self, cx: &mut Context, staging: &Staging, line: &[Name], groups: usize) -> Vec<Batch> {
         // Each group leaves those after it an equal share of the block, or as much of that as they have offered in all.
         let whole =
             self.by_group.iter().filter(|&(&group, it)| it.entries > 0 && self.growing != Some(group));
         let sharers = (whole.count() + line.len()).max(1);
-        let max_parts = cx.settings.policy.block_size().parts as usize;
-        let max_weight = MAX_LINKED_WEIGHT.min(cx.core().engine().max_weight());
+        let Limit { parts: max_parts, weight: max_weight } = Limit::of_block(cx);
         let share = max_parts / sharers;
         let claim = |group: &Name| match self.by_group.get(group) {
             Some(candidate) if candidate.progress.has_ended => candidate.queued_parts().min(share),
@@ -239,56 +236,13 @@ impl Candidates {
             if let Some(offer) = candidate.queued.take() {
                 candidate.entries += 1;
                 self.turn_to(group);
-                batches.push(self.review_batch(cx, group, offer, limit));
+                let link = LinkAt::on(&self.base, group, offer.number);
+                let batch = review(cx, staging, link, offer, (limit, self.parts));
+                self.parts +=
+                    limit.parts.saturating_sub(self.parts).min(batch.order.len() + batch.chained.len());
+                batches.push(batch);
             }
         }
         batches
     }
-
-    fn review_batch(&mut self, cx: &mut Context, group: Name, offer: Offer, limit: Limit) -> Batch {
-        let Offer { number, first, parts, chained, .. } = offer;
-        let link = LinkAt::on(&self.base, group, number);
-        let (ledger, goes_by_offers) = (cx.group, goes_by_offers(cx.network, link.slot));
-        let (earliest_ms, network) = (cx.earliest_ms(), cx.network);
-        let (chain, settings) = cx.core_and_settings();
-        let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
-        let is_behind = chain.open_links().filter(|open| open.group == group).count() >= MAX_OPEN_LINKS;
-        for (index, id) in (0..).zip(&parts) {
-            let bundle = chain.staged(group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
-            let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
-                let veto = settings.policy.review(ledger, link, bundle);
-                veto.or_else(|| {
-                    review_refunds(network, ledger, &bundle.bundle, |key| chain.views(&[key]).pop())
-                })
-            });
-            match veto {
-                Some(veto) => vetoes.push((index, veto)),
-                None => order.push(index),
-            }
-        }
-        let room = limit.parts.saturating_sub(self.parts);
-        if goes_by_offers {
-            vetoes.extend(order.drain(room.min(order.len())..).map(|index| (index, Veto::NotNow)));
-        }
-        self.parts += room.min(order.len());
-
-        let first_chained = (parts.len() as u32).saturating_sub(chained);
-        let chained = order.split_off(order.partition_point(|&index| index < first_chained));
-        let allowed = order.clone();
-        settings.policy.order(&parts, &mut order);
-        if order != allowed {
-            let mut sorted = order.clone();
-            sorted.sort_unstable();
-            assert_eq!(sorted, allowed, "a policy's order must keep each part once");
-        }
-        let (max_parts, max_weight) = (limit.parts as u32, limit.weight as u32);
-        Batch { group, number, first, parts, vetoes, order, chained, max_parts, max_weight }
-    }
-}
-
-/// How large the block may be once one group's batches are in it.
-#[derive(Clone, Copy)]
-struct Limit {
-    parts: usize,
-    weight: usize,
 }

@@ -1,0 +1,139 @@
+//! A block that takes rounds. It stays open for its whole slot, and only parts can enter it.
+//!
+//! Each round is held as a batch, voted on at once, and from then on is a [`Section`] of its own, which is settled like a
+//! sealed link. The header lists them all as one link. They become one section when the block is sealed, settled and ended.
+
+use std::{collections::BTreeMap, mem};
+
+use sb_group::Change;
+use sb_protocol::{Base, GrowingRoot, LinkAt, LinkSummary, RoundVote, SealedLink};
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending};
+
+/// What rounds add to a checkpoint's head.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Rounds {
+    /// Whether the last block that was cut takes rounds, and so no batches.
+    pub(super) are_on: bool,
+    pub(super) open_own: Option<OpenOwn>,
+    /// It outlasts the seal. No earlier one is needed, since the offer of a round shows that those before it are decided.
+    last_vote: Option<CastOnRound>,
+    /// By height, from a block's first place until it is finalized.
+    pub(super) links: BTreeMap<u64, LinkOfRounds>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct CastOnRound {
+    round: LinkAt,
+    base: Base,
+    vote: RoundVote,
+}
+
+/// What the rounds of one block have in common.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LinkOfRounds {
+    pub(super) link: LinkAt,
+    /// Of the ids of all places, in the block's order.
+    accepted: GrowingRoot,
+    pub(super) summary: LinkSummary,
+    pub(super) end: Option<Ending>,
+}
+
+impl LinkOfRounds {
+    fn new(link: LinkAt) -> Self {
+        let summary = LinkSummary { group: link.group, ..LinkSummary::default() };
+        Self { link, accepted: GrowingRoot::default(), summary, end: None }
+    }
+
+    pub(super) fn in_header(&self) -> SealedLink {
+        SealedLink { group: self.link.group, number: self.link.number, accepted: self.accepted.root() }
+    }
+
+    /// Counts what one decision has `settled`.
+    pub(super) fn note_settled(&mut self, settled: LinkSummary) {
+        let LinkSummary { open, void, committed, first, .. } = &mut self.summary;
+        *open -= settled.void + settled.committed;
+        *void += settled.void;
+        *committed += settled.committed;
+        *first += settled.first;
+    }
+}
+
+impl LedgerState {
+    /// Whether the last block that was cut takes rounds, and so stays open to the end of its slot.
+    pub fn is_in_rounds(&self) -> bool {
+        self.rounds.are_on
+    }
+
+    /// Whether a part has landed in the block that is not yet sealed.
+    pub fn has_parts_in_open_block(&self) -> bool {
+        self.rounds.links.get(&(self.height() + 1)).is_some_and(|link| link.summary.committed > 0)
+    }
+
+    /// Whether a round of the last sealed block is still undecided here. As a rule its decision is on its way.
+    pub(crate) fn awaits_decision(&self) -> bool {
+        self.rounds.links.get(&self.height()).is_some_and(|link| link.summary.open > 0)
+    }
+
+    /// The vote on this `round`, which was offered on `base`, if that is the last one cast.
+    pub fn round_vote(&self, round: LinkAt, base: Base) -> Option<&RoundVote> {
+        self.rounds.last_vote.as_ref().filter(|it| (it.round, it.base) == (round, base)).map(|it| &it.vote)
+    }
+
+    /// Whether the open block can take this `round`. Once it cannot, it never can again.
+    pub(crate) fn has_room_for(&self, round: LinkAt) -> bool {
+        let follows = |last: &CastOnRound| {
+            last.round.height != round.height
+                || last.round.whole() == round.whole() && last.round.number < round.number
+        };
+        self.rounds.are_on
+            && round.is_round()
+            && self.is_cut_on(round)
+            && self.rounds.last_vote.as_ref().is_none_or(follows)
+            && self.rounds.links.get(&round.height).is_none_or(|link| link.end.is_none())
+    }
+
+    fn is_cut_on(&self, round: LinkAt) -> bool {
+        self.base().is_some_and(|base| (base.height, base.slot) == (round.height, round.slot))
+    }
+
+    /// Holds the round in `batch`, and votes on it.
+    pub(super) fn hold_round(&mut self, change: &mut Change, height: u64, batch: Batch) {
+        let Some(base) = self.base().filter(|base| base.height == height) else { return };
+        let round = LinkAt::on(&base, batch.group, batch.number);
+        if !self.has_room_for(round) {
+            return;
+        }
+        let mut block = self.head.unsealed.take().expect("it has a base");
+        self.run_batches(change, &mut block, vec![batch]);
+        let held = block.sections.pop();
+        self.head.unsealed = Some(block);
+        let Some(mut held) = held else { return };
+        self.compare_held(change, &mut held);
+        self.engine.seal();
+
+        if !held.parts.is_empty() {
+            let link = self.rounds.links.entry(height).or_insert_with(|| LinkOfRounds::new(round.whole()));
+            held.parts.iter().for_each(|part| link.accepted.push(&part.bundle.id.0));
+            link.summary.open += held.parts.len() as u32;
+        }
+        let accepted = self.rounds.links.get(&height).map_or(&held.accepted, |link| &link.accepted).root();
+        let earlier = self.rounds_at(height).iter().find(|it| it.settled_at_ms.is_none());
+        let own_share = (RoundVote::so_far(&base, &accepted), earlier.map_or(round, |it| it.link).number);
+        let (vetoes, shares) = held.take_for_vote();
+        let mut vote =
+            RoundVote::sign(&self.key, (self.network, self.ledger, round), vetoes, shares, own_share);
+        vote.vote = vote.vote.with_after(mem::take(&mut held.after));
+        change.compare(&vote);
+        self.rounds.last_vote = Some(CastOnRound { round, base, vote });
+        if !held.parts.is_empty() {
+            self.head.unsettled.entry(height).or_default().push(held.sealed());
+        }
+    }
+
+    /// The rounds with places in the block at `height`, which takes rounds, until it is finalized.
+    pub(super) fn rounds_at(&self, height: u64) -> &[Section] {
+        self.head.unsettled.get(&height).map_or(&[], Vec::as_slice)
+    }
+}
