@@ -125,6 +125,7 @@ impl Ledger {
             start_ms: self.start_ms,
             max_leap_ms: self.max_leap_ms,
             max_landed,
+            may_defer: false,
             is_of_format_8: false,
         };
         (self.height, self.start_ms) = (cut.height, cut.start_ms + 1000);

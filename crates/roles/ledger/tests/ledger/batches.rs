@@ -80,8 +80,19 @@ impl Offering {
     /// The link, once the other ledger has voted on all of it.
     fn link(&self, net: &mut Net, vote: Vote) -> Link {
         let (base, parts) = (net.base(POINTS), self.parts.clone());
-        let points = Candidate { base, vote: net.offer(POINTS, base, &parts).unwrap(), parts: parts.clone() };
-        Link { candidates: [(CASH, Candidate { base: self.base, parts, vote }), (POINTS, points)].into() }
+        let points = Candidate {
+            number: number_on(base),
+            base,
+            vote: net.offer(POINTS, base, &parts).unwrap(),
+            parts: parts.clone(),
+        };
+        Link {
+            candidates: [
+                (CASH, Candidate { number: number_on(self.base), base: self.base, parts, vote }),
+                (POINTS, points),
+            ]
+            .into(),
+        }
     }
 
     fn share_of(&self, places: &[usize]) -> [Share; 1] {

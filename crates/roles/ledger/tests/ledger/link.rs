@@ -16,6 +16,7 @@ pub(crate) struct Link {
 }
 
 pub(crate) struct Candidate {
+    pub(crate) number: u64,
     pub(crate) base: Base,
     pub(crate) parts: Vec<BundleId>,
     pub(crate) vote: Vote,
@@ -29,8 +30,8 @@ pub(crate) fn number_on(base: Base) -> u64 {
 impl Link {
     /// The link as `ledger` knows it.
     pub(crate) fn at(&self, ledger: Name) -> LinkAt {
-        let base = self.candidates[&ledger].base;
-        LinkAt::on(&base, BUILDER.group, number_on(base))
+        let Candidate { number, base, .. } = &self.candidates[&ledger];
+        LinkAt::on(base, BUILDER.group, *number)
     }
 
     pub(crate) fn vetoes(&self, ledger: Name) -> &[(u32, Veto)] {
@@ -62,7 +63,12 @@ impl Link {
             link: self.at(ledger),
             ledger,
             parts: self.candidates[&ledger].parts.iter().copied().zip(decisions.iter().copied()).collect(),
-            votes: self.candidates.keys().filter_map(|&voter| self.vote_for(ledger, voter)).collect(),
+            votes: self
+                .candidates
+                .keys()
+                .filter(|&&voter| voter != ledger)
+                .filter_map(|&voter| self.vote_for(ledger, voter))
+                .collect(),
             signature: GroupSignature::default(),
         })
     }
@@ -122,7 +128,15 @@ impl Net {
         self.next_slot();
         let candidates = candidates.into_iter().map(|(ledger, parts)| {
             let base = self.base(ledger);
-            (ledger, Candidate { base, vote: self.offer(ledger, base, &parts).expect("a vote"), parts })
+            (
+                ledger,
+                Candidate {
+                    number: number_on(base),
+                    base,
+                    vote: self.offer(ledger, base, &parts).expect("a vote"),
+                    parts,
+                },
+            )
         });
         Link { candidates: candidates.collect() }
     }

@@ -25,6 +25,7 @@ mod pruning;
 mod references;
 mod refunds;
 mod revisions;
+mod rounds;
 mod slot;
 mod staging;
 mod state;

@@ -86,6 +86,8 @@ pub(crate) struct Node {
     rulebook: Rulebook,
     disk: Arc<MemoryDisk>,
     pub(crate) host: MemoryHost,
+    /// What its network file says from its next start on.
+    pub(crate) round_ms: u64,
     machine: Machine,
 }
 
@@ -99,8 +101,9 @@ impl Node {
         let (disk, mut host) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
         host.format = format;
         sb_replica::found(&*disk, &replica).unwrap();
-        let ledger = start(network, &replica, &rulebook, &disk, &mut host);
-        let mut node = Self { ledger, replica, rulebook, disk, host, machine: Machine::default() };
+        let ledger = start((network, 0), &replica, &rulebook, &disk, &mut host);
+        let mut node =
+            Self { ledger, replica, rulebook, disk, host, round_ms: 0, machine: Machine::default() };
         node.collect();
         node
     }
@@ -114,7 +117,8 @@ impl Node {
 
     pub(crate) fn lose_power(&mut self, network: &Arc<Network>) {
         self.disk.power_loss(&mut || self.host.random());
-        self.ledger = start(network, &self.replica, &self.rulebook, &self.disk, &mut self.host);
+        self.ledger =
+            start((network, self.round_ms), &self.replica, &self.rulebook, &self.disk, &mut self.host);
         self.collect();
     }
 
@@ -196,7 +200,7 @@ impl Node {
 }
 
 fn start(
-    network: &Arc<Network>,
+    (network, round_ms): (&Arc<Network>, u64),
     replica: &ReplicaConfig,
     rulebook: &Rulebook,
     disk: &Arc<MemoryDisk>,
@@ -205,7 +209,7 @@ fn start(
     let file = Configuration::from(network.clone());
     let config = LedgerConfig {
         replica: replica.clone(),
-        file: file.with_format(host.format),
+        file: file.with_format(host.format).with_round_ms(round_ms),
         seal_check: SealCheck::accept_all(),
         key: key_of(replica.id.group),
         rulebook: rulebook.clone(),
