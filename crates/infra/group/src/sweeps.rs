@@ -22,7 +22,7 @@ impl Sweeps {
     pub fn begin(&mut self, network: &Network, now_ms: u64) -> bool {
         let is_due = now_ms >= self.next_ms();
         if is_due {
-            *self = Self { allowed_ms: now_ms + network.round_ms(), wake_ms: u64::MAX };
+            *self = Self { allowed_ms: now_ms + network.sweep_ms(), wake_ms: u64::MAX };
         }
         is_due
     }

@@ -193,15 +193,19 @@ impl<L: Leader> Leadership<L> {
         if self.gathered.calls.is_empty() && !self.role.has_gathered() {
             return u64::MAX;
         }
-        // What must still cross the network before it is due has to start that much earlier.
-        let until_due_ms = self.role.until_due_ms(cx).saturating_sub(3 * cx.network.delay_ms);
-        let gap_ms = gather_ms(cx.network, until_due_ms);
+        let gap_ms = if cx.saves_singles() {
+            // What must still cross the network before it is due has to start that much earlier.
+            gather_ms(cx.network, self.role.until_due_ms(cx).saturating_sub(3 * cx.network.delay_ms))
+        } else {
+            // It is a little less than a beat, so that an entry that was late does not make all later ones late.
+            cx.network.builder_beat_ms() - 1
+        };
         // The calls of one beat come together, and their checks end one after the other.
         let since_ms = *self.gathered.since_ms.get_or_insert(cx.host.uptime_ms());
         let linger_ms = if cx.resources.checkers.are_busy() { LINGER_MS.min(gap_ms) } else { 0 };
-        // Each caller comes to this ledger at another moment of its round.
+        // Each caller comes to this ledger at another moment of its sweep.
         let linger_ms =
-            linger_ms.max(if cx.saves_singles() { cx.network.round_ms().min(gap_ms / 4) } else { 0 });
+            linger_ms.max(if cx.saves_singles() { cx.network.sweep_ms().min(gap_ms / 4) } else { 0 });
         let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms).max(self.role.hushed_until_ms());
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
