@@ -22,7 +22,7 @@ pub struct PartKeys {
 }
 
 /// The keys that some parts on one ledger touch.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Footprint {
     keys: Vec<Key>,
     /// Empty while the keys are few. Each failing part is run again on a footprint of its own.

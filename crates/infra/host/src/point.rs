@@ -32,7 +32,7 @@ points! {
     AfterRead = "after_read",
     /// A builder's link is in its log, and none of it has been offered.
     AfterOpen = "after_open",
-    /// A later batch of a builder's link is in its log, and has not been offered.
+    /// A later round or batch of a builder's link is in its log, and has not been offered.
     AfterBatch = "after_batch",
     /// A batch of a large link's bulk is in its builder's log, and more of the bulk is yet to be simulated.
     MidBulk = "mid_bulk",
@@ -48,8 +48,12 @@ points! {
     ShortVote = "short_vote",
     /// A builder has told the outcomes of a link, and has yet to log their bookkeeping.
     AfterTell = "after_tell",
-    /// A builder's link is wholly decided, and its last certificates have not been sent.
+    /// A builder's link or round is wholly decided, and its last certificates have not been sent.
     AfterDecide = "after_decide",
+    /// A builder is about to end a link of rounds.
+    BeforeEnd = "before_end",
+    /// The end of a link of rounds is in its builder's log, and no ledger has been told.
+    AfterLinkEnd = "after_link_end",
     /// A ledger has applied a certificate.
     AfterSettle = "after_settle",
     /// A ledger has applied the end of a link of rounds.

@@ -25,7 +25,7 @@ mod state;
 use std::sync::Arc;
 
 pub use leader::{BuilderLeader, BuilderSettings};
-pub use link::{CheckedVote, Link, Offer};
+pub use link::{CheckedVote, Link, Offer, UnendedLink};
 use sb_execution::Rulebook;
 use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};

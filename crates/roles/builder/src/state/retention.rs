@@ -170,6 +170,6 @@ impl BuilderState {
     pub(super) fn first_needed_record(&self) -> u64 {
         let Head { kept, aside, open, last, .. } = &self.head;
         let kept = kept.values().filter_map(|it| Some(it.in_record_log(aside).next()?.0));
-        kept.chain(open.keys().copied()).fold(last.0 + 1, u64::min)
+        kept.chain(open.keys().copied()).chain(self.unfinished_number()).fold(last.0 + 1, u64::min)
     }
 }

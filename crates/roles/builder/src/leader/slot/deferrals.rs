@@ -35,18 +35,23 @@ pub(crate) fn credited(bundle: &Bundle) -> impl Iterator<Item = Account> {
 
 #[derive(Default)]
 pub(crate) struct Deferrals {
-    /// In how many slots each pending bundle has had one.
-    counts: HashMap<BundleId, u8>,
-    /// Those that have one in this slot.
+    /// In how many slots each pending bundle has had one, and the last of them.
+    counts: HashMap<BundleId, (u8, u64)>,
+    /// Those that got one when they were last granted.
     now: HashSet<BundleId>,
 }
 
 impl Deferrals {
     /// Finds those of `short` that may be paid for by a bundle that was left untried, or by one of each other.
-    /// `awaited` are the accounts that the bundles for silent ledgers credit.
-    pub(crate) fn grant<'a>(&mut self, short: &'a [Short<'a>], awaited: &HashSet<Account>) {
+    /// An account `is_awaited` if a bundle that could not be linked in this `slot` credits it.
+    pub(crate) fn grant<'a>(
+        &mut self,
+        slot: u64,
+        short: &'a [Short<'a>],
+        is_awaited: impl Fn(&Account) -> bool,
+    ) {
         self.now.clear();
-        let is_first = |it: &&Short| it.is_untried || awaited.contains(&it.account);
+        let is_first = |it: &&Short| it.is_untried || is_awaited(&it.account);
         let mut next: Vec<_> = short.iter().filter(is_first).rev().collect();
         if next.is_empty() {
             return;
@@ -58,16 +63,16 @@ impl Deferrals {
             if !is_stranded && weight >= MAX_REPRIEVED_WEIGHT {
                 continue;
             }
-            let count = self.counts.entry(*id).or_default();
-            if *count < MAX_DEFERRALS && self.now.insert(*id) {
-                *count += 1;
+            let (count, last_slot) = self.counts.entry(*id).or_default();
+            if (*count < MAX_DEFERRALS || *last_slot == slot) && self.now.insert(*id) {
+                (*count, *last_slot) = (*count + u8::from(*last_slot != slot), slot);
                 weight += if is_stranded { 0 } else { bundle.weight() };
                 next.extend(credited(bundle).filter_map(|account| by_account.remove(&account)).flatten());
             }
         }
     }
 
-    /// Whether the bundle must not be failed in this slot.
+    /// Whether the bundle must not be failed yet.
     pub(crate) fn has(&self, id: &BundleId) -> bool {
         self.now.contains(id)
     }

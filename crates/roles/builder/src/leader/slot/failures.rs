@@ -2,14 +2,12 @@
 //! Otherwise that ledger does, on the same state, before the failure is logged. A ledger that gives verdicts has
 //! run the part in the first place, and its word is taken, as for a veto.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    iter,
-};
+use std::{collections::BTreeMap, iter};
 
-use sb_group::{CallId, LogLimit, Request, Response, RoleState};
+use sb_group::{LogLimit, Request, Response, RoleState};
 use sb_protocol::Name;
 
+use super::errands::Errands;
 use crate::{
     BuilderCommand, FailedPart,
     leader::{Asked, Context, Ledgers},
@@ -18,13 +16,10 @@ use crate::{
 
 /// An entry that fails bundles ends once it has the state of so many keys, which is 4 MB at most.
 const MAX_VIEWS_PER_ENTRY: usize = 8192;
-/// A ledger has so many slots to answer. Its bundles are simulated again in each of them.
-const PATIENCE_SLOTS: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Failures {
-    /// Each with the uptime at which it is given up.
-    calls: VecDeque<(u64, CallId)>,
+    calls: Errands,
     disagreements: LogLimit,
 }
 
@@ -40,10 +35,6 @@ impl Failures {
             by_ledger.entry(part.ledger).or_default().extend(bundle.map(|bundle| (bundle, part)));
         }
         log(cx, parts);
-        let now_ms = cx.host.uptime_ms();
-        while let Some((_, call)) = self.calls.pop_front_if(|(until_ms, _)| *until_ms <= now_ms) {
-            ledgers.cancel(call);
-        }
         for (ledger, parts) in by_ledger {
             let mut parts = parts.into_iter().peekable();
             while parts.peek().is_some() {
@@ -55,7 +46,7 @@ impl Failures {
                 };
                 let (sent, asked) = iter::from_fn(next).unzip();
                 let call = ledgers.call(cx.host, ledger, Request::Rerun(sent), Asked::Rerun(asked));
-                self.calls.push_back((now_ms + PATIENCE_SLOTS * cx.network.slot_ms, call));
+                self.calls.add(cx, ledgers, call);
             }
         }
     }

@@ -2,10 +2,10 @@
 
 use std::{iter, sync::Arc};
 
-use sb_execution::{Footprint, PartKeys, Reading, Rules, Verdict};
-use sb_group::{Request, Response, RoleState};
+use sb_execution::{Footprint, PartKeys, Reading, Rules, Scratch, Verdict, View};
+use sb_group::{PartVerdict, Request, Response, RoleState};
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, Failure, Name, Reason, action};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Failure, Name, Reason, Step, action};
 
 use super::verdicts::believed;
 use crate::{FailedPart, leader::Context};
@@ -27,11 +27,15 @@ pub(crate) enum Moment {
     LastSeats,
 }
 
+/// Whether `step` is a purchase of seats.
+pub(crate) fn takes_seats(step: &Step) -> bool {
+    matches!(step.action, action::BUY_TICKET | action::SELL_TICKET)
+}
+
 /// Whether `failure` says that the seats which `bundle` wants are gone.
 pub(crate) fn lacks_seats(bundle: &Bundle, failure: &Failure) -> bool {
     let step = failure.step.and_then(|step| bundle.steps.get(usize::from(step) - 1));
-    matches!(failure.reason, Reason::SoldOut | Reason::SeatTaken)
-        && step.is_some_and(|it| it.action == action::BUY_TICKET)
+    matches!(failure.reason, Reason::SoldOut | Reason::SeatTaken) && step.is_some_and(takes_seats)
 }
 
 impl Moment {
@@ -53,7 +57,8 @@ impl Moment {
 
 /// Bundles that did not get into a link because of one ledger, to be judged by a state that really was.
 pub(crate) struct Recheck {
-    moment: Moment,
+    pub(crate) moment: Moment,
+    looks_ahead: bool,
     rules: Arc<dyn Rules>,
     ids: Vec<BundleId>,
     /// The keys of their parts, unless the ledger gives verdicts.
@@ -71,45 +76,106 @@ impl Recheck {
             keys.extend(pending.filter(|_| has_keys).map(|it| footprint.add(&*rules, &it.bundle, ledger)));
             pending.is_some()
         });
-        (!ids.is_empty()).then_some(Self { moment, rules, ids, footprint, keys })
+        (!ids.is_empty()).then_some(Self { moment, looks_ahead: false, rules, ids, footprint, keys })
+    }
+
+    /// The same, but it spares the bundles that a saved single may help. The ledger answers at once.
+    pub(crate) fn looking_ahead(self) -> Self {
+        Self { looks_ahead: true, ..self }
     }
 
     pub(crate) fn request(&self) -> Request {
         let patient = matches!(self.moment, Moment::Settled | Moment::LastSeats);
-        if self.rules.gives_verdicts() {
-            Request::Judge { ids: self.ids.clone(), patient }
-        } else {
-            Request::Look { keys: self.footprint.keys().to_vec(), patient }
+        match (self.rules.gives_verdicts(), self.looks_ahead) {
+            (true, true) => Request::JudgeAhead { ids: self.ids.clone() },
+            (true, false) => Request::Judge { ids: self.ids.clone(), patient },
+            (false, true) => Request::LookAhead { keys: self.footprint.keys().to_vec() },
+            (false, false) => Request::Look { keys: self.footprint.keys().to_vec(), patient },
         }
     }
 
-    /// Those that are to fail on what `ledger` has shown or said.
-    pub(crate) fn judge(self, cx: &mut Context, ledger: Name, response: Response) -> Vec<FailedPart> {
-        let Self { moment, rules, ids, footprint, keys } = self;
-        let parts: Vec<_> = match response {
-            Response::Seen { views, checksums, .. } if !rules.gives_verdicts() => {
-                let Some(state) = footprint.fill(views.clone()) else { return Vec::new() };
-                let shown = Reading { views, checksums };
-                let stopped = |(id, keys)| {
-                    let bundle = &cx.core().pending(&id)?.bundle;
-                    let failure = moment.failure(state.run(&*rules, bundle, ledger, keys), bundle, ledger)?;
-                    Some(FailedPart { id, ledger, reading: state.share_of(&shown, keys), failure })
-                };
-                iter::zip(ids, keys).filter_map(stopped).collect()
+    /// Sorts the bundles by what `ledger` has shown or said. If that is of no use, none is in any list.
+    pub(crate) fn judge(self, cx: &mut Context, ledger: Name, response: Response) -> Judged {
+        let judged = match (response, self.rules.gives_verdicts(), self.looks_ahead) {
+            (Response::Seen { views, checksums, .. }, false, false) => {
+                self.by_views(cx, ledger, Reading { views, checksums }, Vec::new())
             }
-            Response::Judged(verdicts) if rules.gives_verdicts() => {
-                let stopped = |(id, verdict)| {
-                    let bundle = &cx.core().pending(&id)?.bundle;
-                    let failure = moment.failure(believed(verdict, bundle, ledger)?, bundle, ledger)?;
-                    Some(FailedPart::by_verdict(id, ledger, failure))
-                };
-                iter::zip(ids, verdicts).filter_map(stopped).collect()
+            (Response::SeenAhead { as_of, views, checksums, ahead }, false, true) => {
+                let judged = self.by_views(cx, ledger, Reading { views, checksums }, ahead);
+                judged.map(|it| Judged { height: as_of.height, ..it })
             }
-            _ => Vec::new(),
+            (Response::Judged(verdicts), true, false) => Some(self.by_verdicts(cx, ledger, verdicts, &[])),
+            (Response::JudgedAhead { as_of, verdicts, may_be_helped }, true, true) => Some(Judged {
+                height: as_of.height,
+                ..self.by_verdicts(cx, ledger, verdicts, &may_be_helped)
+            }),
+            _ => None,
         };
-        if !parts.is_empty() {
+        let judged = judged.unwrap_or_default();
+        if !judged.failed.is_empty() {
             cx.host.reach(Point::JudgedAfterLink);
         }
-        parts
+        judged
     }
+
+    /// `ahead` has the views that differ from those `shown` once the saved singles count as holds.
+    fn by_views(self, cx: &Context, ledger: Name, shown: Reading, ahead: Vec<(u32, View)>) -> Option<Judged> {
+        let Self { moment, rules, ids, footprint, keys, .. } = self;
+        let mut with_singles = None;
+        if !ahead.is_empty() {
+            let mut views = shown.views.clone();
+            for (place, view) in ahead {
+                *views.get_mut(place as usize)? = view;
+            }
+            with_singles = Some(footprint.clone().fill(views)?);
+        }
+        let (state, mut judged) = (footprint.fill(shown.views.clone())?, Judged::default());
+        for (id, keys) in iter::zip(ids, keys) {
+            let Some(CheckedBundle { bundle, .. }) = cx.core().pending(&id) else { continue };
+            let failure_on =
+                |state: &Scratch| moment.failure(state.run(&*rules, bundle, ledger, keys), bundle, ledger);
+            match failure_on(&state) {
+                None => judged.others.push(id),
+                Some(_) if with_singles.as_ref().is_some_and(|it| failure_on(it).is_none()) => {
+                    judged.helped.push(id)
+                }
+                Some(failure) => judged.failed.push(FailedPart {
+                    id,
+                    ledger,
+                    reading: state.share_of(&shown, keys),
+                    failure,
+                }),
+            }
+        }
+        Some(judged)
+    }
+
+    fn by_verdicts(
+        self,
+        cx: &Context,
+        ledger: Name,
+        verdicts: Vec<PartVerdict>,
+        may_be_helped: &[bool],
+    ) -> Judged {
+        let mut judged = Judged::default();
+        for (place, (id, verdict)) in iter::zip(self.ids, verdicts).enumerate() {
+            let Some(CheckedBundle { bundle, .. }) = cx.core().pending(&id) else { continue };
+            match believed(verdict, bundle, ledger).and_then(|it| self.moment.failure(it, bundle, ledger)) {
+                None => judged.others.push(id),
+                Some(_) if may_be_helped.get(place) == Some(&true) => judged.helped.push(id),
+                Some(failure) => judged.failed.push(FailedPart::by_verdict(id, ledger, failure)),
+            }
+        }
+        judged
+    }
+}
+
+/// The pending bundles of a [`Recheck`], by what is to become of them.
+#[derive(Default)]
+pub(crate) struct Judged {
+    pub(crate) failed: Vec<FailedPart>,
+    /// Those that would fail, but for the singles that the ledger has saved since its cut at this `height`.
+    pub(crate) helped: Vec<BundleId>,
+    pub(crate) height: u64,
+    pub(crate) others: Vec<BundleId>,
 }

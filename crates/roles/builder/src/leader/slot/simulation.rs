@@ -1,6 +1,6 @@
-//! Runs a slot's bundles, batch by batch, on what their ledgers have reported, across all of them at once.
+//! Runs a draft's bundles on what their ledgers have reported, across all of them at once.
 //!
-//! A *round* is all that one read was for. It is one batch, unless it is large. The first round is the link's *bulk*.
+//! A *pass* is all that one read was for, and a round has one. In a link of batches it is one batch, unless it is large. The first pass is the link's *bulk*.
 //!
 //! Only a bundle of the bulk can fail here. A later one may have been sent after its values were read, or after
 //! a single that brings what it lacks at the next cut.
@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, mem};
 
 use sb_execution::{Chained, Effects, Verdict};
-use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
+use sb_protocol::{Address, BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
 use smallvec::SmallVec;
 
 use super::{
@@ -19,20 +19,20 @@ use super::{
 };
 use crate::leader::overload::held::Blocked;
 
-/// Trying bundles again may take this many times the runs of a round's first pass.
+/// Trying bundles again may take this many times the runs of a pass's first tries.
 const RETRY_FACTOR: usize = 2;
-/// A round tries again at least so many of those that earlier ones have left waiting, and otherwise as many as it has itself.
+/// A pass tries again at least so many of those that earlier ones have left waiting, and otherwise as many as it has itself.
 const MIN_RETRIED: usize = 1024;
-/// A large round is cut into so many batches, of at least so many bundles. The ledgers then run one while the builder
-/// simulates the next, and a round that is too large for its slot loses only its end.
-const BATCHES_IN_A_ROUND: usize = 4;
+/// A large pass is cut into so many batches, of at least so many bundles. The ledgers then run one while the builder
+/// simulates the next, and a pass that is too large for its slot loses only its end.
+const BATCHES_IN_A_PASS: usize = 4;
 const MIN_BATCH: usize = 6144;
 
 /// What the leader knows of bundles beyond their steps.
 pub(crate) trait Permits {
     /// Makes the next questions about these bundles quicker.
     fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>);
-    /// If not, the bundle stays as it is until the next round.
+    /// If not, the bundle stays as it is until the next pass.
     fn may_link(&self, id: &BundleId) -> bool;
     fn may_chain(&self, id: &BundleId) -> bool;
     /// How many parts the ledger of this lane is likely to take. Its other bundles must not hold what others want.
@@ -48,13 +48,24 @@ pub(crate) struct Linked {
     pub(crate) chained: Vec<u64>,
 }
 
+/// Why a bundle was not linked.
+#[derive(Clone, Copy)]
+pub(crate) enum Stop<'a> {
+    /// It was not staged, or not read, in time.
+    Unready,
+    /// A step of this signer depends on an open part, and it last stopped on the ledger of this lane.
+    Depends(&'a Lane, Address),
+    /// It surely fails on the ledger of this lane.
+    Fails(&'a Lane),
+}
+
 /// Bundles are named by their places in [`Draft::bundles`].
 #[derive(Default)]
 pub(crate) struct Simulation {
-    /// How many bundles have been in a round.
+    /// How many bundles have been in a pass.
     tried: usize,
     has_begun: bool,
-    round: Round,
+    pass: Pass,
     /// Those that nothing stopped, but that were not staged or not read in time.
     unready: Vec<usize>,
     /// Those that rule 2 does not admit, in line.
@@ -62,17 +73,17 @@ pub(crate) struct Simulation {
 }
 
 #[derive(Default)]
-struct Round {
+struct Pass {
     is_bulk: bool,
     /// Its bundles in the order in which they are run, and how many of those have been.
     order: Vec<usize>,
     done: usize,
-    /// How many of earlier rounds it tries again, and those that it does not.
+    /// How many of earlier passes it tries again, and those that it does not.
     carried: usize,
     resting: Vec<Waiting>,
 }
 
-/// How much of a round to run as one batch.
+/// How much of a pass to run as one batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Portion {
     All,
@@ -94,9 +105,9 @@ struct Waiting {
 }
 
 impl Simulation {
-    /// Begins a round, of the draft's bundles up to `end` that have been in none, and of those that were not ready.
-    pub(crate) fn begin_round(&mut self, draft: &Draft, end: usize, permits: &impl Permits) {
-        assert!(!self.is_in_round(), "a round ends before the next begins");
+    /// Begins a pass, of the draft's bundles up to `end` that have been in none, and of those that were not ready.
+    pub(crate) fn begin_pass(&mut self, draft: &Draft, end: usize, permits: &impl Permits) {
+        assert!(!self.is_in_pass(), "a pass ends before the next begins");
         let is_bulk = !mem::replace(&mut self.has_begun, true);
         let (Draft { bundles, lanes, .. }, mut order) = (draft, mem::take(&mut self.unready));
         if draft.has_checks() {
@@ -111,7 +122,7 @@ impl Simulation {
             lanes.iter().map(|lane| permits.likely_parts(lane)).collect(),
         );
         let resting = self.waiting.split_off(self.waiting.len().min(order.len().max(MIN_RETRIED)));
-        self.round = Round { is_bulk, order, done: 0, carried: self.waiting.len(), resting };
+        self.pass = Pass { is_bulk, order, done: 0, carried: self.waiting.len(), resting };
     }
 
     /// Has the ledgers that give verdicts be asked again about the bundles that wait for them.
@@ -125,42 +136,42 @@ impl Simulation {
         }
     }
 
-    /// How many of the draft's bundles have been in a round.
+    /// How many of the draft's bundles have been in a pass.
     pub(crate) fn tried(&self) -> usize {
         self.tried
     }
 
-    /// Whether some of the round has yet to be run.
-    pub(crate) fn is_in_round(&self) -> bool {
-        self.round.done < self.round.order.len()
+    /// Whether some of the pass has yet to be run.
+    pub(crate) fn is_in_pass(&self) -> bool {
+        self.pass.done < self.pass.order.len()
     }
 
-    /// Whether the last round to begin is the first.
+    /// Whether the last pass to begin is the first.
     pub(crate) fn is_bulk(&self) -> bool {
-        self.round.is_bulk
+        self.pass.is_bulk
     }
 
-    /// How many bundles were not staged, or not read, in time for the last round.
+    /// How many bundles were not staged, or not read, in time for the last pass.
     pub(crate) fn unready(&self) -> usize {
         self.unready.len()
     }
 
-    /// Whether all of the draft has been in a round.
+    /// Whether all of the draft has been in a pass.
     pub(crate) fn has_tried_all(&self, draft: &Draft) -> bool {
         self.tried == draft.bundles.len()
     }
 
-    /// Runs a `portion` of the round, in order. Each bundle that is linked counts as open for those after it.
+    /// Runs a `portion` of the pass, in order. Each bundle that is linked counts as open for those after it.
     pub(crate) fn run_batch(
         &mut self,
         draft: &mut Draft,
         portion: Portion,
         permits: &impl Permits,
     ) -> Linked {
-        let (Draft { bundles, lanes, weight, .. }, Round { is_bulk, order, done, .. }) =
-            (draft, &mut self.round);
+        let (Draft { bundles, lanes, weight, .. }, Pass { is_bulk, order, done, .. }) =
+            (draft, &mut self.pass);
         let batches =
-            if portion == Portion::All { 1 } else { (order.len() / MIN_BATCH).clamp(1, BATCHES_IN_A_ROUND) };
+            if portion == Portion::All { 1 } else { (order.len() / MIN_BATCH).clamp(1, BATCHES_IN_A_PASS) };
         let end = order.len().min(*done + order.len().div_ceil(batches));
         if portion == Portion::Last {
             *weight = weight.saturating_sub(order.drain(end..).map(|at| bundles[at].bundle.weight()).sum());
@@ -191,16 +202,16 @@ impl Simulation {
                 Err(waiting) => self.waiting.push(waiting),
             }
         }
-        if !self.is_in_round() {
-            linked.chained = self.end_round(bundles, lanes, permits);
+        if !self.is_in_pass() {
+            linked.chained = self.end_pass(bundles, lanes, permits);
         }
         linked
     }
 
     /// Tries again those that did not fit, as if the link's credits land, for as long as that lets more of them in.
     /// Returns their turns.
-    fn end_round(&mut self, bundles: &[Drafted], lanes: &mut [Lane], permits: &impl Permits) -> Vec<u64> {
-        let (mut turns, mut runs_left) = (Vec::new(), RETRY_FACTOR * (self.round.done + self.round.carried));
+    fn end_pass(&mut self, bundles: &[Drafted], lanes: &mut [Lane], permits: &impl Permits) -> Vec<u64> {
+        let (mut turns, mut runs_left) = (Vec::new(), RETRY_FACTOR * (self.pass.done + self.pass.carried));
         while let Some(left) = runs_left.checked_sub(self.waiting.len()) {
             let before = self.waiting.len();
             self.waiting.retain_mut(|waiting| {
@@ -214,9 +225,9 @@ impl Simulation {
                 break;
             }
         }
-        if let Some(first) = self.round.resting.first() {
+        if let Some(first) = self.pass.resting.first() {
             let place = self.waiting.partition_point(|it| it.at < first.at);
-            self.waiting.splice(place..place, mem::take(&mut self.round.resting));
+            self.waiting.splice(place..place, mem::take(&mut self.pass.resting));
         }
         turns
     }
@@ -239,6 +250,24 @@ impl Simulation {
         }
     }
 
+    /// Those that have been run and not linked.
+    pub(crate) fn rest<'a>(
+        &self,
+        Draft { bundles, lanes, .. }: &'a Draft,
+    ) -> impl Iterator<Item = (&'a Drafted, Stop<'a>)> {
+        let waiting = self.waiting.iter().map(|&Waiting { at, first_stop, last_stop, first_try, .. }| {
+            let stop = match first_try {
+                Ok(step) => {
+                    let signer = bundles[at].bundle.bundle.steps[usize::from(step) - 1].from;
+                    Stop::Depends(&lanes[usize::from(last_stop.0)], signer)
+                }
+                Err(_) => Stop::Fails(&lanes[usize::from(first_stop.0)]),
+            };
+            (&bundles[at], stop)
+        });
+        self.unready.iter().map(|&at| (&bundles[at], Stop::Unready)).chain(waiting)
+    }
+
     /// Those that are waiting, and that a credit could help.
     pub(crate) fn short<'a>(&self, Draft { bundles, lanes, .. }: &'a Draft) -> Vec<Short<'a>> {
         let lacks = |it: &Failure| matches!(it.reason, Reason::InsufficientFunds | Reason::NotOwned);
@@ -259,7 +288,7 @@ impl Simulation {
         Draft { bundles, lanes, .. }: &Draft,
         is_deferred: impl Fn(&BundleId) -> bool,
     ) -> Vec<(Name, BundleId)> {
-        assert!(self.is_bulk() && !self.is_in_round(), "only the bulk fails bundles");
+        assert!(self.is_bulk() && !self.is_in_pass(), "only the bulk fails bundles");
         let mut failed = Vec::new();
         self.waiting.retain(|&Waiting { at, first_stop: (lane, part), first_try, .. }| {
             let (Err(_), Part::Run(_)) = (first_try, part) else { return true };
@@ -304,17 +333,12 @@ impl Simulation {
     }
 
     /// Those that depend on another and could not be chained, each where it last stopped.
-    pub(crate) fn blocked(&self, Draft { bundles, lanes, .. }: &Draft) -> Vec<Blocked> {
-        let blocked = |&Waiting { at, last_stop: (lane, _), first_try, .. }: &Waiting| {
-            let (Drafted { id, bundle, .. }, step) = (&bundles[at], first_try.ok()?);
-            Some(Blocked {
-                id: *id,
-                weight: bundle.weight(),
-                ledger: lanes[usize::from(lane)].copy.ledger,
-                signer: bundle.bundle.steps[usize::from(step) - 1].from,
-            })
+    pub(crate) fn blocked(&self, draft: &Draft) -> Vec<Blocked> {
+        let blocked = |(Drafted { id, bundle, .. }, stop): (&Drafted, Stop)| {
+            let Stop::Depends(lane, signer) = stop else { return None };
+            Some(Blocked { id: *id, weight: bundle.weight(), ledger: lane.copy.ledger, signer })
         };
-        self.waiting.iter().filter_map(blocked).collect()
+        self.rest(draft).filter_map(blocked).collect()
     }
 }
 

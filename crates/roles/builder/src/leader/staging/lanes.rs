@@ -8,9 +8,6 @@ use sb_protocol::{BundleId, CheckedBundle, Load};
 /// A ledger checks what it is sent in order, so it gets only this much of a backlog at a time.
 const BACKLOG_WINDOW: WindowSize = WindowSize { queue_ms: 100, least: 1024 };
 
-/// So many bundles are sent without gathering more: a larger batch of signatures is hardly cheaper.
-const AMPLE_BUNDLES: usize = 512;
-
 /// No bundle waits behind those of another lane.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lane {
@@ -69,10 +66,10 @@ impl Lanes {
         }
     }
 
-    /// Whether those that are queued are few and new, so that it is worth gathering more.
-    pub(super) fn can_wait(&self) -> bool {
+    /// Whether those that are queued are new and fewer than is `ample`, so that it is worth gathering more.
+    pub(super) fn can_wait(&self, ample: usize) -> bool {
         self.lanes[Lane::Backlog as usize].is_empty()
-            && self.lanes.iter().map(VecDeque::len).sum::<usize>() < AMPLE_BUNDLES
+            && self.lanes.iter().map(VecDeque::len).sum::<usize>() < ample
     }
 
     /// Whether the ledger may be sent another call.

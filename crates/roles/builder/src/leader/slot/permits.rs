@@ -1,0 +1,43 @@
+//! Which bundles a simulation may link, by what the leader knows beyond their steps.
+
+use sb_protocol::BundleId;
+
+use super::{Slot, World, draft::Lane, liveness::Liveness, simulation::Permits};
+use crate::leader::{Context, staging::Staging};
+
+pub(super) struct Leave<'a, 'b> {
+    cx: &'a Context<'b>,
+    staging: &'a Staging,
+    liveness: &'a Liveness,
+    start_ms: u64,
+    now_ms: u64,
+}
+
+impl Permits for Leave<'_, '_> {
+    fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+        self.staging.warm(ids);
+    }
+
+    fn may_link(&self, id: &BundleId) -> bool {
+        !id.is_expired_at(self.start_ms) && self.staging.is_staged(id, self.now_ms)
+    }
+
+    fn may_chain(&self, id: &BundleId) -> bool {
+        self.cx.core().may_chain(id)
+    }
+
+    fn likely_parts(&self, Lane { copy, .. }: &Lane) -> usize {
+        if copy.is_live() { self.liveness.likely_parts(self.cx, copy.ledger) } else { usize::MAX }
+    }
+}
+
+impl Slot {
+    pub(super) fn leave<'a, 'b>(
+        &'a self,
+        World { cx, staging, .. }: &'a World<'_, 'b>,
+        slot: u64,
+    ) -> Leave<'a, 'b> {
+        let (start_ms, now_ms) = (cx.start_ms(slot), cx.host.uptime_ms());
+        Leave { cx, staging, liveness: &self.liveness, start_ms, now_ms }
+    }
+}

@@ -1,0 +1,264 @@
+//! The line, as rounds go through it.
+//!
+//! A round must cost time only for the bundles that it tries. So each bundle is looked at once as it comes, and one
+//! that cannot land is *parked* until what it waits for has changed. A down ledger's backlog costs the rounds nothing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
+
+use hashbrown::{HashMap, hash_map::Entry};
+use sb_protocol::{BundleId, CheckedBundle, Load, Name};
+
+use super::super::{
+    deferrals::{Account, credited},
+    draft::{Draft, LeftOut, Limits, warm_from},
+};
+use crate::leader::{Context, staging::Staging};
+
+/// A bundle that ledgers have put off so often in one slot rests until the next. The first times may be chance.
+const MAX_PUT_OFF: u8 = 3;
+
+/// What a parked bundle waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Until {
+    /// A round with room for it.
+    Room,
+    /// One with room on this ledger.
+    RoomOn(Name),
+    /// This ledger's return.
+    Up(Name),
+    /// The next slot.
+    Cut,
+    /// The next review. It *rests* meanwhile: it is unlikely to land, and nothing says when that changes.
+    Review,
+}
+
+/// Bundles by their turns.
+type Bundles = BTreeMap<u64, Arc<CheckedBundle>>;
+
+#[derive(Default)]
+struct Queue {
+    bundles: Bundles,
+    load: Load,
+}
+
+/// Each free bundle before `next_turn` is in one place: here, or in a draft.
+#[derive(Default)]
+pub(super) struct Line {
+    /// The first turn that has not been looked at.
+    next_turn: u64,
+    /// Those for the next draft.
+    ready: Bundles,
+    /// Those that were on their way to a ledger when a round was due.
+    unstaged: Queue,
+    /// None is empty.
+    queues: BTreeMap<Until, Queue>,
+    parked: HashMap<BundleId, (Until, u64)>,
+    /// The queues that the next draft has had its share of.
+    released: BTreeSet<Until>,
+    /// The accounts that are credited by the bundles that wait for a ledger's return, each with how many.
+    awaited: HashMap<Account, usize>,
+    /// How often each bundle has been put off in this slot.
+    put_off: HashMap<BundleId, u8>,
+}
+
+impl Line {
+    /// Whether it has nothing to try again.
+    pub(super) fn is_empty(&self) -> bool {
+        self.ready.is_empty() && self.unstaged.bundles.is_empty() && self.parked.is_empty()
+    }
+
+    /// The first turn that it has not looked at.
+    pub(super) fn next_turn(&self) -> u64 {
+        self.next_turn
+    }
+
+    /// The weight that waits for something else than its turn.
+    pub(super) fn passed_over(&self) -> usize {
+        self.queues.iter().filter(|(until, _)| **until != Until::Room).map(|(_, it)| it.load.total()).sum()
+    }
+
+    /// What waits because of one ledger.
+    pub(super) fn left_over(&self) -> impl Iterator<Item = (Name, Load)> {
+        self.queues.iter().filter_map(|(until, queue)| match *until {
+            Until::RoomOn(ledger) | Until::Up(ledger) => Some((ledger, queue.load)),
+            _ => None,
+        })
+    }
+
+    /// Whether a bundle that waits for a ledger's return credits `account`.
+    pub(super) fn awaits_credit(&self, account: &Account) -> bool {
+        self.awaited.contains_key(account)
+    }
+
+    /// Those that the present round lacks only because they are on their way to a ledger.
+    pub(super) fn unstaged(&self) -> impl Iterator<Item = &Arc<CheckedBundle>> {
+        self.unstaged.bundles.values()
+    }
+
+    pub(super) fn begin_slot(&mut self) {
+        self.put_off.clear();
+    }
+
+    /// Counts that a ledger has said *not now* to the bundle `id`.
+    pub(super) fn note_put_off(&mut self, id: BundleId) {
+        let times = self.put_off.entry(id).or_default();
+        *times = times.saturating_add(1);
+    }
+
+    /// Has the next draft begin with those that were not staged, and take its share of each queue.
+    pub(super) fn renew(&mut self) {
+        self.ready.extend(mem::take(&mut self.unstaged).bundles);
+        self.released.clear();
+    }
+
+    /// Has a bundle that is in no draft go into the next one, if it is pending.
+    pub(super) fn retry(&mut self, cx: &Context, id: &BundleId) {
+        let seen = cx.core().turn(id).filter(|&turn| turn < self.next_turn);
+        if let Some((turn, bundle)) = seen.zip(cx.core().bundle(id))
+            && !self.parked.contains_key(id)
+            && !self.unstaged.bundles.contains_key(&turn)
+        {
+            self.ready.insert(turn, bundle.clone());
+        }
+    }
+
+    pub(super) fn park(&mut self, until: Until, turn: u64, bundle: &Arc<CheckedBundle>) {
+        self.forget(&bundle.id);
+        self.parked.insert(bundle.id, (until, turn));
+        let queue = self.queues.entry(until).or_default();
+        queue.bundles.insert(turn, bundle.clone());
+        queue.load.insert(bundle.weight());
+        if matches!(until, Until::Up(_)) {
+            credited(&bundle.bundle).for_each(|account| *self.awaited.entry(account).or_default() += 1);
+        }
+    }
+
+    /// Has the bundle `id` go into the next draft, if it is parked.
+    pub(super) fn unpark(&mut self, id: &BundleId) {
+        let parked = self.forget(id);
+        self.ready.extend(parked);
+    }
+
+    /// Takes out the bundle `id`, if it is parked.
+    pub(super) fn forget(&mut self, id: &BundleId) -> Option<(u64, Arc<CheckedBundle>)> {
+        let (until, turn) = Some(&mut self.parked).filter(|it| !it.is_empty())?.remove(id)?;
+        let queue = self.queues.get_mut(&until).expect("it was parked there");
+        let bundle = queue.bundles.remove(&turn).expect("it was parked there");
+        queue.load.remove(bundle.weight());
+        if queue.bundles.is_empty() {
+            self.queues.remove(&until);
+        }
+        for account in credited(&bundle.bundle).filter(|_| matches!(until, Until::Up(_))) {
+            let Entry::Occupied(mut count) = self.awaited.entry(account) else {
+                unreachable!("it was counted")
+            };
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        Some((turn, bundle))
+    }
+
+    /// Has the first of those that wait `until` go into the next draft, about `most` weight. Says whether there were any.
+    pub(super) fn release(&mut self, until: Until, most: usize) -> bool {
+        let mut weight = 0;
+        while weight < most
+            && let Some((_, first)) = self.queues.get(&until).and_then(|it| it.bundles.first_key_value())
+        {
+            let id = first.id;
+            weight += first.weight();
+            self.unpark(&id);
+        }
+        weight > 0
+    }
+
+    /// Releases what the next round has room for, once for each queue.
+    fn release_shares(&mut self, limits: &Limits) {
+        let share = |&until: &Until| match until {
+            _ if self.released.contains(&until) => None,
+            Until::Room => Some((until, limits.cap)),
+            Until::RoomOn(ledger) | Until::Up(ledger) => {
+                (limits.is_up)(ledger).then(|| (until, (limits.cap_on)(ledger)))
+            }
+            Until::Cut | Until::Review => None,
+        };
+        let shares = Vec::from_iter(self.queues.keys().filter_map(share));
+        // While ledgers are behind with staging, more would only be looked at in vain.
+        if !shares.is_empty() && self.ready.len() + self.unstaged.load.total() < limits.cap {
+            for (until, most) in shares {
+                self.released.insert(until);
+                self.release(until, most);
+            }
+        }
+    }
+
+    /// Adds about `most` weight to the `draft`, and says whether that was all for now. Until its round `is_due`, it
+    /// stops at a bundle that is not staged, so that the bundles keep their order.
+    pub(super) fn draft(
+        &mut self,
+        cx: &Context,
+        limits: &Limits,
+        staging: &mut Staging,
+        (draft, is_due): (&mut Draft, bool),
+        most: usize,
+    ) -> bool {
+        self.release_shares(limits);
+        let mut weight_seen = 0;
+        while let Some((turn, bundle)) = self.ready.pop_first() {
+            let is_pending = cx.core().turn(&bundle.id) == Some(turn);
+            if weight_seen >= most
+                || is_pending && !self.look_at(cx, limits, staging, (draft, is_due), (turn, &bundle))
+            {
+                self.ready.insert(turn, bundle);
+                return weight_seen < most;
+            }
+            weight_seen += bundle.weight();
+        }
+        for (count, (turn, bundle)) in cx.core().free_from(self.next_turn).enumerate() {
+            if count % CheckedBundle::WARM_BATCH == 0 {
+                warm_from(cx, staging, turn);
+            }
+            if weight_seen >= most || !self.look_at(cx, limits, staging, (draft, is_due), (turn, bundle)) {
+                return weight_seen < most;
+            }
+            weight_seen += bundle.weight();
+            self.next_turn = turn + 1;
+        }
+        true
+    }
+
+    /// Drafts or parks one bundle, unless drafting is to stop at it.
+    fn look_at(
+        &mut self,
+        cx: &Context,
+        limits: &Limits,
+        staging: &mut Staging,
+        (draft, is_due): (&mut Draft, bool),
+        (turn, bundle): (u64, &Arc<CheckedBundle>),
+    ) -> bool {
+        if !self.put_off.is_empty() && self.put_off.get(&bundle.id) >= Some(&MAX_PUT_OFF) {
+            self.park(Until::Cut, turn, bundle);
+            return true;
+        }
+        match draft.take(cx, limits, staging, turn, bundle) {
+            Ok(()) => {}
+            Err(LeftOut::OnItsWay) if !is_due => return false,
+            Err(LeftOut::OnItsWay) => {
+                self.unstaged.bundles.insert(turn, bundle.clone());
+                self.unstaged.load.insert(bundle.weight());
+            }
+            Err(LeftOut::Full) => self.park(Until::Room, turn, bundle),
+            Err(LeftOut::FullOn(ledger)) => self.park(Until::RoomOn(ledger), turn, bundle),
+            Err(LeftOut::Down(ledger)) => self.park(Until::Up(ledger), turn, bundle),
+            Err(LeftOut::Expiry | LeftOut::Unstaged | LeftOut::Stuck) => {
+                self.park(Until::Review, turn, bundle)
+            }
+        }
+        true
+    }
+}

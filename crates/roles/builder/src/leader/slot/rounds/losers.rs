@@ -1,0 +1,178 @@
+//! What becomes of the bundles that a round has not linked.
+//!
+//! One that surely fails is judged at once, so that it hears as soon as the winners. It waits for the ledger's next cut
+//! only if a saved single may help it, and for one cut at most. One that depends on this round's bundles is judged once
+//! they are settled, and is otherwise tried in the next round.
+
+use std::collections::BTreeMap;
+
+use hashbrown::{HashMap, HashSet};
+use sb_group::Response;
+use sb_protocol::{BundleId, Name};
+
+use super::{
+    super::{
+        Phase, Slot, World,
+        deferrals::credited,
+        draft::Drafted,
+        errands::Errands,
+        recheck::{Judged, Moment, Recheck},
+        simulation::{Simulation, Stop},
+    },
+    Round, Rounds, Stage,
+    line::Until,
+};
+use crate::leader::Asked;
+
+/// Each round tries so much weight again of the bundles that depend on others...
+const MAX_RETRIED_WEIGHT: usize = 2048;
+/// ...and beyond that the first few of each signer, up to this weight. The rest wait for the review.
+const MAX_RETRIED_FIRSTS_WEIGHT: usize = 4 * MAX_RETRIED_WEIGHT;
+const FIRSTS_PER_SIGNER: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Losers {
+    /// Those that a saved single may help, each with that ledger and the height of its last cut at the time.
+    helped: HashMap<BundleId, (Name, u64)>,
+    /// Those that depend on the last round's bundles, by the ledger on which they stopped.
+    blocked: BTreeMap<Name, Vec<BundleId>>,
+    calls: Errands,
+}
+
+impl Losers {
+    pub(super) fn forget(&mut self, id: &BundleId) {
+        if !self.helped.is_empty() {
+            self.helped.remove(id);
+        }
+    }
+
+    /// Whether `ledger` has run the singles that may have helped the bundle `id`, by its block at this `height`.
+    fn has_had_its_cut(&self, id: &BundleId, ledger: Name, height: u64) -> bool {
+        self.helped.get(id).is_some_and(|&(helper, last_cut)| helper == ledger && last_cut < height)
+    }
+
+    /// Has those of these bundles fail that now surely fail on `ledger`, though no round has shown that.
+    pub(super) fn judge_again(&mut self, world: &mut World, ledger: Name, ids: Vec<BundleId>) {
+        self.ask(
+            world,
+            ledger,
+            Recheck::new(world.cx, ledger, ids, Moment::Settled).map(Recheck::looking_ahead),
+        );
+    }
+
+    fn ask(&mut self, World { cx, ledgers, .. }: &mut World, ledger: Name, recheck: Option<Recheck>) {
+        if let Some(recheck) = recheck {
+            let call = ledgers.call(cx.host, ledger, recheck.request(), Asked::Loser(recheck));
+            self.calls.add(cx, ledgers, call);
+        }
+    }
+}
+
+impl Slot {
+    /// Judges, parks or keeps for the next round each bundle of the `round` that its `simulation` has not linked.
+    pub(super) fn sort_the_rest(
+        &mut self,
+        world: &mut World,
+        rounds: &mut Rounds,
+        round: &Round,
+        simulation: &Simulation,
+    ) {
+        let (Round { draft, .. }, Rounds { line, losers, shares, .. }) = (round, rounds);
+        let rest = || simulation.rest(draft);
+        // No bundle fails for lack of what another brings, if that one only needs another round.
+        let short = simulation.short(draft);
+        let delayed = rest().filter(|(_, stop)| !matches!(stop, Stop::Fails(_))).map(|(it, _)| &it.bundle);
+        let delayed = delayed.chain(line.unstaged()).take_while(|_| !short.is_empty());
+        let credits: HashSet<_> = delayed.flat_map(|it| credited(&it.bundle)).collect();
+        self.deferrals.grant(round.slot, &short, |it| credits.contains(it) || line.awaits_credit(it));
+
+        let mut failing = BTreeMap::<_, Vec<_>>::new();
+        let (mut retried_weight, mut retried_of) = (0, HashMap::<_, usize>::new());
+        losers.blocked.clear();
+        for (Drafted { turn, id, bundle, parts }, stop) in rest() {
+            for &(lane, _) in parts {
+                let ledger = draft.lanes[usize::from(lane)].copy.ledger;
+                if let Some(share) =
+                    shares.get_mut(&ledger).filter(|_| draft.lanes[usize::from(lane)].is_used)
+                {
+                    share.weight = share.weight.saturating_sub(bundle.bundle.weight_on(ledger));
+                }
+            }
+            match stop {
+                _ if world.cx.core().turn(id).is_none() => {}
+                Stop::Fails(lane) if !self.deferrals.has(id) => {
+                    let (ledger, base) = (lane.copy.ledger, lane.copy.base().expect("it has answered"));
+                    failing
+                        .entry((ledger, losers.has_had_its_cut(id, ledger, base.height)))
+                        .or_default()
+                        .push(*id);
+                    line.park(Until::Cut, *turn, bundle);
+                }
+                Stop::Unready | Stop::Fails(_) => line.retry(world.cx, id),
+                Stop::Depends(lane, signer) => {
+                    let count = retried_of.entry((lane.copy.ledger, signer)).or_default();
+                    let most = if *count < FIRSTS_PER_SIGNER {
+                        MAX_RETRIED_FIRSTS_WEIGHT
+                    } else {
+                        MAX_RETRIED_WEIGHT
+                    };
+                    if retried_weight < most {
+                        (retried_weight, *count) = (retried_weight + bundle.weight(), *count + 1);
+                        losers.blocked.entry(lane.copy.ledger).or_default().push(*id);
+                        line.retry(world.cx, id);
+                    } else {
+                        line.park(Until::Review, *turn, bundle);
+                    }
+                }
+            }
+        }
+        // Only a ledger's leader has read the round's state, so none fails on that alone.
+        for ((ledger, has_had_its_cut), ids) in failing {
+            let recheck = Recheck::new(world.cx, ledger, ids, Moment::Now);
+            losers.ask(
+                world,
+                ledger,
+                if has_had_its_cut { recheck } else { recheck.map(Recheck::looking_ahead) },
+            );
+        }
+        losers.blocked.values_mut().for_each(|ids| ids.retain(|id| !self.deferrals.has(id)));
+
+        if round.is_review {
+            self.held.replace(&simulation.blocked(draft));
+            for copy in draft.lanes.iter().filter(|it| !it.is_used && it.copy.is_live()).map(|it| &it.copy) {
+                self.fail_if_held(world, copy.ledger, copy.base().expect("it is live"));
+            }
+        }
+    }
+
+    /// `ledger` has settled a round. Unless the next is under way, the bundles that lost to this one hear of it now.
+    pub(crate) fn round_settled(&mut self, world: &mut World, ledger: Name) {
+        if let Phase::Rounds(rounds) = &mut self.phase
+            && matches!(rounds.stage, Stage::Between)
+            && let Some(ids) = rounds.losers.blocked.remove(&ledger)
+        {
+            rounds.losers.judge_again(world, ledger, ids);
+        }
+    }
+
+    /// Takes what `ledger` has shown or said of some losers.
+    pub(crate) fn losers_judged(
+        &mut self,
+        world: &mut World,
+        ledger: Name,
+        recheck: Recheck,
+        response: Response,
+    ) {
+        let are_parked = recheck.moment == Moment::Now;
+        let Judged { failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
+        self.failures.fail(world.cx, world.ledgers, failed);
+        let Phase::Rounds(rounds) = &mut self.phase else { return };
+        for id in helped {
+            let before = rounds.losers.helped.entry(id).or_insert((ledger, height));
+            if before.0 != ledger {
+                *before = (ledger, height);
+            }
+        }
+        others.iter().filter(|_| are_parked).for_each(|id| rounds.line.unpark(id));
+    }
+}

@@ -1,0 +1,364 @@
+//! The leader's side of rounds, as a state machine.
+//!
+//! ```text
+//! Between -> Reading -> Logging -> Voting -> Between
+//! ```
+//!
+//! A slot is cut into *beats* of `round_ms`. One round begins in each, as soon as the last is decided and a bundle is
+//! staged. So a lone bundle waits for nothing, and under load each round takes in all that came during the last.
+//! The next round is drafted while this one is voted on. A round that links nothing skips `Logging` and `Voting`.
+//! Once a slot has no time for another round, its link is ended. A new leader carries on from the log.
+
+mod line;
+mod losers;
+mod patience;
+mod reading;
+mod voting;
+
+use std::{collections::BTreeMap, mem};
+
+use sb_group::{Request, Response};
+use sb_host::Point;
+use sb_protocol::{BundleId, Name, Status};
+
+use self::{
+    line::{Line, Until},
+    losers::Losers,
+    patience::Patience,
+    voting::Voting,
+};
+use super::{
+    DRAFT_STEP, DUE_DRAFT_STEP, Phase, Slot, Step, World,
+    draft::{Draft, Limits},
+    errands::Errands,
+};
+use crate::{
+    BuilderCommand,
+    leader::{Context, Ledgers, certificates::is_in_arrears},
+};
+
+/// The most that a round's bundles may weigh. It takes most of a slot on a busy machine.
+const MAX_WEIGHT: usize = Request::MAX_LINK_WEIGHT / 4;
+/// The same for one ledger's parts of a round, so that its backlog leaves room for the others.
+const MAX_WEIGHT_ON_LEDGER: usize = MAX_WEIGHT / 2;
+/// The same for its parts of all rounds of a slot, which bounds its block.
+const MAX_BLOCK_WEIGHT: usize = Request::MAX_LINK_WEIGHT / 2;
+/// A ledger that has turned down so many reads or offers is left out for the rest of the slot.
+const MAX_REFUSALS: u8 = 2;
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Between,
+    /// Its reads are out.
+    Reading(Round),
+    /// Its entry has been on its way through the log since this uptime.
+    Logging(Round, u64),
+    /// It is in the log, and is not yet wholly decided.
+    Voting(Round, Voting),
+}
+
+/// The round that is under way. One that a new leader has found open has an empty draft.
+#[derive(Default)]
+struct Round {
+    slot: u64,
+    draft: Draft,
+    begun_ms: u64,
+    /// Whether it is the one round in a slot that tries all that [rests](Until::Review) again.
+    is_review: bool,
+}
+
+/// What one ledger has had of the present slot.
+#[derive(Default)]
+struct Share {
+    weight: usize,
+    refusals: u8,
+}
+
+/// What lasts from round to round. Moments are uptimes.
+#[derive(Default)]
+pub(super) struct Rounds {
+    stage: Stage,
+    line: Line,
+    /// The draft for the next round, and whether that is a review.
+    next: Draft,
+    is_review_next: bool,
+    review_at_ms: u64,
+    slot: u64,
+    shares: BTreeMap<Name, Share>,
+    /// The slot and the beat in which the last round began, and those of the last attempt at one.
+    begun: (u64, u64),
+    attempted: (u64, u64),
+    /// When the next round may begin, if the last is over by then.
+    due_ms: u64,
+    /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.
+    decided_index: u64,
+    /// Whether `End` is on its way through the log.
+    is_ending: bool,
+    patience: Patience,
+    losers: Losers,
+    decisions: Errands,
+}
+
+impl Rounds {
+    /// Carries on with the link that the log has left, if any.
+    pub(super) fn new(World { cx, ledgers, .. }: &mut World) -> Self {
+        let mut rounds = Self { slot: cx.slot(), ..Self::default() };
+        let Some(link) = cx.core().unended() else { return rounds };
+        let open = cx.core().undecided();
+        let decisions = link.ledgers().flat_map(|(ledger, _)| {
+            link.decisions_for(ledger).chain(open.and_then(|round| round.certificate(ledger)))
+        });
+        let decisions = Vec::from_iter(decisions);
+        if let Some(open) = open {
+            let round = Round { slot: open.slot, begun_ms: cx.host.uptime_ms(), ..Round::default() };
+            rounds.stage = Stage::Voting(round, Voting::new(cx, open.number, None));
+        }
+        decisions.into_iter().for_each(|decision| rounds.send_decision(cx, ledgers, decision));
+        rounds
+    }
+
+    /// The number of its round that is open in the log.
+    pub(super) fn number(&self) -> Option<u64> {
+        if let Stage::Voting(_, voting) = &self.stage { Some(voting.number) } else { None }
+    }
+
+    /// The weight in line for the next round.
+    pub(super) fn in_line(&self, cx: &Context) -> usize {
+        let in_round = match &self.stage {
+            Stage::Reading(round) | Stage::Logging(round, _) => round.draft.weight,
+            Stage::Between | Stage::Voting(..) => cx.core().linked_weight(),
+        };
+        cx.core().weight().saturating_sub(in_round + self.line.passed_over())
+    }
+
+    /// How long it is until the next round may begin.
+    pub(super) fn links_in_ms(&self, cx: &Context) -> u64 {
+        self.due_ms.saturating_sub(cx.host.uptime_ms())
+    }
+
+    /// The same, but a round that has outlasted its beat is taken to go on a little longer.
+    pub(super) fn until_due_ms(&self, cx: &Context) -> u64 {
+        match (&self.stage, self.links_in_ms(cx)) {
+            (Stage::Between, ms) | (_, ms @ 1..) => ms,
+            _ => cx.round_ms() / 2,
+        }
+    }
+
+    pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
+        for (id, _) in outcomes {
+            self.line.forget(id);
+            self.losers.forget(id);
+        }
+    }
+
+    pub(super) fn ended(&mut self) {
+        self.is_ending = false;
+    }
+
+    /// Whether `ledger` may be in the next round.
+    fn is_up(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
+        is_up(&self.patience, &self.shares, cx, ledgers, ledger)
+    }
+
+    /// Notes that `ledger` has given no use to a read or an offer. At the slot's end that is no fault of its own.
+    fn refused(&mut self, ledger: Name) {
+        let share = self.shares.entry(ledger).or_default();
+        share.refusals = share.refusals.saturating_add(1);
+    }
+
+    /// Gives up the draft of the next round, since bundles that are ahead of it in line are back.
+    fn redraft(&mut self, cx: &Context) {
+        let next = mem::take(&mut self.next);
+        next.bundles.iter().for_each(|it| self.line.retry(cx, &it.id));
+    }
+
+    /// Frees what has waited for a new slot, or for a review.
+    fn follow_time(&mut self, cx: &Context) {
+        let slot = cx.slot();
+        let is_new_slot = mem::replace(&mut self.slot, slot) != slot;
+        if is_new_slot {
+            self.shares.clear();
+            self.line.begin_slot();
+        }
+        // It keeps away from the slot's start, where rounds wait for the cuts.
+        let is_review = !self.is_review_next && cx.host.uptime_ms() >= self.review_at_ms;
+        self.is_review_next |= is_review;
+        for (is_due, until) in [(is_new_slot, Until::Cut), (is_review, Until::Review)] {
+            if is_due && self.line.release(until, usize::MAX) {
+                self.redraft(cx);
+            }
+        }
+    }
+
+    /// The present slot and beat.
+    fn beat(cx: &Context) -> (u64, u64) {
+        (cx.slot(), cx.since_ms(cx.slot()) / cx.round_ms().max(1))
+    }
+
+    /// How far into the present slot its next round may begin, unless it is to have none.
+    fn next_round_ms(&self, cx: &Context) -> Option<u64> {
+        let (now @ (slot, beat), core) = (Self::beat(cx), cx.core());
+        let link = core.unended().filter(|_| !self.is_ending);
+        let takes_rounds = match link {
+            Some(link) => link.slot() == slot && link.has_room() && link.size() < Request::MAX_LINK_WEIGHT,
+            // If the time has gone back, a slot may come again.
+            None => !(slot..=slot + 1).contains(&core.last_slot()),
+        };
+        let since_ms = cx.since_ms(slot);
+        let at_ms = if self.begun == now { (beat + 1) * cx.round_ms() } else { since_ms };
+        // An offer that comes after the seal is lost work. But if offers take most of a slot, its first beat is the best try.
+        let offer_ms = self.patience.until_offered_ms(cx, self.next.weight).min(cx.network.slot_ms * 3 / 4);
+        (takes_rounds && cx.round_ms() > 0 && at_ms + offer_ms < cx.network.slot_ms).then_some(at_ms)
+    }
+}
+
+fn is_up(
+    patience: &Patience,
+    shares: &BTreeMap<Name, Share>,
+    cx: &Context,
+    ledgers: &Ledgers,
+    ledger: Name,
+) -> bool {
+    ledgers.leader(cx.host, ledger).is_some()
+        && !patience.is_late(ledger)
+        && shares.get(&ledger).is_none_or(|it| it.refusals < MAX_REFUSALS)
+        && !is_in_arrears(cx, ledger)
+}
+
+impl Slot {
+    /// Does what is due. It leaves the phase once the network has no rounds, and the last link has ended.
+    pub(super) fn advance_rounds(&mut self, world: &mut World, mut rounds: Box<Rounds>) -> Step {
+        rounds.follow_time(world.cx);
+        rounds.patience.give_up_on_the_silent(world.cx, world.ledgers);
+        let mut wake_ms = match mem::take(&mut rounds.stage) {
+            Stage::Reading(round) => self.await_round_reads(world, &mut rounds, round),
+            Stage::Voting(round, mut voting) => {
+                let wake_ms = self.collect_round_votes(world, &mut rounds, &round, &mut voting);
+                rounds.stage = Stage::Voting(round, voting);
+                wake_ms
+            }
+            stage @ (Stage::Between | Stage::Logging(..)) => {
+                rounds.stage = stage;
+                u64::MAX
+            }
+        };
+        let (cx, is_between) = (&*world.cx, matches!(rounds.stage, Stage::Between));
+        if is_between && cx.round_ms() == 0 && cx.core().unended().is_none() {
+            self.slot = cx.core().last_slot();
+            return (Phase::Idle, 0);
+        }
+        if !matches!(rounds.stage, Stage::Reading(_)) {
+            wake_ms = wake_ms.min(self.prepare_round(world, &mut rounds, is_between));
+        }
+        (Phase::Rounds(rounds), wake_ms)
+    }
+
+    /// Drafts the next round, and begins it or ends the link when that is due. Returns when to look again.
+    fn prepare_round(&mut self, world: &mut World, rounds: &mut Rounds, is_between: bool) -> u64 {
+        let (now_ms, slot) = (world.cx.host.uptime_ms(), world.cx.slot());
+        let blind_until_ms = self.liveness.blind_until_ms(world.cx);
+        if now_ms < blind_until_ms {
+            return blind_until_ms;
+        }
+        let next_ms = rounds.next_round_ms(world.cx);
+        rounds.due_ms = world.cx.uptime_at(slot, next_ms.unwrap_or(world.cx.network.slot_ms));
+        let unended = world.cx.core().unended().filter(|_| is_between && !rounds.is_ending);
+        // A link of the next slot shows only that the slots' time has just been corrected.
+        if let Some(link) = unended.filter(|link| next_ms.is_none() && link.slot() != slot + 1) {
+            let number = link.number();
+            rounds.is_ending = true;
+            world.cx.host.reach(Point::BeforeEnd);
+            world.cx.propose(BuilderCommand::End { number });
+            return 0;
+        }
+
+        // Ledgers get the last round's decisions before the reads, which then meet no holds.
+        let is_due = is_between
+            && next_ms.is_some()
+            && now_ms >= rounds.due_ms
+            && world.cx.confirmed_index() >= rounds.decided_index;
+        if is_due && rounds.next.bundles.is_empty() {
+            let is_new_beat = mem::replace(&mut rounds.attempted, Rounds::beat(world.cx)) != rounds.attempted;
+            if world.staging.take_news() | is_new_beat {
+                rounds.line.renew();
+            }
+        }
+        let is_drafted = self.draft_round(world, rounds, is_due);
+        if is_due && (is_drafted || rounds.next.weight >= MAX_WEIGHT) {
+            if mem::take(&mut rounds.is_review_next) {
+                self.begin_review(world, rounds);
+            } else if !rounds.next.bundles.is_empty() {
+                self.begin_round(world, rounds, false);
+            }
+            if !matches!(rounds.stage, Stage::Between) {
+                return 0;
+            }
+        }
+        let (cx, (_, beat)) = (&*world.cx, Rounds::beat(world.cx));
+        let has_work =
+            !rounds.next.bundles.is_empty() || !rounds.line.is_empty() || cx.core().unended().is_some();
+        match (is_drafted, has_work) {
+            (false, _) => 0,
+            (_, true) => cx.uptime_at(slot, (beat + 1) * cx.round_ms().max(1)),
+            _ => u64::MAX,
+        }
+    }
+
+    /// Drafts some more, and says whether that was all that can be drafted for now.
+    fn draft_round(&mut self, world: &mut World, rounds: &mut Rounds, is_due: bool) -> bool {
+        let World { cx, ledgers, staging } = world;
+        if rounds.next.has_missed(|ledger| rounds.is_up(cx, ledgers, ledger)) {
+            rounds.redraft(cx);
+        }
+        let Rounds { line, next, patience, shares, .. } = rounds;
+        let cap_on = |ledger| {
+            let used = shares.get(&ledger).map_or(0, |it| it.weight);
+            MAX_BLOCK_WEIGHT.saturating_sub(used).min(MAX_WEIGHT_ON_LEDGER)
+        };
+        let is_up = |ledger| is_up(patience, shares, cx, ledgers, ledger);
+        let limits =
+            Limits { needs_staging: true, ..Limits::new(cx, &is_up, (MAX_WEIGHT, &cap_on), &self.held) };
+        line.draft(cx, &limits, staging, (next, is_due), if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP })
+    }
+
+    /// Does what is done once in a slot, and begins a round if there is anything to try.
+    fn begin_review(&mut self, world: &mut World, rounds: &mut Rounds) {
+        let cx = &mut *world.cx;
+        rounds.review_at_ms = cx.uptime_at(cx.slot() + 1, cx.network.slot_ms / 4);
+        for (ledger, load) in rounds.line.left_over() {
+            if world.ledgers.leader(cx.host, ledger).is_some() {
+                self.admission.left_over(ledger, load);
+            }
+        }
+        for (ledger, ids) in world.staging.take_to_screen(cx.core()) {
+            rounds.losers.judge_again(world, ledger, ids);
+        }
+        if rounds.next.bundles.is_empty() {
+            self.held.replace(&[]);
+        } else {
+            self.begin_round(world, rounds, true);
+        }
+    }
+
+    /// Takes the answer of `ledger` to a round's read or offer.
+    pub(crate) fn round_answered(&mut self, world: &mut World, ledger: Name, response: Response) {
+        let Phase::Rounds(rounds) = &mut self.phase else { return };
+        let Some(answered) = rounds.patience.answered(world.cx, ledger) else { return };
+        match (&mut rounds.stage, answered) {
+            (_, patience::Answered::Late { decision }) => {
+                // It may have taken the offer only after the decision had come.
+                if let Some(decision) = decision.filter(|_| matches!(response, Response::RoundVote(_))) {
+                    rounds.send_decision(world.cx, world.ledgers, *decision);
+                }
+            }
+            (Stage::Reading(round), _) => {
+                if !reading::hear(world.cx, round, ledger, response) {
+                    rounds.refused(ledger);
+                }
+            }
+            (Stage::Voting(_, voting), _) => voting.hear(world.cx, ledger, response),
+            (Stage::Between | Stage::Logging(..), _) => unreachable!("a step leaves no ledger awaited"),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! A round's second half: it is offered, its votes are logged, and its ledgers get the decisions.
+
+use std::{cmp::Reverse, mem};
+
+use sb_group::{BUNDLE_LOG, Request, Response};
+use sb_host::Point;
+use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto};
+
+use super::{
+    super::{Phase, Slot, World, votes::take_turns},
+    Round, Rounds, Stage,
+    patience::Question,
+};
+use crate::{
+    BuilderCommand, Offer,
+    leader::{Asked, Context, Ledgers},
+};
+
+/// How far the wait for votes has come.
+#[derive(Clone, Copy)]
+enum Wait {
+    /// The round's entry, at this index, is not yet confirmed. If this leader has proposed it, it did so at that uptime.
+    NotBegun { index: u64, proposed_ms: Option<u64> },
+    /// The offers went out at this uptime.
+    Since(u64),
+    /// The entries that decide the rest are on their way through the log.
+    Over,
+}
+
+pub(super) struct Voting {
+    pub(super) number: u64,
+    wait: Wait,
+    /// Those that are not yet in the log, and the uptime at which the first came.
+    answers: Vec<(Name, Option<RoundVote>)>,
+    first_answer_ms: u64,
+    /// Whether some bundle has been void, and has kept its turn.
+    any_kept_turn: bool,
+}
+
+impl Voting {
+    /// For the open round, which is in the present state.
+    pub(super) fn new(cx: &Context, number: u64, proposed_ms: Option<u64>) -> Self {
+        let wait = Wait::NotBegun { index: cx.applied_index(), proposed_ms };
+        Self { number, wait, answers: Vec::new(), first_answer_ms: 0, any_kept_turn: false }
+    }
+
+    pub(super) fn hear(&mut self, cx: &Context, ledger: Name, response: Response) {
+        let round = cx.core().recent(self.number).expect("the round is open");
+        let vote = if let Response::RoundVote(vote) = response { Some(*vote) } else { None };
+        let is_good = |vote: &RoundVote| round.check_round_vote(cx.network, ledger, vote.clone()).is_some();
+        if vote.as_ref().is_some_and(|vote| !is_good(vote)) {
+            tracing::error!(%ledger, round = self.number, "refused a vote");
+            self.answers.push((ledger, None));
+        } else {
+            self.answers.push((ledger, vote));
+        }
+        if self.answers.len() == 1 {
+            self.first_answer_ms = cx.host.uptime_ms();
+        }
+    }
+}
+
+impl Rounds {
+    /// Offers the open round to the ledgers whose votes could still decide something.
+    fn offer(&mut self, World { cx, ledgers, .. }: &mut World, number: u64) {
+        let mut offers = Vec::from_iter(cx.core().recent(number).expect("the round is open").offers());
+        // The largest takes longest to run.
+        offers.sort_by_key(|offer| Reverse(offer.parts.len()));
+        let half = offers.len().div_ceil(2);
+        for (count, Offer { ledger, base, parts, chained }) in (1..).zip(offers) {
+            for id in &parts {
+                tracing::debug!(target: BUNDLE_LOG, %id, %ledger, round = number, "offered");
+            }
+            let call =
+                ledgers.call(cx.host, ledger, Request::Round { number, base, parts, chained }, Asked::Round);
+            self.patience.ask(cx, ledger, Question::Offer, call);
+            if count == half {
+                cx.host.reach(Point::MidOffer);
+            }
+        }
+    }
+
+    /// Sends a `decision` once the present state is confirmed. If it never arrives, the link's end brings it.
+    pub(super) fn send_decision(&mut self, cx: &mut Context, ledgers: &mut Ledgers, decision: Certificate) {
+        self.decided_index = cx.applied_index();
+        let settle = (decision.ledger, Request::Settle(decision));
+        let call = ledgers.call_once_confirmed(cx.host, self.decided_index, settle, Asked::Decision);
+        self.decisions.add(cx, ledgers, call);
+    }
+
+    /// Whether the next draft has a bundle that the awaited ledgers have no part in.
+    fn has_others_waiting(&self) -> bool {
+        let is_awaited =
+            Vec::from_iter(self.next.lanes.iter().map(|it| self.patience.awaits(it.copy.ledger)));
+        self.next.bundles.iter().any(|it| !it.parts.iter().any(|&(lane, _)| is_awaited[usize::from(lane)]))
+    }
+}
+
+impl Slot {
+    /// Offers the round, logs the votes that have come, and closes it at its deadline. Returns when to look again.
+    pub(super) fn collect_round_votes(
+        &mut self,
+        world: &mut World,
+        rounds: &mut Rounds,
+        round: &Round,
+        voting: &mut Voting,
+    ) -> u64 {
+        let (now_ms, number) = (world.cx.host.uptime_ms(), voting.number);
+        if let Wait::NotBegun { index, proposed_ms } = voting.wait
+            && index <= world.cx.confirmed_index()
+        {
+            if let Some(proposed_ms) = proposed_ms {
+                rounds.patience.note_commit(now_ms - proposed_ms);
+                world.cx.host.observe("round_logged_ms", now_ms - proposed_ms);
+            }
+            rounds.offer(world, number);
+            voting.wait = Wait::Since(now_ms);
+        }
+        let Wait::Since(offered_ms) = voting.wait else { return u64::MAX };
+        let (cx, patience) = (&*world.cx, &rounds.patience);
+        let weight = round.work().max(cx.core().linked_weight());
+        let until_ms = match patience.awaits_any() {
+            true => patience
+                .deadline_ms(cx, (Question::Offer, offered_ms), weight, || rounds.has_others_waiting()),
+            false => 0,
+        };
+        let log_at_ms = voting.first_answer_ms + cx.network.timing().straggler_ms;
+        if !voting.answers.is_empty() && now_ms >= log_at_ms.min(until_ms) {
+            self.log_round_votes(world, rounds, round, voting);
+        }
+        if now_ms < until_ms {
+            return if voting.answers.is_empty() { until_ms } else { log_at_ms.min(until_ms) };
+        }
+        voting.wait = Wait::Over;
+        world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
+        let late = rounds.patience.stop_waiting();
+        if !late.is_empty() {
+            late.into_iter().for_each(|ledger| self.liveness.missed(world.cx, ledger));
+            world.cx.propose(BuilderCommand::Close { number });
+        }
+        u64::MAX
+    }
+
+    fn log_round_votes(
+        &mut self,
+        world: &mut World,
+        rounds: &mut Rounds,
+        round: &Round,
+        voting: &mut Voting,
+    ) {
+        let (mut votes, number) = (mem::take(&mut voting.answers), voting.number);
+        take_turns(&mut votes, number, |(ledger, _)| *ledger);
+        world.cx.propose(BuilderCommand::RoundVotes { number, votes: votes.clone() });
+        for (ledger, vote) in votes {
+            let Some(RoundVote { vote, oldest_open, .. }) = vote else {
+                if round.slot == rounds.slot {
+                    rounds.refused(ledger);
+                }
+                continue;
+            };
+            let logged = world.cx.core().recent(number).expect("the round is open");
+            let (parts, base) =
+                (logged.parts_of(ledger).len(), logged.base_of(ledger).expect("one of its ledgers"));
+            for (id, veto) in self.note_vetoes(world, (number, ledger), &vote.vetoes, parts) {
+                if veto == Veto::NotNow {
+                    rounds.line.note_put_off(id);
+                }
+            }
+            if round.is_review && oldest_open == number {
+                self.fail_if_held(world, ledger, base);
+            }
+        }
+    }
+
+    /// An entry has decided bundles of the open round, and all of them on the `settled` ledgers.
+    pub(in super::super) fn round_decided(
+        &mut self,
+        world: &mut World,
+        settled: &[(Name, LinkAt)],
+        any_kept_turn: bool,
+    ) {
+        let (World { cx, ledgers, .. }, Phase::Rounds(rounds)) = (&mut *world, &mut self.phase) else {
+            return;
+        };
+        let Stage::Voting(_, voting) = &mut rounds.stage else { return };
+        voting.any_kept_turn |= any_kept_turn;
+        let (number, any_kept_turn) = (voting.number, voting.any_kept_turn);
+        for &(ledger, _) in settled {
+            let decision = cx.core().recent(number).and_then(|round| round.certificate(ledger));
+            let decision = decision.expect("the entry has signed it");
+            rounds.patience.keep_for_late_vote(&decision);
+            rounds.send_decision(cx, ledgers, decision);
+        }
+        if cx.core().undecided().is_some() {
+            return;
+        }
+
+        let Stage::Voting(round, _) = mem::take(&mut rounds.stage) else { unreachable!("it was just that") };
+        // The other ledgers' vetoes may have decided all of one ledger's parts.
+        rounds.patience.stop_waiting();
+        if any_kept_turn {
+            rounds.redraft(cx);
+            let decided = cx.core().recent(number).expect("the last round is kept");
+            (0..decided.size() as u32).for_each(|place| rounds.line.retry(cx, &decided.id(place)));
+        }
+        let took_ms = cx.host.uptime_ms() - round.begun_ms;
+        cx.host.observe("round_ms", took_ms);
+        cx.host.reach(Point::AfterDecide);
+        if round.is_review {
+            self.end_last_tries(world, number, &round.draft);
+        }
+    }
+}
