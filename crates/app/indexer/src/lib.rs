@@ -22,6 +22,7 @@ mod follower;
 mod history;
 mod holdings;
 mod inquiry;
+mod monitor;
 mod opening;
 mod order;
 mod pace;

@@ -14,6 +14,7 @@ use sb_client::ApiError;
 
 use crate::answers::Snapshot;
 use crate::api::{Answer, MAX_ANSWER_BYTES, Question};
+use crate::monitor::{Look, WithPages};
 use crate::{Shared, disk};
 
 /// How many calls read the database at once.
@@ -26,13 +27,14 @@ const SILENCE: Duration = Duration::from_secs(60);
 type Reader<Q> = fn(&Snapshot, Q) -> Result<<Q as Question>::Value>;
 
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
-    let mut methods = RpcModule::from_arc(shared);
+    let mut methods = RpcModule::from_arc(shared.clone());
     register(&mut methods, |snapshot, question| snapshot.holdings(question));
     register(&mut methods, |snapshot, question| snapshot.history(question));
     register(&mut methods, |snapshot, question| snapshot.orders(question));
     register(&mut methods, |snapshot, question| snapshot.sales(question));
     register(&mut methods, |snapshot, question| snapshot.alarms(question));
-    match start(listener, methods, SILENCE) {
+    let look = Arc::new(move || observe(&shared, |_| Ok(())));
+    match start(listener, methods, look, SILENCE) {
         Ok(server) => server.stopped().await,
         Err(error) => tracing::error!("the indexer cannot serve: {error}"),
     }
@@ -40,7 +42,12 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
 
 /// A client that is gone would keep its place for ever. So a WebSocket is pinged, and closed after so much `silence`.
 /// The system probes every other connection.
-fn start(listener: TcpListener, methods: impl Into<Methods>, silence: Duration) -> Result<ServerHandle> {
+fn start(
+    listener: TcpListener,
+    methods: impl Into<Methods>,
+    look: Look,
+    silence: Duration,
+) -> Result<ServerHandle> {
     sockopt::set_socket_keepalive(&listener, true)?;
     sockopt::set_tcp_keepidle(&listener, SILENCE)?;
     sockopt::set_tcp_keepintvl(&listener, SILENCE / 12)?;
@@ -50,7 +57,12 @@ fn start(listener: TcpListener, methods: impl Into<Methods>, silence: Duration) 
         .max_request_body_size(MAX_REQUEST_BYTES)
         .max_response_body_size(MAX_ANSWER_BYTES)
         .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH));
-    Ok(Server::builder().set_config(config.build()).build_from_tcp(listener)?.start(methods))
+    let pages = tower::ServiceBuilder::new().layer_fn(move |calls| WithPages { calls, look: look.clone() });
+    Ok(Server::builder()
+        .set_config(config.build())
+        .set_http_middleware(pages)
+        .build_from_tcp(listener)?
+        .start(methods))
 }
 
 fn register<Q: Question + 'static>(methods: &mut RpcModule<Shared>, read: Reader<Q>) {
@@ -70,11 +82,16 @@ fn register<Q: Question + 'static>(methods: &mut RpcModule<Shared>, read: Reader
 fn answer<Q: Question>(shared: &Shared, parameters: &str, read: Reader<Q>) -> Result<Answer<Q::Value>> {
     let question = serde_json::from_str(parameters);
     let question = question.map_err(|error| ApiError::InvalidRequest(sb_client::api::complaint(&error)))?;
+    observe(shared, |snapshot| read(snapshot, question))
+}
+
+/// What `read` finds, and how the index stands at that moment.
+fn observe<T>(shared: &Shared, read: impl FnOnce(&Snapshot) -> Result<T>) -> Result<Answer<T>> {
     let mut connection = Connection::open_with_flags(&shared.database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     let database = connection.transaction()?;
     let snapshot = Snapshot::new(&database, &shared.opening)?;
     Ok(Answer {
-        value: read(&snapshot, question)?,
+        value: read(&snapshot)?,
         disk: disk::measure(&database, &shared.database, snapshot.as_of.time_ms)?,
         as_of: snapshot.as_of,
         alarms: database.query_row("SELECT count(*) FROM alarms", [], |row| row.get(0))?,
@@ -98,7 +115,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap();
-        let _server = start(listener, RpcModule::new(()), Duration::from_millis(40)).unwrap();
+        let look = Arc::new(|| anyhow::bail!("there is no index"));
+        let _server = start(listener, RpcModule::new(()), look, Duration::from_millis(40)).unwrap();
         let (mut mute, mut heard) = (TcpStream::connect(address).await.unwrap(), Vec::new());
         mute.write_all(HELLO).await.unwrap();
 

@@ -22,7 +22,7 @@ use crate::transfers::Transfer;
 use crate::{Shared, database, history, inquiry, replay, rewind, sales, tokens};
 
 /// The subject of the troubles that are no ledger's.
-const ITSELF: Name = Name::new("indexer");
+pub(crate) const ITSELF: Name = Name::new("indexer");
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// How many blocks of a ledger are read ahead of the last cut.
 const WINDOW: u64 = 8;

@@ -31,6 +31,7 @@ use crate::{
     queries::Query,
     reads::Read,
     sends::{Resends, Save, Sending},
+    slowness::Slowness,
     stored_marks::StoredMarks,
     wait_counts::WaitCounts,
     watches::Question,
@@ -87,6 +88,7 @@ pub struct Gateway {
     pub(crate) waste: Waste,
     pub(crate) counts: Counts,
     pub(crate) wait_counts: WaitCounts,
+    pub(crate) slowness: Slowness,
     pub(crate) notes: Notes,
     witness: Witness,
     stored_marks: StoredMarks,
@@ -126,6 +128,7 @@ impl Gateway {
             waste: Waste::new(&seed, now_ms),
             counts: Counts::default(),
             wait_counts: WaitCounts::default(),
+            slowness: Slowness::default(),
             witness,
             latest_marks: LatestMarks::default(),
             reminders: Reminders::default(),
@@ -287,12 +290,13 @@ impl Gateway {
                 self.conclude(host, group, tag, Some(response), repeated);
             }
             CallEvent::Outcomes { outcomes, .. } => {
-                outcomes.into_iter().for_each(|(id, status)| self.tell(id, status))
+                outcomes.into_iter().for_each(|(id, status)| self.tell(host, id, status))
             }
             CallEvent::WatchesLost(name) => self.group(name).watches.doubt_all(),
             CallEvent::CallsLost(name) => self.let_go_of(&[name], host.uptime_ms()),
             CallEvent::Pulse(name) => {
-                self.group(name).heard_ms = self.groups[&name].heard_ms.max(self.caller.reached_ms(name));
+                let group = self.groups.get_mut(&name).expect("a group of the network");
+                group.hear(self.caller.reached_ms(name), &self.config.network);
                 if self.config.rulebook.gives_verdicts(&self.config.network, name) {
                     let singles = self.caller.pulse(name).map_or(0, |pulse| pulse.pending);
                     self.group(name).expect_cut(singles);

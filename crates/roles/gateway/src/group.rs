@@ -1,6 +1,6 @@
 //! What a gateway keeps for one ledger or builder group.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{collections::BTreeMap, net::IpAddr, ops::Range};
 
 use sb_group::Space;
 use sb_protocol::Network;
@@ -32,6 +32,8 @@ const MAX_HEIGHT_WAITS: usize = 65_536;
 pub(crate) struct Group {
     /// When a leader that hears its majority last answered a ping.
     pub(crate) heard_ms: u64,
+    /// Its last silence that has ended.
+    silence_ms: Range<u64>,
     /// For how much longer it may be silent, since all its replicas run its next cut at once.
     cut_ms: u64,
     pub(crate) reach: Reach,
@@ -52,6 +54,7 @@ impl Group {
     pub(crate) fn new(seed: &Seed, intake: Intake, now_ms: u64) -> Self {
         Self {
             heard_ms: now_ms,
+            silence_ms: 0..0,
             cut_ms: 0,
             reach: Reach::default(),
             batch: Batch::default(),
@@ -68,6 +71,25 @@ impl Group {
     /// all those would be sent again, and their copies would fill the next block.
     pub(crate) fn expect_cut(&mut self, singles: u64) {
         self.cut_ms = (singles.saturating_mul(CUT_US_PER_SINGLE) / 1000).min(MAX_CUT_MS);
+    }
+
+    /// Notes that a leader which hears its majority answered a ping at `reached_ms`.
+    pub(crate) fn hear(&mut self, reached_ms: u64, network: &Network) {
+        if self.has_missed_pings(reached_ms, network) {
+            self.silence_ms = self.heard_ms..reached_ms;
+        }
+        self.heard_ms = self.heard_ms.max(reached_ms);
+    }
+
+    /// For how long it has been silent since `from_ms`, by its last silence and the present one.
+    pub(crate) fn silence_since_ms(&self, from_ms: u64, now_ms: u64, network: &Network) -> u64 {
+        let present_ms = self.has_missed_pings(now_ms, network).then_some(self.heard_ms..now_ms);
+        let silences = present_ms.iter().chain([&self.silence_ms]);
+        silences.map(|it| it.end.saturating_sub(it.start.max(from_ms))).sum()
+    }
+
+    fn has_missed_pings(&self, now_ms: u64, network: &Network) -> bool {
+        now_ms > self.silent_from_ms() + UNHEARD_MS + 2 * network.delay_ms
     }
 
     /// From when on its silence counts.
@@ -88,7 +110,7 @@ impl Group {
 
     /// Whether it is lost, or its leader has missed several pings. Its replicas may answer all the same.
     pub(crate) fn is_unheard(&self, now_ms: u64, network: &Network) -> bool {
-        self.reach.is_lost() || now_ms > self.silent_from_ms() + UNHEARD_MS + 2 * network.delay_ms
+        self.reach.is_lost() || self.has_missed_pings(now_ms, network)
     }
 
     /// Whether no leader has been heard for longer than an election takes, though the replicas may answer.

@@ -40,6 +40,7 @@ mod queries;
 mod reach;
 mod reads;
 mod sends;
+mod slowness;
 mod status;
 mod stored_marks;
 mod wait_counts;

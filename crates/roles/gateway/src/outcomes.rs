@@ -15,7 +15,7 @@ use crate::{
     gateway::Purpose,
     group::Group,
     plans,
-    watches::{Question, Sent, Watcher},
+    watches::{Question, Watcher},
 };
 
 const HEIGHT_WAIT_MS: u64 = 5_000;
@@ -210,12 +210,12 @@ impl Gateway {
     }
 
     /// Tells everyone who watches the bundle `id` that it is no longer pending.
-    pub(crate) fn tell(&mut self, id: BundleId, status: Status) {
+    pub(crate) fn tell(&mut self, host: &mut dyn Host, id: BundleId, status: Status) {
         let Some(home) = self.config.network.home(&id) else { return };
         let Some(watch) = self.group(home).watches.remove(&id) else { return };
-        if let Some(sent @ Sent { arrived_ms, .. }) = watch.sender {
+        if let Some(sent) = watch.sender {
             self.counts.end(&status);
-            self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
+            self.note_wait(host, (id, home), sent, status);
             self.waste.note_outcome(sent, &status);
         }
         for watcher in watch.watchers() {
@@ -262,7 +262,7 @@ impl Gateway {
 
     pub(crate) fn watched(
         &mut self,
-        host: &dyn Host,
+        host: &mut dyn Host,
         home: Name,
         question: &Question,
         response: Option<Response>,
@@ -273,7 +273,7 @@ impl Gateway {
                 watches
                     .answered(question, statuses, (host.uptime_ms(), host.wall_ms()))
                     .into_iter()
-                    .for_each(|(id, status)| self.tell(id, status));
+                    .for_each(|(id, status)| self.tell(host, id, status));
             }
             _ => watches.unanswered(question, host.uptime_ms()),
         }

@@ -1,9 +1,11 @@
 //! What a gateway shows of itself and of the network.
 
+use std::collections::BTreeMap;
+
 use sb_client::api::{GroupHealth, Health, Traffic};
 use sb_group::RuleCounts;
 use sb_host::Host;
-use sb_protocol::{Name, NodeId, Refusal, Status};
+use sb_protocol::{Name, NodeId, Reason, Refusal, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::Gateway;
@@ -26,6 +28,9 @@ pub struct Counts {
     pub applied: u64,
     /// Watched bundles that failed.
     pub failed: u64,
+    /// Those by their reason, in the order of [`Reason::ALL`].
+    #[serde(default)]
+    pub failed_by: [u64; Reason::ALL.len()],
     /// Calls to leaders that had no answer in time.
     pub given_up: u64,
 }
@@ -40,7 +45,10 @@ impl Counts {
 
     pub(crate) fn end(&mut self, status: &Status) {
         self.applied += u64::from(matches!(status, Status::Applied { .. }));
-        self.failed += u64::from(matches!(status, Status::Failed(_)));
+        if let Status::Failed(failure) = status {
+            self.failed += 1;
+            self.failed_by.get_mut(failure.reason as usize).into_iter().for_each(|count| *count += 1);
+        }
     }
 }
 
@@ -55,6 +63,9 @@ pub struct GatewayStatus {
     pub behind: Option<(Name, u64)>,
     /// What it has done.
     pub counts: Counts,
+    /// How many transactions were slow, by what they waited for: a silent group, `saving`, or their `turn`.
+    #[serde(default)]
+    pub slow: BTreeMap<String, u64>,
     /// The weight of the bundles that are not yet acknowledged.
     pub saving: usize,
     /// Bundles whose outcomes it waits for.
@@ -89,6 +100,7 @@ impl Gateway {
             groups: self.groups.names().len(),
             leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
             counts: self.counts,
+            slow: self.slowness.counts(),
             saving: self.groups.values().map(|group| group.intake.weight()).sum(),
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),

@@ -9,7 +9,9 @@ use sb_client::{ApiError, Notice};
 use sb_group::{FairQueue, Message, NoStatus, Request, Space, Turn};
 use sb_protocol::{BundleId, NodeId, Status};
 
-use crate::{CallId, FeedId, Map, Origin, Seed, overload::waste::Purchase, plans::error_of};
+use crate::{
+    CallId, FeedId, Map, Origin, Seed, overload::waste::Purchase, plans::error_of, slowness::LedgerSet,
+};
 
 /// The watchers of one group's bundles that clients share. Beyond its share, a client can add none but by sending.
 const MAX_WATCHERS: usize = 1 << 20;
@@ -48,6 +50,8 @@ pub(crate) enum Watcher {
 pub(crate) struct Sent {
     pub(crate) origin: Origin,
     pub(crate) arrived_ms: u64,
+    pub(crate) saved_ms: u64,
+    pub(crate) ledgers: LedgerSet,
     pub(crate) weight: usize,
     pub(crate) purchase: Option<Purchase>,
     pub(crate) has_nonce: bool,

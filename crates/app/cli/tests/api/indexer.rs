@@ -6,7 +6,7 @@ use std::time::Duration;
 use sb_indexer::api::{GetAlarms, ask};
 use sb_protocol::{Bundle, Genesis, Name, Reason, SignedBundle, Status, Step, Wallet, action, eip712};
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 
 use crate::network::*;
@@ -50,6 +50,17 @@ impl Indexer {
             output.status.code().unwrap(),
             serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["value"].take(),
         )
+    }
+
+    /// The whole response to a `GET`.
+    async fn get(&self, path: &str) -> String {
+        let mut stream =
+            tokio::net::TcpStream::connect(self.url.trim_start_matches("http://")).await.unwrap();
+        let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        at_last(stream.read_to_string(&mut response)).await.unwrap();
+        response
     }
 
     async fn holdings(&self, owner: &Wallet) -> Vec<String> {
@@ -192,4 +203,20 @@ async fn a_command_that_is_repeated_with_its_reference_pays_once_and_the_order_i
         assert_eq!(indexer.run(&question).await.1["entries"][0]["id"], first["id"]);
     }
     assert_eq!(indexer.run(&format!("order A-17 --account {seller}")).await.0, 1);
+}
+
+#[tokio::test]
+async fn an_indexer_serves_its_health_and_every_metric_that_the_dashboard_names() {
+    let running = Running::start(1).await;
+    let indexer = Indexer::start(&running).await;
+    indexer.catch_up(&running).await;
+    let health = indexer.get("/healthz").await;
+    assert!(health.starts_with("HTTP/1.1 200") && health.contains("good"), "{health}");
+
+    let page = indexer.get("/metrics").await;
+    let dashboard = include_str!("../../../../../deploy/grafana.json");
+    let words = dashboard.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    let named = Vec::from_iter(words.filter(|word| word.starts_with("superbuilder_indexer_")));
+    assert!(!named.is_empty() && named.iter().all(|it| page.contains(&format!("\n{it} "))), "{page}");
+    assert!(page.contains("\nsuperbuilder_indexer_height{ledger=\"payments-0\"} "), "{page}");
 }

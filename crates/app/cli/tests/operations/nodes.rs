@@ -139,7 +139,7 @@ fn documented_metrics() -> impl Iterator<Item = String> {
 }
 
 #[tokio::test]
-async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
+async fn every_alert_and_panel_watches_metrics_that_exist_and_each_alert_has_its_instructions() {
     let rules = include_str!("../../../../../deploy/alerts.yml");
     for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(
@@ -149,9 +149,15 @@ async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
     }
     let lab = Lab::start().await;
     let _load = Load::start(lab.client.clone()).await;
-    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
-    let alerted = words.filter(|word| word.starts_with("superbuilder_")).map(str::to_owned);
-    for metric in alerted.chain(documented_metrics()) {
+    let dashboard = include_str!("../../../../../deploy/grafana.json");
+    serde_json::from_str::<serde_json::Value>(dashboard).unwrap();
+    let words =
+        [rules, dashboard].map(|it| it.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_'));
+    // The indexer's own test looks for its metrics.
+    let is_of_a_node =
+        |word: &&str| word.starts_with("superbuilder_") && !word.starts_with("superbuilder_indexer_");
+    let watched = words.into_iter().flatten().filter(is_of_a_node).map(str::to_owned);
+    for metric in watched.chain(documented_metrics()) {
         let is_served = async || {
             for node in lab.local.nodes() {
                 let page = lab.get(node, "/metrics").await.1;

@@ -7,7 +7,7 @@ use sb_execution::Rulebook;
 use sb_gateway::{Gateway, GatewayConfig, GatewayStatus};
 use sb_group::Configuration;
 use sb_host::Host;
-use sb_protocol::Name;
+use sb_protocol::{Name, Reason};
 
 use super::{
     Limits, Pages, PublicCertificate, RpcConfig,
@@ -165,9 +165,13 @@ fn gauges(status: &GatewayStatus) -> BTreeMap<String, f64> {
         ("bundles_applied_total", counts.applied),
         ("bundles_failed_total", counts.failed),
     ];
-    gauges
-        .into_iter()
-        .chain(counts.overloaded_by.metrics())
-        .map(|(name, value)| (name.to_owned(), value as f64))
+    let plain =
+        gauges.into_iter().chain(counts.overloaded_by.metrics()).map(|(name, it)| (name.to_owned(), it));
+    let failures = Reason::ALL.iter().map(|it| format!("failures_total{{reason=\"{}\"}}", it.name()));
+    let slow = status.slow.iter().map(|(cause, &it)| (format!("slow_total{{waited_for=\"{cause}\"}}"), it));
+    plain
+        .chain(failures.zip(counts.failed_by))
+        .chain(slow)
+        .map(|(name, value)| (name, value as f64))
         .collect()
 }

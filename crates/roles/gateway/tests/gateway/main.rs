@@ -14,5 +14,6 @@ mod partitions;
 mod reads;
 mod sends;
 mod sharing;
+mod slowness;
 mod stage;
 mod subscribers;
