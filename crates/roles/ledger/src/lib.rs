@@ -9,13 +9,23 @@
 //! | seal | when the last batches are in, or the grace is over | those batches. Applying it holds them too, and signs the block and the votes |
 //! | settle | when a certificate has passed its check | the decisions. Applying them lands or drops the held parts |
 //!
+//! If the network has rounds, a block stays open until the next cut, and these steps come in place of *hold*:
+//!
+//! | step | when | what the log gets |
+//! | --- | --- | --- |
+//! | round | as a builder offers it | the bundles that were staged since the last write, and the round's ids with the policy's verdicts. Applying it holds the parts, and signs the vote |
+//! | settle | as each round is decided | its decision, which lands or drops its parts at once |
+//! | end | when the slot's link has ended | the certificate on which receipts rest. A block is finalized once it is sealed and ended |
+//! | finish the cut | only if singles have met an undecided round at the cut | the height. Applying it runs those singles, and leaves the base |
+//!
 //! [`LedgerState`] is the replicated state that these change; [`LedgerLeader`] decides when. An [`engine::Engine`] runs the steps.
 //!
 //! # What is persisted
 //!
 //! The engine's state, in tables; headers, own sections, settled linked sections and the
 //! [`Evidence`] of their certificates, on shelves; and
-//! in each checkpoint's head the saved singles, staged bundles, held batches, open parts and last votes.
+//! in each checkpoint's head the saved singles, staged bundles, held batches, open parts, last votes, and the
+//! rounds of the blocks that are not finalized.
 
 pub mod engine;
 mod leader;

@@ -59,6 +59,24 @@ fn the_parts_of_a_block_share_one_budget_however_they_are_batched() {
 }
 
 #[test]
+fn from_format_11_a_blocks_settled_rounds_keep_their_share_of_that_budget() {
+    for (format, last) in [(10, Yes), (11, Busy)] {
+        let mut ledger =
+            with_contract(&[PUSH2, 0xc3, 0x50, JUMPDEST, PUSH1, 1, SWAP1, SUB, DUP1, PUSH1, 3, JUMPI]);
+        ledger.evm.set_format(format);
+        let parts: Vec<_> = (0..30).map(|_| ledger.part([ledger.poke(0, &[])])).collect();
+        for round in parts[..29].chunks(1) {
+            if ledger.hold(round) == [Yes] {
+                ledger.settle(round, true);
+            }
+        }
+        assert_eq!(ledger.check(&parts[29..]), [last]);
+        ledger.block.number += 1;
+        assert_eq!(ledger.hold(&parts[29..]), [Yes]);
+    }
+}
+
+#[test]
 fn the_open_parts_claim_only_so_much_and_singles_still_land() {
     let mut ledger = with_contract(&(0..50).flat_map(|slot| [PUSH1, slot, SLOAD]).collect::<Vec<_>>());
     let parts: Vec<_> = (0..21_000).map(|_| ledger.part([ledger.poke(0, &[])])).collect();

@@ -6,4 +6,5 @@ mod doubt;
 mod ledger;
 mod moved;
 mod past;
+mod rounds;
 mod shop;
