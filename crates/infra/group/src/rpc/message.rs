@@ -204,7 +204,7 @@ pub enum Request {
     Round { number: u64, base: Base, parts: Vec<BundleId>, chained: u32 },
     /// From format 11, builder to a ledger: the `certificate` that ends a link of rounds. Before it, the ledger settles
     /// the decisions on those `rounds`, which it may lack. An open place that is void needs none.
-    End { certificate: Certificate, rounds: Vec<Certificate> },
+    End { certificate: Box<Certificate>, rounds: Vec<Certificate> },
     /// From format 11, builder to a ledger: as a `Look` that is not patient, and what the saved singles may change.
     LookAhead { keys: Vec<Key> },
     /// The same for a `Judge`.

@@ -77,7 +77,8 @@ impl Net {
     }
 
     fn end(&mut self, certificate: Certificate, rounds: Vec<Certificate>) -> Result<(), Trouble> {
-        match self.ask(BUILDER, certificate.ledger, Request::End { certificate, rounds }) {
+        match self.ask(BUILDER, certificate.ledger, Request::End { certificate: certificate.into(), rounds })
+        {
             Response::Done => Ok(()),
             Response::Trouble(trouble) => Err(trouble),
             other => panic!("{other:?}"),
