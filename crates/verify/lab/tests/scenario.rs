@@ -114,6 +114,8 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("expect.attacks.thin.sent=1", "expect.attacks.thin.sent"),
         ("fault.0.do=explode", "fault[0].do"),
         ("fault.0.do=delay", "fault[0].ms"),
+        ("fault.0.do=steal", "fault[0].ms"),
+        ("fault.0.target=every-node:leader", "fault[0].target"),
         ("fault.0.percent=5", "fault[0].percent"),
         ("fault.0.do=crash_mid_slot", "fault[0].target"),
         ("fault.0.target=payments-2:all", "fault[0].target"),

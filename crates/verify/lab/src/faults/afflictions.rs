@@ -26,6 +26,8 @@ impl Affliction {
             }
             Effect::Override => unreachable!("an override afflicts no node"),
             Effect::Pause => return Self::Frozen,
+            // The injector deals its bursts, between which the node runs as it is.
+            Effect::Steal => none,
             Effect::Cut if fault.one_way == Some(true) => Switches { cut_to: peers, ..none },
             Effect::Cut => Switches { cut_to: peers.clone(), cut_from: peers, ..none },
             Effect::Delay => Switches { delay_ms: ms.unsigned_abs(), ..none },

@@ -6,6 +6,7 @@
 mod afflictions;
 mod aim;
 mod disk;
+mod steal;
 
 use std::{
     collections::BTreeMap,
@@ -117,7 +118,11 @@ impl<'a> Injector<'a> {
         self.discard_disks(&blow).await?;
 
         let lasts_us = blow.fault.for_s.map_or(u64::MAX, |for_s| (for_s * 1e6) as u64);
-        sleep_until(struck_us.saturating_add(lasts_us).min(self.schedule.end_us)).await;
+        let until_us = struck_us.saturating_add(lasts_us).min(self.schedule.end_us);
+        if blow.fault.effect == Effect::Steal {
+            self.steal(&nodes, &blow, until_us).await;
+        }
+        sleep_until(until_us).await;
         nodes.iter().for_each(|&node| self.afflictions().remove(node, blow.number));
         let undone_us = now_us();
         try_join_all(nodes.iter().map(|&node| self.relieve(node))).await?;
@@ -194,6 +199,7 @@ impl<'a> Injector<'a> {
         match blow.fault.effect {
             Effect::Override => unreachable!("an override afflicts no node"),
             Effect::Pause => self.network.pause(node),
+            Effect::Steal => {}
             Effect::Kill | Effect::CrashMidSlot | Effect::Corrupt | Effect::Wipe | Effect::Rollback => {
                 let turns = self.turns(node);
                 let _turn = turns.at_disk.lock().await;

@@ -1,4 +1,4 @@
-//! What can be done to a local network's nodes. Doing any of it twice is the same as doing it once.
+//! What can be done to a local network's nodes. Except for a burst, doing any of it twice is the same as doing it once.
 
 use std::time::Duration;
 
@@ -57,6 +57,23 @@ impl LocalNetwork {
         match unsent {
             Some(switches) => self.send_switches(id, switches).await,
             None => Ok(()),
+        }
+    }
+
+    /// SIGSTOP, for so short a time that the node still counts as running. Each call needs its [`Self::end_burst`].
+    pub fn begin_burst(&self, id: NodeId) {
+        let mut node = self.node(id);
+        node.bursts += 1;
+        node.process.iter_mut().for_each(NodeProcess::pause);
+    }
+
+    /// SIGCONT, unless a pause or another burst still stops the node.
+    pub fn end_burst(&self, id: NodeId) {
+        let mut node = self.node(id);
+        // A restart forgets the bursts.
+        node.bursts = node.bursts.saturating_sub(1);
+        if node.bursts == 0 && !node.paused {
+            node.process.iter_mut().for_each(NodeProcess::resume);
         }
     }
 

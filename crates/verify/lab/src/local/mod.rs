@@ -165,6 +165,8 @@ struct Node {
     /// `None` once it has been killed on purpose.
     process: Option<NodeProcess>,
     paused: bool,
+    /// How many faults are taking its processor time at this moment.
+    bursts: usize,
     /// Switches that were set while it was paused.
     unsent: Option<Switches>,
     is_revoked: bool,

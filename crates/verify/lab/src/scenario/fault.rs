@@ -11,6 +11,8 @@ use super::{BadScenario, Shape, require, require_span, require_time};
 const USUAL_AGE_S: f64 = 10.0;
 /// Repeats closer than this could not be told apart.
 const SHORTEST_REPEAT_S: f64 = 0.01;
+/// A longer freeze is a `pause`.
+const MAX_BURST_MS: i64 = 1000;
 
 /// What a fault does to the nodes that it strikes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub enum Effect {
     Kill,
     /// SIGSTOP, then SIGCONT.
     Pause,
+    /// Frozen for `percent` of the time, in bursts of `ms`.
+    Steal,
     /// Loses its traffic with other nodes.
     Cut,
     /// Adds `ms` to all that it sends to other nodes.
@@ -84,6 +88,8 @@ pub enum Groups {
     AnyLedger,
     /// Each ledger and builder group.
     Everything,
+    /// Those, the archives and the gateways.
+    EveryNode,
 }
 
 /// The replicas of a group that a fault strikes.
@@ -124,6 +130,8 @@ impl FromStr for Target {
         let groups = match groups {
             "any-ledger" => Groups::AnyLedger,
             "everything" => Groups::Everything,
+            "every-node" if who == "all" => Groups::EveryNode,
+            "every-node" => return Err("every-node goes only with all".into()),
             name => Groups::Named(name.parse().map_err(|_| format!("there is no group {name:?}"))?),
         };
         let who = match who {
@@ -177,7 +185,7 @@ impl Target {
     fn includes_ledger(self, shape: &Shape) -> bool {
         match self {
             Self::Replicas(Groups::Named(name), _) => shape.has_ledger(name),
-            Self::Replicas(Groups::AnyLedger | Groups::Everything, _) => true,
+            Self::Replicas(Groups::AnyLedger | Groups::Everything | Groups::EveryNode, _) => true,
             Self::Gateway(_) => false,
         }
     }
@@ -188,7 +196,7 @@ impl Target {
                 false
             }
             Self::Replicas(Groups::Named(name), _) => shape.builders().contains(&name),
-            Self::Replicas(Groups::Everything, _) => true,
+            Self::Replicas(Groups::Everything | Groups::EveryNode, _) => true,
         }
     }
 }
@@ -216,9 +224,9 @@ pub struct Fault {
     pub from: Option<Target>,
     /// For `cut`: whether only what the target sends is lost.
     pub one_way: Option<bool>,
-    /// For `delay`, `slow_disk` and `skew`: by how much.
+    /// For `delay`, `slow_disk` and `skew`: by how much. For `steal`: the length of a burst.
     pub ms: Option<i64>,
-    /// For `loss` and `veto`: what share.
+    /// For `loss`, `steal` and `veto`: what share.
     pub percent: Option<f64>,
     /// For `rollback`: how old the disk is.
     pub age_s: Option<f64>,
@@ -243,6 +251,10 @@ impl Fault {
         self.check_settings()?;
         self.target.check("target", shape)?;
         self.from.map_or(Ok(()), |from| from.check("from", shape))?;
+        if self.target == Target::Replicas(Groups::EveryNode, Who::All) {
+            require(self.when.is_none(), "when", "archives and gateways have no such step")?;
+            require(self.effect != Effect::CrashMidSlot, "target", "must be a builder's leader")?;
+        }
         let ledger = self.target.includes_ledger(shape);
         match self.when.map(Moment::is_a_ledgers) {
             Some(true) => require(ledger, "when", "only a ledger has such a step")?,
@@ -279,13 +291,13 @@ impl Fault {
     }
 
     fn check_settings(&self) -> Result<(), BadScenario> {
-        use Effect::{Cut, Delay, Loss, Rollback, Skew, SlowDisk, Veto};
+        use Effect::{Cut, Delay, Loss, Rollback, Skew, SlowDisk, Steal, Veto};
         let settings: [(&str, bool, &[Effect], bool); 5] = [
             ("from", self.from.is_some(), &[Cut], false),
             ("one_way", self.one_way.is_some(), &[Cut], false),
             ("age_s", self.age_s.is_some(), &[Rollback], false),
-            ("ms", self.ms.is_some(), &[Delay, SlowDisk, Skew], true),
-            ("percent", self.percent.is_some(), &[Loss, Veto], true),
+            ("ms", self.ms.is_some(), &[Delay, SlowDisk, Skew, Steal], true),
+            ("percent", self.percent.is_some(), &[Loss, Steal, Veto], true),
         ];
         for (key, given, effects, needed) in settings {
             let applies = effects.contains(&self.effect);
@@ -293,6 +305,10 @@ impl Fault {
             require(given || !(applies && needed), key, "this kind of fault needs it")?;
         }
         require(self.effect == Skew || self.ms.is_none_or(|ms| ms >= 0), "ms", "must not be negative")?;
+        if self.effect == Steal {
+            require(self.ms.is_some_and(|ms| (1..=MAX_BURST_MS).contains(&ms)), "ms", format!("must be from 1 to {MAX_BURST_MS}"))?;
+            require(self.percent.is_some_and(|it| it > 0.0 && it < 100.0), "percent", "must be between 0 and 100")?;
+        }
         let share = self.percent.is_none_or(|percent| (0.0..=100.0).contains(&percent));
         require(share, "percent", "must be from 0 to 100")
     }
