@@ -1,21 +1,24 @@
 //! Which bundles a builder group takes: the rule of delay, for its whole line and for each ledger that is behind.
 //!
+//! Every forecast goes by the weight that has really ended, and never by what a link is allowed to hold.
 //! The line may be several links long, so a burst is queued. Light senders do not wait behind it, since a link
 //! has extra room for their bundles. So a line that is too long still takes as much of theirs as fits there.
 
-use std::{collections::BTreeMap, mem};
+use std::{cmp, collections::BTreeMap, mem};
 
-use sb_group::{Applicant, Delay, Holding, forecast_ms};
+use sb_group::{Applicant, Holding, Request};
 use sb_protocol::{Load, Name};
 
-use super::pace::{LineState, Pace, SlotTime};
+use super::{
+    line::{LEAST_LINE, LIGHT_PART, Line, SlotTime},
+    pace::Pace,
+};
 
-/// A burst may wait for this many slots, beside the one in which it comes.
-const PATIENCE_SLOTS: u64 = 3;
-/// A link has one part in this many more, for light senders.
-const LIGHT_PART: usize = 4;
-/// Less weight than this is never too much for a line, whatever its rate.
-const LEAST_LINE: usize = 4096;
+/// A line that keeps up does not show how much more it could do. It is taken to be good for this weight in a slot,
+/// or for half as much again as it has done.
+const UNPROVEN_PER_SLOT: usize = Request::MAX_LINK_WEIGHT / 2;
+/// A line that stands with less than this tells of a fault or of a pause, which are no reason to hold calls back.
+const LEAST_PER_SLOT: usize = 4 * LEAST_LINE;
 /// The weight of the heavy bundles that get the largest share of a link.
 const LIGHTEST_HEAVY: usize = 5;
 
@@ -34,6 +37,8 @@ pub(crate) fn is_full(weight: usize, cap: usize, is_prompt: impl Fn() -> bool) -
 pub(crate) struct Progress {
     /// The weight that has become final.
     pub(crate) finished: usize,
+    /// The weight of the pending bundles that touch it.
+    pub(crate) backlog: Load,
     /// The weight that it has yet to stage, or has declined to.
     pub(crate) unstaged: Load,
 }
@@ -43,6 +48,8 @@ pub(crate) struct Admission {
     line: Line,
     /// What that took in the last slot.
     taken_before: Load,
+    /// Whether some of the line had waited for a whole slot when the last one ended. Then it has done all that it can.
+    is_standing: bool,
     pace: Pace,
     ledgers: BTreeMap<Name, LedgerLine>,
     /// Whether any of those is behind, which is rare.
@@ -51,21 +58,11 @@ pub(crate) struct Admission {
 }
 
 #[derive(Default)]
-struct Line {
-    delay: Delay,
-    /// What has been taken in this slot, and how much of that from light senders.
-    taken: Load,
-    taken_light: usize,
-}
-
-#[derive(Default)]
 struct LedgerLine {
     line: Line,
     /// The weight that it has kept from landing in this slot so far, and in the last.
     left_over: Load,
     was_left_over: Load,
-    /// The weight that became final in each of the last two slots.
-    finished: [usize; 2],
 }
 
 impl Admission {
@@ -74,30 +71,41 @@ impl Admission {
         self.time.slot != time.slot
     }
 
-    /// Closes the counts of the last slot.
-    pub(crate) fn end_slot(&mut self, time: SlotTime, progress: impl Iterator<Item = (Name, Progress)>) {
+    /// Closes the counts of the last slot, which has left so much weight `in_line`.
+    pub(crate) fn end_slot(&mut self, time: SlotTime, in_line: usize, progress: impl Iterator<Item = (Name, Progress)>) {
+        let began_ms = time.uptime_ms.saturating_sub(time.slot_ms);
+        self.is_standing = in_line > self.line.taken.total() + LEAST_LINE;
+        self.line.delay.advance(began_ms, self.is_standing || self.line.delay.is_overloaded());
         self.taken_before = self.line.taken;
         self.line.end_slot();
-        for (name, Progress { finished, unstaged }) in progress {
+        for (name, Progress { finished, backlog, unstaged }) in progress {
             let ledger = self.ledgers.entry(name).or_default();
+            ledger.line.note_ended(finished);
             ledger.line.end_slot();
-            ledger.finished = [finished, ledger.finished[0]];
-            let left_over = mem::take(&mut ledger.left_over);
+            // Each round may have left the same bundles over.
+            let left_over = cmp::min_by_key(mem::take(&mut ledger.left_over), backlog, |it| it.total());
             ledger.was_left_over = if unstaged.total() > left_over.total() { unstaged } else { left_over };
-            // It has stood since that slot began.
-            ledger.line.delay.advance(time.uptime_ms.saturating_sub(time.slot_ms), ledger.is_behind());
+            ledger.line.delay.advance(began_ms, ledger.is_behind());
         }
         self.is_any_behind = self.ledgers.values().any(LedgerLine::is_behind);
     }
 
-    pub(crate) fn advance(&mut self, time: SlotTime, state @ LineState { in_line, per_slot }: LineState) {
+    /// Learns the time, the weight that is `in_line`, and that which has `ended` since the last call.
+    pub(crate) fn advance(&mut self, time: SlotTime, in_line: usize, ended: usize) {
         self.time = time;
-        self.pace.advance(time, state);
+        self.line.note_ended(ended);
+        self.pace.advance(time, in_line, self.per_slot());
         let delay = &mut self.line.delay;
-        delay.advance(time.uptime_ms, delay.is_overloaded() || in_line > per_slot / 2);
+        delay.advance(time.uptime_ms, self.is_standing || delay.is_overloaded());
         for ledger in self.ledgers.values_mut().filter(|it| self.is_any_behind && it.is_behind()) {
             ledger.line.delay.advance(time.uptime_ms, true);
         }
+    }
+
+    /// The weight that a slot can be expected to end.
+    fn per_slot(&self) -> usize {
+        let achieved = self.line.achieved();
+        if self.is_standing { achieved.max(LEAST_PER_SLOT) } else { (achieved * 3 / 2).max(UNPROVEN_PER_SLOT) }
     }
 
     /// `ledger` has kept these `parts` from landing in this slot.
@@ -118,19 +126,19 @@ impl Admission {
     }
 
     /// Takes a bundle unless it would wait too long. That is before it is checked, so that no work is spent on it.
-    pub(crate) fn take(&mut self, applicant: Applicant, state: LineState) -> bool {
+    pub(crate) fn take(&mut self, applicant: Applicant, in_line: usize) -> bool {
         let Applicant { bundle, sender, saving } = applicant;
-        let (weight, time) = (bundle.weight(), self.time);
+        let (weight, time, per_slot) = (bundle.weight(), self.time, self.per_slot());
         let is_light = is_light(sender, weight);
         // Keys and connections are free, so heavy bundles together get only a share of each slot. A burst of them
         // gets two shares in its first slot, as long as that leaves room in the link.
-        let shares = if self.taken_before.is_too_heavy(weight, state.per_slot / 2) { 1 } else { 2 };
-        if self.line.taken.is_too_heavy(weight, shares * state.per_slot)
-            || self.line.taken.is_too_heavy(weight.min(LIGHTEST_HEAVY), state.per_slot)
+        let shares = if self.taken_before.is_too_heavy(weight, per_slot / 2) { 1 } else { 2 };
+        if self.line.taken.is_too_heavy(weight, shares * per_slot)
+            || self.line.taken.is_too_heavy(weight.min(LIGHTEST_HEAVY), per_slot)
         {
             return false;
         }
-        if !self.line.has_time(LineState { in_line: state.in_line + saving, ..state }, is_light, time) {
+        if !self.line.has_time(in_line + saving, is_light, time) {
             return false;
         }
         if self.is_any_behind {
@@ -148,36 +156,6 @@ impl Admission {
     }
 }
 
-impl Line {
-    fn end_slot(&mut self) {
-        (self.taken, self.taken_light) = (Load::default(), 0);
-    }
-
-    /// Counts a refusal if it has none.
-    fn has_time(
-        &mut self,
-        LineState { in_line, per_slot }: LineState,
-        is_light: bool,
-        time: SlotTime,
-    ) -> bool {
-        // The line shrinks by a link at once. Counting that as it is earned spreads the intake over the slot.
-        let earned = per_slot * time.since_ms as usize / time.slot_ms.max(1) as usize;
-        let wait_ms = forecast_ms(in_line.saturating_sub(earned + LEAST_LINE), per_slot, time.slot_ms);
-        let has_time = !self.delay.is_too_long(wait_ms, PATIENCE_SLOTS * time.slot_ms)
-            || (is_light && self.taken_light < (per_slot / LIGHT_PART).max(LEAST_LINE));
-        if !has_time {
-            self.delay.count(false);
-        }
-        has_time
-    }
-
-    fn take(&mut self, weight: usize, is_light: bool) {
-        self.delay.count(true);
-        self.taken.insert(weight);
-        self.taken_light += if is_light { weight } else { 0 };
-    }
-}
-
 impl LedgerLine {
     fn is_behind(&self) -> bool {
         self.was_left_over.total() >= LEAST_LINE
@@ -185,8 +163,7 @@ impl LedgerLine {
 
     fn has_time(&mut self, weight: usize, is_light: bool, time: SlotTime) -> bool {
         let in_line = (self.was_left_over + self.line.taken).against(weight);
-        let per_slot = self.finished[0].max(self.finished[1]);
-        self.line.has_time(LineState { in_line, per_slot }, is_light, time)
+        self.line.has_time(in_line, is_light, time)
     }
 }
 

@@ -13,7 +13,7 @@ fn bundle(ledgers: [Name; 2]) -> Bundle {
 }
 
 fn time_at(uptime_ms: u64) -> SlotTime {
-    SlotTime { slot: uptime_ms / 1000, slot_ms: 1000, since_ms: uptime_ms % 1000, uptime_ms }
+    SlotTime { slot: uptime_ms / 1000, slot_ms: 1000, since_ms: uptime_ms % 1000, uptime_ms, has_rounds: false }
 }
 
 /// What came of one slot.
@@ -28,27 +28,41 @@ struct Played {
 
 /// A busy sender offers so much weight in each slot, and a light one 2,000.
 fn play(offered: &[usize]) -> Vec<Played> {
+    play_in(false, offered)
+}
+
+/// Admission is not told that [`PER_SLOT`] can end in a slot: either at its end, or in rounds of 40 ms.
+fn play_in(has_rounds: bool, offered: &[usize]) -> Vec<Played> {
     let ([hub, _, other], mut admission, mut in_line) = (LEDGERS, Admission::default(), 0);
-    let bundle = &bundle([hub, other]);
+    let (bundle, links, mut ended) = (&bundle([hub, other]), if has_rounds { 25 } else { 1 }, 0);
     let play_slot = |(slot, weight): (usize, &usize)| {
         let mut played = Played::default();
-        admission.end_slot(time_at(slot as u64 * 1000), std::iter::empty());
+        let time = |since_ms| SlotTime { has_rounds, ..time_at(slot as u64 * 1000 + since_ms) };
+        admission.end_slot(time(0), in_line + ended, std::iter::empty());
         for since_ms in (0..1000).step_by(10) {
-            admission
-                .advance(time_at(slot as u64 * 1000 + since_ms), LineState { in_line, per_slot: PER_SLOT });
+            admission.advance(time(since_ms), in_line, mem::take(&mut ended));
             for (index, (sender, weight)) in [(BUSY, *weight), (LIGHT, 2000)].into_iter().enumerate() {
                 for _ in 0..weight / 200 {
-                    let line = LineState { in_line, per_slot: PER_SLOT };
-                    let is_taken = admission.take(Applicant { bundle, sender, saving: 0 }, line);
+                    let is_taken = admission.take(Applicant { bundle, sender, saving: 0 }, in_line);
                     *(if is_taken { &mut in_line } else { &mut played.refused[index] }) += 2;
                 }
             }
+            if (since_ms + 10) % (1000 / links) == 0 {
+                ended = in_line.min(PER_SLOT / links as usize);
+                (in_line, played.linked) = (in_line - ended, played.linked + ended);
+            }
         }
-        played.linked = in_line.min(PER_SLOT);
-        in_line -= played.linked;
         Played { left: in_line, ..played }
     };
     offered.iter().enumerate().map(play_slot).collect()
+}
+
+#[test]
+fn under_rounds_an_overload_leaves_a_line_of_about_half_a_second_and_a_burst_is_queued() {
+    let slots = play_in(true, &[[2 * PER_SLOT; 15].as_slice(), &[0; 5], &[3 * PER_SLOT, 0, 0, 0]].concat());
+    assert!(slots[..15].iter().all(|slot| slot.linked == PER_SLOT && slot.refused[1] == 0), "{slots:?}");
+    assert!(slots[7..15].iter().all(|slot| slot.left <= PER_SLOT * 2 / 3), "{slots:?}");
+    assert!(slots[20..].iter().all(|slot| slot.refused == [0; 2]), "{slots:?}");
 }
 
 #[test]
@@ -69,17 +83,18 @@ fn in_an_overload_every_link_is_full_the_line_is_short_and_light_senders_are_nev
 #[test]
 fn a_ledger_that_keeps_bundles_waiting_slot_after_slot_gets_no_more_until_it_stops() {
     let ([hub, behind, other], mut admission) = (LEDGERS, Admission::default());
-    let (line, mut slots) = (LineState { in_line: 0, per_slot: PER_SLOT }, 1..);
+    let (backlog, mut slots) = (Load::ordinary(10_000), 1..);
     let rooms = [10_000, 10_000, 10_000, 100].map(|left_over| {
         let time = time_at(slots.next().unwrap() * 1000);
         admission.left_over(behind, Load::ordinary(left_over));
         admission.end_slot(
             time,
-            LEDGERS.into_iter().map(|it| (it, Progress { finished: 100, ..Progress::default() })),
+            0,
+            LEDGERS.into_iter().map(|it| (it, Progress { finished: 100, backlog, ..Progress::default() })),
         );
-        admission.advance(time, line);
+        admission.advance(time, 0, 0);
         let mut takes = |ledger, sender| {
-            admission.take(Applicant { bundle: &bundle([hub, ledger]), sender, saving: 0 }, line)
+            admission.take(Applicant { bundle: &bundle([hub, ledger]), sender, saving: 0 }, 0)
         };
         assert!(takes(other, BUSY) && takes(behind, LIGHT));
         takes(behind, BUSY)

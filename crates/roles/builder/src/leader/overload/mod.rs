@@ -2,4 +2,5 @@
 
 pub(crate) mod admission;
 pub(crate) mod held;
-pub(crate) mod pace;
+pub(crate) mod line;
+mod pace;

@@ -4,24 +4,7 @@
 //! the next links hold gains nothing, and makes those links late and so smaller. So busy senders' bundles are taken
 //! in at the rate at which links drain the line. The rest wait in the gateways. Journal: journal/five-rules.md.
 
-/// The whole line, as the slot sees it.
-#[derive(Clone, Copy)]
-pub(crate) struct LineState {
-    /// The weight that waits for a link.
-    pub(crate) in_line: usize,
-    /// The weight that one slot decides in time.
-    pub(crate) per_slot: usize,
-}
-
-/// The group's time.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct SlotTime {
-    pub(crate) slot: u64,
-    pub(crate) slot_ms: u64,
-    /// How far into that slot it is.
-    pub(crate) since_ms: u64,
-    pub(crate) uptime_ms: u64,
-}
+use super::line::SlotTime;
 
 /// One part in this many of a link may be taken in at once, as after a pause.
 const BURST_PART: usize = 4;
@@ -38,7 +21,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn advance(&mut self, time: SlotTime, LineState { in_line, per_slot }: LineState) {
+    pub(super) fn advance(&mut self, time: SlotTime, in_line: usize, per_slot: usize) {
         let rate = if in_line > per_slot * 3 / 2 { per_slot / LONG_LINE_DIVISOR } else { per_slot };
         let earned = rate * (time.uptime_ms - self.uptime_ms) as usize / time.slot_ms as usize;
         // Light senders are never held back, and must not keep the others waiting for long.
