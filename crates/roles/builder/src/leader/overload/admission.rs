@@ -129,7 +129,7 @@ impl Admission {
     pub(crate) fn take(&mut self, applicant: Applicant, in_line: usize) -> bool {
         let Applicant { bundle, sender, saving } = applicant;
         let (weight, time, per_slot) = (bundle.weight(), self.time, self.per_slot());
-        let is_light = is_light(sender, weight);
+        let light = sender.filter(|_| is_light(sender, weight));
         // Keys and connections are free, so heavy bundles together get only a share of each slot. A burst of them
         // gets two shares in its first slot, as long as that leaves room in the link.
         let shares = if self.taken_before.is_too_heavy(weight, per_slot / 2) { 1 } else { 2 };
@@ -138,19 +138,19 @@ impl Admission {
         {
             return false;
         }
-        if !self.line.has_time(in_line + saving, is_light, time) {
+        if !self.line.has_time(in_line + saving, light, time) {
             return false;
         }
         if self.is_any_behind {
             let is_its = |name: Name| bundle.steps.iter().any(|step| step.ledger == name);
             let behind = self.ledgers.iter_mut().filter(|(name, it)| it.is_behind() && is_its(**name));
             let mut behind: Vec<_> = behind.collect();
-            if !behind.iter_mut().all(|(_, it)| it.has_time(weight, is_light, time)) {
+            if !behind.iter_mut().all(|(_, it)| it.has_time(weight, light, time)) {
                 return false;
             }
-            behind.into_iter().for_each(|(&name, it)| it.line.take(bundle.weight_on(name), is_light));
+            behind.into_iter().for_each(|(&name, it)| it.line.take(bundle.weight_on(name), light.is_some()));
         }
-        self.line.take(weight, is_light);
+        self.line.take(weight, light.is_some());
         self.pace.take(weight);
         true
     }
@@ -161,9 +161,9 @@ impl LedgerLine {
         self.was_left_over.total() >= LEAST_LINE
     }
 
-    fn has_time(&mut self, weight: usize, is_light: bool, time: SlotTime) -> bool {
+    fn has_time(&mut self, weight: usize, light: Option<Holding>, time: SlotTime) -> bool {
         let in_line = (self.was_left_over + self.line.taken).against(weight);
-        self.line.has_time(in_line, is_light, time)
+        self.line.has_time(in_line, light, time)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A line of bundles, and the rate at which it really moves.
 
-use sb_group::{Delay, forecast_ms};
+use sb_group::{Delay, Holding, forecast_ms, leaves_enough};
 use sb_protocol::Load;
 
 /// A burst may wait for this many slots, beside the one in which it comes...
@@ -49,8 +49,9 @@ impl Line {
         self.ended.into_iter().fold(0, usize::max)
     }
 
-    /// Whether a bundle may join the weight that is `in_line`. Counts a refusal if not.
-    pub(super) fn has_time(&mut self, in_line: usize, is_light: bool, time: SlotTime) -> bool {
+    /// Whether a bundle may join the weight that is `in_line`. Counts a refusal if not. Light senders share
+    /// some room beyond a line that is too long, of which the lightest are the last to be refused.
+    pub(super) fn has_time(&mut self, in_line: usize, light: Option<Holding>, time: SlotTime) -> bool {
         let per_slot = self.achieved();
         // Without rounds the line shrinks by a link at once. Counting that as it is earned spreads the intake over the slot.
         let (earned, patience_slots) = match time.has_rounds {
@@ -59,7 +60,9 @@ impl Line {
         };
         let wait_ms = forecast_ms(in_line.saturating_sub(earned + LEAST_LINE), per_slot, time.slot_ms);
         let has_time = !self.delay.is_too_long(wait_ms, patience_slots * time.slot_ms)
-            || (is_light && self.taken_light < (per_slot / LIGHT_PART).max(LEAST_LINE));
+            || light.is_some_and(|it| {
+                leaves_enough(it.flow as usize + 1, self.taken_light, (per_slot / LIGHT_PART).max(LEAST_LINE))
+            });
         if !has_time {
             self.delay.count(false);
         }
