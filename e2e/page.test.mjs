@@ -47,7 +47,7 @@ test('each group has a lane, with its leader', async () => {
 
 test('a ticket is bought and followed from saved to final, into its block and back', async () => {
   await press('Buy a ticket')
-  await shows('.journey', /Saved.*Linked.*Certified.*Final/)
+  await shows('.journey', /Saved.*Linked.*Final.*Certified/)
   const id = await page.textContent('#inspector > code')
   const { status, link } = await client.status(id)
   assert.equal(status, Status.applied)
@@ -58,7 +58,7 @@ test('a ticket is bought and followed from saved to final, into its block and ba
   const seals = headers
     .toSorted((one, other) => one.sealedAtMs - other.sealedAtMs)
     .map(({ ledger, height }) => `${ledger}, block ${height}`)
-  await shows('.journey', new RegExp(`Saved.*Linked.*by builder-0, in link ${link}.*${seals.join('.*')}.*Certified.*Final`))
+  await shows('.journey', new RegExp(`Saved.*Linked.*by builder-0, in link ${link}.*Final.*${seals.join('.*')}.*Certified`))
 
   await page.getByRole('link', { name: 'ticketing-0, block' }).click()
   await shows('#inspector dl', new RegExp(`builder-0, link ${link}Singles0Parts committed1$`))
@@ -163,7 +163,7 @@ test('an on-sale shows in the rate and the waits, without the page fetching a bl
   seen.methods.clear()
   await press('Start an on-sale')
   await until('the rate rises', async () => (await numberIn('#rate b')) > 100)
-  await shows('#wait', /\d s.*p99/)
+  await shows('#wait', /\d m?s.*p99/)
   assert.deepEqual([...seen.methods].sort(), ['sb_getHealth', 'sb_getSummaries', 'sb_getTraffic'])
 })
 

@@ -9,7 +9,7 @@ const WAIT_ROUND_MS = 300
 const LINKED = 0xffff
 const NOBODY = `0x${'0'.repeat(40)}`
 const WAITING_FOR = {
-  slot: 'for the next slot',
+  slot: 'for its turn',
   votes: 'for its ledgers’ votes',
   hold: 'for another bundle, which holds something that it needs',
 }
@@ -34,17 +34,16 @@ export async function showBundle(panel, id) {
   if (report.status === FAILED) frame(pill('bad', 'failed'), journey(failure(report)))
   if (report.status !== APPLIED) return
 
-  // The outcome needs only the bundle's home. The receipt needs each of its ledgers, so it may come later.
+  // The outcome needs only the bundle's home. The receipt needs each of its ledgers' seals, so it comes later.
   const final = stage('Final', 'applied on all its ledgers')
   panel.known = framed(pill('good', 'applied'), journey(final))
   panel.show(panel.known)
   const receipt = await call('sb_getReceipt', { id })
   const headers = receipt.parts.map((part) => part.block.header)
   panel.select(receipt.parts.map((part) => part.block.hash))
-  const stages = landing(receipt.commit, headers, headers[0].slot * network.slotMs)
   frame(
     pill('good', 'applied'),
-    journey(stages, final),
+    journey(landing(receipt.commit, headers, network.slotMs, final)),
     make('h3', 'Steps'),
     make('ol.rows', receipt.bundle.steps.map(step)),
     make('h3', 'Signed by'),
@@ -68,16 +67,20 @@ function failure({ reason, step, ledger }) {
   })
 }
 
-function landing(commit, headers, slotStartMs) {
+function landing(commit, headers, slotMs, final) {
+  const slotStartMs = headers[0].slot * slotMs
   const inOrder = headers.toSorted((one, other) => one.sealedAtMs - other.sealedAtMs)
   const seals = inOrder.map(({ ledger, height, sealedAtMs }) => {
     const block = blockLink(ledger, height, `${ledger}, block ${number(height)}`)
     return stage('Sealed', block, { time: `+${number(sealedAtMs - slotStartMs)} ms` })
   })
   const time = preciseClock(slotStartMs)
-  if (!commit) return [stage('Cut', 'run in the block’s own section', { time }), ...seals]
+  if (!commit) return [stage('Cut', 'run in the block’s own section', { time }), final, ...seals]
+  const linked = stage('Linked', `by ${commit.link.group}, in link ${number(commit.link.number)}`, { time })
   const certified = stage('Certified', 'each of its ledgers voted for it')
-  return [stage('Linked', `by ${commit.link.group}, in link ${number(commit.link.number)}`, { time }), ...seals, certified]
+  // With rounds, ledgers vote while their blocks are open, and seal them only when the slot ends.
+  const hadRounds = inOrder[0].sealedAtMs >= slotStartMs + slotMs
+  return hadRounds ? [linked, final, ...seals, certified] : [linked, ...seals, certified, final]
 }
 
 export function step({ ledger, action, amount, asset, from, to, data }) {

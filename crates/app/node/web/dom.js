@@ -23,7 +23,7 @@ export const styleOf = (name) => getComputedStyle(document.documentElement).getP
 
 export const number = (value) => Math.round(value).toLocaleString('en')
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? '' : 's'}`
-export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`
+export const duration = (ms) => (ms < 1000 ? `${number(ms)} ms` : `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`)
 export const clock = (ms) => new Date(ms).toLocaleTimeString('en-GB')
 export const preciseClock = (ms) => `${clock(ms)}.${String(Math.floor(ms % 1000)).padStart(3, '0')}`
 export const brief = (hex) => `${hex.slice(0, 10)}…${hex.slice(-8)}`

@@ -1,9 +1,9 @@
 // The rate, the waits and the backlog, each with its last minute.
 
-import { find, make, number, seconds, setText, sum } from './dom.js'
+import { duration, find, make, number, setText, sum } from './dom.js'
 
 const POINTS = 60
-/** Outcomes come in bursts, once a slot, so a figure covers this many samples or slots. */
+/** Singles' outcomes come in bursts, once a slot, so a figure covers this many samples or slots. */
 const WINDOW = 3
 
 class Figure {
@@ -45,7 +45,7 @@ export class Figures {
     const rates = ratesOf(model)
     this.#rate.show(number(sum(rates.slice(-WINDOW), Number) / WINDOW), 'a second', rates)
     const pending = model.samples.slice(-POINTS).map((sample) => sample.pending)
-    this.#pending.show(number(pending.at(-1) ?? 0), 'at the slot’s peak', pending)
+    this.#pending.show(number(pending.at(-1) ?? 0), 'at the second’s peak', pending)
 
     const windows = model.samples
       .slice(1)
@@ -55,7 +55,7 @@ export class Figures {
     const wait =
       last.medianMs === undefined
         ? ['–', 'no outcomes just now']
-        : [seconds(last.medianMs), `p99 ${seconds(last.p99Ms)}`]
+        : [duration(last.medianMs), `p99 ${duration(last.p99Ms)}`]
     this.#wait.show(
       ...wait,
       recent.map((it) => it.medianMs ?? 0),

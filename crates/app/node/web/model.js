@@ -7,8 +7,8 @@ const HEALTH_EVERY_MS = 200
 const TRAFFIC_EVERY_MS = 1000
 /** Without news for this long, the page says so, and its clock stops: silence is not a stall. */
 const LOST_AFTER_MS = 1500
-/** A block is sealed well within this time of its slot's start. */
-const SEALED_WITHIN_MS = 1000
+/** A block is sealed when its slot ends at the latest, and this page hears of it well within this time. */
+const HEARD_WITHIN_MS = 600
 const MAX_BLOCKS = 128
 const MAX_SAMPLES = 66
 const MAX_OUTAGES = 32
@@ -84,7 +84,7 @@ export class Model {
   }
 
   #dueSlotAt(timeMs) {
-    return Math.floor(this.slotAt(timeMs - SEALED_WITHIN_MS))
+    return Math.floor(this.slotAt(timeMs - HEARD_WITHIN_MS)) - 1
   }
 
   /** The slot of a moment, with its fraction. */

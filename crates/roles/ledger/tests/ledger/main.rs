@@ -19,6 +19,7 @@ mod link;
 mod losses;
 mod net;
 mod node;
+mod open_blocks;
 mod oversized;
 mod policy;
 mod pruning;

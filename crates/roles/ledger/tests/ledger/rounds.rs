@@ -25,7 +25,7 @@ use crate::{
 const BOTH: [Name; 2] = [CASH, TICKETS];
 
 /// Ledgers with one builder group and rounds, at the start of a slot.
-fn start() -> Net {
+pub(crate) fn start() -> Net {
     let mut network = network();
     network.builders.truncate(1);
     let mut net = Net::start_on(network, &Rulebook::standard());
@@ -317,7 +317,7 @@ fn staging_is_answered_before_the_log_has_it_and_is_logged_with_the_round() {
 }
 
 /// At a cut, Alice's checkout for 90 is undecided. Her single for 50 was saved a slot ago, and so was one of Bob's.
-fn cut_with_round_open() -> (Net, Link, [CheckedBundle; 2]) {
+pub(crate) fn cut_with_round_open() -> (Net, Link, [CheckedBundle; 2]) {
     let mut net = start();
     let singles = [net.sign(&ALICE, pay(&ALICE, 50)), net.sign(&BOB, pay(&BOB, 1))];
     singles.iter().for_each(|single| assert!(net.save(single).is_ok()));
