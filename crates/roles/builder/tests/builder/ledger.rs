@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use sb_execution::{Authority, CellView, Key, Range, Reading, View};
 use sb_group::{Message, OpenLinks, Pulse, Request, Response, Stamp, Trouble};
 use sb_protocol::{
-    AsOf, Base, Bundle, BundleId, Certificate, LinkAt, Name, Network, NodeId, Share, Veto, Vote,
-    action::ANYONE, root, wire,
+    AsOf, Base, Bundle, BundleId, Certificate, Hash, LinkAt, Name, Network, NodeId, RoundVote, Share, Veto,
+    Vote, action::ANYONE, root, wire,
 };
 
 use crate::stage::{BUILDER, key};
@@ -28,6 +28,8 @@ pub(crate) struct Ledger {
     pub(crate) is_held: bool,
     /// Whether its state is at its cap, and every part would add to it.
     pub(crate) is_full: bool,
+    /// Whether it says *not now* to every part.
+    pub(crate) puts_off: bool,
     /// How far its time is ahead of the true one.
     pub(crate) ahead_ms: i64,
     /// How far into a slot it votes, at the earliest.
@@ -45,6 +47,14 @@ pub(crate) struct Ledger {
     pub(crate) hold_ms: u64,
     /// The reads and offers that it has answered, each with how far into a slot it came.
     pub(crate) asked: Vec<(u64, Request)>,
+    /// Whether its blocks stay open for their whole slots, and take rounds.
+    pub(crate) has_rounds: bool,
+    /// How long it takes to vote on a round.
+    pub(crate) commit_ms: u64,
+    /// Whether a saved single may bring everyone money.
+    pub(crate) has_top_up: bool,
+    /// The ends of links that it has been sent, each with the decisions that came with it.
+    pub(crate) ends: Vec<(Certificate, Vec<Certificate>)>,
     /// The last slot that was read, and the close that was announced for it.
     close: (u64, u64),
     /// The number of the last link that was offered, and the places of its candidate that it holds.
@@ -65,6 +75,7 @@ impl Ledger {
             cut_ms: 0,
             is_held: false,
             is_full: false,
+            puts_off: false,
             ahead_ms: 0,
             vote_ms: 0,
             checked: 0,
@@ -75,6 +86,10 @@ impl Ledger {
             staged: BTreeMap::new(),
             hold_ms: 0,
             asked: Vec::new(),
+            has_rounds: false,
+            commit_ms: 0,
+            has_top_up: false,
+            ends: Vec::new(),
             close: (0, 0),
             held: (0, Vec::new()),
             sealed_slot: 0,
@@ -133,9 +148,15 @@ impl Ledger {
         self.height += u64::from(sealed_slot > self.sealed_slot);
         self.sealed_slot = sealed_slot;
         for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
-            match self.respond(network, (came_ms, time_ms), &request) {
+            let look = match &request {
+                Request::LookAhead { keys } => Some(Request::Look { keys: keys.clone(), patient: false }),
+                _ => None,
+            };
+            match self.respond(network, (came_ms, time_ms), look.as_ref().unwrap_or(&request)) {
                 Some(mut response) => {
-                    if matches!(request, Request::Read { .. } | Request::Offer { .. }) {
+                    let (looks_ahead, request) = (look.is_some(), look.unwrap_or(request));
+                    if matches!(request, Request::Read { .. } | Request::Offer { .. } | Request::Round { .. })
+                    {
                         self.asked.push((came_ms % network.slot_ms, request.clone()));
                     }
                     (self.lie)(&request, &mut response);
@@ -145,6 +166,7 @@ impl Ledger {
                     {
                         *checksums = Reading::new(keys, views.clone()).checksums;
                     }
+                    let response = if looks_ahead { self.look_ahead(response) } else { response };
                     answers.push(Message::Answer { serial, stamp: self.stamp(), response });
                 }
                 None => drop(self.calls.insert(serial, (came_ms, request))),
@@ -153,8 +175,23 @@ impl Ledger {
         answers
     }
 
+    fn look_ahead(&self, response: Response) -> Response {
+        let Response::Seen { views, checksums, .. } = response else { return response };
+        let topped_up = |(place, view): (u32, &View)| match view {
+            View::Counter(range) if self.has_top_up => {
+                Some((place, View::Counter(Range { high: 1 << 40, ..*range })))
+            }
+            _ => None,
+        };
+        let ahead = (0..).zip(&views).filter_map(topped_up).collect();
+        Response::SeenAhead { as_of: AsOf::new(self.height + 1, false), views, checksums, ahead }
+    }
+
     /// The time at which it stops waiting for candidates in `slot`.
     fn seal_ms(&self, network: &Network, slot: u64) -> u64 {
+        if self.has_rounds {
+            return (slot + 1) * network.slot_ms;
+        }
         let close_ms = if self.close.0 == slot { self.close.1 } else { 0 };
         slot * network.slot_ms + network.timing_with(close_ms).overtime_ms
     }
@@ -172,7 +209,7 @@ impl Ledger {
             self.close = (slot, close_ms);
         }
         Some(match *request {
-            Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
+            Request::Stage { .. } if !self.has_rounds && time_ms < came_ms + STAGING_MS => return None,
             Request::Stage { ref bundles, .. } => {
                 self.checked += bundles.len();
                 self.staged
@@ -210,6 +247,23 @@ impl Ledger {
                     Response::Held { covers: self.held.1.len() as u32 }
                 }
             }
+            Request::Round { base, .. } if came_ms >= self.seal_ms(network, base.slot) => Response::Missed,
+            Request::Round { base, .. }
+                if time_ms < (came_ms + self.commit_ms).max(start_ms(base.slot) + self.vote_ms) =>
+            {
+                return None;
+            }
+            Request::Round { number, base, ref parts, .. } => {
+                let (vetoes, shares) = self.judge(parts);
+                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
+                Response::RoundVote(
+                    RoundVote::sign(&key(), signer, vetoes, shares, (Hash::default(), number)).into(),
+                )
+            }
+            Request::End { ref certificate, ref rounds } => {
+                self.ends.push((*certificate.clone(), rounds.clone()));
+                Response::Done
+            }
             Request::Recall(ref ids) => {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
             }
@@ -234,19 +288,17 @@ impl Ledger {
     /// Its vote on all that it holds.
     fn vote(&self, network: &Network, link: LinkAt) -> Response {
         let (signer, parts) = ((network.name, self.id.group, link), &self.held.1);
-        let vote = if self.is_full {
-            let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
-            Vote::sign(&key(), signer, vetoes, Vec::new())
-        } else {
-            let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
-            Vote::sign(
-                &key(),
-                signer,
-                unstaged.map(|(index, _)| (index, Veto::NotNow)).collect(),
-                self.shares(parts),
-            )
-        };
-        Response::Vote { vote, covers: parts.len() as u32 }
+        let (vetoes, shares) = self.judge(parts);
+        Response::Vote { vote: Vote::sign(&key(), signer, vetoes, shares), covers: parts.len() as u32 }
+    }
+
+    fn judge(&self, parts: &[BundleId]) -> (Vec<(u32, Veto)>, Vec<Share>) {
+        if self.is_full || self.puts_off {
+            let veto = if self.is_full { Veto::StateFull } else { Veto::NotNow };
+            return ((0..parts.len() as u32).map(|index| (index, veto)).collect(), Vec::new());
+        }
+        let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
+        (unstaged.map(|(index, _)| (index, Veto::NotNow)).collect(), self.shares(parts))
     }
 
     /// Anyone may create, and has plenty of money. While a link `is_open`, it relies on every other cell.

@@ -10,5 +10,6 @@ mod isolation;
 mod ledger;
 mod load;
 mod pruning;
+mod rounds;
 mod stage;
 mod starvation;

@@ -32,7 +32,13 @@ pub(crate) struct Stage {
     serial: u64,
     /// If set, the gateway names this as what the sender has pending, and counts in what it sends.
     pub(crate) sender: Option<Holding>,
+    settings: Settings,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Settings {
     min_close_ms: u64,
+    round_ms: u64,
 }
 
 impl Stage {
@@ -45,26 +51,32 @@ impl Stage {
     pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
         let mut network = network();
         adjust(&mut network);
-        Self::start_on(network, 0, None)
+        Self::start_on(network, Settings::default(), None)
     }
 
     /// One whose links take bundles until `min_close_ms` into their slots.
     pub(crate) fn start_with_close(min_close_ms: u64) -> Self {
-        Self::start_on(network(), min_close_ms, None)
+        Self::start_on(network(), Settings { min_close_ms, round_ms: 0 }, None)
+    }
+
+    /// One whose links are made of rounds of 40 ms.
+    pub(crate) fn start_with_rounds() -> Self {
+        Self::start_on(network(), Settings { min_close_ms: 0, round_ms: 40 }, None)
     }
 
     /// One that moves all that it can to `history`.
     pub(crate) fn start_with_history(history: Arc<dyn HistoryStore>) -> Self {
-        Self::start_on(network(), 0, Some(history))
+        Self::start_on(network(), Settings::default(), Some(history))
     }
 
-    fn start_on(network: Network, min_close_ms: u64, history: Option<Arc<dyn HistoryStore>>) -> Self {
+    fn start_on(network: Network, settings: Settings, history: Option<Arc<dyn HistoryStore>>) -> Self {
         let (network, disk, mut machine) =
             (Arc::new(network), Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
         machine.history = history;
         sb_replica::found(&*disk, &replica(&network)).unwrap();
-        let builder = start_builder(&network, &disk, &mut machine, min_close_ms);
-        let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
+        let builder = start_builder(&network, &disk, &mut machine, settings);
+        let mut ledgers = BTreeMap::from(LEDGERS.map(|name| (name, Ledger::new(name))));
+        ledgers.values_mut().for_each(|it| it.has_rounds = settings.round_ms > 0);
         let mut stage = Self {
             builder,
             machine,
@@ -74,7 +86,7 @@ impl Stage {
             verdicts: Vec::new(),
             serial: 0,
             sender: None,
-            min_close_ms,
+            settings,
         };
         stage.wait_ms(3500);
         stage
@@ -117,7 +129,7 @@ impl Stage {
 
     /// Puts a leader in the builder's place that has only the log.
     pub(crate) fn replace_builder(&mut self) {
-        self.builder = start_builder(&self.network, &self.disk, &mut self.machine, self.min_close_ms);
+        self.builder = start_builder(&self.network, &self.disk, &mut self.machine, self.settings);
         while !self.builder.is_leading() {
             self.wait_ms(TICK_MS);
         }
@@ -369,10 +381,11 @@ fn start_builder(
     network: &Arc<Network>,
     disk: &Arc<MemoryDisk>,
     machine: &mut MemoryHost,
-    min_close_ms: u64,
+    Settings { min_close_ms, round_ms }: Settings,
 ) -> Builder {
     let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
     let mut file = Configuration::from(network).with_format(sb_protocol::format::Format::newest().number);
+    file = file.with_round_ms(round_ms);
     if machine.history.is_some() {
         file = file.with_history(HistorySettings { keep_bytes: 0, ..HistorySettings::local() });
     }

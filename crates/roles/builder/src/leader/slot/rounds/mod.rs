@@ -45,6 +45,9 @@ const MAX_WEIGHT_ON_LEDGER: usize = MAX_WEIGHT / 2;
 const MAX_BLOCK_WEIGHT: usize = Request::MAX_LINK_WEIGHT / 2;
 /// A ledger that has turned down so many reads or offers is left out for the rest of the slot.
 const MAX_REFUSALS: u8 = 2;
+/// So is one that has missed or put off most of its parts, once those are so many. Their bundles' other parts are
+/// void, and yet take room in the other ledgers' blocks.
+const MAX_WASTED_PARTS: usize = 4096;
 
 #[derive(Default)]
 enum Stage {
@@ -73,6 +76,16 @@ struct Round {
 struct Share {
     weight: usize,
     refusals: u8,
+    /// How many parts it has been offered, and how many of those it has accepted or vetoed for good.
+    offered: usize,
+    decided: usize,
+}
+
+impl Share {
+    fn is_used_up(&self) -> bool {
+        self.refusals >= MAX_REFUSALS
+            || self.offered.saturating_sub(self.decided) > self.decided.max(MAX_WASTED_PARTS)
+    }
 }
 
 /// What lasts from round to round. Moments are uptimes.
@@ -135,14 +148,6 @@ impl Rounds {
     /// How long it is until the next round may begin.
     pub(super) fn links_in_ms(&self, cx: &Context) -> u64 {
         self.due_ms.saturating_sub(cx.host.uptime_ms())
-    }
-
-    /// The same, but a round that has outlasted its beat is taken to go on a little longer.
-    pub(super) fn until_due_ms(&self, cx: &Context) -> u64 {
-        match (&self.stage, self.links_in_ms(cx)) {
-            (Stage::Between, ms) | (_, ms @ 1..) => ms,
-            _ => cx.round_ms() / 2,
-        }
     }
 
     pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
@@ -222,7 +227,7 @@ fn is_up(
 ) -> bool {
     ledgers.leader(cx.host, ledger).is_some()
         && !patience.is_late(ledger)
-        && shares.get(&ledger).is_none_or(|it| it.refusals < MAX_REFUSALS)
+        && shares.get(&ledger).is_none_or(|it| !it.is_used_up())
         && !is_in_arrears(cx, ledger)
 }
 

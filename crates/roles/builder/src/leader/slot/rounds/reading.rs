@@ -57,7 +57,7 @@ impl Slot {
                 copy.end();
             }
         }
-        for ledger in rounds.patience.slow_ledgers(cx).into_iter().filter(|&it| rounds.patience.awaits(it)) {
+        for ledger in rounds.patience.slow_ledgers(cx) {
             rounds.shares.entry(ledger).or_default().refusals = MAX_REFUSALS;
         }
         rounds.begun = Rounds::beat(cx);

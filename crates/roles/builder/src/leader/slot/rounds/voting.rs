@@ -135,7 +135,11 @@ impl Slot {
         world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
         let late = rounds.patience.stop_waiting();
         if !late.is_empty() {
-            late.into_iter().for_each(|ledger| self.liveness.missed(world.cx, ledger));
+            for ledger in late {
+                let parts = world.cx.core().recent(number).map_or(0, |it| it.parts_of(ledger).len());
+                rounds.shares.entry(ledger).or_default().offered += parts;
+                self.liveness.missed(world.cx, ledger);
+            }
             world.cx.propose(BuilderCommand::Close { number });
         }
         u64::MAX
@@ -152,17 +156,21 @@ impl Slot {
         take_turns(&mut votes, number, |(ledger, _)| *ledger);
         world.cx.propose(BuilderCommand::RoundVotes { number, votes: votes.clone() });
         for (ledger, vote) in votes {
-            let Some(RoundVote { vote, oldest_open, .. }) = vote else {
-                if round.slot == rounds.slot {
-                    rounds.refused(ledger);
-                }
-                continue;
-            };
             let logged = world.cx.core().recent(number).expect("the round is open");
             let (parts, base) =
                 (logged.parts_of(ledger).len(), logged.base_of(ledger).expect("one of its ledgers"));
+            let Some(RoundVote { vote, oldest_open, .. }) = vote else {
+                if round.slot == rounds.slot {
+                    rounds.refused(ledger);
+                    rounds.shares.entry(ledger).or_default().offered += parts;
+                }
+                continue;
+            };
+            let share = rounds.shares.entry(ledger).or_default();
+            (share.offered, share.decided) = (share.offered + parts, share.decided + parts);
             for (id, veto) in self.note_vetoes(world, (number, ledger), &vote.vetoes, parts) {
                 if veto == Veto::NotNow {
+                    share.decided -= 1;
                     rounds.line.note_put_off(id);
                 }
             }
