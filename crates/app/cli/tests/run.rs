@@ -312,8 +312,7 @@ fn every_promise_holds_under_every_other_fault() {
 #[test]
 fn stolen_time_and_slow_disks_strike_every_node_and_cost_only_time() {
     let fault = |what| format!("[[fault]]\nat_s = 0\ntarget = 'every-node:all'\n{what}\n");
-    for (effect, more) in [("steal", "percent = 50\nms = 120"), ("slow_disk", "ms = 70")]
-    {
+    for (effect, more) in [("steal", "percent = 50\nms = 120"), ("slow_disk", "ms = 70")] {
         let report = passing_run(3, &fault(format!("do = '{effect}'\n{more}")));
         assert_eq!(faults(&report), [(effect, 20)]);
         assert!(report["bundles"]["ack_p99_ms"].as_f64().unwrap() >= 120.0, "{}", report["bundles"]);

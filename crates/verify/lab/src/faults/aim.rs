@@ -93,7 +93,9 @@ impl Aim {
             Groups::Named(name) => vec![name],
             Groups::AnyLedger => ledgers.choose_multiple(rng, 1).copied().collect(),
             Groups::Everything => [ledgers, shape.builders()].concat(),
-            Groups::EveryNode => [ledgers, shape.builders(), shape.archives(), vec![NodeId::GATEWAYS]].concat(),
+            Groups::EveryNode => {
+                [ledgers, shape.builders(), shape.archives(), vec![NodeId::GATEWAYS]].concat()
+            }
         };
         Self { groups, who }
     }

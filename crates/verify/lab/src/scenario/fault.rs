@@ -306,8 +306,16 @@ impl Fault {
         }
         require(self.effect == Skew || self.ms.is_none_or(|ms| ms >= 0), "ms", "must not be negative")?;
         if self.effect == Steal {
-            require(self.ms.is_some_and(|ms| (1..=MAX_BURST_MS).contains(&ms)), "ms", format!("must be from 1 to {MAX_BURST_MS}"))?;
-            require(self.percent.is_some_and(|it| it > 0.0 && it < 100.0), "percent", "must be between 0 and 100")?;
+            require(
+                self.ms.is_some_and(|ms| (1..=MAX_BURST_MS).contains(&ms)),
+                "ms",
+                format!("must be from 1 to {MAX_BURST_MS}"),
+            )?;
+            require(
+                self.percent.is_some_and(|it| it > 0.0 && it < 100.0),
+                "percent",
+                "must be between 0 and 100",
+            )?;
         }
         let share = self.percent.is_none_or(|percent| (0.0..=100.0).contains(&percent));
         require(share, "percent", "must be from 0 to 100")

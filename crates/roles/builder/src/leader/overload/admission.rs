@@ -72,7 +72,12 @@ impl Admission {
     }
 
     /// Closes the counts of the last slot, which has left so much weight `in_line`.
-    pub(crate) fn end_slot(&mut self, time: SlotTime, in_line: usize, progress: impl Iterator<Item = (Name, Progress)>) {
+    pub(crate) fn end_slot(
+        &mut self,
+        time: SlotTime,
+        in_line: usize,
+        progress: impl Iterator<Item = (Name, Progress)>,
+    ) {
         let began_ms = time.uptime_ms.saturating_sub(time.slot_ms);
         self.is_standing = in_line > self.line.taken.total() + LEAST_LINE;
         self.line.delay.advance(began_ms, self.is_standing || self.line.delay.is_overloaded());
@@ -105,7 +110,11 @@ impl Admission {
     /// The weight that a slot can be expected to end.
     fn per_slot(&self) -> usize {
         let achieved = self.line.achieved();
-        if self.is_standing { achieved.max(LEAST_PER_SLOT) } else { (achieved * 3 / 2).max(UNPROVEN_PER_SLOT) }
+        if self.is_standing {
+            achieved.max(LEAST_PER_SLOT)
+        } else {
+            (achieved * 3 / 2).max(UNPROVEN_PER_SLOT)
+        }
     }
 
     /// `ledger` has kept these `parts` from landing in this slot.

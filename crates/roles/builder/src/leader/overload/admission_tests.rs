@@ -13,7 +13,13 @@ fn bundle(ledgers: [Name; 2]) -> Bundle {
 }
 
 fn time_at(uptime_ms: u64) -> SlotTime {
-    SlotTime { slot: uptime_ms / 1000, slot_ms: 1000, since_ms: uptime_ms % 1000, uptime_ms, has_rounds: false }
+    SlotTime {
+        slot: uptime_ms / 1000,
+        slot_ms: 1000,
+        since_ms: uptime_ms % 1000,
+        uptime_ms,
+        has_rounds: false,
+    }
 }
 
 /// What came of one slot.

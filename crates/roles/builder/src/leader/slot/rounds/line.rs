@@ -164,8 +164,8 @@ impl Line {
         Some((turn, bundle))
     }
 
-    /// Has the first of those that wait `until` go into the next draft, about `most` weight. Says whether there were any.
-    pub(super) fn release(&mut self, until: Until, most: usize) -> bool {
+    /// Has the first of those that wait `until` go into the next draft, about `most` weight. Returns their weight.
+    pub(super) fn release(&mut self, until: Until, most: usize) -> usize {
         let mut weight = 0;
         while weight < most
             && let Some((_, first)) = self.queues.get(&until).and_then(|it| it.bundles.first_key_value())
@@ -174,7 +174,7 @@ impl Line {
             weight += first.weight();
             self.unpark(&id);
         }
-        weight > 0
+        weight
     }
 
     /// Releases what the next round has room for, once for each queue.

@@ -93,9 +93,9 @@ impl Share {
 pub(super) struct Rounds {
     stage: Stage,
     line: Line,
-    /// The draft for the next round, and whether that is a review.
+    /// The draft for the next round, and if that is a review, the weight that has rested until then.
     next: Draft,
-    is_review_next: bool,
+    rested: Option<usize>,
     review_at_ms: u64,
     slot: u64,
     shares: BTreeMap<Name, Share>,
@@ -181,19 +181,23 @@ impl Rounds {
     /// Frees what has waited for a new slot, or for a review.
     fn follow_time(&mut self, cx: &Context) {
         let slot = cx.slot();
-        let is_new_slot = mem::replace(&mut self.slot, slot) != slot;
-        if is_new_slot {
+        let mut released = 0;
+        if mem::replace(&mut self.slot, slot) != slot {
             self.shares.clear();
             self.line.begin_slot();
+            released += self.line.release(Until::Cut, usize::MAX);
         }
-        // It keeps away from the slot's start, where rounds wait for the cuts.
-        let is_review = !self.is_review_next && cx.host.uptime_ms() >= self.review_at_ms;
-        self.is_review_next |= is_review;
-        for (is_due, until) in [(is_new_slot, Until::Cut), (is_review, Until::Review)] {
-            if is_due && self.line.release(until, usize::MAX) {
-                self.redraft(cx);
-            }
+        if self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
+            released += *self.rested.insert(self.line.release(Until::Review, usize::MAX));
         }
+        if released > 0 {
+            self.redraft(cx);
+        }
+    }
+
+    /// A review has room for what has rested, since only there can a bundle use up its tries.
+    fn room_for_rested(&self) -> usize {
+        self.rested.unwrap_or(0).min(MAX_BLOCK_WEIGHT)
     }
 
     /// The present slot and beat.
@@ -290,8 +294,8 @@ impl Slot {
             }
         }
         let is_drafted = self.draft_round(world, rounds, is_due);
-        if is_due && (is_drafted || rounds.next.weight >= MAX_WEIGHT) {
-            if mem::take(&mut rounds.is_review_next) {
+        if is_due && (is_drafted || rounds.next.weight >= MAX_WEIGHT + rounds.room_for_rested()) {
+            if rounds.rested.take().is_some() {
                 self.begin_review(world, rounds);
             } else if !rounds.next.bundles.is_empty() {
                 self.begin_round(world, rounds, false);
@@ -316,20 +320,24 @@ impl Slot {
         if rounds.next.has_missed(|ledger| rounds.is_up(cx, ledgers, ledger)) {
             rounds.redraft(cx);
         }
+        let more = rounds.room_for_rested();
         let Rounds { line, next, patience, shares, .. } = rounds;
         let cap_on = |ledger| {
             let used = shares.get(&ledger).map_or(0, |it| it.weight);
-            MAX_BLOCK_WEIGHT.saturating_sub(used).min(MAX_WEIGHT_ON_LEDGER)
+            MAX_BLOCK_WEIGHT.saturating_sub(used).min(MAX_WEIGHT_ON_LEDGER + more)
         };
         let is_up = |ledger| is_up(patience, shares, cx, ledgers, ledger);
-        let limits =
-            Limits { needs_staging: true, ..Limits::new(cx, &is_up, (MAX_WEIGHT, &cap_on), &self.held) };
+        let limits = Limits {
+            needs_staging: true,
+            ..Limits::new(cx, &is_up, (MAX_WEIGHT + more, &cap_on), &self.held)
+        };
         line.draft(cx, &limits, staging, (next, is_due), if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP })
     }
 
     /// Does what is done once in a slot, and begins a round if there is anything to try.
     fn begin_review(&mut self, world: &mut World, rounds: &mut Rounds) {
         let cx = &mut *world.cx;
+        // It keeps away from the slot's start, where rounds wait for the cuts.
         rounds.review_at_ms = cx.uptime_at(cx.slot() + 1, cx.network.slot_ms / 4);
         for (ledger, load) in rounds.line.left_over() {
             if world.ledgers.leader(cx.host, ledger).is_some() {
