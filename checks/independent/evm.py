@@ -102,11 +102,12 @@ async def run(options: argparse.Namespace) -> Json:
     write_genesis(options.out / "evm.json")
     ledgers = ", ".join(f'{ledger} = {{ genesis = "evm.json" }}' for ledger in EVM_LEDGERS)
     network = Network(options.binary.resolve(), options.out, ISSUER.address, "", 1, options.replicas, PORTS, evm=f"{{ {ledgers} }}",
-                      retention_s=None if options.old_history else RETENTION_S,
+                      retention_s=None if options.old_history else RETENTION_S, round_ms=options.round_ms,
                       policies={BUILT_IN: "not_now_percent = 30", PAYING: "not_now_percent = 10"},
                       more_ledgers={"payments": 1, "ticketing": 0, "marketplace": 0, "loyalty": 0})
     dice, bucket = random.Random(options.seed), Bucket()
     bucket.announce()
+    crashes.has_rounds = network.has_rounds
     try:
         await network.start()
         if options.old_history:
@@ -157,6 +158,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--old-history", action="store_true", help="history moves at once to a store that fails in every third story")
+    parser.add_argument("--round-ms", type=int, help="the time between rounds, or 0 for none; by default what `init` chooses")
     parser.add_argument("--rate", type=float, default=40, help="checkouts a second")
     parser.add_argument("--flood", type=int, default=600, help="endless loops a second")
     parser.add_argument("--outage-s", type=float, default=60)

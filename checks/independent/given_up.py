@@ -24,17 +24,32 @@ def forget_what_has_no_copy(record: dict[str, Any]) -> None:
         (began, ended), fault["told"] = fault["given_up"], []
         for call in history.calls:
             if "result" in call and began < call["end"] < ended and call["gateway"] in fault.get("through", [call["gateway"]]):
-                fault["told"] += strike(history, call, fault["group"])
+                fault["told"] += strike(history, call, fault)
 
 
-def strike(history: History, call: dict[str, Any], group: str) -> list[dict[str, Any]]:
-    method, result = call["method"], call["result"]
+def is_at_stake(history: History, id: str, fault: Fault) -> bool:
+    """Whether this loss can take the id's outcome. It cannot take one that was told earlier, at a time that was kept."""
+    if history.home(id) != fault["group"]:
+        return False
+    lost = [other["given_up"] for other in losses(history) if other["group"] == fault["group"]]
+    earlier = (seen.end for seen in history.finals(id) if seen.end <= fault["given_up"][0])
+    return all(any(began < told < ended for began, ended in lost) for told in earlier)
+
+
+def strike(history: History, call: dict[str, Any], fault: Fault) -> list[dict[str, Any]]:
+    method, result, group = call["method"], call["result"], fault["group"]
     if method == "sb_outcomes":
         told = [report for report in result if "status" in report and history.home(report["id"]) == group]
         call["result"] = [report for report in result if report not in told]
         call.setdefault("forgotten", []).extend(told)
         return told
-    if "bundle" in call and method != "sb_sendAndWait":
+    if method == "sb_getStatuses":
+        struck = [item for item in result if "result" in item and is_at_stake(history, item["result"]["id"], fault)]
+        return [item.pop("result") for item in struck]
+    if method == "sb_getReceipt":
+        if is_at_stake(history, call["params"]["id"], fault):
+            del call["result"]
+    elif "bundle" in call and method != "sb_sendAndWait":
         if history.home(call["bundle"]) == group and (isinstance(result, str) or "result" in result[0]):
             del call["result"]
             return [{"id": call["bundle"], "status": 100}]

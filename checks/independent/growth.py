@@ -24,7 +24,8 @@ async def operate(network, name, dice):
 
 
 async def start_new_nodes(network):
-    while "to start: copy" not in network.admin_log.read_text():
+    said_before = len(network.admin_log.read_text())
+    while "to start: copy" not in network.admin_log.read_text()[said_before:]:
         await asyncio.sleep(0.05)
     await network.start_new_nodes()
 

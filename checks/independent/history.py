@@ -27,7 +27,7 @@ class Replay:
         self.history, self.ledger, self.writes, self.reverts = history, ledger, defaultdict(list), []
         self.places, self.positions = defaultdict(list), {(0, False): 0, (0, True): 0}
         self.writes.update((key, [(0, value)]) for key, value in first_state(history.issuer).items())
-        earliest, known = [0], []
+        earliest, known, self.ids = [0], [], []
         for block in history.chains[ledger]:
             header = block["seal"]["header"]
             began = history.began(header)
@@ -40,11 +40,16 @@ class Replay:
                 self.places[part["id"]].append(Place(header["height"], link))
                 earliest.append(max(history.first_sent(part["id"]), began - CLOCK_SLACK_S - history.ahead_s(ledger, began)))
                 known.append(history.known_applied.get(part["id"], math.inf))
+                self.ids.append(part["id"])
                 for key, value in writes.items():
                     self.writes[key].append((len(known), value))
             self.positions[header["height"], True] = len(known)
         self.earliest = list(accumulate(earliest, max))
-        self.latest = list(accumulate(reversed(known + [math.inf]), min))[::-1]
+        self.latest = self.ends(history.known_applied)
+
+    def ends(self, known_applied):
+        """For each position, when anyone first knew of a later part."""
+        return list(accumulate(reversed([known_applied.get(id, math.inf) for id in self.ids] + [math.inf]), min))[::-1]
 
     def last_write(self, key, position):
         index = bisect_right(self.writes[key], position, key=lambda write: write[0])
@@ -55,15 +60,29 @@ class Replay:
     def run(self, bundle, position):
         return run_part(bundle, self.ledger, lambda key: self.read(key, position))
 
-    def outcomes(self, compute, start, end):
-        """Yields `compute(read)` for each state that can have been the present one between two times.
+    def states(self, compute, first, last):
+        """`compute(read)` at each position from `first` to `last`, by the position of the last write that it has read."""
+        results, position = {}, last
+        while position >= first:
+            keys = []
+            result = compute(lambda key: keys.append(key) or self.read(key, position))
+            results[written := max((self.last_write(key, position)[0] for key in keys), default=0)] = result
+            position = written - 1
+        return results
+
+    def span(self, point):
+        """The first and last position that an `asOf` can mean. It is exact unless it says that parts of the open block have landed."""
+        first = self.positions.get((point["height"], point["sealed"]))
+        last = self.positions.get((point["height"], True)) if point.get("withParts") else first
+        return (0, -1) if first is None else (first, last)
+
+    def window(self, start, end, latest=None):
+        """The first and last position that can have been the present one between two times.
 
         A state cannot be before its last part was sent and its slot began, nor after anyone saw a later part applied."""
-        oldest, position = bisect_left(self.latest, start), bisect_right(self.earliest, end) - 1
-        while position >= oldest:
-            keys = []
-            yield compute(lambda key: keys.append(key) or self.read(key, position))
-            position = max((self.last_write(key, position)[0] for key in keys), default=0) - 1
+        return bisect_left(latest or self.latest, start), bisect_right(self.earliest, end) - 1
+
+    def outcomes(self, compute, start, end): return self.states(compute, *self.window(start, end)).values()
 
 
 class History:

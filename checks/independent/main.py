@@ -40,9 +40,11 @@ import outages
 import overrides
 import panics
 import pileups
+import releases
 import replacements
 import restores
 import retention
+import rounds
 import rush
 import sites
 import storm
@@ -63,8 +65,8 @@ TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wall
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
                                               pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches,
-                                              old_history, orders, sites)}
-PORTS = {name: range(10_000 + 630 * place, 10_580 + 630 * place) for place, name in enumerate(TRIALS)}
+                                              old_history, orders, sites, releases, rounds)}
+PORTS = {name: range(10_000 + 580 * place, 10_570 + 580 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -98,8 +100,10 @@ async def experiment(options, record):
     close_ms = getattr(trial, "MIN_CLOSE_MS", 0) if options.min_close_ms is None else options.min_close_ms
     crashes.close_s = close_ms / 1000
     settings = ({"min_close_ms": close_ms} if close_ms else {}) | getattr(trial, "NODE_SETTINGS", {})
+    layout = ({} if options.round_ms is None else {"round_ms": options.round_ms}) | getattr(trial, "LAYOUT", {})
     network = Network(binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
-                      node_settings=settings, **getattr(trial, "LAYOUT", {}))
+                      node_settings=settings, **layout)
+    crashes.has_rounds = network.has_rounds
     record["troubles"] = network.troubles
 
     def connect(calls, gateway=None, followed=None):
@@ -175,14 +179,15 @@ def main():
     source.add_argument("binary", type=Path, nargs="?", help="the superbuilder command")
     source.add_argument("--record", type=Path, help="only check this saved record")
     parser.add_argument("--only", choices=TRIALS, help="run one trial instead of all")
-    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these instead of all")
-    parser.add_argument("--stories", nargs="+", help="of wipeouts, archives, unprotected, restores or retention: tell only these")
-    parser.add_argument("--previous", type=Path, help="the superbuilder command of a release without archives, for the trial upgrade")
+    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=[name for name in TRIALS if name != "releases"], help="run these instead of all")
+    parser.add_argument("--stories", nargs="+", help="of wipeouts, archives, unprotected, restores, retention or releases: tell only these")
+    parser.add_argument("--previous", type=Path, help="the superbuilder command of a release without archives, for the trial upgrade, or of the last one, for releases")
     parser.add_argument("--next", type=Path, help="a program with a later format, to which the trial sites then upgrades")
     parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
     parser.add_argument("--min-close-ms", type=int, help="makes links grow by batches until then, and aims the faults at those")
+    parser.add_argument("--round-ms", type=int, help="the network's time between rounds, or 0 for none; by default what `init` chooses")
     parser.add_argument("--waiting-share", type=float, default=0, help="of the sends, made by sb_sendAndWait; the trial batches has its own")
     parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")
     parser.add_argument("--rate", type=int, default=400, help="new bundles a second in the storm; the other trials send half")

@@ -112,6 +112,25 @@ def linearizable_reads(history):
          {"value": 0, "asOf": {"height": 0, "sealed": True}})
 
 
+def what_was_read_stays(history):
+    """Before anyone has heard of a bundle, a read shows it on one ledger, and then another ledger lacks it."""
+    replay = history.replays["payments-0"]
+    position, id, key = next((position, id, key) for key, writes in replay.writes.items() if key[0] == "balance"
+                             for (_, before), (position, after) in zip(writes, writes[1:])
+                             if before != after and len(history.landed(id := replay.ids[position - 1])) > 1
+                             and [value for _, value in writes].count(after) == 1 and id in history.known_applied)
+    time, point = history.known_applied[id] - 0.002, {"height": replay.places[id][0].height, "sealed": False, "withParts": True}
+    hear(history, time, "sb_getBalance", {"ledger": "payments-0", "account": key[1]}, {"value": replay.read(key, position) or 0, "asOf": point})
+    hear(history, time + 0.001, "sb_getPart", {"id": id, "ledger": next(name for name in history.landed(id) if name != "payments-0")}, "absent")
+
+
+def linked_blocks_are_fixed_together(history):
+    """A single of the chain's last seconds is in a block that was linked long before."""
+    late = next(block for block in history.chains["payments-0"][::-1] if block["own"])["own"].pop()
+    header = next(header for call in history.answered["sb_block"] if (header := call["result"]["seal"]["header"])["ledger"] == "payments-0" and header["links"])
+    history.chains["payments-0"][header["height"] - 1]["own"].append(late)
+
+
 def minority_is_silent(history):
     """A group says *pending* while it has no majority."""
     fault = next(fault for fault in history.faults if "marooned" in fault)

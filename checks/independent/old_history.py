@@ -28,7 +28,7 @@ Call = dict[str, Any]
 
 
 async def read_again(clients: Clients, faults: asyncio.Task[None]) -> None:
-    """Only what is older than any time that a restore gives up. The first table judges each answer."""
+    """The first table judges each answer, unless a restore gives it up."""
     dice, counts = clients.dice, []
 
     async def read_a_block(ledger: str) -> None:

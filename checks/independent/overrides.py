@@ -50,12 +50,14 @@ async def strand_a_link(network, clients, nodes, ledger):
     Returns the ways that are cut, and whether that worked."""
     delay_s = 0.03
     for attempt in range(ATTEMPTS):
-        await asyncio.sleep(1 - time.time() % 1 + crashes.close_s + delay_s)
+        # A link of rounds is open for its whole slot, so the cut comes in its last rounds, and keeps its end from the ledger.
+        await asyncio.sleep(1 - time.time() % 1 + (clients.dice.uniform(0.85, 1) if crashes.has_rounds() else crashes.close_s + delay_s))
         await network.cables.cut(ways := one_way(nodes, network.groups[ledger]))
         await asyncio.sleep(0.3)
         health = await clients.health()
-        stranded, others = (any(link["group"] == nodes[0].group for name in names for link in (health.get(name, {}).get("pulse") or {"open": []})["open"])
-                            for names in ([ledger], without([*MONEY, TICKETS], [ledger])))
+        here, elsewhere = ({link["number"] for name in names for link in (health.get(name, {}).get("pulse") or {"open": []})["open"] if link["group"] == nodes[0].group}
+                           for names in ([ledger], without([*MONEY, TICKETS], [ledger])))
+        stranded, others = bool(here), bool(here & elsewhere if crashes.has_rounds() else elsewhere)
         if stranded and not others or attempt == ATTEMPTS - 1:
             return ways, stranded
         await network.cables.mend(ways, reset=False)

@@ -1,6 +1,7 @@
 """One function for each promise. Each yields the ways in which a history breaks it."""
 import math
 from collections import defaultdict
+from functools import partial
 
 from history import CLOCK_SLACK_S, History, Place, Send, parts_of
 from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, run_part, run_steps
@@ -161,12 +162,16 @@ def one_home(history):
 
 
 def open_parts(history, ledger, start, end):
-    """The steps of each part that may have been open on a ledger between two times."""
+    """The steps of each part that may have been open on a ledger between two times.
+
+    A link of rounds lasts its whole slot, so a part also counts only from its first send until its ledger showed it as included."""
+    def may_be_open(id): return history.first_sent(id) <= end and not any(seen.value != "absent" and seen.end < start for seen in history.parts.get((id, ledger), []))
+
     first, last = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
     return [[step for step in history.bundles[id]["bundle"]["steps"] if step["ledger"] == ledger]
             for block in history.chains[ledger] for section in block["linked"]
             if history.began(block["seal"]["header"]) <= last and history.true_time(ledger, section["settledAtMs"] / 1000) >= first
-            for id in accepted_ids(section)]
+            for id in accepted_ids(section) if may_be_open(id)]
 
 
 def open_steps(history, ledger, start, end): return [step for part in open_parts(history, ledger, start, end) for step in part]
@@ -291,17 +296,55 @@ READS = {"sb_getBalance": lambda read, ask: read(("balance", ask["account"])) or
          "sb_getEvent": lambda read, ask: sale_of(read, ask["event"])}
 
 
-def linearizable_reads(history):
+def reads(history):
+    """Each read with its ledger's replay, its value, and how the replay gives that."""
     for method, expected in READS.items():
         for call in history.answered[method]:
-            ask, value, point = call["params"], call["result"]["value"], call["result"]["asOf"]
-            value = as_sale(value) if isinstance(value, dict) else value
-            replay = history.replays[ask["ledger"]]
-            position = replay.positions.get((point["height"], point["sealed"]))
-            if position is None or value != expected(lambda key: replay.read(key, position), ask):
-                yield f"the replay has another value at that point: {call}"
-            elif value not in replay.outcomes(lambda read: expected(read, ask), call["start"], call["end"]):
-                yield f"stale or early: {call}"
+            ask, value = call["params"], call["result"]["value"]
+            yield call, history.replays[ask["ledger"]], as_sale(value) if isinstance(value, dict) else value, partial(expected, ask=ask)
+
+
+def writes_that_give(value, replay, compute, positions): return {written for written, result in replay.states(compute, *positions).items() if result == value}
+
+
+def linearizable_reads(history):
+    """With parts of an open block, a value must be that of so many first writes of the block, and the same writes must fit its time."""
+    for call, replay, value, compute in reads(history):
+        at_its_point = writes_that_give(value, replay, compute, replay.span(point := call["result"]["asOf"]))
+        at_its_time = writes_that_give(value, replay, compute, replay.window(call["start"], call["end"]))
+        if not at_its_point:
+            yield f"the replay has another value at that point: {call}"
+        elif not (at_its_time & at_its_point if point.get("withParts") else at_its_time):
+            yield f"stale or early: {call}"
+
+
+def what_was_read_stays(history):
+    """A value counts as news of the write that it shows. No later read, of any of that bundle's ledgers, lacks it."""
+    known = dict(history.known_applied)
+    for call, replay, value, compute in reads(history):
+        if written := min(writes_that_give(value, replay, compute, replay.span(call["result"]["asOf"])), default=0):
+            known[replay.ids[written - 1]] = min(call["end"], known.get(replay.ids[written - 1], math.inf))
+    latest = {replay: replay.ends(known) for replay in history.replays.values()}
+    for call, replay, value, compute in reads(history):
+        if not writes_that_give(value, replay, compute, replay.window(call["start"], call["end"], latest[replay])):
+            yield f"an earlier answer showed more: {call}"
+    for (id, ledger), answers in history.parts.items():
+        yield from (f"a read showed {id}, and then it was absent from {ledger} at {seen.start}"
+                    for seen in answers if seen.value == "absent" and seen.start > known.get(id, math.inf))
+
+
+def linked_blocks_are_fixed_together(history):
+    """Once one block of a link is served, nothing that is sent later enters any block of that link, in either section."""
+    def links(block): return [(link["group"], link["number"]) for link in block["seal"]["header"]["links"]]
+
+    served = defaultdict(lambda: math.inf)
+    for call in history.answered["sb_getBlock"] + history.answered["sb_block"]:
+        served |= {link: min(served[link], call["end"]) for link in links(call["result"])}
+    for ledger, chain in history.chains.items():
+        for block in chain:
+            fixed = min((served[link] for link in links(block)), default=math.inf)
+            yield from (f"{part['id']} was sent after a block of {links(block)} was served, and is in {ledger}'s"
+                        for part in parts_of(block) if history.first_sent(part["id"]) > fixed)
 
 
 DOUBT_ENDS_S = 10  # After the last fault.
@@ -413,7 +456,7 @@ def receipts(history):
             good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit or is_restored else (
                 {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
                 and header["slot"] == commit["link"]["slot"]))
-            good &= history.chains[header["ledger"]][header["height"] - 1]["seal"] == part["block"]
+            good &= [block["seal"] for block in history.chains[header["ledger"]][header["height"] - 1:header["height"]]] == [part["block"]]
         if commit:
             digests = [certificate_digest(commit["link"], ledger, root_by_proof(id, commit["proof"]), commit["void"]) for ledger in ledgers]
             good &= any((restored[place] or commit["link"]["height"] == headers[place]["height"])
@@ -436,8 +479,13 @@ def certificates(history):
         digest = certificate_digest(link, ask["ledger"], root(committed), root(void))
         if (certificate["link"], certificate["ledger"]) != (link, ask["ledger"]) or not is_signed(history.keys[ask["group"]], digest, certificate["signature"]):
             yield f"{call['method']} {ask} is not signed by that group"
-        if not section or set(committed) != {part["id"] for part in section["committed"]} or {id for _, id in section["void"]} - set(void):
+        if not section or set(committed) != {part["id"] for part in section["committed"]} or {id for _, id in section["void"]} - set(void + committed):
             yield f"{call['method']} {ask} decides otherwise than the chain"
+        elif len(set(committed + void)) < len(certificate["parts"]):
+            yield f"{call['method']} {ask} lists an id twice"
+        else:  # A bundle that was void in one round can be committed in a later one.
+            last_places = {id: place for place, id in enumerate(accepted_ids(section))}
+            yield from (f"{id} has a void place after the one that landed" for place, id in section["void"] if id in committed and place == last_places[id])
 
 
 def nothing_pruned(history):
@@ -536,6 +584,7 @@ def recovers(history):
 
 
 SAFETY = [saved, never_means_never, never_half, no_reverts, forward_only, sovereignty, one_block_a_slot, once, one_home, links_are_numbered_once, money_adds_up,
-          unknown_only_if_missed, honest_failure, in_real_time_order, no_reader_sees_half, linearizable_reads, only_what_was_signed, receipts,
+          unknown_only_if_missed, honest_failure, in_real_time_order, no_reader_sees_half, linearizable_reads, what_was_read_stays,
+          linked_blocks_are_fixed_together, only_what_was_signed, receipts,
           no_receipt_without_success, subscribers_hear, certificates, proofs_are_served, nothing_pruned, blocks_without_gaps, minority_is_silent,
           overload_saves_nothing, steady_time, recovers]

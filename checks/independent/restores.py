@@ -6,7 +6,7 @@ import re
 import shutil
 import time
 from argparse import Namespace
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -56,14 +56,20 @@ async def back_up(scene: Scene, *more: str, name: str = "backup", is_fresh: bool
 
 
 async def restore(
-    scene: Scene, *sources: Path, spared: list[Node] | None = None, serves_on_s: float = 0, copy: Path | None = None
+    scene: Scene,
+    *sources: Path,
+    spared: list[Node] | None = None,
+    serves_on_s: float = 0,
+    copy: Path | None = None,
+    more: Sequence[str] = (),
 ) -> Faults:
     """The old nodes die, but for the `spared`, which call the restored ones for some seconds. The command is killed, and repeated."""
     network, spared = scene.network, spared or []
     await bad_moment(scene.dice)
     await kill([] if serves_on_s else without(running(network.nodes + network.revoked), spared))
     out = folder(scene, f"restored-{time.time():.0f}")
-    words = ["restore", *sources, "--out", out, "--accept-data-loss", *["--operator", network.operator] * (sources[0].name == "data")]
+    words = ["restore", *sources, *more, "--out", out, "--accept-data-loss"]
+    words += ["--operator", network.operator] * (sources[0].name == "data")
     await network.run(*words, killed_after_s=scene.dice.uniform(0, scene.dice.choice([0.2, 1])))
     status, said = await network.run(*words)
     if status:

@@ -24,15 +24,14 @@ async def simulate(clients, id):
 def simulations_are_true(history):
     for call in history.answered["sb_simulate"]:
         bundle, failure, points = call["params"]["bundle"], call["result"].get("failure"), call["result"]["asOf"]
-        said, failures = failure and (failure.get("step"), failure["reason"]), []
+        said, endings = failure and (failure.get("step"), failure["reason"]), []
         if bundle["expiresAt"] < call["start"] + LONG_EXPIRED_S / 2:
-            failures.append((None, "expired"))
+            endings.append({(None, "expired")})
         for ledger in (ledger for ledger in ledgers_of(bundle) if ledger in points):
             replay = history.replays[ledger]
-            position = replay.positions[points[ledger]["height"], points[ledger]["sealed"]]
-            failures += filter(None, [run_steps(bundle, ledger, lambda key: replay.read(key, position))[1]])
-        if said not in (failures or [None]) or not said and set(points) != set(ledgers_of(bundle)):
-            yield f"it would end with {failures or 'success'}: {call}"
+            endings.append(set(replay.states(lambda read: run_steps(bundle, ledger, read)[1] or None, *replay.span(points[ledger])).values()))
+        if not (any if said else all)((said or None) in ending for ending in endings) or not said and set(points) != set(ledgers_of(bundle)):
+            yield f"its ledgers would end with {endings}: {call}"
 
 
 def a_failure_is_hidden(history):

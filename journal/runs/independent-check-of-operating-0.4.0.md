@@ -1,6 +1,6 @@
 # An independent test of 0.4.0's changes to storage, backups and formats
 
-The tester wrote none of them. The build was a development build of 5d83c058, beside a release build of 0.3.0. Two networks of up to 30 nodes shared four cores with other work, at a load average
+The tester wrote none of them. At first the build was a development build of 5d83c058, beside a release build of 0.3.0. Two networks of up to 30 nodes shared four cores with other work, at a load average
 of 100 to 300, so no wait is judged.
 
 ## What did not hold
@@ -16,26 +16,36 @@ It now asks each leader which revision it has logged.
 
 **The trial `upgrade` started format 8's nodes without the switch that they now need.** It is mended by reading, and was not run.
 
-## Two new trials, neither of which has passed
+## The trial of mixed releases
 
-They are kept as [a patch](independent-check-of-operating-0.4.0.patch), and are not part of the check. `releases` has two stories, each on a network that 0.3.0 founds with a history store.
+[`releases`](../../checks/independent/releases.py) has two stories, each on a network that 0.3.0 founds with a history store.
 
-| story | what it does | bundles |
-| --- | --- | --- |
-| `mixed_and_back` | One host and then two on the new program, a storm, overrides, a power cut of the archives, both programs' backups in one place, three restores by either program with no `--number`, and the way back. | 50,680 |
-| `across_the_switch` | The switch with a link open, a host down and a power cut just after it. Every group is emptied. A restore, then one of a backup from before the switch by 0.3.0, a second switch while two groups go back to older disks, and a third restore. | 83,114 |
+| story | what it does |
+| --- | --- |
+| `mixed_and_back` | One host and then two on the new program, a storm, overrides, a power cut of the archives, both programs' backups in one place, three restores by either program with no `--number`, and the way back. |
+| `across_the_switch` | The switch with a link open, a host down and a power cut just after it. Every group is emptied. A restore, then one of a backup from before the switch by 0.3.0, a second switch while two groups go back to older disks, and a third restore. |
 
-Both ran to their end, every restore succeeded, and no node stopped by itself.
+**Its first run broke seven safety checks, and the checker was at fault.** `saved` broke 50 times. `forward_only`, `honest_failure`, `no_reader_sees_half`, `receipts`, `no_receipt_without_success` and `what_is_old_is_never_denied` broke 1 to 5 times each.
+That record was not kept, so both stories were run again on a release build of f5a4744f, with the same checker.
 
-**`mixed_and_back` failed its safety checks.** It kept `never_half`, `no_reverts`, `once`, `money_adds_up`, `sovereignty`, `linearizable_reads`, `backups_are_fresh` and `what_was_given_up_is_not_denied`. It broke these:
+| breaches | `mixed_and_back`, 39,028 bundles | `across_the_switch`, 34,526 bundles | both, once the checker was mended |
+| --- | --- | --- | --- |
+| `saved` | 16 | 1,251 | 0 |
+| `forward_only` | 0 | 14 | 0 |
+| `honest_failure` | 0 | 93 | 0 |
+| `no_reader_sees_half` | 0 | 90 | 0 |
+| `receipts`, and `no_receipt_without_success` | 6 each | 878 each | 0 |
+| `what_is_old_is_never_denied` | 3 | 280 | 0 |
 
-- `saved` 50 times. The trial borrows the reader of `old_history`, whose answers the check does not strike out, since it reads only what is older than any time that a restore gives up. On the starved machine the last
-  restore gave up 391 s. In the record, 12,647 ids were told and are gone, every one told only within a time that was given up, and exactly 50 of them by that reader's `sb_getStatuses`. So the trial is wrong.
-- `forward_only`, `honest_failure`, `no_reader_sees_half`, `receipts`, `no_receipt_without_success` and `what_is_old_is_never_denied`, 1 to 5 times each. The examples that were printed are all of ids that were alive in those 391 s,
-  so the cause is probably the same. They were not traced one by one.
-- `recovers` 4 times and `proofs_are_served` 48 times. The checker also serves the history store, woke up to 6 s late, and so left replicas degraded. One replica of 0.3.0 kept passing its lead on, and was not ready in time.
+Every breach named an id that `sb_getStatuses` had told within a time that a restore then gave up. The trial borrows the reader of `old_history`, which asks about what is 20 s old.
+The check set aside the answers of such a time for every method but that one and `sb_getReceipt`, since no earlier trial gave up more than 20 s. Here a restore gave up 57 s, and another 260 s.
 
-**`across_the_switch` was not judged in time.** `status` was three times not content within 60 s, and reported the same slow store.
+It now sets those aside too, but only for an id whose outcome nobody had heard at an earlier time that was kept. So the answers about what is really old are judged as before. The last column is of the same two records.
+
+`recovers` broke once in each of those runs, in which three networks and several builds shared four cores. After each override a leader checks all its objects in the store and the mirror. The checker serves both, and was too slow for that to end within 60 s.
+With two networks on those cores, at 40 bundles a second, **both stories passed every safety check**, with 36,214 and 20,997 bundles.
+
+The trial judges no waits, since the blocks and answers of a time that was given up are gone. Through the restarts of hosts, the longest single took 1.10 s.
 
 ## What held
 
@@ -46,7 +56,7 @@ Nor does the rule about `--number` refuse any story of `restores`, since none ba
 
 ## Not run
 
-- The other new trial, `patience`, for `waits_for_archives`. It was never judged. Its first run ended in a mistake of its own, and its second was stopped to free the cores.
-- The trials `restores`, `old_history`, `archives`, `unprotected`, `retention`, `hosts` and `sites` themselves, though `releases` tells some of their stories.
+- The other new trial, `patience`, for `waits_for_archives`. It was never judged, and is kept as [a patch](independent-check-of-operating-0.4.0.patch).
 - `replace-host` in a mixed network, a retention, EVM ledgers across the switch, and the hashing of frames from before a group had archives.
-- The mutations of the two new trials.
+
+The ordinary trials were run later, [with rounds](independent-check-of-rounds.md). Without rounds, `storm` passed on f5a4744f, with 31,931 bundles and 72 faults.
