@@ -57,8 +57,8 @@ impl ReplicaConfig {
             serves_unprotected: false,
             shipping_period_ms: 0,
             is_added: false,
-            checkpoint_after_bytes: 96 << 20,
-            checkpoint_after_ms: 30_000,
+            checkpoint_after_bytes: stagger(id, 96 << 20),
+            checkpoint_after_ms: stagger(id, 30_000),
             retained_log_bytes: 128 << 20,
             unarchived_log_bytes: 1 << 30,
             segment_bytes: 16 << 20,
@@ -82,4 +82,13 @@ impl ReplicaConfig {
             ..Self::new(id, members, network)
         }
     }
+}
+
+/// Shortens a `period` by up to a third, differently for each node. Otherwise all the nodes that were started together, or
+/// that apply one log, would do their periodic work at the same moment, and no majority would be free for a commit.
+pub fn stagger(id: NodeId, period: u64) -> u64 {
+    const PLACES: u64 = 16;
+    // A group's first members are far apart.
+    let place = (u64::from(crc32fast::hash(id.group.as_bytes())) + 5 * u64::from(id.number)) % PLACES;
+    period - period * place / (3 * PLACES)
 }

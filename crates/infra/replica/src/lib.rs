@@ -79,7 +79,7 @@ mod wal;
 
 pub use applier::{Accepted, Arrived, Checkpoint, Download, HeadDownload, RangeHashes};
 pub use archival::Generation;
-pub use config::ReplicaConfig;
+pub use config::{ReplicaConfig, stagger};
 pub use consensus::fitness::Successor;
 pub use consensus::{Continuity, Stretch};
 pub use fingerprint::Fingerprint;

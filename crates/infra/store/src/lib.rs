@@ -67,6 +67,7 @@ mod record_log;
 mod retained;
 mod run;
 mod series;
+mod steps;
 mod store;
 mod stream;
 mod table;

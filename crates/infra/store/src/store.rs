@@ -236,6 +236,7 @@ impl Store {
             streams,
             first_hashed: self.first_hashed.clone(),
             manifest,
+            is_spread: false,
         }
     }
 }

@@ -10,12 +10,9 @@ use sb_host::Disk;
 
 use crate::frame::Segment;
 use crate::hashes::Hashes;
+use crate::steps::Steps;
 use crate::stream::{Stream, StreamReader};
-use crate::{Manifest, StoreConfig, StreamId};
-
-/// A stream is synced whenever this much of it is not. A whole genesis synced at once would hold up
-/// the log of every other node on the disk.
-const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
+use crate::{FrameRange, Manifest, StoreConfig, StreamId};
 
 /// A write or a checkpoint. Run jobs on `Lane::Store` in the order that they were made, and pass
 /// each result to [`crate::Store::finish`].
@@ -27,6 +24,8 @@ pub struct StoreJob {
     /// See [`Hashes::first_frames`].
     pub(crate) first_hashed: Option<Arc<[u64]>>,
     pub(crate) manifest: Option<Manifest>,
+    /// Whether it leaves most of the disk's time to others.
+    pub(crate) is_spread: bool,
 }
 
 /// What a [`StoreJob`] did.
@@ -43,6 +42,11 @@ impl StoreJob {
     pub fn with_head(mut self, head: impl Into<Bytes>) -> Self {
         self.manifest.as_mut().expect("the job is a checkpoint").head = head.into();
         self
+    }
+
+    /// Says whether to spread it over about half a slot, so that it holds up no log's fsync. Its lane is busy meanwhile.
+    pub fn spread(self, is_spread: bool) -> Self {
+        Self { is_spread, ..self }
     }
 
     /// Blocks. Once a job has failed, all later jobs of the store fail too: a second fsync may
@@ -64,21 +68,34 @@ impl StoreJob {
     fn write(&mut self, progress: &mut Progress) -> io::Result<()> {
         let writer = &self.writer;
         progress.hashes.first_frames = self.first_hashed.take();
+        let steps =
+            if self.is_spread { Steps::spread(self.unwritten_bytes(progress)) } else { Steps::HURRIED };
         for (id, stream) in StreamId::all().zip(&self.streams) {
-            writer.write_frames(id, stream, progress)?;
+            writer.write_frames(id, stream, steps, progress)?;
         }
         for id in StreamId::all() {
             let Some(stream) = progress.hashes.streams.get(&id).filter(|it| it.unwritten_bytes() > 0) else {
                 continue;
             };
-            let frames = writer.write_frames(id, &stream.reader(&writer.disk), progress)?;
+            let frames = writer.write_frames(id, &stream.reader(&writer.disk), steps, progress)?;
             progress.hashes.streams.entry(id).and_modify(|stream| stream.release(frames));
         }
         let Some(manifest) = &mut self.manifest else { return Ok(()) };
-        progress.streams.iter_mut().try_for_each(|(&id, progress)| writer.sync_frames(id, progress))?;
+        progress
+            .streams
+            .iter_mut()
+            .try_for_each(|(&id, progress)| writer.sync_frames(id, steps, progress))?;
         progress.hashes.summarize(manifest, &writer.disk);
         manifest.write(&*writer.disk)?;
         writer.remove_dropped_segments(manifest, &self.streams, progress)
+    }
+
+    fn unwritten_bytes(&self, progress: &Progress) -> u64 {
+        let layout = self.writer.config.layout;
+        let written = |id| progress.streams.get(&id).map_or(0, |it| it.written_frames);
+        let streams = StreamId::all().zip(&self.streams);
+        let frames = streams.map(|(id, stream)| layout.frame_at(stream.end()).saturating_sub(written(id)));
+        frames.sum::<u64>() * layout.payload_bytes()
     }
 }
 
@@ -129,11 +146,22 @@ impl Writer {
     }
 
     /// Returns how many frames of the stream are now on disk.
-    fn write_frames(&self, id: StreamId, stream: &StreamReader, progress: &mut Progress) -> io::Result<u64> {
+    fn write_frames(
+        &self,
+        id: StreamId,
+        stream: &StreamReader,
+        steps: Steps,
+        progress: &mut Progress,
+    ) -> io::Result<u64> {
         let (layout, hashes) = (self.config.layout, &mut progress.hashes);
         let progress = progress.streams.entry(id).or_default();
         let mut payloads = Vec::new();
-        for range in layout.pieces(id, progress.written_frames..layout.frame_at(stream.end())) {
+        let (step_frames, end) =
+            (steps.bytes.div_ceil(layout.payload_bytes()), layout.frame_at(stream.end()));
+        while let Some(piece) = layout.pieces(id, progress.written_frames..end).next() {
+            // An earlier job may have had longer steps, and left more unsynced.
+            let step_end = (progress.synced_frames + step_frames).max(piece.first + 1);
+            let range = FrameRange { end: piece.end.min(step_end), ..piece };
             payloads.clear();
             payloads.reserve(range.bytes());
             let offsets = range.first * layout.payload_bytes()..range.end * layout.payload_bytes();
@@ -143,17 +171,18 @@ impl Writer {
             range.write(&*self.disk, &frames)?;
             hashes.add(range, &payloads);
             progress.written_frames = range.end;
-            if (progress.written_frames - progress.synced_frames) * layout.payload_bytes()
-                >= MAX_UNSYNCED_BYTES
-            {
-                self.sync_frames(id, progress)?;
+            if range.end == step_end {
+                self.sync_frames(id, steps, progress)?;
             }
         }
         Ok(progress.written_frames)
     }
 
-    fn sync_frames(&self, id: StreamId, progress: &mut StreamProgress) -> io::Result<()> {
+    fn sync_frames(&self, id: StreamId, steps: Steps, progress: &mut StreamProgress) -> io::Result<()> {
         let unsynced = progress.synced_frames..progress.written_frames;
+        if steps.give_way && !unsynced.is_empty() {
+            self.disk.give_way();
+        }
         self.config.layout.files(id, unsynced).try_for_each(|file| self.disk.sync(&file))?;
         progress.synced_frames = progress.written_frames;
         Ok(())

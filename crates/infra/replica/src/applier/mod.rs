@@ -286,9 +286,10 @@ impl<M: Machine> Applier<M> {
             let is_outdated =
                 end.lead != 0 && self.checkpoint.as_ref().is_some_and(|it| era(it.end()) != era(end));
             if is_overdue || is_outdated {
-                running.checkpoint(host, consensus);
+                running.checkpoint(host, consensus, false);
             }
             if let Some(job) = running.store.take_writes() {
+                let job = job.spread(running.has_lane_to_itself(&self.download));
                 spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
             }
             self.download.retain(|range| running.store.needs(range));
@@ -354,7 +355,7 @@ impl<M: Machine> Applier<M> {
         let State::Running(running) = &mut self.state else { return };
         let is_old = host.uptime_ms() - running.checkpointed_at_ms >= self.config.checkpoint_after_ms;
         if running.fresh_bytes >= self.config.checkpoint_after_bytes || (is_old && running.fresh_bytes > 0) {
-            running.checkpoint(host, consensus);
+            running.checkpoint(host, consensus, running.has_lane_to_itself(&self.download));
         }
     }
 

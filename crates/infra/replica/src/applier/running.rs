@@ -8,7 +8,7 @@ use sb_store::{Gap, Store, StoreError};
 
 use super::{Checkpoint, StoreNews, backfill::Backfill, recall::Recalled, scrub::Scrub, spawn};
 use crate::{
-    Entry, Fingerprint, Machine, Payload, ReplicaConfig, archive::End, consensus::Consensus,
+    Download, Entry, Fingerprint, Machine, Payload, ReplicaConfig, archive::End, consensus::Consensus,
     fingerprint::FINGERPRINTS, log::SnapshotMeta,
 };
 
@@ -90,12 +90,19 @@ impl<M: Machine> Running<M> {
         answer.filter(|_| matches!(entry.payload, Payload::Command(_)))
     }
 
+    /// Whether its writes may take their time. Frames that are fetched are written on the same lane.
+    pub(super) fn has_lane_to_itself(&self, download: &Download) -> bool {
+        self.backfill.is_none() && download.ranges_left() == 0
+    }
+
     /// A state that is in dispute is not kept, so that a corrected program can apply the log again.
-    pub(super) fn checkpoint(&mut self, host: &mut dyn Host, consensus: &Consensus) {
+    pub(super) fn checkpoint(&mut self, host: &mut dyn Host, consensus: &Consensus, is_spread: bool) {
         if !self.is_checkpointing && consensus.disputed_by().is_empty() {
             (self.is_checkpointing, self.fresh_bytes, self.checkpointed_at_ms) = (true, 0, host.uptime_ms());
-            let (job, encode_head) =
-                (self.store.checkpoint(wire::encode(&self.applied), ""), self.machine.head());
+            let (job, encode_head) = (
+                self.store.checkpoint(wire::encode(&self.applied), "").spread(is_spread),
+                self.machine.head(),
+            );
             spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.with_head(encode_head()).run()?)));
         }
     }

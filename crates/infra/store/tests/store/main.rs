@@ -7,4 +7,5 @@ mod formats;
 mod hashes;
 mod machine;
 mod replica;
+mod steps;
 mod structures;

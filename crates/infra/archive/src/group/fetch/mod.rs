@@ -164,8 +164,10 @@ impl Group {
         self.fetcher.rest_until_ms = now_ms + REST_MS;
         let is_damaged =
             newest < self.kept.floor() || self.kept.holes().any(|hole| hole.up_to.index() > newest);
-        let is_due = self.kept.grown_bytes >= sizes.checkpoint_after_bytes
-            || now_ms >= since_ms + sizes.checkpoint_after_ms;
+        let stagger =
+            |period| sb_replica::stagger(NodeId { group: context.group, ..context.shared.id }, period);
+        let is_due = self.kept.grown_bytes >= stagger(sizes.checkpoint_after_bytes)
+            || now_ms >= since_ms + stagger(sizes.checkpoint_after_ms);
         if !(is_due || is_damaged) || self.end().is_none_or(|end| end.index() == newest) {
             return;
         }

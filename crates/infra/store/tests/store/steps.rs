@@ -1,0 +1,80 @@
+//! A write that is spread gives the disk little at a time, unless it has a backlog.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use sb_host::{Disk, MemoryDisk};
+use sb_store::{Found, RecordLog, Store, StoreConfig, StreamId};
+
+#[derive(Default)]
+struct Counts {
+    unsynced_bytes: usize,
+    largest_sync_bytes: usize,
+    pauses: usize,
+}
+
+#[derive(Default)]
+struct CountingDisk(MemoryDisk, Mutex<Counts>);
+
+impl Disk for CountingDisk {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.0.list()
+    }
+
+    fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read(file, offset, buffer)
+    }
+
+    fn write(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.lock().unwrap().unsynced_bytes += bytes.len();
+        self.0.write(file, offset, bytes)
+    }
+
+    fn truncate(&self, file: &str, length: u64) -> io::Result<()> {
+        self.0.truncate(file, length)
+    }
+
+    fn sync(&self, file: &str) -> io::Result<()> {
+        let counts = &mut *self.1.lock().unwrap();
+        counts.largest_sync_bytes = counts.largest_sync_bytes.max(std::mem::take(&mut counts.unsynced_bytes));
+        self.0.sync(file)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, file: &str) -> io::Result<()> {
+        self.0.remove(file)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+
+    fn give_way(&self) {
+        self.1.lock().unwrap().pauses += 1;
+    }
+}
+
+/// Writes one block in one job. Returns its largest sync in quarters of a MiB, and how often it gave way.
+fn write_block(mib: usize, is_spread: bool) -> (usize, usize) {
+    let disk = Arc::new(CountingDisk::default());
+    let mut store = Store::create(disk.clone(), StoreConfig::STANDARD).unwrap();
+    let mut blocks = RecordLog::open(&mut store, StreamId(0)).unwrap();
+    let block = bytes::Bytes::from_iter((0..mib << 20).map(|place| (place % 251) as u8));
+    blocks.put(&mut store, 1, block.clone());
+    let written = store.take_writes().unwrap().spread(is_spread).run().unwrap();
+    store.finish(&written);
+    assert!(blocks.reader(&store).get(1).unwrap() == Found::Present(block));
+    let counts = disk.1.lock().unwrap();
+    (counts.largest_sync_bytes >> 18, counts.pauses)
+}
+
+#[test]
+fn a_block_is_written_in_at_most_16_small_steps_unless_it_must_hurry() {
+    assert_eq!(write_block(2, true), (1, 7));
+    assert_eq!(write_block(12, true), (3, 15));
+    assert_eq!(write_block(12, false), (8, 0));
+    assert_eq!(write_block(33, true), (8, 0));
+}
