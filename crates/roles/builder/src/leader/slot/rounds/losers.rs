@@ -29,6 +29,8 @@ const MAX_RETRIED_WEIGHT: usize = 2048;
 /// ...and beyond that the first few of each signer, up to this weight. The rest wait for the review.
 const MAX_RETRIED_FIRSTS_WEIGHT: usize = 4 * MAX_RETRIED_WEIGHT;
 const FIRSTS_PER_SIGNER: usize = 4;
+/// A round counts as contended if one part in this many has to be tried again.
+const CONTENDED_PART: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Losers {
@@ -77,7 +79,7 @@ impl Slot {
         round: &Round,
         simulation: &Simulation,
     ) {
-        let (Round { draft, .. }, Rounds { line, losers, shares, .. }) = (round, rounds);
+        let (Round { draft, .. }, Rounds { line, losers, shares, is_contended, .. }) = (round, rounds);
         let rest = || simulation.rest(draft);
         // No bundle fails for lack of what another brings, if that one only needs another round.
         let short = simulation.short(draft);
@@ -126,6 +128,7 @@ impl Slot {
                 }
             }
         }
+        *is_contended = retried_weight * CONTENDED_PART > draft.weight;
         // Only a ledger's leader has read the round's state, so none fails on that alone.
         for ((ledger, has_had_its_cut), ids) in failing {
             let recheck = Recheck::new(world.cx, ledger, ids, Moment::Now);

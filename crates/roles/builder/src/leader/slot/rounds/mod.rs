@@ -106,6 +106,8 @@ pub(super) struct Rounds {
     due_ms: u64,
     /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.
     decided_index: u64,
+    /// Whether the last round's holds are likely to be in the way of the next.
+    is_contended: bool,
     /// Whether `End` is on its way through the log.
     is_ending: bool,
     patience: Patience,
@@ -282,11 +284,12 @@ impl Slot {
             return 0;
         }
 
-        // Ledgers get the last round's decisions before the reads, which then meet no holds.
+        // A ledger answers a read after the decisions that came before it, so that it meets no holds. That costs two commits.
+        let awaits_decisions = rounds.is_contended || rounds.rested.is_some() || rounds.next.has_checks();
         let is_due = is_between
             && next_ms.is_some()
             && now_ms >= rounds.due_ms
-            && world.cx.confirmed_index() >= rounds.decided_index;
+            && (!awaits_decisions || world.cx.confirmed_index() >= rounds.decided_index);
         if is_due && rounds.next.bundles.is_empty() {
             let is_new_beat = mem::replace(&mut rounds.attempted, Rounds::beat(world.cx)) != rounds.attempted;
             if world.staging.take_news() | is_new_beat {

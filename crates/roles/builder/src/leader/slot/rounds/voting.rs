@@ -207,6 +207,7 @@ impl Slot {
         // The other ledgers' vetoes may have decided all of one ledger's parts.
         rounds.patience.stop_waiting();
         if any_kept_turn {
+            rounds.is_contended = true;
             rounds.redraft(cx);
             let decided = cx.core().recent(number).expect("the last round is kept");
             (0..decided.size() as u32).for_each(|place| rounds.line.retry(cx, &decided.id(place)));
