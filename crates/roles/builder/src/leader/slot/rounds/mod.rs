@@ -66,7 +66,9 @@ enum Stage {
 struct Round {
     slot: u64,
     draft: Draft,
+    /// When its first reads went out, and its last.
     begun_ms: u64,
+    asked_ms: u64,
     /// Whether it is the one round in a slot that tries all that [rests](Until::Review) again.
     is_review: bool,
 }
@@ -296,7 +298,10 @@ impl Slot {
                 rounds.line.renew();
             }
         }
-        let is_drafted = self.draft_round(world, rounds, is_due);
+        if rounds.next.has_missed(|ledger| rounds.is_up(world.cx, world.ledgers, ledger)) {
+            rounds.redraft(world.cx);
+        }
+        let is_drafted = self.draft_round(world, rounds, None, is_due);
         if is_due && (is_drafted || rounds.next.weight >= MAX_WEIGHT + rounds.room_for_rested()) {
             if rounds.rested.take().is_some() {
                 self.begin_review(world, rounds);
@@ -317,12 +322,15 @@ impl Slot {
         }
     }
 
-    /// Drafts some more, and says whether that was all that can be drafted for now.
-    fn draft_round(&mut self, world: &mut World, rounds: &mut Rounds, is_due: bool) -> bool {
+    /// Adds some more to this `draft` or else to the next, and says whether that was all that can be drafted for now.
+    fn draft_round(
+        &mut self,
+        world: &mut World,
+        rounds: &mut Rounds,
+        draft: Option<&mut Draft>,
+        is_due: bool,
+    ) -> bool {
         let World { cx, ledgers, staging } = world;
-        if rounds.next.has_missed(|ledger| rounds.is_up(cx, ledgers, ledger)) {
-            rounds.redraft(cx);
-        }
         let more = rounds.room_for_rested();
         let Rounds { line, next, patience, shares, .. } = rounds;
         let cap_on = |ledger| {
@@ -334,7 +342,13 @@ impl Slot {
             needs_staging: true,
             ..Limits::new(cx, &is_up, (MAX_WEIGHT + more, &cap_on), &self.held)
         };
-        line.draft(cx, &limits, staging, (next, is_due), if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP })
+        line.draft(
+            cx,
+            &limits,
+            staging,
+            (draft.unwrap_or(next), is_due),
+            if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP },
+        )
     }
 
     /// Does what is done once in a slot, and begins a round if there is anything to try.

@@ -158,9 +158,26 @@ impl Patience {
         self.awaited.keys().copied().filter(is_slow).collect()
     }
 
+    /// Whether a round of this `slot`, which began at the uptime `begun_ms`, may still reach the ledgers if it is logged now.
+    pub(super) fn may_be_in_time(&self, cx: &Context, slot: u64, begun_ms: u64) -> bool {
+        let (since_ms, slot_ms) = (cx.since_ms(slot), cx.network.slot_ms);
+        if since_ms.saturating_sub(cx.host.uptime_ms() - begun_ms) <= slot_ms / 4 {
+            // The next slot would be no better. Where a slot is too short for the network, its blocks stay open for longer.
+            return since_ms < slot_ms.max(cx.network.timing().overtime_ms);
+        }
+        since_ms + self.commit.steady_ms() < slot_ms
+    }
+
+    /// Whether a round whose reads have taken `read_ms`, as they do while they wait for a slow cut, should take in the
+    /// bundles that have come since. It should if they would otherwise wait for several slow commits.
+    pub(super) fn is_worth_another_read(&self, cx: &Context, read_ms: u64) -> bool {
+        let usual_ms = FACTOR * cx.network.round_timing(cx.round_ms()).read_ms;
+        read_ms.min(self.commit.steady_ms()) > usual_ms
+    }
+
     /// How long a round of this `weight` is likely to take from its start until the ledgers have its offers.
     pub(super) fn until_offered_ms(&self, cx: &Context, weight: usize) -> u64 {
         let work_ms = self.commit.steady_ms() + (weight / READ_WEIGHT_PER_MS) as u64;
-        work_ms * 3 / 2 + cx.network.round_timing(cx.round_ms()).to_offer_ms
+        FACTOR * work_ms + cx.network.round_timing(cx.round_ms()).to_offer_ms
     }
 }

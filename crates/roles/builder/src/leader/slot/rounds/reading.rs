@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use sb_group::{BUNDLE_LOG, Response};
+use sb_group::Response;
 use sb_host::Point;
 use sb_protocol::{Name, split_round_number};
 
@@ -42,33 +42,58 @@ impl Round {
 }
 
 impl Slot {
-    /// Reads the ledgers on which the next draft has parts. No other hears of the round.
+    /// Begins a round with the next draft.
     pub(super) fn begin_round(&mut self, world: &mut World, rounds: &mut Rounds, is_review: bool) {
-        let World { cx, ledgers, .. } = world;
-        let (slot, mut draft) = (cx.slot(), mem::take(&mut rounds.next));
-        for copy in draft.lanes.iter_mut().map(|lane| &mut lane.copy) {
+        let (slot, begun_ms) = (world.cx.slot(), world.cx.host.uptime_ms());
+        let mut round =
+            Round { slot, draft: mem::take(&mut rounds.next), begun_ms, is_review, ..Round::default() };
+        self.read(world, rounds, &mut round);
+        rounds.begun = Rounds::beat(world.cx);
+        let next_ms = rounds.next_round_ms(world.cx).unwrap_or(world.cx.network.slot_ms);
+        (rounds.due_ms, rounds.stage) = (world.cx.uptime_at(slot, next_ms), Stage::Reading(round));
+    }
+
+    /// Asks the ledgers on which the `round` has parts about those that are new. No other ledger hears of the round.
+    fn read(&mut self, World { cx, ledgers, .. }: &mut World, rounds: &mut Rounds, round: &mut Round) {
+        round.asked_ms = cx.host.uptime_ms();
+        for copy in round.draft.lanes.iter_mut().map(|lane| &mut lane.copy).filter(|it| it.has_parts()) {
             // No bundle fails on this answer alone, and the true leader refuses an offer on a false base.
-            let asking = Asking { slot, close_ms: 0, unconfirmed: true, linked: 0, order: &self.check_order };
-            if copy.has_parts() && rounds.is_up(cx, ledgers, copy.ledger) {
-                let request = copy.ask(asking).expect("it has not been asked");
+            let asking = Asking {
+                slot: round.slot,
+                close_ms: 0,
+                unconfirmed: true,
+                linked: 0,
+                order: &self.check_order,
+            };
+            if copy.base().is_none() && !rounds.is_up(cx, ledgers, copy.ledger) {
+                copy.end();
+            } else if let Some(request) = copy.ask(asking) {
                 let call = ledgers.call(cx.host, copy.ledger, request, Asked::Round);
                 rounds.patience.ask(cx, copy.ledger, Question::Read, call);
-            } else {
-                copy.end();
             }
         }
         for ledger in rounds.patience.slow_ledgers(cx) {
             rounds.shares.entry(ledger).or_default().refusals = MAX_REFUSALS;
         }
-        rounds.begun = Rounds::beat(cx);
-        rounds.due_ms = cx.uptime_at(slot, rounds.next_round_ms(cx).unwrap_or(cx.network.slot_ms));
-        rounds.stage = Stage::Reading(Round { slot, draft, begun_ms: cx.host.uptime_ms(), is_review });
+    }
+
+    /// Adds what has come since the `round` began, and reads for that too.
+    fn top_up(&mut self, world: &mut World, rounds: &mut Rounds, round: &mut Round) {
+        rounds.line.renew();
+        self.draft_round(world, rounds, Some(&mut round.draft), true);
+        self.read(world, rounds, round);
     }
 
     /// Goes on with the round once its reads are over. Returns when to look again.
-    pub(super) fn await_round_reads(&mut self, world: &mut World, rounds: &mut Rounds, round: Round) -> u64 {
+    pub(super) fn await_round_reads(
+        &mut self,
+        world: &mut World,
+        rounds: &mut Rounds,
+        mut round: Round,
+    ) -> u64 {
         let (cx, Draft { bundles, lanes, .. }) = (&mut *world.cx, &round.draft);
-        let is_too_late = cx.slot() > round.slot || round.slot > cx.slot() + 1;
+        let is_too_late =
+            !rounds.patience.may_be_in_time(cx, round.slot, round.begun_ms) || round.slot > cx.slot() + 1;
         if rounds.patience.awaits_any() && !is_too_late {
             // Little is lost by giving up a read, so a bundle that is not yet drafted is reason enough.
             let is_in_the_way = || {
@@ -78,15 +103,23 @@ impl Slot {
                         .free_from(rounds.line.next_turn())
                         .any(|(_, it)| !it.ledgers().iter().any(|&ledger| rounds.patience.awaits(ledger)))
             };
-            let asked = (Question::Read, round.begun_ms);
+            let asked = (Question::Read, round.asked_ms);
             let until_ms = rounds.patience.deadline_ms(cx, asked, round.work(), is_in_the_way);
             if cx.host.uptime_ms() < until_ms {
                 rounds.stage = Stage::Reading(round);
                 return until_ms;
             }
         }
-        rounds.patience.stop_waiting();
+        let all_answered = rounds.patience.stop_waiting().is_empty();
         let read_ms = cx.host.uptime_ms() - round.begun_ms;
+        // A second check would not count the parts of the first.
+        let may_grow =
+            all_answered && !is_too_late && round.asked_ms == round.begun_ms && !round.draft.has_checks();
+        if may_grow && rounds.patience.is_worth_another_read(cx, read_ms) {
+            self.top_up(world, rounds, &mut round);
+            rounds.stage = Stage::Reading(round);
+            return 0;
+        }
         cx.host.observe("round_read_ms", read_ms);
         if is_too_late {
             rounds.give_up(cx, &round);
@@ -136,7 +169,6 @@ impl Slot {
         let Some(number) = cx.core().undecided().map(|it| it.number) else {
             return rounds.give_up(cx, &round);
         };
-        tracing::debug!(target: BUNDLE_LOG, round = number, weight = round.draft.weight, "logged");
         let is_first = split_round_number(number).is_some_and(|(_, index)| index == 0);
         cx.host.reach(if is_first { Point::AfterOpen } else { Point::AfterBatch });
         rounds.stage = Stage::Voting(round, Voting::new(cx, number, Some(proposed_ms)));

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, mem};
 
-use sb_group::{BUNDLE_LOG, Request, Response};
+use sb_group::{BUNDLE_LOG, Request, Response, SLOT_LOG};
 use sb_host::Point;
 use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto};
 
@@ -213,6 +213,8 @@ impl Slot {
             (0..decided.size() as u32).for_each(|place| rounds.line.retry(cx, &decided.id(place)));
         }
         let took_ms = cx.host.uptime_ms() - round.begun_ms;
+        let (since_ms, weight, pending) = (cx.since_ms(round.slot), round.draft.weight, cx.core().weight());
+        tracing::debug!(target: SLOT_LOG, since_ms, took_ms, weight, pending, any_kept_turn, "decided a round");
         cx.host.observe("round_ms", took_ms);
         cx.host.reach(Point::AfterDecide);
         if round.is_review {
