@@ -12,10 +12,10 @@ use jsonrpsee::types::{ErrorObjectOwned, error::reject_too_many_subscriptions};
 use sb_client::{
     ApiError, Method,
     api::{
-        GetBlock, GetHead, GetHeader, Request, SubscribeBlocks, SubscribeHeaders, SubscribeOutcomes,
+        GetBlock, GetHead, GetHeader, Reply, Request, SubscribeBlocks, SubscribeHeaders, SubscribeOutcomes,
         Subscription, WaitForHeight, WatchOutcomes,
     },
-    eth::{EthCall, EthMethod, EthSubscription},
+    eth::{EthCall, EthMethod, EthReply, EthSubscription},
 };
 use sb_protocol::{Name, SignedHeader};
 use tokio::sync::oneshot;
@@ -24,7 +24,7 @@ use super::{
     arrival::Arrival,
     chains::{Ends, GIVE_UP_LAST_AFTER, RETRY_AFTER, Start, pass_on},
     errands::Fetched,
-    eth_subscriptions::EthFollower,
+    eth_subscriptions::{EthFollower, Next},
     json_rpc::{self, Answer, Json, json},
     outbox::Outbox,
     overload::memory::Claim,
@@ -210,23 +210,28 @@ impl<'a> Subscriber<'a> {
         client.fetch(chain_id.into(), arrival, Patience::Own).await?;
         let _room = self.room_to_follow()?;
         // A client that subscribes again after losing its connection tries only once.
-        let head = tokio::time::timeout(GIVE_UP_LAST_AFTER, async {
+        let latest = tokio::time::timeout(GIVE_UP_LAST_AFTER, async {
             loop {
-                match self.call(GetHead { ledger }).await {
-                    Err(ApiError::Unavailable) => tokio::time::sleep(RETRY_AFTER).await,
-                    head => return head,
+                let request = Request::Eth(EthCall { ledger, method: EthMethod::BlockNumber });
+                match client.fetch(request.into(), Arrival::now(), Patience::Own).await {
+                    Ok(Fetched::Reply(Reply::Eth(Ok(EthReply::Quantity(it))))) => {
+                        return Ok(it.saturating_to());
+                    }
+                    Ok(_) | Err(ApiError::Unavailable) => {}
+                    Err(error) => return Err(error),
                 }
+                tokio::time::sleep(RETRY_AFTER).await;
             }
         });
-        let Ok(head) = head.await else {
+        let Ok(latest) = latest.await else {
             client.session.make_way();
             return Ok(());
         };
-        let start = Start { height: head?.height + 1, is_from_head: true };
+        let start = Start { height: latest?, is_from_head: true };
         self.accept();
-        let tell = |item| self.tell(Ok(item));
-        let follower =
-            EthFollower { subscriber: self, tell: &tell, client, ledger, wanted, next: start.height.into() };
+        let (tell, next) =
+            (|item| self.tell(Ok(item)), Next { number: start.height + 1, parent: None }.into());
+        let follower = EthFollower { subscriber: self, tell: &tell, client, ledger, wanted, next };
         pass_on(&follower, start, ledger, |height| GetHeader { ledger, height }, |seal| seal).await
     }
 
