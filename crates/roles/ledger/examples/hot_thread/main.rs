@@ -17,7 +17,7 @@ use std::hint::black_box;
 use sb_execution::kinds::Money;
 use sb_group::{Request, Response};
 use sb_protocol::{
-    Base, BundleId, Certificate, Decision, LinkAt, NodeId, Share, SignedBundle, Status, Vote, root,
+    Base, BundleId, Certificate, Decision, LinkAt, Network, NodeId, PeerVote, Share, SignedBundle, Status, Vote, root, round_number,
 };
 
 use crate::{load::*, node::Node};
@@ -28,74 +28,61 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Every gateway saves, and the builder stages, once in this time.
 const TICK_MS: u64 = 10;
 const GATEWAYS: usize = 4;
-/// When each batch begins. The last is the close.
-const BATCHES_MS: [u64; 3] = [20, 230, 450];
-const SETTLE_MS: u64 = 550;
+/// A round begins in each period of this length, and is settled a tick later.
+const ROUND_MS: u64 = 40;
 
-/// One slot's link, which the builder's side offers batch by batch.
+/// One slot's link, which the builder's side offers round by round.
 struct Link {
     number: u64,
-    bundles: Vec<SignedBundle>,
-    ids: Vec<BundleId>,
     base: Base,
+    ids: Vec<BundleId>,
 }
 
 impl Link {
-    fn offer(&mut self, node: &mut Node, batch: usize) {
-        let end_of = |batch: usize| batch * self.ids.len() / BATCHES_MS.len();
-        let (places, last) = (end_of(batch)..end_of(batch + 1), batch + 1 == BATCHES_MS.len());
-        let payments = self.bundles[places.clone()].iter().map(|it| &it.bundle.steps[0]);
+    /// Has the ledger vote on these `bundles`, and returns the decision that commits them all.
+    fn offer(&mut self, node: &mut Node, index: u64, bundles: &[SignedBundle], network: &Network) -> Certificate {
+        let payments = bundles.iter().map(|it| &it.bundle.steps[0]);
         let mut keys: Vec<_> = payments.flat_map(|step| [step.from, step.to].map(Money::balance)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let read = Request::Read {
-            slot: node.slot(),
-            keys,
-            close_ms: BATCHES_MS[BATCHES_MS.len() - 1],
-            unconfirmed: false,
-        };
+        let read = Request::Read { slot: node.slot(), keys, close_ms: 0, unconfirmed: true };
         let Response::Base { base, .. } = node.ask("read", BUILDER, read) else { panic!("no base") };
         self.base = base;
 
-        let (number, first, parts) = (self.number, places.start as u32, self.ids[places].to_vec());
-        match node.ask("hold, seal", BUILDER, Request::Offer { number, base, first, parts, chained: 0, last })
-        {
-            Response::Held { .. } if !last => {}
-            Response::Vote { vote, covers } => {
-                assert!(vote.vetoes.is_empty() && covers as usize == self.ids.len())
-            }
-            other => panic!("{other:?}"),
-        }
+        let number = round_number(self.number, index);
+        let parts = Vec::from_iter(bundles.iter().map(|it| it.bundle.id(network).expect("an id")));
+        let vote = node.ask("vote", BUILDER, Request::Round { number, base, parts: parts.clone(), chained: 0 });
+        assert!(matches!(&vote, Response::RoundVote(it) if it.vote.vetoes.is_empty()), "{vote:?}");
+        self.ids.extend(&parts);
+
+        let link = LinkAt::on(&base, BUILDER.group, number);
+        let shares = vec![Share { peer: CASH, accepted: root(&parts) }];
+        let vote = Vote::sign(&key_of(TICKETS), (NETWORK, TICKETS, link), Vec::new(), shares);
+        let all = (0..parts.len() as u32).collect();
+        certificate(link, &parts, Vec::from_iter(vote.for_peer(&vote.tree(), (TICKETS, link.height), CASH, all)))
     }
 
-    fn certificate(&self) -> Certificate {
-        let link = LinkAt::on(&self.base, BUILDER.group, self.number);
-        let shares = vec![Share { peer: CASH, accepted: root(&self.ids) }];
-        let vote = Vote::sign(&key_of(TICKETS), (NETWORK, TICKETS, link), Vec::new(), shares);
-        let all = (0..self.ids.len() as u32).collect();
-        let votes = Vec::from_iter(vote.for_peer(&vote.tree(), (TICKETS, link.height), CASH, all));
-        let parts = self.ids.iter().map(|&id| (id, Decision::Committed)).collect();
-        let unsigned = Certificate { link, ledger: CASH, parts, votes, signature: Default::default() };
-        Certificate { signature: key_of(BUILDER.group).sign(&unsigned.digest(NETWORK)), ..unsigned }
+    fn end(&self) -> Certificate {
+        certificate(LinkAt::on(&self.base, BUILDER.group, self.number), &self.ids, Vec::new())
     }
 }
 
-/// Takes in the slot's `traffic`, and meanwhile holds and settles the `link` of the bundles of the slot before.
-fn run_slot(node: &mut Node, traffic: &Traffic, link: &mut Link) {
-    let ticks = (SLOT_MS / TICK_MS) as usize;
+fn certificate(link: LinkAt, committed: &[BundleId], votes: Vec<PeerVote>) -> Certificate {
+    let parts = committed.iter().map(|&id| (id, Decision::Committed)).collect();
+    let unsigned = Certificate { link, ledger: CASH, parts, votes, signature: Default::default() };
+    Certificate { signature: key_of(BUILDER.group).sign(&unsigned.digest(NETWORK)), ..unsigned }
+}
+
+/// Takes in the slot's `traffic`, and links its bundles. It begins by settling the `last_end`, and returns its own.
+fn run_slot(node: &mut Node, network: &Network, traffic: &Traffic, last_end: Option<Certificate>) -> Certificate {
+    let number = last_end.as_ref().map_or(0, |end| end.link.number + 1);
+    let mut link = Link { number, base: Base::default(), ids: Vec::new() };
+    let (ticks, ticks_per_round) = ((SLOT_MS / TICK_MS) as usize, (ROUND_MS / TICK_MS) as usize);
     let mut singles = traffic.singles.chunks(SLOT_SINGLES / ticks / GATEWAYS);
-    for (tick, bundles) in (0..).zip(traffic.bundles.chunks(SLOT_BUNDLES / ticks)) {
-        let age_ms = tick * TICK_MS;
-        node.wait(if age_ms == 0 { "cut" } else { "save, stage, tidy" }, TICK_MS);
-        if let Some(batch) = BATCHES_MS.iter().position(|&it| it == age_ms) {
-            link.offer(node, batch);
-        }
-        if age_ms == SETTLE_MS {
-            assert!(matches!(
-                node.ask("settle", BUILDER, Request::Settle(link.certificate())),
-                Response::Done
-            ));
-        }
+    let mut rounds = (0..).zip(traffic.bundles.chunks(SLOT_BUNDLES / ticks * ticks_per_round));
+    let mut to_settle = last_end;
+    for (tick, bundles) in traffic.bundles.chunks(SLOT_BUNDLES / ticks).enumerate() {
+        node.wait(if tick == 0 { "cut" } else { "save, stage, tidy" }, TICK_MS);
         for (gateway, singles) in (0..GATEWAYS as u16).zip(&mut singles) {
             let save = Request::Save {
                 bundles: singles.to_vec(),
@@ -105,19 +92,29 @@ fn run_slot(node: &mut Node, traffic: &Traffic, link: &mut Link) {
             };
             node.send("save, stage, tidy", NodeId::gateway(gateway), save);
         }
-        node.send(
-            "save, stage, tidy",
-            BUILDER,
-            Request::Stage { bundles: bundles.to_vec().into(), forget: Vec::new() },
-        );
+        let stage = Request::Stage { bundles: bundles.to_vec().into(), forget: Vec::new() };
+        node.send("save, stage, tidy", BUILDER, stage);
+        if let Some(certificate) = to_settle.take() {
+            settle(node, if tick == 0 { "end" } else { "settle" }, certificate);
+        }
+        if (tick + 1) % ticks_per_round == 0 {
+            let (index, bundles) = rounds.next().expect("a round for each period");
+            to_settle = Some(link.offer(node, index, bundles, network));
+        }
     }
+    settle(node, "settle", to_settle.expect("the last tick has a round"));
+    link.end()
+}
+
+fn settle(node: &mut Node, step: &'static str, certificate: Certificate) {
+    assert!(matches!(node.ask(step, BUILDER, Request::Settle(certificate)), Response::Done));
 }
 
 fn main() {
     let slots: u64 = std::env::args().nth(1).map_or(12, |slots| slots.parse().expect("a number of slots"));
     let (load, network) = (Load::draw(slots), network(GATEWAYS as u16));
     let mut node = Node::found(&network, load.genesis());
-    let mut link = Link { number: 0, bundles: Vec::new(), ids: Vec::new(), base: Base::default() };
+    let mut end = None;
     node.ask("start", BUILDER, Request::OpenLinks);
     // The disk in memory grows. A node that has run for a minute gets no new pages, so this must not either.
     drop(black_box(Vec::from_iter((0..4 * slots).map(|_| vec![1u8; 32 << 20]))));
@@ -126,10 +123,9 @@ fn main() {
         let traffic = load.sign(slot, node.slot() + 1);
         if slot == slots - measured {
             node.spent_ns.clear();
+            node.longest_ns.clear();
         }
-        run_slot(&mut node, &traffic, &mut link);
-        let ids = traffic.bundles.iter().map(|it| it.bundle.id(&network).expect("an id")).collect();
-        link = Link { number: slot + 1, bundles: traffic.bundles, ids, base: Base::default() };
+        end = Some(run_slot(&mut node, &network, &traffic, end));
     }
     assert!(node.outcomes.iter().all(|status| matches!(status, Status::Applied { .. })));
     assert!(
@@ -140,7 +136,8 @@ fn main() {
 
     let each_us = |ns: u64| ns as f64 / 1000.0 / (measured as f64 * (SLOT_SINGLES + SLOT_BUNDLES) as f64);
     for (step, &ns) in &node.spent_ns {
-        print!("{step} {} ms, ", ns / measured / 1_000_000);
+        let (each_ms, longest_ms) = (ns / measured / 1_000_000, node.longest_ns[step] / 1_000_000);
+        print!("{step} {each_ms} ms (longest turn {longest_ms}), ");
     }
     println!("in all {:.2} µs a single or part", each_us(node.spent_ns.values().sum()));
 }

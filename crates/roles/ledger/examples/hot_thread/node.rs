@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use sb_execution::Rulebook;
-use sb_group::{Message, Request, Response, SealCheck, WitnessMessage};
+use sb_group::{Configuration, Message, Request, Response, SealCheck, WitnessMessage};
 use sb_host::{Bytes, Channel, Done, Host, Job, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
-use sb_protocol::{Genesis, Network, NodeId, SignatureCode, Status, wire};
+use sb_protocol::{Genesis, Network, NodeId, SignatureCode, Status, format::Format, wire};
 use sb_replica::ReplicaConfig;
 
 use crate::load::{CASH, SLOT_MS, key_of};
@@ -23,6 +23,8 @@ pub(crate) struct Node {
     pub(crate) outcomes: Vec<Status>,
     /// The thread's processor time, by step.
     pub(crate) spent_ns: BTreeMap<&'static str, u64>,
+    /// That of its longest turn, for which a round may have to wait.
+    pub(crate) longest_ns: BTreeMap<&'static str, u64>,
 }
 
 impl Node {
@@ -35,7 +37,7 @@ impl Node {
         sb_replica::found(&*disk, &replica).expect("a disk in memory");
         let config = LedgerConfig {
             replica,
-            file: network.clone().into(),
+            file: Configuration::from(network.clone()).with_format(Format::newest().number).with_round_ms(crate::ROUND_MS),
             seal_check: SealCheck::accept_all(),
             key: key_of(CASH),
             rulebook: Rulebook::standard(),
@@ -44,7 +46,7 @@ impl Node {
             genesis: Box::new(move || Ok(genesis.clone())),
         };
         let ledger = sb_ledger::start(config, disk, &mut machine).expect("it starts");
-        let mut node = Self { ledger, machine, serial: 0, outcomes: Vec::new(), spent_ns: BTreeMap::new() };
+        let mut node = Self { ledger, machine, serial: 0, outcomes: Vec::new(), spent_ns: BTreeMap::new(), longest_ns: BTreeMap::new() };
         (0..3 * SLOT_MS / crate::TICK_MS - 1).for_each(|_| node.wait("start", crate::TICK_MS));
         assert!(node.ledger.is_leading());
         node
@@ -76,7 +78,9 @@ impl Node {
         loop {
             let before_ns = thread_ns();
             let wake_ms = turn(&mut self.ledger, &mut self.machine, message.take(), done);
-            *self.spent_ns.entry(step).or_default() += thread_ns() - before_ns;
+            let (took_ns, longest_ns) = (thread_ns() - before_ns, self.longest_ns.entry(step).or_default());
+            *longest_ns = took_ns.max(*longest_ns);
+            *self.spent_ns.entry(step).or_default() += took_ns;
             if self.machine.jobs.is_empty() && wake_ms > self.machine.now_ms {
                 break;
             }
