@@ -132,6 +132,11 @@ impl<'a> Change<'a> {
         self.network.expect("a group's first leader commits one before anything else")
     }
 
+    /// Makes it quicker to look up or record the statuses of these few ids, as [`CheckedBundle::warm`] does.
+    pub fn warm_statuses<'i>(&self, ids: impl Iterator<Item = &'i BundleId>) {
+        self.statuses.warm(ids);
+    }
+
     /// Gives a bundle that this group saved its final status.
     pub fn finish(&mut self, id: BundleId, status: Status) {
         self.statuses.insert(self.store, id, status);

@@ -33,6 +33,10 @@ impl Statuses {
         Ok(Self { id_index: IdIndex::open(store, StreamId(0))?, ledgers: Arc::new(ledgers), late })
     }
 
+    pub(crate) fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+        self.id_index.warm(ids.map(|id| &id.0));
+    }
+
     /// Records the final status of `id`.
     pub(crate) fn insert(&mut self, store: &mut Store, id: BundleId, status: Status) {
         let mark = match status {

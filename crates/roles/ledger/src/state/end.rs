@@ -10,7 +10,7 @@ use sb_group::Change;
 use sb_protocol::{BundleId, Certificate, Decision, Hash, LinkAt, Network};
 use serde::{Deserialize, Serialize};
 
-use super::{BadCertificate, Evidence, LedgerEvent, LedgerState, SealedPart, Section};
+use super::{BadCertificate, Evidence, LedgerEvent, LedgerState, evidence::Shelved, rounds::{LinkOfRounds, Place}};
 
 /// What is kept of an end until its block is finalized.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,8 +26,10 @@ impl LedgerState {
         self.rounds.links.get(&link.height).is_some_and(|it| it.link == link)
     }
 
-    fn places_at(&self, height: u64) -> impl Iterator<Item = &SealedPart> {
-        self.rounds_at(height).iter().flat_map(|round| &round.parts)
+    fn places_at(&self, height: u64) -> impl Iterator<Item = Place> {
+        let settled = self.rounds.links[&height].settled.iter().flat_map(|round| round.iter().copied());
+        let others = self.rounds_at(height).iter().flat_map(|round| &round.parts);
+        settled.chain(others.map(|part| (part.bundle.id, part.decision)))
     }
 
     /// The digest of the `end` of a link that is open here, and what to keep of it. `None` if the link has ended.
@@ -44,10 +46,10 @@ impl LedgerState {
         }
         let mut listed_at = Vec::new();
         let listed: HashMap<&BundleId, u32> = end.parts.iter().map(|(id, _)| id).zip(0..).collect();
-        for place in self.places_at(end.link.height) {
-            let at = listed.get(&place.bundle.id).copied().or(end.is_of_lost_link().then_some(0));
+        for (id, decision) in self.places_at(end.link.height) {
+            let at = listed.get(&id).copied().or(end.is_of_lost_link().then_some(0));
             let agrees = |&at: &u32| {
-                place.decision != Decision::Committed || end.parts[at as usize].1 == Decision::Committed
+                decision != Decision::Committed || end.parts[at as usize].1 == Decision::Committed
             };
             listed_at.push(at.filter(agrees).ok_or(BadCertificate)?);
         }
@@ -84,25 +86,20 @@ impl LedgerState {
         let is_due = height <= self.height();
         let link = self.rounds.links.get_mut(&height).filter(|_| is_due);
         let Some(Ending { evidence, listed_at }) = link.and_then(|link| link.end.take()) else { return };
-        let link = self.rounds.links.remove(&height).expect("it has ended").link;
-        let rounds = self.head.unsettled.remove(&height).expect("a link is kept from its first place");
-        let places = rounds.into_iter().flat_map(|round| round.parts).zip(listed_at);
-        let whole = Section {
-            link,
-            parts: places.map(|(place, index)| SealedPart { index, ..place }).collect(),
-            shared: Default::default(),
-            settled_at_ms: Some(change.time_ms),
-            evidence: Some(evidence),
-            disowned: None,
-        };
-        self.shelve(change, height, vec![whole]);
+        let is_void = |(_, (_, decision)): &(u32, Place)| *decision == Decision::Void;
+        let void = (0..).zip(self.places_at(height)).filter(is_void).map(|(at, (id, _))| (at, id)).collect();
+        let LinkOfRounds { link, record, .. } = self.rounds.links.remove(&height).expect("it has ended");
+        let unsettled = self.head.unsettled.remove(&height);
+        assert!(unsettled.is_some_and(|rounds| rounds.is_empty()), "an end settles every round");
+        let shelved = Shelved { group: link.group, places: listed_at, evidence, disowned: None };
+        self.history.put_linked(change.store, height, record.finish(link.group, void, change.time_ms), &[shelved]);
     }
 
     /// The end of the link of rounds at `height`, if it has come before the seal.
     pub(super) fn unshelved_end(&self, height: u64) -> Option<Arc<Certificate>> {
         let link = self.rounds.links.get(&height)?;
         let Ending { evidence, listed_at } = link.end.as_ref()?;
-        let accepted = listed_at.iter().copied().zip(self.places_at(height).map(|place| place.bundle.id));
+        let accepted = listed_at.iter().copied().zip(self.places_at(height).map(|(id, _)| id));
         Some(evidence.shared_certificate(link.link, self.ledger, accepted))
     }
 }

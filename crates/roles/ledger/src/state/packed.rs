@@ -5,9 +5,10 @@
 
 use std::{cell::RefCell, sync::Arc};
 
+use bytes::Bytes;
 use indexmap::IndexSet;
 use sb_protocol::{
-    Address, Bundle, BundleId, CheckedBundle, Data, LinkedSection, Name, Salt, Signature, Step, wire,
+    Address, Bundle, BundleId, CheckedBundle, Data, Intact, LinkedSection, Name, Salt, Signature, Step, wire,
 };
 use serde::{Deserialize, Serialize, Serializer, ser::SerializeSeq};
 use smallvec::SmallVec;
@@ -67,6 +68,35 @@ pub(super) fn pack(sections: &[LinkedSection]) -> Vec<u8> {
     // The names come last, since encoding the sections is what lists them.
     wire::encode_onto(&mut record, &wire::tagged((Vec::from_iter(packed), names)));
     record
+}
+
+/// One section that is packed piece by piece, while its bundles are still in the processor's cache.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct GrowingRecord {
+    names: Names,
+    pieces: Vec<Intact<Bytes>>,
+    bundles: usize,
+}
+
+impl GrowingRecord {
+    pub(super) fn push(&mut self, committed: &[&CheckedBundle]) {
+        let mut piece = Vec::with_capacity(committed.len() * USUAL_BUNDLE_BYTES);
+        for bundles in committed.chunks(CheckedBundle::WARM_BATCH) {
+            CheckedBundle::warm(bundles.iter().copied());
+            bundles.iter().for_each(|it| wire::encode_onto(&mut piece, &PackedBundle::of(it, &mut self.names)));
+        }
+        self.pieces.push(Bytes::from(piece).into());
+        self.bundles += committed.len();
+    }
+
+    /// What [`pack`] makes of that section alone.
+    pub(super) fn finish(self, group: Name, void: Vec<(u32, BundleId)>, settled_at_ms: u64) -> Vec<u8> {
+        // A list is encoded as its length and then its items, and a struct as its fields in a row.
+        let start = wire::encode(&wire::tagged((1usize, group, self.bundles)));
+        let end = wire::encode(&(void, settled_at_ms, self.names));
+        let pieces = self.pieces.iter().map(|piece| &piece[..]);
+        Vec::from_iter([&start[..]].into_iter().chain(pieces).chain([&end[..]])).concat()
+    }
 }
 
 /// The sections in a `record` of [`pack`]'s, or in their plain encoding, which format 8 shelved.
@@ -195,6 +225,16 @@ mod tests {
         };
         let (committed, void) = ((0..count).map(bundle).collect(), vec![(7, BundleId([count; 32]))]);
         LinkedSection { group: name(count), committed, void, settled_at_ms: count.into() }
+    }
+
+    #[test]
+    fn a_section_that_is_packed_in_pieces_gives_the_same_record() {
+        let (whole, mut record) = (section(100), GrowingRecord::default());
+        for round in whole.committed.chunks(70) {
+            record.push(&Vec::from_iter(round.iter().map(Arc::as_ref)));
+            record = wire::decode(&wire::encode(&record)).unwrap();
+        }
+        assert_eq!(record.finish(whole.group, whole.void.clone(), whole.settled_at_ms), pack(&[whole]));
     }
 
     #[test]

@@ -1,15 +1,16 @@
 //! A block that takes rounds. It stays open for its whole slot, and only parts can enter it.
 //!
 //! Each round is held as a batch, voted on at once, and from then on is a [`Section`] of its own, which is settled like a
-//! sealed link. The header lists them all as one link. They become one section when the block is sealed, settled and ended.
+//! sealed link. Then it is packed for the history, so that little is left to do at the slot's end. The header and the
+//! history list all rounds as one link.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_group::Change;
-use sb_protocol::{Base, GrowingRoot, LinkAt, LinkSummary, RoundVote, SealedLink};
+use sb_protocol::{Base, BundleId, Decision, GrowingRoot, Intact, LinkAt, LinkSummary, RoundVote, SealedLink};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending};
+use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord};
 
 /// What rounds add to a checkpoint's head.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,21 +38,35 @@ pub(super) struct LinkOfRounds {
     /// Of the ids of all places, in the block's order.
     accepted: GrowingRoot,
     pub(super) summary: LinkSummary,
+    /// The first rounds, up to one that has open places. The others are still sections.
+    pub(super) settled: Vec<Arc<Intact<Vec<Place>>>>,
+    /// The bundles that have landed in those.
+    pub(super) record: GrowingRecord,
     pub(super) end: Option<Ending>,
 }
+
+/// The id of a part that a round has accepted, and what has become of it.
+pub(super) type Place = (BundleId, Decision);
 
 impl LinkOfRounds {
     fn new(link: LinkAt) -> Self {
         let summary = LinkSummary { group: link.group, ..LinkSummary::default() };
-        Self { link, accepted: GrowingRoot::default(), summary, end: None }
+        Self { link, accepted: GrowingRoot::default(), summary, settled: Vec::new(), record: GrowingRecord::default(), end: None }
     }
 
     pub(super) fn in_header(&self) -> SealedLink {
         SealedLink { group: self.link.group, number: self.link.number, accepted: self.accepted.root() }
     }
 
-    /// Counts what one decision has `settled`.
-    pub(super) fn note_settled(&mut self, settled: LinkSummary) {
+    /// Counts what one decision has `settled`, and takes over the first of the `rounds` that have no open place.
+    pub(super) fn note_settled(&mut self, settled: LinkSummary, rounds: &mut Vec<Section>) {
+        let whole = rounds.iter().take_while(|round| round.settled_at_ms.is_some()).count();
+        for Section { parts, .. } in rounds.drain(..whole) {
+            let landed = parts.iter().filter(|part| part.decision == Decision::Committed);
+            self.record.push(&Vec::from_iter(landed.map(|part| &*part.bundle)));
+            let places = Vec::from_iter(parts.iter().map(|part| (part.bundle.id, part.decision)));
+            self.settled.push(Arc::new(places.into()));
+        }
         let LinkSummary { open, void, committed, first, .. } = &mut self.summary;
         *open -= settled.void + settled.committed;
         *void += settled.void;
@@ -127,7 +142,7 @@ impl LedgerState {
             link.summary.open += held.parts.len() as u32;
         }
         let accepted = self.rounds.links.get(&height).map_or(&held.accepted, |link| &link.accepted).root();
-        let earlier = self.rounds_at(height).iter().find(|it| it.settled_at_ms.is_none());
+        let earlier = self.rounds_at(height).first();
         let own_share = (RoundVote::so_far(&base, &accepted), earlier.map_or(round, |it| it.link).number);
         let (vetoes, shares) = held.take_for_vote();
         let mut vote =
@@ -140,7 +155,7 @@ impl LedgerState {
         }
     }
 
-    /// The rounds with places in the block at `height`, which takes rounds, until it is finalized.
+    /// The rounds of the block at `height`, from the first that has open places on.
     pub(super) fn rounds_at(&self, height: u64) -> &[Section] {
         self.head.unsettled.get(&height).map_or(&[], Vec::as_slice)
     }
