@@ -17,7 +17,8 @@ use std::hint::black_box;
 use sb_execution::kinds::Money;
 use sb_group::{Request, Response};
 use sb_protocol::{
-    Base, BundleId, Certificate, Decision, LinkAt, Network, NodeId, PeerVote, Share, SignedBundle, Status, Vote, root, round_number,
+    Base, BundleId, Certificate, Decision, LinkAt, Network, NodeId, PeerVote, Share, SignedBundle, Status,
+    Vote, root, round_number,
 };
 
 use crate::{load::*, node::Node};
@@ -40,7 +41,13 @@ struct Link {
 
 impl Link {
     /// Has the ledger vote on these `bundles`, and returns the decision that commits them all.
-    fn offer(&mut self, node: &mut Node, index: u64, bundles: &[SignedBundle], network: &Network) -> Certificate {
+    fn offer(
+        &mut self,
+        node: &mut Node,
+        index: u64,
+        bundles: &[SignedBundle],
+        network: &Network,
+    ) -> Certificate {
         let payments = bundles.iter().map(|it| &it.bundle.steps[0]);
         let mut keys: Vec<_> = payments.flat_map(|step| [step.from, step.to].map(Money::balance)).collect();
         keys.sort_unstable();
@@ -51,7 +58,8 @@ impl Link {
 
         let number = round_number(self.number, index);
         let parts = Vec::from_iter(bundles.iter().map(|it| it.bundle.id(network).expect("an id")));
-        let vote = node.ask("vote", BUILDER, Request::Round { number, base, parts: parts.clone(), chained: 0 });
+        let vote =
+            node.ask("vote", BUILDER, Request::Round { number, base, parts: parts.clone(), chained: 0 });
         assert!(matches!(&vote, Response::RoundVote(it) if it.vote.vetoes.is_empty()), "{vote:?}");
         self.ids.extend(&parts);
 
@@ -59,7 +67,11 @@ impl Link {
         let shares = vec![Share { peer: CASH, accepted: root(&parts) }];
         let vote = Vote::sign(&key_of(TICKETS), (NETWORK, TICKETS, link), Vec::new(), shares);
         let all = (0..parts.len() as u32).collect();
-        certificate(link, &parts, Vec::from_iter(vote.for_peer(&vote.tree(), (TICKETS, link.height), CASH, all)))
+        certificate(
+            link,
+            &parts,
+            Vec::from_iter(vote.for_peer(&vote.tree(), (TICKETS, link.height), CASH, all)),
+        )
     }
 
     fn end(&self) -> Certificate {
@@ -74,7 +86,12 @@ fn certificate(link: LinkAt, committed: &[BundleId], votes: Vec<PeerVote>) -> Ce
 }
 
 /// Takes in the slot's `traffic`, and links its bundles. It begins by settling the `last_end`, and returns its own.
-fn run_slot(node: &mut Node, network: &Network, traffic: &Traffic, last_end: Option<Certificate>) -> Certificate {
+fn run_slot(
+    node: &mut Node,
+    network: &Network,
+    traffic: &Traffic,
+    last_end: Option<Certificate>,
+) -> Certificate {
     let number = last_end.as_ref().map_or(0, |end| end.link.number + 1);
     let mut link = Link { number, base: Base::default(), ids: Vec::new() };
     let (ticks, ticks_per_round) = ((SLOT_MS / TICK_MS) as usize, (ROUND_MS / TICK_MS) as usize);

@@ -37,7 +37,9 @@ impl Node {
         sb_replica::found(&*disk, &replica).expect("a disk in memory");
         let config = LedgerConfig {
             replica,
-            file: Configuration::from(network.clone()).with_format(Format::newest().number).with_round_ms(crate::ROUND_MS),
+            file: Configuration::from(network.clone())
+                .with_format(Format::newest().number)
+                .with_round_ms(crate::ROUND_MS),
             seal_check: SealCheck::accept_all(),
             key: key_of(CASH),
             rulebook: Rulebook::standard(),
@@ -46,7 +48,14 @@ impl Node {
             genesis: Box::new(move || Ok(genesis.clone())),
         };
         let ledger = sb_ledger::start(config, disk, &mut machine).expect("it starts");
-        let mut node = Self { ledger, machine, serial: 0, outcomes: Vec::new(), spent_ns: BTreeMap::new(), longest_ns: BTreeMap::new() };
+        let mut node = Self {
+            ledger,
+            machine,
+            serial: 0,
+            outcomes: Vec::new(),
+            spent_ns: BTreeMap::new(),
+            longest_ns: BTreeMap::new(),
+        };
         (0..3 * SLOT_MS / crate::TICK_MS - 1).for_each(|_| node.wait("start", crate::TICK_MS));
         assert!(node.ledger.is_leading());
         node

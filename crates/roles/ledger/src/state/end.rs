@@ -10,7 +10,11 @@ use sb_group::Change;
 use sb_protocol::{BundleId, Certificate, Decision, Hash, LinkAt, Network};
 use serde::{Deserialize, Serialize};
 
-use super::{BadCertificate, Evidence, LedgerEvent, LedgerState, evidence::Shelved, rounds::{LinkOfRounds, Place}};
+use super::{
+    BadCertificate, Evidence, LedgerEvent, LedgerState,
+    evidence::Shelved,
+    rounds::{LinkOfRounds, Place},
+};
 
 /// What is kept of an end until its block is finalized.
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,7 +96,12 @@ impl LedgerState {
         let unsettled = self.head.unsettled.remove(&height);
         assert!(unsettled.is_some_and(|rounds| rounds.is_empty()), "an end settles every round");
         let shelved = Shelved { group: link.group, places: listed_at, evidence, disowned: None };
-        self.history.put_linked(change.store, height, record.finish(link.group, void, change.time_ms), &[shelved]);
+        self.history.put_linked(
+            change.store,
+            height,
+            record.finish(link.group, void, change.time_ms),
+            &[shelved],
+        );
     }
 
     /// The end of the link of rounds at `height`, if it has come before the seal.

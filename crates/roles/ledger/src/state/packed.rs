@@ -83,7 +83,9 @@ impl GrowingRecord {
         let mut piece = Vec::with_capacity(committed.len() * USUAL_BUNDLE_BYTES);
         for bundles in committed.chunks(CheckedBundle::WARM_BATCH) {
             CheckedBundle::warm(bundles.iter().copied());
-            bundles.iter().for_each(|it| wire::encode_onto(&mut piece, &PackedBundle::of(it, &mut self.names)));
+            bundles
+                .iter()
+                .for_each(|it| wire::encode_onto(&mut piece, &PackedBundle::of(it, &mut self.names)));
         }
         self.pieces.push(Bytes::from(piece).into());
         self.bundles += committed.len();

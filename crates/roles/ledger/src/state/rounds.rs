@@ -7,7 +7,9 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_group::Change;
-use sb_protocol::{Base, BundleId, Decision, GrowingRoot, Intact, LinkAt, LinkSummary, RoundVote, SealedLink};
+use sb_protocol::{
+    Base, BundleId, Decision, GrowingRoot, Intact, LinkAt, LinkSummary, RoundVote, SealedLink,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord};
@@ -51,7 +53,14 @@ pub(super) type Place = (BundleId, Decision);
 impl LinkOfRounds {
     fn new(link: LinkAt) -> Self {
         let summary = LinkSummary { group: link.group, ..LinkSummary::default() };
-        Self { link, accepted: GrowingRoot::default(), summary, settled: Vec::new(), record: GrowingRecord::default(), end: None }
+        Self {
+            link,
+            accepted: GrowingRoot::default(),
+            summary,
+            settled: Vec::new(),
+            record: GrowingRecord::default(),
+            end: None,
+        }
     }
 
     pub(super) fn in_header(&self) -> SealedLink {
