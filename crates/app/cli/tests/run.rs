@@ -182,7 +182,8 @@ fn leaders_that_die_between_a_links_batches_land_nothing_twice_or_by_half() {
     };
     let kills =
         [(1, "payments-0", "after_hold"), (4, "builder-0", "after_batch"), (8, "builder-0", "after_tell")];
-    let settings = ["--set", "duration_s=14", "--set", "network.min_close_ms=400"];
+    let settings =
+        ["--set", "duration_s=14", "--set", "network.min_close_ms=400", "--set", "network.round_ms=0"];
     let report = passing_run_with(&kills.map(kill).concat(), &settings);
     assert_eq!(faults(&report), [("kill", 1); 3]);
     assert_eq!(report["bundles"]["failed"], 0);

@@ -32,10 +32,15 @@ impl Lab {
     }
 
     async fn start_at(adjust: impl FnOnce(Site) -> Site) -> Self {
+        Self::start_with(None, adjust).await
+    }
+
+    async fn start_with(round_ms: Option<u64>, adjust: impl FnOnce(Site) -> Site) -> Self {
         let scenario = format!("duration_s = 1\nnetwork = {{ payments = 1, accounts = 1, users = {USERS} }}");
         let genesis =
             sb_lab::workload::genesis(&Scenario::parse(&scenario, &Overrides::default()).unwrap(), SEED);
-        let shape = Shape { ledgers: vec![(kind::PAYMENTS, 1), (kind::TICKETING, 1)], ..Shape::default() };
+        let shape =
+            Shape { ledgers: vec![(kind::PAYMENTS, 1), (kind::TICKETING, 1)], round_ms, ..Shape::default() };
         let directory = tempfile::tempdir().unwrap();
         let local =
             LocalNetwork::create(adjust(Site::new(directory.path(), BINARY)), &shape, &genesis).unwrap();
@@ -147,8 +152,9 @@ async fn every_alert_and_panel_watches_metrics_that_exist_and_each_alert_has_its
             "{alert}"
         );
     }
-    let lab = Lab::start().await;
-    let _load = Load::start(lab.client.clone()).await;
+    // A builder measures its steps in one way with rounds, and in another without.
+    let labs = [Lab::start_with(Some(40), |site| site).await, Lab::start_with(Some(0), |site| site).await];
+    let _loads = [Load::start(labs[0].client.clone()).await, Load::start(labs[1].client.clone()).await];
     let dashboard = include_str!("../../../../../deploy/grafana.json");
     serde_json::from_str::<serde_json::Value>(dashboard).unwrap();
     let words =
@@ -159,7 +165,9 @@ async fn every_alert_and_panel_watches_metrics_that_exist_and_each_alert_has_its
     let watched = words.into_iter().flatten().filter(is_of_a_node).map(str::to_owned);
     for metric in watched.chain(documented_metrics()) {
         let is_served = async || {
-            for node in lab.local.nodes() {
+            for (lab, node) in
+                labs.iter().flat_map(|lab| lab.local.nodes().into_iter().map(move |it| (lab, it)))
+            {
                 let page = lab.get(node, "/metrics").await.1;
                 if page.contains(&format!("\n{metric}{{"))
                     || page.contains(&format!("TYPE {metric} histogram"))

@@ -16,7 +16,7 @@ use crate::{Balances, EvmGenesis, EvmOpening, NetworkFile, OperatorFolder};
 /// The usual size of a set of archives, which outlasts the loss of one.
 pub(super) const FULL_SET: u16 = 3;
 /// The time between rounds in slots of the usual length.
-const ROUND_MS: u64 = 0;
+const ROUND_MS: u64 = 40;
 
 /// The groups and timing of a network. The default is Tidewell's.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]

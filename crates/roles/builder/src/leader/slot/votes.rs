@@ -32,7 +32,7 @@ impl Slot {
         self.admission.left_over(ledger, Load::ordinary(put_off));
         self.liveness.voted(ledger, covers.saturating_sub(vetoed.len()), put_off);
         for &(id, veto) in &vetoed {
-            tracing::debug!(target: sb_group::BUNDLE_LOG, %id, %ledger, link = number, ?veto, "vetoed");
+            tracing::debug!(target: sb_group::BUNDLE_LOG, %id, %ledger, link = crate::link::whole_number(number), ?veto, "vetoed");
             if let Some(bundle) = cx.core().bundle(&id).filter(|_| veto == Veto::NotNow) {
                 staging.put_off(ledger, bundle);
             }

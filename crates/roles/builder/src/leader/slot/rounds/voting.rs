@@ -4,7 +4,7 @@ use std::{cmp::Reverse, mem};
 
 use sb_group::{BUNDLE_LOG, Request, Response, SLOT_LOG};
 use sb_host::Point;
-use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto};
+use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto, split_round_number};
 
 use super::{
     super::{Phase, Slot, World, votes::take_turns},
@@ -67,9 +67,10 @@ impl Rounds {
         // The largest takes longest to run.
         offers.sort_by_key(|offer| Reverse(offer.parts.len()));
         let half = offers.len().div_ceil(2);
+        let (link, round) = split_round_number(number).expect("it is a round's");
         for (count, Offer { ledger, base, parts, chained }) in (1..).zip(offers) {
             for id in &parts {
-                tracing::debug!(target: BUNDLE_LOG, %id, %ledger, round = number, "offered");
+                tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link, round, "offered");
             }
             let call =
                 ledgers.call(cx.host, ledger, Request::Round { number, base, parts, chained }, Asked::Round);
