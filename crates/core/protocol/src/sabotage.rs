@@ -89,6 +89,26 @@ pub enum Bug {
     ReferenceLandsTwice,
     /// A builder group moves a link to the history store although a ledger has yet to settle it.
     MoveUnsettledLink,
+    /// A seal voids the parts of a round that is undecided.
+    SealDropsHolds,
+    /// A round's *void* also drops the place that its bundle has in a later round.
+    DecisionWithoutRound,
+    /// A block with rounds is finalized once it is sealed and settled.
+    FinalizeWithoutEnd,
+    /// A ledger lists a link of rounds as open only while it has an open part.
+    CloseLinkOnceSettled,
+    /// A ledger says that an undecided part of its open block is absent, as it does of a batch.
+    AbsentInOpenBlock,
+    /// A read does not wait for the singles that a cut has deferred.
+    ReadBeforeDeferredSingles,
+    /// A single that meets an undecided round at the cut fails at once.
+    HeldAtTheCut,
+    /// A bundle fails although a saved single would help it.
+    FailBeforeTopUp,
+    /// The end of a link of rounds lists only what was committed.
+    EndOmitsVoids,
+    /// A builder's leader ends no link until it has begun a round of its own.
+    NewLeaderForgetsEnd,
     /// A constant minus a slot is given the range of a constant plus it.
     EvmMinusAsPlus,
     /// A part reaches one slot in two ways, and the counter behind either may still move.
@@ -153,7 +173,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 40] = [
+    pub const ALL: [Self; 50] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -194,6 +214,16 @@ impl Bug {
         Self::FailWhatDepends,
         Self::ReferenceLandsTwice,
         Self::MoveUnsettledLink,
+        Self::SealDropsHolds,
+        Self::DecisionWithoutRound,
+        Self::FinalizeWithoutEnd,
+        Self::CloseLinkOnceSettled,
+        Self::AbsentInOpenBlock,
+        Self::ReadBeforeDeferredSingles,
+        Self::HeldAtTheCut,
+        Self::FailBeforeTopUp,
+        Self::EndOmitsVoids,
+        Self::NewLeaderForgetsEnd,
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use sb_audit::{Allowances, Answer, BothChains, Call, Flaw, Options, Record, Seen, Sent, Setting};
-use sb_client::api::{Cancel, GetBlock, GetStatus};
-use sb_protocol::{Block, BundleId, Cancellation, Name, SignedBundle};
+use sb_audit::{Allowances, Answer, BothChains, Call, Fact, Flaw, Options, Record, Seen, Sent, Setting};
+use sb_client::{
+    ApiError,
+    api::{Cancel, GetBalance, GetBlock, GetHead, GetStatus, Reading, SendBundle, WaitForOutcome},
+};
+use sb_gateway::CallId;
+use sb_protocol::{Address, Block, BundleId, Cancellation, Name, SignedBundle, Status};
 
-use crate::{Breach, Story, evm::EthChains, world::EPOCH_MS};
+use crate::{Breach, Story, evm::EthChains, story::PATIENCE_MS, world::EPOCH_MS};
 
 /// A story's client that writes down what it sees. Every transaction of the story must be sent through it.
 #[derive(Default)]
@@ -15,6 +19,8 @@ pub struct Auditor {
     pub has_lying_gateway: bool,
     record: Record,
     chains: BTreeMap<Name, Vec<Block>>,
+    /// The calls whose answers have not been waited for.
+    posted: BTreeMap<BundleId, (CallId, SignedBundle)>,
 }
 
 impl Auditor {
@@ -25,6 +31,53 @@ impl Auditor {
         self.record.sent(&Sent { id, sent_ms, flaw: None, signed });
         self.note(story, sent_ms, Seen::Attempt(id, answer));
         id
+    }
+
+    /// Sends a bundle without letting time pass, so that the story can strike at its first steps.
+    pub fn post(&mut self, story: &mut Story, signed: SignedBundle) -> BundleId {
+        let (id, sent_ms) = (Sent::id_of(&signed.bundle, &story.world.network), EPOCH_MS + story.now_ms());
+        let call = story.begin(0, SendBundle { bundle: signed.clone().into() });
+        self.record.sent(&Sent { id, sent_ms, flaw: None, signed: signed.clone() });
+        self.note(story, sent_ms, Seen::Attempt(id, Answer::Unknown));
+        self.posted.insert(id, (call, signed));
+        id
+    }
+
+    /// Waits for a bundle's outcome, as a client does while a group is away: it sends and asks again.
+    #[track_caller]
+    pub fn await_outcome(&mut self, story: &mut Story, id: BundleId) -> Status {
+        let until_ms = story.now_ms() + PATIENCE_MS;
+        loop {
+            assert!(story.now_ms() < until_ms, "{id} has no outcome");
+            if let Some((call, signed)) = self.posted.remove(&id)
+                && story.answer::<SendBundle>(call).is_err()
+            {
+                self.post(story, signed);
+                continue;
+            }
+            let asked_ms = EPOCH_MS + story.now_ms();
+            if let Ok(report) = story.ask(0, WaitForOutcome { id, timeout_ms: None }) {
+                self.note(story, asked_ms, Seen::Status(id, report.status));
+                return report.status;
+            }
+        }
+    }
+
+    /// Reads a balance, and writes down the answer if there is one.
+    pub fn read(
+        &mut self,
+        story: &mut Story,
+        ledger: Name,
+        account: Address,
+    ) -> Result<Reading<u64>, ApiError> {
+        let asked_ms = EPOCH_MS + story.now_ms();
+        story.ask(0, GetBalance { ledger, account }).inspect(|it| {
+            self.note(
+                story,
+                asked_ms,
+                Seen::State(ledger, it.as_of, Fact::Balance { account, amount: it.value }),
+            );
+        })
     }
 
     /// Sends many bundles at once, and returns the ids that are acknowledged.
@@ -82,7 +135,13 @@ impl Auditor {
     pub fn follow_chains(&mut self, story: &mut Story) {
         for ledger in story.world.network.clone().ledgers.iter().map(|it| it.name) {
             let blocks = self.chains.entry(ledger).or_default();
-            while let Ok(block) = story.ask(0, GetBlock { ledger, height: blocks.len() as u64 + 1 }) {
+            // With rounds a call for the open block waits for it, so there would always be one more.
+            let top =
+                story.has_rounds().then(|| story.ask(0, GetHead { ledger }).map_or(0, |head| head.newest()));
+            while let height = blocks.len() as u64 + 1
+                && top.is_none_or(|top| height <= top)
+                && let Ok(block) = story.ask(0, GetBlock { ledger, height })
+            {
                 blocks.push(block);
             }
         }

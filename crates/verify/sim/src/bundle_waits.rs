@@ -5,8 +5,13 @@
 //!
 //! Each new fault may cost a bundle a slot, so no bound holds from its sending. But no fault may hold it
 //! up by lasting: once no fault on its groups begins or ends, it must land within [`LANDS_WITHIN_MS`].
+//!
+//! With rounds, a probe that is sent to a network in which all is well must land within [`in_rounds_ms`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use sb_ledger::BlockSize;
 use sb_protocol::{BundleId, Name, NodeId};
@@ -23,6 +28,10 @@ use crate::{
 
 /// The wait for a slot, one that is lost, and most of a third. Checked for slots of one second.
 const LANDS_WITHIN_MS: u64 = 3000;
+/// By then a fault or a change leaves no trace in how rounds are paced.
+const SETTLED_AFTER_MS: u64 = 2000;
+/// What the short stalls of processes may add to a probe in rounds.
+const STALLS_MS: u64 = 100;
 /// A probe whose groups fall ill counts with its wait so far, if that is this much over a slot.
 const TELLING_MS: u64 = 1000;
 /// A ledger whose time is off by more than this share of a slot is a slow ledger (rule 8).
@@ -32,6 +41,12 @@ const CLOCK_OFF_PERCENT: u64 = 10;
 pub(crate) struct BundleWaits {
     /// By the length of a slot.
     pub(crate) waits: BTreeMap<u64, Waits>,
+    /// Those of them that met rounds, and nothing amiss in the whole network.
+    pub(crate) in_rounds: Waits,
+    /// When the network was last seen without rounds, or with something amiss.
+    unsettled_ms: u64,
+    /// The revision that it had at the last look.
+    revision: u64,
     /// When each ledger last vetoed parts at will or was off the time, and each builder group was misled about the slots.
     excused_ms: BTreeMap<Name, u64>,
     clock_errors: ClockErrors,
@@ -62,6 +77,7 @@ impl BundleWaits {
         self.clock_errors.look(world, episode);
         self.note_faults(world);
         self.note_paused_archives(world, monitor);
+        self.note_unrest(world, monitor);
         for builder in world.network.builders.iter().map(|builder| builder.name) {
             if awaits_an_ill_ledger(world, monitor, builder, &self.paused_too_long) {
                 self.changed_ms.insert(builder, world.now_ms);
@@ -77,7 +93,13 @@ impl BundleWaits {
                 id,
             };
             let is_timed = self.is_timed(world, monitor, id, probe);
-            if is_timed
+            let is_in_rounds = is_timed && self.unsettled_ms + SETTLED_AFTER_MS <= sent_ms;
+            if is_in_rounds && wait.ms > in_rounds_ms(world) {
+                world.breach(
+                    Check::BundleWait,
+                    format!("{id} is late for rounds: sent at {sent_ms} ms to a healthy network"),
+                );
+            } else if is_timed
                 && slot_ms == 1000
                 && sent_ms + wait.ms > self.quiet_since_ms(world, id, probe) + LANDS_WITHIN_MS
             {
@@ -88,6 +110,9 @@ impl BundleWaits {
             } else if is_timed && probe.answered_ms.is_none() {
                 clients.timed_probes.push(id);
                 continue;
+            }
+            if is_in_rounds {
+                self.in_rounds.note(wait);
             }
             if is_timed || wait.ms > slot_ms + TELLING_MS {
                 self.waits.entry(slot_ms).or_default().note(wait);
@@ -109,6 +134,22 @@ impl BundleWaits {
             if self.conditions.insert(node.id, now.clone()) != Some(now) {
                 self.changed_ms.insert(node.id.group, world.now_ms);
             }
+        }
+    }
+
+    fn note_unrest(&mut self, world: &World, monitor: &Monitor) {
+        let is_revised = mem::replace(&mut self.revision, world.network.revision) != self.revision;
+        let is_well = |id| world.node(id).undisturbed_since_ms.is_some() && world.node(id).is_informed;
+        let is_settled = world.has_rounds()
+            && !is_revised
+            && world.changing.is_empty()
+            && world.liar.is_none()
+            && monitor.has_all_been_well(world, 0)
+            && world.all_ids().into_iter().all(is_well)
+            && world.network.groups().all(|group| world.has_committed(group))
+            && !self.excused_ms.values().chain(self.changed_ms.values()).any(|&at_ms| at_ms == world.now_ms);
+        if !is_settled {
+            self.unsettled_ms = world.now_ms;
         }
     }
 
@@ -143,6 +184,13 @@ impl BundleWaits {
                 && monitor.has_had_archives(world, group, probe.sent_ms)
         })
     }
+}
+
+/// A probe may just miss a round, and then meet the slot's end, which costs as long as a round takes. Each of those
+/// three takes eight commits or answers in a row, since an entry is archived before it is spoken of.
+fn in_rounds_ms(world: &World) -> u64 {
+    let commit_ms = 2 * (world.network.delay_ms + 1) + world.plan.disk_ms;
+    2 * world.round_ms + 3 * 8 * commit_ms + if world.short_stalls_one_in.is_some() { STALLS_MS } else { 0 }
 }
 
 /// Its ledgers and its builder group.

@@ -31,7 +31,21 @@ const SLOT_STEPS: [Point; 6] = [
 /// The same for a link that grows by batches.
 const BATCH_STEPS: [Point; 3] = [Point::AfterHold, Point::AfterBatch, Point::AfterTell];
 
+/// The same for a link of rounds, and for its end.
+const ROUND_STEPS: [Point; 7] = [
+    Point::AfterHold,
+    Point::AfterBatch,
+    Point::AfterSettle,
+    Point::BeforeEnd,
+    Point::AfterLinkEnd,
+    Point::LinkEnded,
+    Point::AfterCut,
+];
+
 fn draw_step(world: &World, dice: &mut Dice) -> Point {
+    if world.has_rounds() {
+        return dice.pick(&[&SLOT_STEPS[..], &ROUND_STEPS].concat());
+    }
     let has_batches = world.plan.min_close_ms > 0;
     if has_batches && dice.percent(40) { dice.pick(&BATCH_STEPS) } else { dice.pick(&SLOT_STEPS) }
 }

@@ -116,6 +116,8 @@ pub struct Tally {
     pub healthy_singles: Waits,
     /// The bundles that were timed, by the length of a slot.
     pub healthy_bundles: BTreeMap<u64, Waits>,
+    /// Those of them that met rounds, in a network in which all was well.
+    pub bundles_in_rounds: Waits,
     /// How often a status was *pruned*.
     pub pruned_statuses: u64,
     /// The steps that landed, by action.
@@ -153,6 +155,7 @@ impl Tally {
         for (slot_ms, waits) in other.healthy_bundles {
             self.healthy_bundles.entry(slot_ms).or_default().add(waits);
         }
+        self.bundles_in_rounds.add(other.bundles_in_rounds);
         self.pruned_statuses += other.pruned_statuses;
         merge(&mut self.actions, other.actions);
         merge(&mut self.failures, other.failures);
@@ -183,6 +186,7 @@ impl fmt::Display for Tally {
         for (&slot_ms, waits) in &self.healthy_bundles {
             writeln!(f, "bundles: in slots of {slot_ms} ms, {}\n         {waits}", waits.in_slots(slot_ms))?;
         }
+        writeln!(f, "rounds:  {}", self.bundles_in_rounds)?;
         let hours = self.simulated_ms as f64 / 3_600_000.0;
         write!(f, "{seeds} seeds, {hours:.2} simulated hours, {transactions} transactions, ")?;
         write!(f, "{} singles held to 2 s, {pruned_statuses} statuses pruned", healthy_singles.count())

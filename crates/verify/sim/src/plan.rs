@@ -43,9 +43,6 @@ const LONG_OUTAGE_MS: u64 = 25_000;
 /// A rush lies between a close and the next cut.
 const RUSH_MS: u64 = 250;
 
-/// Off until the nodes have rounds.
-const DRAWS_ROUNDS: bool = false;
-
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Focus {
@@ -431,8 +428,7 @@ impl Plan {
     /// Some networks are switched to or from them under load, or lose them to a second builder group.
     fn with_rounds(mut self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "rounds");
-        let is_free =
-            DRAWS_ROUNDS && focus.fault_kinds.is_none() && focus.close_percent.is_none() && !focus.rush;
+        let is_free = focus.fault_kinds.is_none() && focus.close_percent.is_none() && !focus.rush;
         let drawn_ms =
             if dice.percent(85) && is_free { draw_round_ms(dice, self.network.slot_ms) } else { 0 };
         self.round_ms = focus.round_ms.unwrap_or(drawn_ms).min(self.network.slot_ms);

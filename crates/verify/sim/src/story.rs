@@ -16,8 +16,8 @@ use sb_group::{Message, RecoveryStatus};
 use sb_host::{Channel, Disk, MemoryDisk, Point};
 use sb_ledger::StandardPolicy;
 use sb_protocol::{
-    Address, ArchiveSets, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Reason,
-    Salt, SignedBundle, Status, Step, Wallet, wire,
+    Address, ArchiveSets, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, LinkAt, Name, Network, NodeId,
+    Reason, Salt, SignedBundle, Status, Step, Wallet, wire,
 };
 use sb_replica::{Operation, ReplicaStatus};
 
@@ -32,7 +32,7 @@ use crate::{
 /// Long enough for new groups to elect leaders, and for their callers to find them.
 const START_MS: u64 = 3000;
 /// A call or a hand-over that takes longer than this never ends.
-const PATIENCE_MS: u64 = 120_000;
+pub(crate) const PATIENCE_MS: u64 = 120_000;
 const BUNDLES_PER_CALL: usize = 50;
 
 /// A running network, and one client of it.
@@ -310,6 +310,21 @@ impl Story {
     /// What an archive says of itself, if it runs.
     pub fn archive(&self, id: NodeId) -> Option<sb_archive::ArchiveStatus> {
         self.world.node(id).archive()
+    }
+
+    /// The links that keep blocks of the ledgers' leaders from being finalized, each with that ledger.
+    pub fn unfinalized(&self) -> Vec<(Name, LinkAt)> {
+        let leaders = self.world.network.ledgers.iter().filter_map(|it| self.world.leader(it.name));
+        let open = |id: NodeId| {
+            let status = self.world.node(id).role().and_then(|role| role.status()).expect("it leads");
+            status.pulse.open.into_iter().map(move |link| (id.group, link))
+        };
+        leaders.flat_map(open).collect()
+    }
+
+    /// The operator's newest revision.
+    pub fn newest_network(&self) -> &Network {
+        &self.world.network
     }
 
     /// How often any node has reached `point`.

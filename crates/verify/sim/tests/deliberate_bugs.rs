@@ -276,5 +276,5 @@ fn send_a_forgery_among_hinted_bundles(disguise: fn(&mut Hint, &Hint)) {
 }
 
 fn is_certificate(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_)))
+    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_) | Request::End { .. }))
 }

@@ -57,7 +57,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
                 ],
                 &tally.failures,
             ),
-            lacking(Change::value_variants(), &[Change::SetRounds], &tally.changes),
+            lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]
         .concat()
@@ -70,6 +70,25 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 fn seeds_pass_with_a_rush_whose_bulk_is_several_batches() {
     let tally = pass(0..16, &Focus { rush: true, ..Focus::default() });
     assert!(tally.points.get(&Point::MidBulk) >= Some(&12), "too few bulks have several batches: {tally}");
+}
+
+#[test]
+fn seeds_pass_with_a_rush_that_meets_rounds() {
+    pass(16..20, &Focus { rush: true, round_ms: Some(40), ..Focus::default() });
+}
+
+#[test]
+fn rounds_tell_an_outcome_within_a_few_commits_while_all_is_well() {
+    let tally = pass(0..8, &focus_of("--round-ms 40 --delay-ms 0 --faults --changes".split(' ')));
+    let waits = &tally.bundles_in_rounds;
+    assert!(waits.count() > 100 && waits.count_from(200) == 0, "{tally}");
+}
+
+#[test]
+fn rounds_are_switched_and_lost_to_a_second_builder_group_under_faults() {
+    let tally =
+        pass(0..12, &focus_of("--round-ms 40 --changes set-rounds,set-rounds,add-builder".split(' ')));
+    assert_eq!(tally.changes, [(Change::SetRounds, 24), (Change::AddBuilder, 12)].into());
 }
 
 #[test]

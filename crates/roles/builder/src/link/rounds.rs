@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use sb_protocol::{
     Base, BundleId, Certificate, Decision, GroupKey, LinkAt, MAX_ROUNDS, Name, Network, RoundVote,
-    round_number, split_round_number,
+    round_number, sabotage::Bug, split_round_number,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -119,7 +119,9 @@ impl UnendedLink {
     /// The whole link, with a signed certificate for each ledger that it was offered to. Such a certificate has each id
     /// once, so an id that was void in one round and committed in a later one is listed only as committed.
     pub(crate) fn end(mut self, network: Name, key: &GroupKey) -> Link {
-        for (id, ledgers) in std::mem::take(&mut self.void) {
+        for (id, ledgers) in
+            std::mem::take(&mut self.void).into_iter().filter(|_| !Bug::EndOmitsVoids.is_planted())
+        {
             let pinned = |ledger| self.whole.place_of(ledger).expect("a round's ledgers are pinned") as u16;
             let places = ledgers.into_iter().map(pinned).collect();
             self.whole.push_decided(id, places, Decision::Void);

@@ -6,7 +6,7 @@ use std::mem;
 use bytes::Bytes;
 use sb_execution::{Key, Reading};
 use sb_group::{Call, Request, Response};
-use sb_protocol::BundleId;
+use sb_protocol::{BundleId, sabotage::Bug};
 
 use super::Context;
 use crate::{LedgerState, engine::Ahead};
@@ -31,7 +31,7 @@ impl Foresight {
         }
         let covered = self.covers.map_or(0, |(count, _)| count);
         let singles = Vec::from_iter(chain.singles_from(covered));
-        if let Some(last) = singles.last() {
+        if let Some(last) = singles.last().filter(|_| !Bug::FailBeforeTopUp.is_planted()) {
             self.covers = Some((covered + singles.len(), last.id));
             chain.engine().foresee(&singles, &mut self.ahead);
         }

@@ -19,15 +19,20 @@ use super::{
 /// What is kept of an end until its block is finalized.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Ending {
-    evidence: Evidence,
+    pub(super) evidence: Evidence,
     /// For each of the block's places, where the end lists its id.
-    listed_at: Vec<u32>,
+    pub(super) listed_at: Vec<u32>,
 }
 
 impl LedgerState {
     /// Whether `link` is one of rounds, and is open here.
     pub(crate) fn has_rounds_of(&self, link: LinkAt) -> bool {
         self.rounds.links.get(&link.height).is_some_and(|it| it.link == link)
+    }
+
+    /// What has become so far of each place of `link`, if that is one of rounds and is open here.
+    pub fn places_in_rounds(&self, link: LinkAt) -> Vec<(BundleId, Decision)> {
+        if self.has_rounds_of(link) { self.places_at(link.height).collect() } else { Vec::new() }
     }
 
     fn places_at(&self, height: u64) -> impl Iterator<Item = Place> {

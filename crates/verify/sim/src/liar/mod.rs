@@ -10,7 +10,7 @@
 //! | a gateway | its own answers, and the time of a client that is stuck with it | every promise for the same transactions, as seen through another gateway |
 //!
 //! It stops at the healing, and a builder group then voids what it has left open, so that the chains can
-//! be fetched.
+//! be fetched. A link of rounds that a lie has left without a fitting end gets one too, be it on a lying ledger.
 
 mod archives;
 mod batches;
@@ -96,8 +96,9 @@ pub(crate) struct Liar {
     passed_on: Vec<(u64, Bytes)>,
     /// Each time that it told a group that it believes a time that is ahead: that group, when, and how far ahead.
     pub(crate) told_ahead: Vec<(Name, u64, i64)>,
-    /// The last that its group's calls have truly carried. A ledger takes no call of an earlier epoch, and no certificate of an earlier term.
-    mark: Option<SignedMark>,
+    /// The last that each builder group's calls from it or to it have truly carried. A ledger takes no call of an earlier epoch,
+    /// and no certificate of an earlier term.
+    marks: BTreeMap<Name, SignedMark>,
     forger: Forger,
     scripts: Scripts,
     dice: Dice,
@@ -117,7 +118,7 @@ impl Liar {
             outbox: BTreeMap::new(),
             passed_on: Vec::new(),
             told_ahead: Vec::new(),
-            mark: None,
+            marks: BTreeMap::new(),
             forger: Forger::default(),
             scripts: Scripts::new(plan.group),
             dice: Dice::new(seed, "liar"),
@@ -202,11 +203,11 @@ impl Liar {
         let is_studied =
             !is_internal && channel == Channel::Service && letter.bytes.len() <= MAX_STUDIED_BYTES;
         if is_studied
-            && self.plan.has(from)
-            && self.plan.role == LiarRole::Builder
+            && (self.plan.has(from) || self.plan.has(to))
+            && network.builder(from.group).is_some()
             && let Ok(Message::Call { mark: Some(mark), .. }) = wire::decode(&letter.bytes)
         {
-            self.mark = Some(mark);
+            self.marks.insert(from.group, mark);
         }
         if !is_studied || self.stopped_ms.is_some() {
             return Some(letter);
@@ -368,24 +369,38 @@ impl Liar {
         }
     }
 
-    /// Voids the links that a lying builder group has offered and its honest nodes cannot settle.
+    /// Voids the links that a lying builder group has offered and its honest nodes cannot settle. Ends the links of rounds
+    /// whose true ends no longer fit, since their builder group or their ledger has lied.
     fn relent(&mut self, world: &mut World) {
-        let Some(from) = self.plan.group().and_then(|group| world.leader(group)) else { return };
         let leaders: Vec<_> = world.network.ledgers.iter().filter_map(|it| world.leader(it.name)).collect();
         for to in leaders {
             let Some(status) = world.node(to).role().and_then(|role| role.status()) else { continue };
             let is_stuck = |slot| slot + RELENT_EVERY_MS / world.network.slot_ms < status.pulse.slot;
-            let stuck =
-                status.pulse.open.iter().filter(|link| link.group == from.group && is_stuck(link.slot));
-            let voids = stuck.flat_map(|link| self.scripts.void_all(&world.network, *link, to.group));
-            for request in voids.collect::<Vec<_>>() {
-                let call = Message::Call {
-                    serial: self.dice.roll(),
-                    request: Arc::new(request),
-                    mark: self.mark,
-                    shown: Vec::new(),
+            for &link in Vec::from_iter(status.pulse.open.iter().filter(|link| is_stuck(link.slot))) {
+                let places = world.node(to).role().map_or_else(Vec::new, |role| role.places_in_rounds(link));
+                let has_lied = |group| self.plan.group() == Some(group);
+                let requests = match (places.is_empty(), has_lied(link.group), has_lied(to.group)) {
+                    (true, true, _) => self.scripts.void_all(&world.network, link, to.group),
+                    (false, true, _) | (false, _, true) => {
+                        vec![scripts::end_as_it_stands(&world.network, (link, to.group), places)]
+                    }
+                    _ => continue,
                 };
-                world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });
+                let Some(from) = world.leader(link.group) else { continue };
+                for request in requests {
+                    let call = Message::Call {
+                        serial: self.dice.roll(),
+                        request: Arc::new(request),
+                        mark: self.marks.get(&link.group).copied(),
+                        shown: Vec::new(),
+                    };
+                    world.post(Letter {
+                        from,
+                        to,
+                        channel: Channel::Service,
+                        bytes: wire::encode(&call).into(),
+                    });
+                }
             }
         }
     }

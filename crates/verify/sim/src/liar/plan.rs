@@ -46,7 +46,7 @@ pub enum Lie {
     DecideBothWays,
     /// A builder group asks each ledger for the longest grace, and then offers nothing.
     Stall,
-    /// A builder group never sends a last batch, or a ledger keeps asking for batches again and never votes.
+    /// A builder group never sends a last batch or the end of a link, or a ledger keeps asking for batches again and never votes.
     NeverEnd,
 }
 

@@ -9,8 +9,8 @@ use sb_execution::{
 use sb_group::{Message, PartVerdict, Request, Response};
 use sb_host::Bytes;
 use sb_protocol::{
-    Base, BundleId, Certificate, Decision, Hash, LinkAt, Name, Network, NodeId, Reason, Share, Status, Veto,
-    Vote, root, wire,
+    Base, BundleId, Certificate, Decision, Hash, LinkAt, Name, Network, NodeId, Reason, RoundVote, Share,
+    Status, Veto, Vote, root, wire,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -52,12 +52,16 @@ impl Scripts {
                         .iter()
                         .filter_map(|it| Some((it.bundle.id(network)?, it.bundle.ledgers().to_vec()))),
                 ),
-                Request::Offer { number, base, first, parts, .. } => {
+                request => {
+                    let (number, base, first, parts) = match request {
+                        Request::Offer { number, base, first, parts, .. } => (number, base, *first, parts),
+                        Request::Round { number, base, parts, .. } => (number, base, 0, parts),
+                        _ => return,
+                    };
                     let link = (LinkAt::on(base, from.group, *number), base.digest);
                     self.offers.insert((from, *serial), link);
-                    self.batches.entry(link).or_default().add(*first, parts);
+                    self.batches.entry(link).or_default().add(first, parts);
                 }
-                _ => {}
             },
             _ => {}
         }
@@ -122,7 +126,7 @@ impl Scripts {
         let Message::Answer { serial, response, .. } = message else { return };
         let Some(offered @ (link, _)) = self.offers.get(&(to, *serial)) else { return };
         let mut parts = dice.pick(&self.batches[offered].candidates());
-        if dice.percent(25) {
+        if dice.percent(25) && !link.is_round() {
             parts.truncate(dice.below(parts.len() as u64 + 1) as usize);
         }
         let (mut vetoes, mut shared) = (Vec::new(), BTreeMap::<Name, Vec<BundleId>>::new());
@@ -140,8 +144,17 @@ impl Scripts {
         let last = parts.len().saturating_sub(1) as u32;
         let after =
             Vec::from_iter((last > 0 && dice.percent(20)).then(|| (last, dice.below(last.into()) as u32)));
-        let vote = Vote::sign(&group_key(self.group), signer, vetoes, shares).with_after(after);
-        *response = Response::Vote { vote, covers: parts.len() as u32 };
+        let key = group_key(self.group);
+        *response = if link.is_round() {
+            let oldest_open = dice.pick(&[link.number, link.number, 0, u64::MAX]);
+            let cast = RoundVote::sign(&key, signer, vetoes, shares, (root(parts), oldest_open));
+            Response::RoundVote(RoundVote { vote: cast.vote.with_after(after), ..cast }.into())
+        } else {
+            Response::Vote {
+                vote: Vote::sign(&key, signer, vetoes, shares).with_after(after),
+                covers: parts.len() as u32,
+            }
+        };
     }
 
     /// Turns some of a certificate's decisions round, for this ledger alone.
@@ -166,29 +179,48 @@ impl Scripts {
     pub(super) fn sign(&self, network: &Network, to: NodeId, message: &mut Message) {
         if let Some(certificate) = certificate_in(message) {
             certificate.signature = group_key(self.group).sign(&certificate.digest(network.name));
-        } else if let Message::Answer { serial, response: Response::Vote { vote, .. }, .. } = message
+        } else if let Message::Answer { serial, response, .. } = message
             && let Some(&(link, _)) = self.offers.get(&(to, *serial))
         {
-            let (signer, shares) = ((network.name, self.group, link), vote.shares.clone());
-            vote.signature = Vote::sign(&group_key(self.group), signer, Vec::new(), shares).signature;
+            let (key, signer) = (group_key(self.group), (network.name, self.group, link));
+            let (signed, vote) = match response {
+                Response::Vote { vote, .. } => {
+                    (Vote::sign(&key, signer, Vec::new(), vote.shares.clone()), vote)
+                }
+                Response::RoundVote(cast) => {
+                    let peers = cast.vote.shares.split_last().map_or_else(Vec::new, |it| it.1.to_vec());
+                    let own = (cast.so_far, cast.oldest_open);
+                    (RoundVote::sign(&key, signer, Vec::new(), peers, own).vote, &mut cast.vote)
+                }
+                _ => return,
+            };
+            (vote.shares, vote.signature) = (signed.shares, signed.signature);
             vote.checksum = vote.true_checksum();
         }
     }
 
     /// For each state in which `ledger` may have `link`, a certificate that voids what is open.
     pub(super) fn void_all(&self, network: &Network, link: LinkAt, ledger: Name) -> Vec<Request> {
-        let void = |mut parts: Parts| {
-            let (votes, signature) = Default::default();
-            parts.iter_mut().filter(|part| part.1 == Decision::Open).for_each(|part| part.1 = Decision::Void);
-            let certificate = Certificate { link, ledger, parts, votes, signature };
-            let signature = group_key(self.group).sign(&certificate.digest(network.name));
-            Request::Settle(Certificate { signature, ..certificate })
-        };
+        let void = |parts| void_what_is_open(network, (link, ledger), parts);
         let offered =
             self.batches.iter().filter(|((it, _), _)| *it == link).flat_map(|(_, it)| it.candidates());
         let offered = offered.map(|ids| ids.into_iter().map(|id| (id, Decision::Open)).collect());
         offered.chain(self.unfinished.get(&link.slot).into_iter().flatten().cloned()).map(void).collect()
     }
+}
+
+fn void_what_is_open(network: &Network, (link, ledger): (LinkAt, Name), mut parts: Parts) -> Request {
+    let (votes, signature) = Default::default();
+    parts.iter_mut().filter(|part| part.1 == Decision::Open).for_each(|part| part.1 = Decision::Void);
+    let certificate = Certificate { link, ledger, parts, votes, signature };
+    let signature = group_key(link.group).sign(&certificate.digest(network.name));
+    Request::Settle(Certificate { signature, ..certificate })
+}
+
+/// The end of a link of rounds that agrees with what a ledger has made of its `places`.
+pub(super) fn end_as_it_stands(network: &Network, at: (LinkAt, Name), places: Parts) -> Request {
+    // Only an id's last place can have landed.
+    void_what_is_open(network, at, BTreeMap::from_iter(places).into_iter().collect())
 }
 
 /// The `false_vote` with the lenders of the `true_vote` added. A ledger that hides one only gets a certificate
@@ -207,7 +239,11 @@ pub(super) fn with_true_lenders(true_vote: &Message, false_vote: &[u8]) -> Optio
 
 fn certificate_in(message: &mut Message) -> Option<&mut Certificate> {
     let Message::Call { request, .. } = message else { return None };
-    if let Request::Settle(certificate) = Arc::make_mut(request) { Some(certificate) } else { None }
+    match Arc::make_mut(request) {
+        Request::Settle(certificate) => Some(certificate),
+        Request::End { certificate, .. } => Some(certificate),
+        _ => None,
+    }
 }
 
 /// Has a ledger wait for a builder group's offer for as long as it will, and never says what it is.
@@ -216,19 +252,21 @@ pub(super) fn stall(message: &mut Message) {
     if let Request::Pass { slot }
     | Request::Read { slot, .. }
     | Request::Check { slot, .. }
-    | Request::Offer { base: Base { slot, .. }, .. } = **request
+    | Request::Offer { base: Base { slot, .. }, .. }
+    | Request::Round { base: Base { slot, .. }, .. } = **request
     {
         *request = Arc::new(Request::Read { slot, keys: Vec::new(), close_ms: u64::MAX, unconfirmed: false });
     }
 }
 
-/// Keeps a link growing. A builder group asks for the latest close and marks no batch as its last. A ledger never
+/// Keeps a link growing. A builder group asks for the latest close, marks no batch as its last, and ends no link of rounds. A ledger never
 /// votes, and says that it holds any share of what it was sent.
 pub(super) fn never_end(message: &mut Message, dice: &mut Dice) {
     match message {
         Message::Call { request, .. } => match Arc::make_mut(request) {
             Request::Read { close_ms, .. } | Request::Check { close_ms, .. } => *close_ms = u64::MAX,
             Request::Offer { last, .. } => *last = false,
+            end @ Request::End { .. } => *end = Request::OpenLinks,
             _ => {}
         },
         Message::Answer { response, .. } => {
@@ -244,13 +282,20 @@ pub(super) fn never_end(message: &mut Message, dice: &mut Dice) {
 /// would seldom be hit.
 pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) {
     if let Message::Answer {
-        response: Response::Checked { verdicts, .. } | Response::Judged(verdicts), ..
+        response:
+            Response::Checked { verdicts, .. }
+            | Response::Judged(verdicts)
+            | Response::JudgedAhead { verdicts, .. },
+        ..
     } = message
     {
         return falsify_verdicts(verdicts, &mut Dice::new(habit, "verdicts"));
     }
-    let Message::Answer { response: Response::Base { views, .. } | Response::Seen { views, .. }, .. } =
-        message
+    let Message::Answer {
+        response:
+            Response::Base { views, .. } | Response::Seen { views, .. } | Response::SeenAhead { views, .. },
+        ..
+    } = message
     else {
         return;
     };

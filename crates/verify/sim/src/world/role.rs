@@ -9,7 +9,7 @@ use sb_gateway::{Gateway, GatewayConfig};
 use sb_group::{Configuration, RoleState, SealCheck, ServerStatus};
 use sb_host::{Fatal, Host, MemoryDisk, Process};
 use sb_ledger::{Ledger, LedgerConfig};
-use sb_protocol::{Network, NodeId, action::kind, wire};
+use sb_protocol::{BundleId, Decision, LinkAt, Network, NodeId, action::kind, wire};
 use sb_replica::{Operation, OperationError, ReplicaConfig};
 
 use crate::{
@@ -141,6 +141,12 @@ impl Role {
             Self::Gateway(_) | Self::Archive(_) => return None,
         };
         Some(crc32fast::hash(&head))
+    }
+
+    /// What a ledger has made so far of each place of `link`, if that is one of rounds and is open there.
+    pub(crate) fn places_in_rounds(&self, link: LinkAt) -> Vec<(BundleId, Decision)> {
+        let Self::Ledger(ledger) = self else { return Vec::new() };
+        ledger.core().map_or_else(Vec::new, |chain| chain.places_in_rounds(link))
     }
 
     pub(crate) fn keys_held(&self) -> usize {

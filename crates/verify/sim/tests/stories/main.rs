@@ -60,6 +60,7 @@ mod restarted_builder;
 mod restores;
 mod retries;
 mod revisions;
+mod rounds;
 mod sale;
 mod second_decisions;
 mod several_groups;

@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, mem};
 
 use sb_group::{Request, Response};
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Status};
+use sb_protocol::{BundleId, Name, Status, sabotage::Bug};
 
 use self::{
     line::{Line, Until},
@@ -277,6 +277,7 @@ impl Slot {
         let next_ms = rounds.next_round_ms(world.cx);
         rounds.due_ms = world.cx.uptime_at(slot, next_ms.unwrap_or(world.cx.network.slot_ms));
         let unended = world.cx.core().unended().filter(|_| is_between && !rounds.is_ending);
+        let unended = unended.filter(|_| rounds.begun != (0, 0) || !Bug::NewLeaderForgetsEnd.is_planted());
         // A link of the next slot shows only that the slots' time has just been corrected.
         if let Some(link) = unended.filter(|link| next_ms.is_none() && link.slot() != slot + 1) {
             let number = link.number();
