@@ -14,6 +14,8 @@ With a ledger frozen, 34 checkouts of 300 took over 2 s. Nothing was logged, and
 
 A gateway keeps a set of each pending bundle's ledgers, in 16 bytes. Without that, one ledger that is down for an hour would be blamed for every slow bundle of that hour.
 
+The first version made a group's counter when that was first blamed. With a real Prometheus and a ledger frozen for 3 s, the panel stayed at zero, since the series was born with its whole count. Now every cause starts at 0.
+
 ## What it cannot tell
 
 - A line, a hold and a veto are all `turn`. So is a ledger that answers pings but votes late.

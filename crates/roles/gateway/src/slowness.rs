@@ -50,15 +50,16 @@ pub(crate) struct Slowness {
 }
 
 impl Slowness {
-    /// How many were slow, by the silent group's name, or `saving`, or `turn`.
-    pub(crate) fn counts(&self) -> BTreeMap<String, u64> {
-        let label = |cause: &Cause| match cause {
+    /// How many were slow, by the silent group's name, or `saving`, or `turn`. Each is there from the start, since
+    /// Prometheus sees no rise in a counter's first value.
+    pub(crate) fn counts(&self, network: &Network) -> BTreeMap<String, u64> {
+        let label = |cause| match cause {
             Cause::Silence(group) => group.to_string(),
             Cause::Saving => "saving".into(),
             Cause::Turn => "turn".into(),
         };
-        let counts = [(&Cause::Saving, &0), (&Cause::Turn, &0)].into_iter().chain(&self.counts);
-        counts.map(|(cause, &count)| (label(cause), count)).collect()
+        let causes = network.groups().map(Cause::Silence).chain([Cause::Saving, Cause::Turn]);
+        causes.map(|cause| (label(cause), self.counts.get(&cause).copied().unwrap_or(0))).collect()
     }
 }
 

@@ -100,7 +100,7 @@ impl Gateway {
             groups: self.groups.names().len(),
             leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
             counts: self.counts,
-            slow: self.slowness.counts(),
+            slow: self.slowness.counts(&self.config.network),
             saving: self.groups.values().map(|group| group.intake.weight()).sum(),
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),

@@ -22,6 +22,7 @@ fn a_slow_transaction_is_put_down_to_a_silent_ledger_only_if_it_touches_that() {
     let mut stage = Stage::new();
     save(&mut stage, purchase(1), BUILDER, 0);
     save(&mut stage, payment(1), MONEY, 0);
+    assert_eq!(stage.status().slow.get("ticketing-0"), Some(&0), "its first rise must show");
     stage.kill_leader(TICKETS);
     stage.pass(2_000);
     stage.elect(TICKETS);
