@@ -664,7 +664,7 @@ export interface Methods {
     result: PartStatus
   }
   /**
-   * Where a ledger's chain ends.
+   * Where a ledger's chain ends. To read every block that holds an outcome so far, go up to `open` if that is given.
    */
   sb_getHead: {
     params: {
@@ -1012,7 +1012,7 @@ export interface Simulation {
    */
   cause?: string | null
   /**
-   * For each EVM ledger on which only one such bundle could land in a slot, the reasons.
+   * For each EVM ledger on which only one such bundle could land in a round, or without rounds in a slot, the reasons.
    */
   notShared?: {
     /**

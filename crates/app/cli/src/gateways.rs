@@ -90,7 +90,7 @@ fn in_words(Report { id, status }: &Report) -> String {
         Status::Unknown => "is not saved so far, but may yet be: do not sign it anew".into(),
         Status::Never => "was never saved, and never can be".into(),
         Status::Pruned => "is older than the history that is kept, and may have been applied".into(),
-        Status::Pending(WaitingFor::Slot) => "is pending, and waits for the next slot".into(),
+        Status::Pending(WaitingFor::Slot) => "is pending, and waits for its turn".into(),
         Status::Pending(WaitingFor::Ledger(ledger)) => format!("is pending, and waits for {ledger}"),
         Status::Pending(WaitingFor::Votes) => "is pending, and waits for its ledgers' votes".into(),
         Status::Pending(WaitingFor::Hold) => "is pending, and waits for another bundle's outcome".into(),

@@ -191,7 +191,7 @@ async fn simulate(client: &Client, bundle: Bundle, format: Format) -> Result<Exi
     text.extend(simulation.cause.iter().map(|cause| format!("\ncause: {cause}")));
     text.extend(simulation.revert_data.iter().map(|data| format!("\nrevert data: {data}")));
     for (ledger, reasons) in &simulation.not_shared {
-        text += &format!("\nonly one such bundle can land on {ledger} in a slot: {}", reasons.join("; "));
+        text += &format!("\nonly one such bundle can land on {ledger} at a time: {}", reasons.join("; "));
     }
     format.print(&simulation, text)?;
     Ok(code)

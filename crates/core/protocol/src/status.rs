@@ -154,11 +154,11 @@ impl Failure {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitingFor {
-    /// The next slot.
+    /// The next round or, for a single and on a network without rounds, the next slot.
     Slot,
     /// This ledger, which does not answer.
     Ledger(Name),
-    /// The ledgers' votes on the link that it is in.
+    /// The ledgers' votes on the round or link that it is in.
     Votes,
     /// The outcome of another bundle, which holds something that it needs.
     Hold,

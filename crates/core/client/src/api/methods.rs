@@ -274,7 +274,7 @@ methods! {
         id: BundleId,
     } -> PartStatus;
 
-    /// Where a ledger's chain ends.
+    /// Where a ledger's chain ends. To read every block that holds an outcome so far, go up to `open` if that is given.
     "sb_getHead": GetHead {
         /// The ledger.
         ledger: Name,

@@ -131,7 +131,7 @@ pub struct Simulation {
     /// Why it would fail, in words, if that is on an EVM ledger and no contract reverts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cause: Option<String>,
-    /// For each EVM ledger on which only one such bundle could land in a slot, the reasons.
+    /// For each EVM ledger on which only one such bundle could land in a round, or without rounds in a slot, the reasons.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub not_shared: BTreeMap<Name, Vec<String>>,
 }
