@@ -3,8 +3,10 @@
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
+import { ed25519 } from '@noble/curves/ed25519'
 import { buildBundle, bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
 import { Forgery, verifyPlaceProof, verifyReceipt } from '@superbuilder/sdk/receipts'
+import { bytesToHex, hexToBytes } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { alterations } from './forgeries.mjs'
 
@@ -89,4 +91,33 @@ test("only the bundle's own builder group can commit it", () => {
   assert.deepEqual([verdict([builder, other]), verdict([other, builder])].sort(), [vectors.bundle.id, 'Forgery'])
   const later = { ...other, fromExpiryS: vectors.receipt.bundle.expiresAt + 1 }
   assert.deepEqual([verdict([builder, later]), verdict([later, builder])], [vectors.bundle.id, vectors.bundle.id])
+})
+
+test('a retired key is good only as far as it had come, and the next key is good anywhere', () => {
+  const { receipt } = vectors
+  const [{ block }, { link }] = [receipt.parts[0], receipt.commit]
+  const secret = new Uint8Array(32).fill(9)
+  const key = bytesToHex(ed25519.getPublicKey(secret))
+  const reach = { height: block.header.height, links: { [link.group]: link.number }, expiryS: receipt.bundle.expiresAt, generation: 0, index: 0 }
+  const passes = (group, oldKeyUpTo, judged = receipt) => {
+    const keyChanges = { [group]: [{ revision: 2, key, isUsed: true, oldKeyUpTo }] }
+    try {
+      return verifyReceipt({ ...vectors, keyChanges }, judged) === vectors.bundle.id
+    } catch (error) {
+      assert.ok(error instanceof Forgery)
+      return false
+    }
+  }
+  const { ledger } = block.header
+  for (const group of [ledger, link.group]) {
+    assert.ok(passes(group, undefined) && passes(group, reach))
+    assert.ok(!passes(group, { ...reach, expiryS: reach.expiryS - 1 }))
+  }
+  assert.ok(!passes(ledger, { ...reach, height: reach.height - 1 }))
+  assert.ok(!passes(link.group, { ...reach, links: { [link.group]: link.number - 1 } }))
+  assert.ok(!passes(link.group, { ...reach, links: {} }))
+
+  const byNextKey = structuredClone(receipt)
+  byNextKey.parts[0].block.signature = bytesToHex(ed25519.sign(hexToBytes(block.hash), secret))
+  assert.ok(passes(ledger, { ...reach, height: 0 }, byNextKey) && !passes(link.group, reach, byNextKey))
 })

@@ -5,7 +5,7 @@
 import { ed25519 } from '@noble/curves/ed25519'
 import { blake3 } from '@noble/hashes/blake3'
 import { type Hex, bytesToHex, concatBytes, hexToBytes, hexToNumber, numberToBytes, slice, stringToBytes } from 'viem'
-import type { CommitProof, Header, LinkAt, Network, PartProof, PlaceProof, Proof, Receipt } from './api.js'
+import type { CommitProof, Header, LinkAt, Network, PartProof, PlaceProof, Proof, Reach, Receipt } from './api.js'
 import { bundleId, typedDataOf } from './bundle.js'
 import type { Bundle, FullNetworkInfo } from './types.js'
 
@@ -33,7 +33,7 @@ export function verifyPlaceProof(trusted: FullNetworkInfo, placeProof: PlaceProo
     const { network, ledger, height, slot, parent, own } = section
     const digest = hash('own section', text(network), text(ledger), number(height), number(slot), bytes(parent), bytes(own))
     const isShown = network === trusted.network.name && ledger === ledgers[0] && rootWith(id, proof) === own.toLowerCase()
-    if (!isShown || !isSigned(keyOf(trusted.network, ledger)!, digest, signature)) throw unshown({ ledger: ledgers[0]! })
+    if (!isShown || !hasSigned(trusted, ledger, id, inBlock(height), digest, signature)) throw unshown({ ledger: ledgers[0]! })
     return id
   })
 }
@@ -64,11 +64,11 @@ function verify(trusted: FullNetworkInfo, { bundle, parts, commit }: Receipt): H
   if (places.length > 1 !== Boolean(commit)) throw uncommitted
   if (commit) {
     const candidates = places[0]!.isInOwnSection ? places : places.slice(0, 1)
-    const certified = candidates.find(({ ledger }) => isCommitted(network, id, ledger, commit))
+    const certified = candidates.find(({ ledger }) => isCommitted(trusted, id, ledger, commit))
     if (!certified) throw uncommitted
     if (!certified.isInOwnSection && commit.link.height !== certified.block.header.height) throw unshown(certified)
   }
-  const missing = places.find((it) => !isInSignedBlock(network, it, commit?.link))
+  const missing = places.find((it) => !isInSignedBlock(trusted, id, it, commit?.link))
   if (missing) throw unshown(missing)
   return id
 }
@@ -89,25 +89,26 @@ function keyOf(network: Network, ledger: string): Hex | undefined {
   return network.ledgers.find(({ name }) => name === ledger)?.key
 }
 
-function isCommitted(network: Network, id: Hex, ledger: string, commit: CommitProof): boolean {
+function isCommitted(trusted: FullNetworkInfo, id: Hex, ledger: string, commit: CommitProof): boolean {
+  const { network } = trusted
   const serving = network.builders.filter(({ fromExpiryS }) => fromExpiryS <= hexToNumber(slice(id, 0, 4)))
   const home = serving[hexToNumber(slice(id, 28)) % serving.length]
   const { link, proof, signature } = commit
   const about = [text(network.name), text(link.group), number(link.number), number(link.slot), text(ledger), number(link.height)]
   const digest = hash('certificate', ...about, bytes(rootWith(id, proof)), bytes(commit.void))
-  return home?.name === link.group && isSigned(home.key, digest, signature)
+  return home?.name === link.group && hasSigned(trusted, link.group, id, onLink(link), digest, signature)
 }
 
-function isInSignedBlock(network: Network, { ledger, block, root, isInOwnSection }: Place, link?: LinkAt): boolean {
+function isInSignedBlock(trusted: FullNetworkInfo, id: Hex, { ledger, block, root, isInOwnSection }: Place, link?: LinkAt): boolean {
   const { header, signature } = block
   const sealed = header.links.find(({ group }) => group === link?.group)
   const isInLink = sealed?.accepted.toLowerCase() === root && sealed.number === link?.number && header.slot === link.slot
   return (
     (isInOwnSection || isInLink) &&
-    header.network === network.name &&
+    header.network === trusted.network.name &&
     header.ledger === ledger &&
     headerHash(header) === block.hash.toLowerCase() &&
-    isSigned(keyOf(network, ledger)!, block.hash, signature)
+    hasSigned(trusted, ledger, id, inBlock(header.height), block.hash, signature)
   )
 }
 
@@ -141,6 +142,28 @@ function isJust(value: unknown, type: string, types: FullNetworkInfo['typedData'
   if (type.endsWith('[]')) return Array.isArray(value) && value.every((it) => isJust(it, type.slice(0, -2), types))
   if (type.startsWith('uint')) return Number.isSafeInteger(value)
   return type === 'string' ? typeof value === 'string' : isBytes(value)
+}
+
+/** Whether a group had come so far when it retired a key. */
+type IsWithin = (reach: Reach) => boolean
+
+function inBlock(height: number): IsWithin {
+  return (reach) => height <= reach.height
+}
+
+function onLink(link: LinkAt): IsWithin {
+  return (reach) => link.number <= (reach.links[link.group] ?? -1)
+}
+
+/** Whether one of the group's keys has made the signature. A retired key is good only for what was there before. */
+function hasSigned({ network, keyChanges }: FullNetworkInfo, group: string, id: Hex, isWithin: IsWithin, digest: Hex, signature: Hex): boolean {
+  const first = [...network.ledgers, ...network.builders].find(({ name }) => name === group)!.key
+  const changes = Object.entries(keyChanges ?? {}).find(([name]) => name === group)?.[1] ?? []
+  return [first, ...changes.map(({ key }) => key)].some((key, index) => {
+    const reach = changes[index]?.oldKeyUpTo
+    const isGood = !reach || (isWithin(reach) && hexToNumber(slice(id, 0, 4)) <= reach.expiryS)
+    return isGood && isSigned(key, digest, signature)
+  })
 }
 
 function isSigned(key: Hex, digest: Hex, signature: Hex): boolean {

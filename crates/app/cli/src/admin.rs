@@ -145,6 +145,11 @@ enum Change {
         #[arg(long, value_name = "PLACE")]
         history_mirror: Option<String>,
     },
+    /// Give a ledger or builder group a new key. Its old receipts still verify.
+    ChangeKey {
+        /// The ledger or builder group.
+        whose: Name,
+    },
     /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
     Finish,
 }
@@ -303,6 +308,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::SwitchFormat { without, history_mirror } => {
             deployment.switch_format(&without, history_mirror).map(|()| Vec::new())?
         }
+        Change::ChangeKey { whose } => deployment.change_group_key(whose)?,
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());

@@ -77,6 +77,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .chain(broken_links(&statuses))
         .chain(file.network.ledgers.iter().filter_map(|ledger| different_policies(ledger.name, &statuses)))
         .chain(unfinished(&file))
+        .chain(unretired_keys(&file))
         .chain(sites.troubles())
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
@@ -176,6 +177,12 @@ fn unfinished(file: &NetworkFile) -> Option<String> {
     Some(format!(
         "{new} is still being added: run `superbuilder admin finish`, unless the command still runs"
     ))
+}
+
+fn unretired_keys(file: &NetworkFile) -> impl Iterator<Item = String> {
+    file.network.key_changes.under_way().map(|(whose, _)| {
+        format!("the old key of {whose} is still good: run `superbuilder admin finish`, unless the command still runs")
+    })
 }
 
 fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Option<String> {

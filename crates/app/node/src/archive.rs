@@ -46,6 +46,7 @@ impl Hosted for Archive {
             recovery: None,
             archive: Some(status),
             committed: None,
+            keys: None,
         }
     }
 

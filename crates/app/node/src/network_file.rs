@@ -433,6 +433,12 @@ impl NetworkFile {
         if let Some(history) = &self.history {
             meaning.extend(wire::encode(&("history", history)));
         }
+        if !self.network.key_changes.is_empty() {
+            meaning.extend(wire::encode(&(
+                "keys",
+                serde_json::to_vec(&self.network.key_changes).expect("its keys are strings"),
+            )));
+        }
         if self.restored {
             meaning.extend(wire::encode(&"restored"));
         }
@@ -515,6 +521,7 @@ impl NetworkFile {
             return Err(format!("`name`: {} is taken", set.name));
         }
         self.check_archives()?;
+        self.check_key_changes()?;
         for id in self.members() {
             Identity::Node(id).certified_name(network.name).map_err(|error| format!("`name`: {error}"))?;
             let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
@@ -523,6 +530,19 @@ impl NetworkFile {
             }
         }
         Ok(())
+    }
+
+    fn check_key_changes(&self) -> Result<(), String> {
+        let changes = &self.network.key_changes;
+        if !changes.is_empty() && self.format_number() < since::KEY_CHANGES {
+            Err("`network.keyChanges` needs a later format".into())
+        } else if let Some(group) = changes.0.keys().find(|&&group| self.network.members(group).is_none()) {
+            Err(format!("`network.keyChanges`: there is no ledger or builder group {group}"))
+        } else if let Some(group) = changes.first_out_of_order() {
+            Err(format!("`network.keyChanges`: those of {group} skip a step"))
+        } else {
+            Ok(())
+        }
     }
 
     fn check_archives(&self) -> Result<(), String> {
@@ -586,6 +606,8 @@ impl NetworkFile {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if next.format_number() < self.format_number() {
             Err("`format` never goes back".into())
+        } else if !new.key_changes.extends(&old.key_changes) {
+            Err("`network.keyChanges`: no step of a change of keys is ever taken back".into())
         } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if self.founded_ledgers().iter().any(|it| self.evm.get(&it.name) != next.evm.get(&it.name)) {

@@ -23,7 +23,7 @@ use crate::files::{self, InFile, SetupError};
 use crate::restored::LAID_OUT;
 use crate::rpc::RpcConfig;
 use crate::tls::{REVISION_SUFFIX, authority_digest};
-use crate::{Credentials, FormatSwitch, Identity, Listen, NetworkFile, NodeConfig};
+use crate::{Credentials, FormatSwitch, GroupSecrets, Identity, Listen, NetworkFile, NodeConfig};
 
 pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
@@ -33,7 +33,7 @@ pub(crate) const AUTHORITY_KEY: &str = "authority.key";
 /// Only a restored network has it: the key that seals network files, which its first authority gave it.
 pub(crate) const SEALER_KEY: &str = "sealer.key";
 const IDENTITY: &str = "identity.pem";
-const GROUP_KEY: &str = "group.key";
+pub(crate) const GROUP_KEY: &str = "group.key";
 pub(crate) const CONFIG: &str = "node.toml";
 pub(crate) const GENESIS: &str = "genesis.bin";
 pub(crate) const DATA: &str = "data";
@@ -154,7 +154,11 @@ impl OperatorFolder {
 
     pub(crate) fn sealer(&self) -> Result<GroupKey, SetupError> {
         let kept = self.path.join(SEALER_KEY);
-        if kept.exists() { read_group_key(&kept) } else { self.first_sealer().map(GroupKey::from_secret) }
+        if kept.exists() {
+            Ok(GroupSecrets::read(&kept)?.first())
+        } else {
+            self.first_sealer().map(GroupKey::from_secret)
+        }
     }
 
     fn first_sealer(&self) -> Result<[u8; 32], SetupError> {
@@ -167,7 +171,21 @@ impl OperatorFolder {
         if !path.exists() {
             files::write_secret(&path, &const_hex::encode(rand::random::<[u8; 32]>()))?;
         }
-        Ok(read_group_key(&path)?.public())
+        Ok(GroupSecrets::read(&path)?.first().public())
+    }
+
+    /// The secrets of all the keys that `file` names for `group`.
+    pub(crate) fn group_secrets(&self, file: &NetworkFile, group: Name) -> Result<GroupSecrets, SetupError> {
+        let path = self.group_key_file(group);
+        let keyring = file.network.keyring(group).ok_or("there is no such group").in_file(&path)?;
+        GroupSecrets::read(&path)?.of(&keyring).in_file(&path)
+    }
+
+    /// Draws a key for `group` to change to, after those that `file` names.
+    pub(crate) fn draw_next_key(&self, file: &NetworkFile, group: Name) -> Result<PublicKey, SetupError> {
+        let mut secrets = self.group_secrets(file, group)?;
+        let key = secrets.draw();
+        secrets.write(&self.group_key_file(group)).map(|()| key)
     }
 
     /// Forgets the key of a group that was withdrawn, so that nothing it signed counts for a later one of its name.
@@ -191,10 +209,7 @@ impl OperatorFolder {
         self.certify(Identity::Node(id), file.network.revision, &folder.join(IDENTITY))?;
         let is_replica = file.is_replica(id);
         if is_replica {
-            files::write_secret(
-                &folder.join(GROUP_KEY),
-                &files::read_secret(&self.group_key_file(id.group))?,
-            )?;
+            self.group_secrets(file, id.group)?.write(&folder.join(GROUP_KEY))?;
         }
         if let Some(opening) = file.opening_file(id.group) {
             opening.hand_on(&self.path, &host.path)?;
@@ -256,16 +271,6 @@ fn subject(common_name: String) -> CertificateParams {
     claims.distinguished_name = DistinguishedName::new();
     claims.distinguished_name.push(DnType::CommonName, common_name);
     claims
-}
-
-pub(crate) fn read_group_key(path: &Path) -> Result<GroupKey, SetupError> {
-    parse_group_key(&files::read_secret(path)?).in_file(path)
-}
-
-pub(crate) fn parse_group_key(text: &str) -> Result<GroupKey, &'static str> {
-    const_hex::decode_to_array(text.trim())
-        .map(GroupKey::from_secret)
-        .or(Err("expected 32 bytes in hexadecimal"))
 }
 
 pub(crate) fn group_key_in(operator: &Path, group: Name) -> PathBuf {

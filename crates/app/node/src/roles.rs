@@ -12,16 +12,15 @@ use sb_group::{AWAITED_GAUGE, Configuration, Gauge, GroupMachine, Leader, Member
 use sb_host::Host;
 use sb_ledger::engine::{Authority, EngineKind};
 use sb_ledger::{BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
-use sb_protocol::{Address, GroupKey, PublicKey};
+use sb_protocol::{Address, PublicKey};
 use sb_replica::unfinished_work;
 
 use crate::admin::{
     Health, ListedSingle, MemberStatus, Operation, Protection, ReplicaStatus, RoleStatus, Standing,
 };
 use crate::host::engine_workers;
-use crate::operator::read_group_key;
 use crate::rpc::live_page;
-use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
+use crate::{GroupSecrets, Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
 
 /// A clock that is further than this from its group's time needs looking at.
 const MAX_CLOCK_ERROR_MS: u64 = 500;
@@ -77,12 +76,12 @@ impl Node {
     fn run_ledger(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (file, genesis) =
             (self.file.clone(), self.config.genesis.clone().ok_or_else(|| self.missing("genesis"))?);
-        let ledger = self.config.id.group;
+        let (ledger, secrets) = (self.config.id.group, self.group_secrets(key)?);
         let config = LedgerConfig {
             replica: self.replica_config()?,
             file: self.configuration(),
             seal_check: self.file.seal_check_for(self.config.id.group),
-            key: self.group_key(key)?,
+            key: secrets.first(),
             engine: self.evm_engine(&genesis).or_else(|| self.funded_engine(&genesis, &rulebook)),
             rulebook,
             policy: self
@@ -93,7 +92,7 @@ impl Node {
                 Ok(file.genesis_of(ledger, file.read_genesis(&genesis).map_err(io::Error::other)?))
             }),
         };
-        self.run(|host, _| Ok(sb_ledger::start(config, self.disk(), host)?))
+        self.run(|host, _| Ok(holding(sb_ledger::start(config, self.disk(), host)?, &secrets)))
     }
 
     /// The engine of an EVM ledger, whose genesis is found beside the network's.
@@ -117,21 +116,27 @@ impl Node {
     }
 
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
-        let (replica, key) = (self.replica_config()?, self.group_key(key)?);
+        let (replica, secrets) = (self.replica_config()?, self.group_secrets(key)?);
         let seal_check = self.file.seal_check_for(self.config.id.group);
         let (file, min_close_ms) = (self.configuration(), self.config.min_close_ms);
-        let config = BuilderConfig { replica, file, seal_check, key, rulebook, min_close_ms };
-        self.run(|host, _| Ok(sb_builder::start(config, self.disk(), host)?))
+        let config =
+            BuilderConfig { replica, file, seal_check, key: secrets.first(), rulebook, min_close_ms };
+        self.run(|host, _| Ok(holding(sb_builder::start(config, self.disk(), host)?, &secrets)))
     }
 
-    fn group_key(&self, public: PublicKey) -> Result<GroupKey, SetupError> {
+    fn group_secrets(&self, first: PublicKey) -> Result<GroupSecrets, SetupError> {
         let path = self.config.group_key.as_ref().ok_or_else(|| self.missing("group_key"))?;
-        let key = read_group_key(path)?;
-        if key.public() != public {
+        let secrets = GroupSecrets::read(path)?;
+        if secrets.first().public() != first {
             return Err(SetupError::new(path, format!("this is not the key of {}", self.config.id.group)));
         }
-        Ok(key)
+        Ok(secrets)
     }
+}
+
+fn holding<P: Hosted>(mut process: P, secrets: &GroupSecrets) -> P {
+    process.hold_keys(secrets);
+    process
 }
 
 /// The leader of a ledger or of a builder group.
@@ -177,6 +182,10 @@ impl<L: Governed> Hosted for Server<L> {
         self.member_hint()
     }
 
+    fn hold_keys(&mut self, secrets: &GroupSecrets) {
+        secrets.keys().for_each(|key| self.hold_key(key));
+    }
+
     fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
         self.operate(host, operation).map_err(|error| error.to_string())
     }
@@ -195,7 +204,7 @@ impl<L: Governed> Hosted for Server<L> {
 }
 
 impl From<ServerStatus> for RoleStatus {
-    fn from(ServerStatus { replica, gauges, mut troubles, recovery, .. }: ServerStatus) -> Self {
+    fn from(ServerStatus { replica, keys, gauges, mut troubles, recovery, .. }: ServerStatus) -> Self {
         troubles
             .extend(troubles_of(&replica, gauges.iter().any(|it| it.name == AWAITED_GAUGE && it.value > 0)));
         let health = match (&replica.stoppage, &replica.waiting_for) {
@@ -218,6 +227,7 @@ impl From<ServerStatus> for RoleStatus {
             recovery,
             archive: None,
             committed: None,
+            keys: Some(keys),
         }
     }
 }

@@ -366,6 +366,10 @@ impl Plan {
         if focus.changes.is_none() && focus.fault_kinds.is_none() && self.episode.is_none() {
             self.changes.extend(dice.some_of([Change::RaiseRetention, Change::ReplaceInOutage], 4));
             self.changes.extend(dice.some_of([Change::ReplaceArchive, Change::Override, Change::Restore], 8));
+            // A liar signs with its group's first key.
+            if self.liar.is_none() && Dice::new(self.seed, "keys").percent(10) {
+                self.changes.insert(0, Change::ChangeKey);
+            }
         }
         let retention_s = focus.retention_s.or(self.network.retention_s);
         let retention_s = retention_s.or(self.changes.contains(&Change::RaiseRetention).then_some(4));
@@ -613,4 +617,9 @@ pub(crate) fn builder_info(number: usize, members: Vec<u16>, from_expiry_s: u32)
 
 pub(crate) fn group_key(group: Name) -> GroupKey {
     GroupKey::from_secret(Hasher::new("sim-key").name(group).finish().0)
+}
+
+/// The key that the revision with this number brings to `group`.
+pub(crate) fn later_key(group: Name, revision: u64) -> GroupKey {
+    GroupKey::from_secret(Hasher::new("sim-key").name(group).number(revision).finish().0)
 }

@@ -238,6 +238,12 @@ fn restores_split_no_bundle_and_lose_nothing_before_their_cut() {
 }
 
 #[test]
+fn keys_change_beside_faults_overrides_and_restores() {
+    let tally = pass(0..12, &focus_of("--changes change-key,override,change-key,restore".split(' ')));
+    assert_eq!(tally.changes[&Change::ChangeKey], 24);
+}
+
+#[test]
 fn planned_changes_miss_no_slot() {
     let changes = vec![Change::RestartInTurn, Change::AddReplicas, Change::RestartInTurn, Change::AddLedger];
     pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes), ..Focus::default() });

@@ -15,6 +15,7 @@ mod health;
 mod homes;
 mod hosts;
 mod interruptions;
+mod keys;
 mod killed_commands;
 mod leaving;
 mod left_behind;

@@ -15,7 +15,7 @@ use tokio_rustls::client::TlsStream;
 use super::{ListedSingle, NodeStatus, Operation, Request, read_line, write_line};
 use crate::dialer::{self, Dialer};
 use crate::tls::Purpose;
-use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
+use crate::{Credentials, Endpoint, GroupSecrets, NetworkFile, Strike, Switches};
 
 pub(super) type Stream = BufReader<TlsStream<TcpStream>>;
 
@@ -108,6 +108,11 @@ impl Admin {
     /// Has a replica commit `file` if it leads, and leave its host's file as it is.
     pub async fn propose(&self, node: NodeId, file: &NetworkFile) -> Result<(), AdminError> {
         self.call(node, &Request::Propose(file.clone())).await
+    }
+
+    /// Gives a replica the `secrets` of its group, for good.
+    pub(crate) async fn hold_keys(&self, node: NodeId, secrets: GroupSecrets) -> Result<(), AdminError> {
+        self.call(node, &Request::HoldKeys(secrets)).await
     }
 
     /// Has a replica begin `operation`. Its status shows when that is done.

@@ -12,7 +12,7 @@ pub use client::{Admin, AdminError, Trap};
 pub use export::{ExportConnection, ExportJob};
 pub(crate) use reservation::RESERVED_FOR;
 pub use sb_archive::ArchiveStatus;
-pub use sb_group::{ListedSingle, RecoveryStatus};
+pub use sb_group::{KeyStatus, ListedSingle, RecoveryStatus};
 use sb_host::Point;
 use sb_protocol::{Name, NodeId};
 pub use sb_replica::{MemberStatus, Operation, Protection, ReplicaStatus, Standing};
@@ -21,7 +21,7 @@ pub(crate) use server::AdminServer;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::metrics::Histogram;
-use crate::{NetworkFile, Revision, Strike, Switches};
+use crate::{GroupSecrets, NetworkFile, Revision, Strike, Switches};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
@@ -37,6 +37,8 @@ pub enum Request {
     Publish(NetworkFile),
     /// Gives a replica a network file for its group's log alone. Nodes of other groups on its host do not see it.
     Propose(NetworkFile),
+    /// Adds these to a replica's key file, and has it hold them.
+    HoldKeys(GroupSecrets),
     /// Begins an operation on its group.
     Operate(Operation),
     /// Tells an archive that this group is still being added: see [`sb_archive::Operation::Welcome`].
@@ -101,6 +103,9 @@ pub struct RoleStatus {
     pub archive: Option<ArchiveStatus>,
     /// The network file that its group decides by, as far as it has applied the log.
     pub committed: Option<Revision>,
+    /// Which keys a replica has, and how far it has signed.
+    #[serde(default)]
+    pub keys: Option<KeyStatus>,
 }
 
 impl RoleStatus {

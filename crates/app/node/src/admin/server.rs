@@ -18,7 +18,9 @@ use crate::host::Snare;
 use crate::listener::{self, within};
 use crate::rpc::PublicCertificate;
 use crate::tls::{Purpose, refusal};
-use crate::{Credentials, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike};
+use crate::{
+    Credentials, GroupSecrets, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike,
+};
 
 const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
 /// A page of a list ends once it is this long. The rest of a line has room for the longest item.
@@ -74,6 +76,7 @@ impl<P: Hosted> AdminServer<P> {
             Request::Reload => self.reload(None).await.and(self.renew_certificate().await),
             Request::Publish(file) => self.reload(Some(file)).await,
             Request::Propose(file) => self.remote.with_core(move |core| core.propose(&file)).await,
+            Request::HoldKeys(secrets) => self.hold_keys(secrets).await,
             Request::Operate(operation) => {
                 if operation != super::Operation::RenewOverride {
                     tracing::info!(?operation, "the operator asks");
@@ -128,6 +131,19 @@ impl<P: Hosted> AdminServer<P> {
         let (file, policy) =
             read.await.expect("a panic stops the process").map_err(|error| error.to_string())?;
         self.remote.with_core(|core| core.reload(file, policy)).await
+    }
+
+    /// They are saved before they are held, since a replica that has signed with one needs it at every start.
+    async fn hold_keys(&self, secrets: GroupSecrets) -> Result<(), String> {
+        let config_file = self.config_file.lock().await;
+        let (path, added) = (config_file.clone(), secrets.clone());
+        let save = tokio::task::spawn_blocking(move || {
+            let key_file = NodeConfig::load(&path)?.group_key;
+            added.add_to(&key_file.ok_or_else(|| SetupError::new(&path, "this node is not a replica"))?)
+        });
+        save.await.expect("a panic stops the process").map_err(|error| error.to_string())?;
+        self.remote.call(move |process, _| process.hold_keys(&secrets)).await;
+        Ok(())
     }
 
     async fn renew_certificate(&self) -> Result<(), String> {

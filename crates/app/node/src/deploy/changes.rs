@@ -334,5 +334,6 @@ impl Deployment {
         self.file.evm.remove(&name);
         self.file.balances.remove(&name);
         self.file.authorities.remove(&name);
+        self.file.network.key_changes.0.remove(&name);
     }
 }

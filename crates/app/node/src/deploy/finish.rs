@@ -117,10 +117,15 @@ impl Deployment {
         if self.file.new_builder().is_some_and(|new| is_concerned(&new)) {
             self.advance_announcement(&admin).await?;
         }
+        let unkeyed = self.hand_out_secrets(&admin).await?;
         if let Some(awaited) = self.spread_revision(&admin).await {
             return Ok(Some(awaited));
         }
         self.note_commits()?;
+        let key_awaits = self.advance_key_changes(&admin, is_concerned).await?;
+        if self.file.network.revision != revision {
+            return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
+        }
         let mut kept_out = None;
         if let Some(new) = self.file.new_ledger().filter(|&new| self.founding_awaits(new).is_none()) {
             kept_out = self.check_inheritance(new).await.transpose().map(|why| (new, why));
@@ -132,7 +137,9 @@ impl Deployment {
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
         }
         let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
-        let mut awaited = gateways.find_map(|&id| self.to_start(id));
+        let unkeyed =
+            unkeyed.into_iter().find_map(|(id, awaited)| is_concerned(&id.group).then_some(awaited));
+        let mut awaited = unkeyed.or(key_awaits).or(gateways.find_map(|&id| self.to_start(id)));
         for set in self.file.archives.0.iter().filter(|set| is_concerned(&set.name)) {
             awaited = awaited.or(self.fill_archives(&admin, set).await);
         }

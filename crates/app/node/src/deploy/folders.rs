@@ -95,6 +95,7 @@ impl Deployment {
         for host in self.hosts() {
             let due = self.nodes_on(host).into_iter().filter(|&id| self.is_due(id));
             self.write_folder(host, &self.folder(host.name), due)?;
+            self.add_secrets_to_folder(host)?;
         }
         let mut written = self.file.members();
         written.retain(|id| !self.estate.provisioned.contains(id));

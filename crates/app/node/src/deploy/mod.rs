@@ -23,6 +23,7 @@ mod edits;
 mod finish;
 mod folders;
 mod formats;
+mod group_keys;
 mod leaders;
 mod migrate;
 mod milestones;
@@ -208,6 +209,8 @@ impl Deployment {
             deployment.survey().await?;
         }
         deployment.conclude_overrides()?;
+        // A replica that lacks its group's key stands still, and could not even be overridden.
+        deployment.hand_out_secrets(&deployment.admin()?).await?;
         deployment.operator.discard_laid_out_data(&deployment.answers)?;
         deployment.warn_of_missing_configs();
         Ok(deployment)

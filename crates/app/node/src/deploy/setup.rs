@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::settings::{INHERITED, Settings};
 use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
 use crate::files::{self, InFile};
-use crate::operator::{AUTHORITY, CONFIG, DATA, NETWORK, SAVED_NETWORK, read_group_key};
+use crate::operator::{AUTHORITY, CONFIG, DATA, NETWORK, SAVED_NETWORK};
 use crate::tls::digest_of_authority;
 use crate::{FileDisk, HostFolder, NetworkFile, NodeConfig, OperatorFolder};
 
@@ -43,7 +43,7 @@ pub struct Setup {
 pub struct Renewed {
     /// Its network file.
     pub file: NetworkFile,
-    /// The secret key of each group.
+    /// The secret key that each group is to sign with.
     pub keys: BTreeMap<Name, GroupKey>,
     /// Where each node's data is laid out.
     pub disks: BTreeMap<NodeId, Arc<dyn Disk>>,
@@ -57,7 +57,10 @@ impl Renewed {
     ) -> Result<Self> {
         let mut renewed = Self { file, keys: BTreeMap::new(), disks: BTreeMap::new() };
         for group in renewed.file.network.groups() {
-            renewed.keys.insert(group, read_group_key(&operator.group_key_file(group))?);
+            let in_use = renewed.file.network.keyring(group).expect("it is one of the file's").key_in_use();
+            renewed
+                .keys
+                .extend(operator.group_secrets(&renewed.file, group)?.find(in_use).map(|key| (group, key)));
         }
         for (id, host) in hosts {
             renewed.disks.insert(id, Arc::new(FileDisk::open(&host.laid_out_data(id))?));

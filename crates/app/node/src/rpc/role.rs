@@ -117,6 +117,7 @@ impl Hosted for Bridge {
             recovery: None,
             archive: None,
             committed: None,
+            keys: None,
         };
         let Server { port, places, .. } = &self.server;
         let held = [

@@ -62,6 +62,8 @@ pub enum Change {
     Restore,
     /// Rounds are turned on or off, or get another length.
     SetRounds,
+    /// A group announces a new key, begins to sign with it, and retires the old one.
+    ChangeKey,
 }
 
 /// One step of a change. It is tried again and again until it is done.
@@ -86,6 +88,8 @@ enum Task {
     /// Gives the group the members that the newest revision names.
     Reconcile(Name),
     Restart(NodeId),
+    /// Makes the next step of a change of this group's key, once that is due.
+    StepKey(Name),
     End(Change),
 }
 
@@ -145,6 +149,7 @@ impl Operator {
         let now_ms = world.now_ms;
         self.returns_ms.extract_if(.., |_, at_ms| *at_ms <= now_ms).for_each(|(id, _)| world.bring_back(id));
         self.tend_uninformed(world);
+        world.ids().into_iter().for_each(|id| world.hand_out_secrets(id));
         faults.ruined_sets.iter().for_each(|&set| vouch_where_asked(world, set));
         if self.tasks.iter().any(|task| matches!(task, Task::Begin(Change::Override) | Task::Override)) {
             self.archived.look(world);
@@ -163,6 +168,9 @@ impl Operator {
             Task::Restore => self.restore(world),
             Task::Reconcile(group) => reconcile(world, group),
             Task::Restart(id) => restart(world, id),
+            Task::StepKey(group) => {
+                self.spread(world) && world.next_key_step(group).map(|step| world.revise(step)).is_some()
+            }
             Task::End(change) => {
                 world.changing.clear();
                 world.ledgers_added_ms.values_mut().for_each(|added_ms| *added_ms = now_ms.min(*added_ms));
@@ -282,6 +290,9 @@ impl Operator {
                     return false;
                 }
                 tasks.push(Task::Fill(self.replace_archive(world, old)));
+            }
+            Change::ChangeKey => {
+                tasks = [(); 3].map(|()| Task::StepKey(group)).into_iter().chain(tasks).collect()
             }
             Change::Restore => tasks.insert(0, Task::Restore),
         }

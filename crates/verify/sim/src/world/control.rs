@@ -74,6 +74,7 @@ impl World {
             conditions: Conditions::default(),
             undisturbed_since_ms: None,
             file: self.file_for(id),
+            later_secrets: super::keys::later_secrets(&self.network, id.group),
             certified_revision: self.network.revision,
             is_informed: true,
             predecessor,
@@ -150,7 +151,8 @@ impl World {
         let rulebook = self.other_rules.get(&node.id).unwrap_or(&self.rulebook).clone();
         let started =
             self.host(place, booted_ms).take(|host| Role::start(host, (&plan, rulebook), identity, disk));
-        let started = started.map(|role| {
+        let started = started.map(|mut role| {
+            role.hold_keys(&self.nodes[place].later_secrets);
             let (jobs, lanes_free_ms, deferred) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
             self.nodes[place].running = Some(Running {
                 role,

@@ -4,6 +4,7 @@ mod archives;
 mod backups;
 mod control;
 pub(crate) mod history;
+mod keys;
 mod node;
 mod restore;
 mod role;

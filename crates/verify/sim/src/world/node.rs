@@ -48,6 +48,8 @@ pub(crate) struct Node {
     pub(crate) undisturbed_since_ms: Option<u64>,
     /// Its own copy of the network file.
     pub(crate) file: Configuration,
+    /// Those in its key file, after its group's first.
+    pub(super) later_secrets: Vec<sb_protocol::GroupKey>,
     /// The revision for which its certificate was issued.
     pub(super) certified_revision: u64,
     /// Whether the operator's revisions reach it.

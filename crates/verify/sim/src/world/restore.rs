@@ -12,7 +12,7 @@ use sb_protocol::NodeId;
 use sb_store::fetch;
 
 use super::{EPOCH_MS, World};
-use crate::{Story, plan::group_key};
+use crate::Story;
 
 impl Story {
     /// Switches every machine off, and starts new ones at the greatest consistent cut of `archives`, which are
@@ -48,6 +48,7 @@ impl World {
         self.draft(|network, archives| {
             network.ledgers.retain(|it| !cut.lost_groups.contains(&it.name));
             network.builders.retain(|it| !cut.lost_groups.contains(&it.name));
+            network.key_changes.0.retain(|group, _| !cut.lost_groups.contains(group));
             archives.0.iter_mut().for_each(|set| set.groups.retain(|it| !cut.lost_groups.contains(it)));
             let renumber = |members: &mut Vec<u16>| *members = (first..).take(members.len()).collect();
             network.ledgers.iter_mut().for_each(|it| renumber(&mut it.members));
@@ -58,7 +59,8 @@ impl World {
         let (network, archives) = (&*self.network, self.archives());
         let new = BTreeMap::from_iter(self.all_ids().into_iter().map(|id| (id, Arc::new(MemoryDisk::new()))));
         let disks = &new.iter().map(|(&id, disk)| (id, disk.clone() as Arc<dyn Disk>)).collect();
-        let keys = &network.groups().map(|group| (group, group_key(group))).collect();
+        let keys =
+            &network.groups().map(|group| (group, super::keys::secret_in_use(network, group))).collect();
         let disks = Disks {
             network,
             archives,

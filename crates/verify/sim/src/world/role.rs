@@ -76,6 +76,14 @@ impl Role {
         }
     }
 
+    pub(super) fn hold_keys(&mut self, secrets: &[sb_protocol::GroupKey]) {
+        secrets.iter().cloned().for_each(|key| match self {
+            Self::Ledger(ledger) => ledger.hold_key(key),
+            Self::Builder(builder) => builder.hold_key(key),
+            Self::Gateway(_) | Self::Archive(_) => {}
+        });
+    }
+
     pub(super) fn configure(&mut self, file: Configuration) {
         match self {
             Self::Ledger(ledger) => ledger.configure(file),

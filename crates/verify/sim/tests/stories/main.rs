@@ -5,6 +5,7 @@ mod archives;
 mod batches;
 mod chains;
 mod chance;
+mod changed_keys;
 mod clock_steps;
 mod clocks;
 mod damaged_history;

@@ -1,6 +1,6 @@
 //! A ledger is put back to before a change of its key, so its witnesses' marks are under a key that it does not know.
 //!
-//! No command changes a key yet. So these stories sign each mark again, on its way from a witness to the ledger.
+//! To choose the key, these stories sign each mark again, on its way from a witness to the ledger.
 
 use std::{cell::RefCell, rc::Rc};
 

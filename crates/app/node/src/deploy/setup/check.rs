@@ -9,10 +9,8 @@ use sb_protocol::{Genesis, GroupKey, wire};
 use super::{ESTATE, Estate, LOCAL_HOST, OPERATOR, Setup};
 use crate::files::InFile;
 use crate::opening_file::Hashing;
-use crate::operator::{
-    AUTHORITY_KEY, GENESIS, NETWORK, SAVED_NETWORK, SEALER_KEY, group_key_in, parse_group_key, sealer_of,
-};
-use crate::{HostFolder, NetworkFile, NodeConfig};
+use crate::operator::{AUTHORITY_KEY, GENESIS, NETWORK, SAVED_NETWORK, SEALER_KEY, group_key_in, sealer_of};
+use crate::{GroupSecrets, HostFolder, NetworkFile, NodeConfig};
 
 impl Setup {
     /// Refuses it if a restore could not read one of its files, or would lack a key.
@@ -43,12 +41,16 @@ impl Setup {
         let text = |path: &Path| anyhow::Ok(sb_protocol::text::decode(self.bytes(path)?).in_file(path)?);
         for group in file.network.groups() {
             let path = group_key_in(operator, group);
-            let key = parse_group_key(&text(&path)?).in_file(&path)?;
-            ensure!(file.network.group_id(group) == Some(key.public().into()), "{}", is_another(&path));
+            let secrets = GroupSecrets::parse(&text(&path)?).in_file(&path)?;
+            ensure!(
+                file.network.keyring(group).is_some_and(|it| secrets.of(&it).is_ok()),
+                "{}",
+                is_another(&path)
+            );
         }
         let [kept, authority] = [SEALER_KEY, AUTHORITY_KEY].map(|name| operator.join(name));
         let (sealer, path) = match self.files.contains_key(&kept) {
-            true => (parse_group_key(&text(&kept)?).in_file(&kept)?, kept),
+            true => (GroupSecrets::parse(&text(&kept)?).in_file(&kept)?.first(), kept),
             false => {
                 let key = KeyPair::from_pem(&text(&authority)?).in_file(&authority)?;
                 (GroupKey::from_secret(sealer_of(&key)), authority)

@@ -1,0 +1,155 @@
+//! `superbuilder admin change-key`, for a group.
+
+use std::fs;
+
+use sb_client::api;
+use sb_protocol::{BundleId, GroupKey, KeyChange, Name, Receipt};
+use sb_testkit::{assert_refused, copy};
+
+use crate::backups::{lose_everything, restore_and_start};
+use crate::fleet::Fleet;
+use crate::indexer::Indexer;
+use crate::load::{Load, merchant};
+use crate::operators::open;
+use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
+
+fn last_change(fleet: &Fleet, group: Name) -> Option<KeyChange> {
+    fleet.file().network.key_changes.of(group).last().cloned()
+}
+
+async fn receipt(fleet: &Fleet, id: BundleId) -> Receipt {
+    fleet.client().call(api::GetReceipt { id }).await.unwrap()
+}
+
+/// Has `superbuilder verify` judge it by the operator's file, and the library by what a gateway says.
+pub(crate) async fn verifies(fleet: &Fleet, receipt: &Receipt) -> bool {
+    fs::write(fleet.path("receipt.json"), serde_json::to_vec(receipt).unwrap()).unwrap();
+    let by_file = fleet.run("verify receipt.json --network operator/network.toml").await.is_ok();
+    let served = fleet.client().call(api::GetNetwork {}).await.unwrap().network;
+    assert_eq!(receipt.verify(&served).is_ok(), by_file);
+    by_file
+}
+
+pub(crate) async fn new_receipt(fleet: &Fleet) -> Receipt {
+    receipt(fleet, fleet.pay(true).await).await
+}
+
+async fn until_indexed(fleet: &Fleet, indexer: &Indexer) {
+    let height = new_receipt(fleet).await.parts[0].block.header.height;
+    let has_come = async || {
+        let answer = indexer.holdings(merchant(PAYMENTS).1).await;
+        (answer.as_of.heights.get(&PAYMENTS) >= Some(&height)).then_some(())
+    };
+    eventually("the indexer has the newest block", has_come).await;
+}
+
+#[tokio::test]
+async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_killed_at_each_step() {
+    let mut fleet = Fleet::found(3).await;
+    let load = Load::start(fleet.client()).await;
+    let (first, indexer) = (new_receipt(&fleet).await, Indexer::start(&fleet, "operator").await);
+    let stolen = fs::read_to_string(fleet.path("operator/groups/payments-0.key")).unwrap();
+    let stolen = GroupKey::from_secret(format!("0x{stolen}").parse::<sb_protocol::Hash>().unwrap().0);
+    fleet.stop(2).await;
+
+    // It is killed before it has told any node, and then after each further step.
+    open(&fleet).await.change_group_key(PAYMENTS).unwrap();
+    assert_refused(fleet.run("status").await, "the old key of payments-0 is still good");
+    fleet.run_until("change-key payments-0", async || last_change(&fleet, PAYMENTS).unwrap().is_used).await;
+    fleet.run_until("finish", async || last_change(&fleet, PAYMENTS).unwrap().is_done()).await;
+    for group in [BUILDER, TICKETING] {
+        let said = fleet.run_admin(&format!("change-key {group}")).await.unwrap();
+        assert!(said.contains("does not answer") && last_change(&fleet, group).unwrap().is_done(), "{said}");
+    }
+    assert_eq!(fleet.file().network.key_changes.of(PAYMENTS).len(), 1);
+    load.flows().await;
+
+    // The host comes back with its old files, and no folder is copied to it.
+    fleet.boot(2, "");
+    let returned = fleet.node_on(2, PAYMENTS);
+    let says_so = async || fleet.run("status").await.err().filter(|it| it.contains("its group's new key"));
+    eventually("it says what it lacks", says_so).await;
+    fleet.all_is_well().await;
+    for group in [PAYMENTS, BUILDER] {
+        fleet.run_admin(&format!("lead {}", fleet.node_on(2, group))).await.unwrap();
+    }
+    load.flows().await;
+    fleet.run_admin(&format!("restart {}", returned.group)).await.unwrap();
+    load.check().await;
+
+    let mut last = new_receipt(&fleet).await;
+    assert!(verifies(&fleet, &first).await && verifies(&fleet, &last).await);
+    let block = &mut last.parts[0].block;
+    block.signature = stolen.sign(&block.hash);
+    assert!(!verifies(&fleet, &last).await, "the old key has signed a new block");
+    until_indexed(&fleet, &indexer).await;
+}
+
+#[tokio::test]
+async fn old_disks_are_noticed_and_an_override_and_a_restore_work_after_a_change_of_keys() {
+    let mut fleet = Fleet::found(3).await;
+    let first = new_receipt(&fleet).await;
+    fleet.run("backup safe").await.unwrap();
+    fleet.stop_all(0..3).await;
+    let replicas = fleet.file().group(PAYMENTS);
+    replicas.iter().for_each(|&id| copy(&fleet.path_of(id, ""), &fleet.path(&format!("old-{}", id.number))));
+    (0..3).for_each(|host| fleet.boot(host, ""));
+    fleet.all_is_well().await;
+    for group in [PAYMENTS, BUILDER] {
+        fleet.run_admin(&format!("change-key {group}")).await.unwrap();
+    }
+    let second = new_receipt(&fleet).await;
+
+    // The ledger's disks and key files go back to before the change.
+    fleet.stop_all(0..3).await;
+    for &id in &replicas {
+        let folder = fleet.path_of(id, "").components().as_path().to_owned();
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(fleet.path(&format!("old-{}", id.number)), folder).unwrap();
+    }
+    (0..3).for_each(|host| fleet.boot(host, ""));
+    eventually("it has stopped", async || {
+        drop(open(&fleet).await);
+        fleet.statuses().await.into_iter().find_map(|status| status.role.replica?.stoppage)
+    })
+    .await;
+    fleet.change(&format!("override {} --accept-data-loss", replicas[0])).await;
+    fleet.all_is_well().await;
+    let third = new_receipt(&fleet).await;
+
+    let said = fleet.run("backup safe").await.unwrap();
+    assert!(said.contains("Backup 2 is complete") && !said.contains("full backup"), "{said}");
+    lose_everything(&mut fleet, 0..3).await;
+    restore_and_start(&mut fleet, "safe").await;
+    for old in [first, second, third] {
+        assert!(verifies(&fleet, &old).await);
+        assert_eq!(receipt(&fleet, old.verify(&fleet.file().network).unwrap()).await, old);
+    }
+    until_indexed(&fleet, &Indexer::start(&fleet, "operator").await).await;
+}
+
+#[tokio::test]
+async fn a_change_of_keys_that_cannot_be_made_is_refused_with_its_cause() {
+    let mut fleet = Fleet::found(3).await;
+    let before = fleet.file();
+    assert_refused(fleet.run_admin("change-key payments-9").await, "there is no group payments-9");
+    assert_refused(fleet.run_admin("change-key archive-0").await, "has no key of its own");
+    fleet.stop_all(1..3).await;
+    assert_refused(fleet.run_admin("change-key payments-0").await, "has no ready majority");
+    assert_eq!(fleet.file(), before);
+
+    (1..3).for_each(|host| fleet.boot(host, ""));
+    fleet.all_is_well().await;
+    fleet.run_admin("change-key payments-0").await.unwrap();
+    let mut undone = fleet.file();
+    undone.network.revision += 1;
+    undone.network.key_changes.0.get_mut(&PAYMENTS).unwrap()[0].old_key_up_to = None;
+    sb_node::OperatorFolder::open(&fleet.path("operator")).unwrap().seal(&mut undone).unwrap();
+    let refusal = fleet.admin().publish(fleet.node_on(0, BUILDER), &undone).await.unwrap_err();
+    assert!(refusal.to_string().contains("is ever taken back"), "{refusal}");
+
+    // A backup without the new secret could not be restored.
+    let path = fleet.path("operator/groups/payments-0.key");
+    fs::write(&path, fs::read_to_string(&path).unwrap().lines().next().unwrap()).unwrap();
+    assert_refused(fleet.run("backup safe").await, "payments-0.key does not match the network file");
+}

@@ -1,0 +1,157 @@
+//! Changing a group's key, by the three steps of [`KeyChange`]. Each is one revision of the network file, so a command
+//! that is killed leaves nothing to take back. Journal: journal/keys-that-change.md.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach, format::since};
+
+use super::{Deployment, Host};
+use crate::admin::{Admin, NodeStatus};
+use crate::operator::GROUP_KEY;
+
+impl Deployment {
+    /// Announces a new key for `group`, unless a change of its key is under way. Returns its replicas, for
+    /// [`Deployment::finish`].
+    pub fn change_group_key(&mut self, group: Name) -> Result<Vec<NodeId>> {
+        ensure!(
+            self.role(group)?.is_replica(),
+            "{group} has no key of its own: only ledgers and builder groups do. `change-key authority` renews every certificate"
+        );
+        if self.file.network.key_changes.under_way().any(|(it, _)| it == group) {
+            tracing::info!("a change of the key of {group} is under way, and this command finishes that");
+            return Ok(self.staying(group));
+        }
+        self.check_keys_can_change()?;
+        ensure!(
+            !self.file.founding.contains(&group) && self.file.new_builder() != Some(group),
+            "{group} is still being added: withdraw it and add it again, or first run `superbuilder admin finish`"
+        );
+        self.check_all_have_hosts(&self.file.group(group))?;
+        let key = self.operator.draw_next_key(&self.file, group)?;
+        let network = &mut self.file.network;
+        network.key_changes.announce(group, key, network.revision + 1);
+        self.save_revision().map(|()| self.staying(group))
+    }
+
+    /// Refuses unless every group and every set of archives can learn of a new key now.
+    pub(super) fn check_keys_can_change(&self) -> Result<()> {
+        ensure!(
+            self.file.format_number() >= since::KEY_CHANGES,
+            "keys change only from format {}: first run `superbuilder admin switch-format`",
+            since::KEY_CHANGES
+        );
+        ensure!(
+            self.estate.leaving.is_empty() && self.estate.overriding.is_empty() && !self.estate.is_held_back,
+            "another change is under way: run `superbuilder admin finish` first"
+        );
+        match self.first_frail_group() {
+            Some(group) => {
+                bail!("{group} has no ready majority, and must learn of the new key: {}", self.way_on(group))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A node that was left on a replaced machine may be a thief's, and would be given the new secret.
+    pub(super) fn check_all_have_hosts(&self, nodes: &[NodeId]) -> Result<()> {
+        match nodes.iter().find(|&&id| self.host_of(id).is_none()) {
+            Some(id) => bail!(
+                "{id} is still on a machine that was replaced, and would get the new key: first revoke it"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn first_frail_group(&self) -> Option<Name> {
+        let mut groups =
+            self.file.groups().filter(|it| *it != NodeId::GATEWAYS && !self.file.founding.contains(it));
+        groups.find(|&group| !self.has_majority(group, None))
+    }
+
+    /// Gives the replicas that answer the secrets which they lack. Returns what to wait for of each.
+    pub(super) async fn hand_out_secrets(&self, admin: &Admin) -> Result<BTreeMap<NodeId, String>> {
+        let mut awaited = BTreeMap::new();
+        for status @ &NodeStatus { id, .. } in &self.answers {
+            let lacks_one =
+                self.file.network.key_changes.of(id.group).iter().any(|it| !holds(status, it.key));
+            if lacks_one && (self.host_of(id).is_some() || self.is_chosen(id)) {
+                let given = admin.hold_keys(id, self.operator.group_secrets(&self.file, id.group)?).await;
+                let but = given.err().map(|error| format!(", but {error}")).unwrap_or_default();
+                awaited.insert(id, format!("{id} to hold the new key{but}"));
+            }
+        }
+        Ok(awaited)
+    }
+
+    /// Brings the key files in the folder of `host` up to date, so that a copy of it has the new secrets too.
+    pub(super) fn add_secrets_to_folder(&self, host: &Host) -> Result<()> {
+        for id in self.nodes_on(host) {
+            let path = self.folder(host.name).node_folder(id).join(GROUP_KEY);
+            if !self.file.network.key_changes.of(id.group).is_empty() && path.exists() {
+                self.operator.group_secrets(&self.file, id.group)?.add_to(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the next step of one change, if any is due. Otherwise returns what there is to wait for, for a group with which
+    /// the command `is_concerned`. Every node that answers must have the present revision.
+    pub(super) async fn advance_key_changes(
+        &mut self,
+        admin: &Admin,
+        is_concerned: impl Fn(&Name) -> bool,
+    ) -> Result<Option<String>> {
+        let (changes, mut awaited) = (self.file.network.key_changes.clone(), None);
+        for (group, change) in changes.under_way() {
+            if let Some(lacking) = self.step_awaits(admin, group, change).await {
+                awaited = awaited.or(Some(lacking).filter(|_| is_concerned(&group)));
+                continue;
+            } else if change.is_used {
+                let reach = self.reach_of(group);
+                tracing::info!("the old key of {group} is retired");
+                self.file.network.key_changes.retire_old(group, reach);
+            } else {
+                tracing::info!("{group} is to sign with the key {}", change.key);
+                self.file.network.key_changes.use_announced(group);
+            }
+            return self.save_revision().map(|()| None);
+        }
+        Ok(awaited)
+    }
+
+    async fn step_awaits(&self, admin: &Admin, group: Name, change: &KeyChange) -> Option<String> {
+        if self.estate.overriding.contains_key(&group) {
+            return Some(format!("the override of {group} to end"));
+        } else if change.is_used {
+            let is_archived = self.has_archived(admin, group).await;
+            return (!is_archived).then(|| format!("{group} to commit and archive the use of its new key"));
+        }
+        let mut in_service = self.file.network.groups().filter(|it| !self.file.founding.contains(it));
+        if let Some(unaware) = in_service.find(|&it| !self.has_committed(it)).or(self.first_frail_group()) {
+            return Some(format!("{unaware} to learn of the new key of {group}: {}", self.way_on(unaware)));
+        }
+        let lacking = self.answers.iter().find(|it| it.id.group == group && !holds(it, change.key))?;
+        Some(format!("{} to hold the new key", lacking.id))
+    }
+
+    /// The leader of `group` has committed the use of its new key, so the old one has signed nothing beyond this.
+    fn reach_of(&self, group: Name) -> Reach {
+        let said = |is_wanted: &dyn Fn(Name) -> bool| {
+            let wanted = self.answers.iter().filter(|it| is_wanted(it.id.group));
+            Vec::from_iter(wanted.filter_map(|it| Some(&it.role.keys.as_ref()?.reach)))
+        };
+        let mut reach =
+            Reach::of(said(&|it| it == group), said(&|it| self.file.network.builder(it).is_some()));
+        // A builder group may have saved more than the replicas that answer have applied.
+        let now_s = self.answers.iter().map(|it| it.time_ms.div_ceil(1000)).max().unwrap_or(0);
+        let by_clock_s =
+            u32::try_from(now_s).unwrap_or(u32::MAX).saturating_add(self.file.network.max_lifetime_s);
+        reach.expiry_s = reach.expiry_s.max(by_clock_s);
+        reach
+    }
+}
+
+fn holds(status: &NodeStatus, key: PublicKey) -> bool {
+    status.role.keys.as_ref().is_some_and(|it| it.held.contains(&key))
+}

@@ -1,0 +1,204 @@
+//! A group changes its key, and nodes miss that, go back to before it, or lose their disks afterwards.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+use sb_client::api::{GetReceipt, WaitForOutcome};
+use sb_group::{Message, Request, SignedMark, WitnessMessage};
+use sb_protocol::{BundleId, Forgery, NodeId, Receipt, Status};
+use sb_replica::{Mark, probe::Progress};
+use sb_sim::Story;
+
+use crate::{
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, GATEWAYS, buy_seats, genesis,
+    machines::{back_up, boot, follower, has_stopped, kill, put_back},
+    witnesses::{assert_stopped_without_a_fork, pay, start},
+};
+
+fn send_purchase(story: &mut Story, seat: u32) -> BundleId {
+    let bundle = story.sign(&Story::user(1), 30, buy_seats(Story::user(1).address(), CASH, seat, 1));
+    story.send(&bundle).unwrap()
+}
+
+fn receipt_of(story: &mut Story, id: BundleId) -> Receipt {
+    let status = story.ask(0, WaitForOutcome { id, timeout_ms: Some(5_000) }).unwrap().status;
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
+    story.ask(0, GetReceipt { id }).unwrap()
+}
+
+fn buy(story: &mut Story, seat: u32) -> Receipt {
+    let id = send_purchase(story, seat);
+    receipt_of(story, id)
+}
+
+#[test]
+fn receipts_from_every_key_verify_and_a_retired_key_signs_no_new_one() {
+    let mut story = start();
+    let first_network = story.newest_network().clone();
+    let mut receipts = vec![buy(&mut story, 1)];
+    for (seat, group) in (2..).zip([CASH, BUILDER, CASH]) {
+        story.change_key(group, &[]);
+        story.wait_ms(2_000);
+        receipts.push(buy(&mut story, seat));
+    }
+    let network = story.newest_network().clone();
+    assert!(receipts.iter().all(|it| it.verify(&network).is_ok()));
+    assert_eq!(receipts[1].verify(&first_network), Err(Forgery::Part(CASH)), "the key has not changed");
+    assert_eq!(receipts[2].verify(&first_network), Err(Forgery::Commit), "the key has not changed");
+
+    let mut forged = receipts[1].clone();
+    let block = &mut forged.parts[0].block;
+    block.signature = Story::key(CASH).sign(&block.hash);
+    assert!(forged.verify(&first_network).is_ok(), "the forgery is a poor one");
+    assert_eq!(forged.verify(&network), Err(Forgery::Part(CASH)));
+}
+
+#[test]
+fn a_ledger_settles_nothing_that_its_builder_groups_retired_key_has_signed() {
+    let mut story = start();
+    story.change_key(BUILDER, &[]);
+    story.wait_ms(2_000);
+    let (name, forgeries) = (story.newest_network().name, Rc::new(RefCell::new(Vec::new())));
+    let outbox = forgeries.clone();
+    story.lose(move |_, from, to, message| {
+        let Some(mut forged) = message.cloned() else { return false };
+        let Message::Call { request, .. } = &mut forged else { return false };
+        let (Request::Settle(certificate) | Request::End { certificate, .. }) = Arc::make_mut(request) else {
+            return false;
+        };
+        let by_old_key = Story::key(BUILDER).sign(&certificate.digest(name));
+        let is_genuine = std::mem::replace(&mut certificate.signature, by_old_key) != by_old_key;
+        outbox.borrow_mut().extend(is_genuine.then_some((from, to, forged)));
+        is_genuine
+    });
+    let id = send_purchase(&mut story, 1);
+    for _ in 0..4_000 {
+        story.wait_ms(1);
+        forgeries.take().iter().for_each(|(from, to, message)| story.forge(*from, *to, message));
+    }
+    assert!(story.times_reached(sb_host::Point::BadCertificate) > 0);
+    assert_eq!(story.gauge(story.members(CASH)[0], "open_links"), Some(1));
+
+    story.heal();
+    story.wait_for("it is settled", |story| story.gauge(story.members(CASH)[0], "open_links") == Some(0));
+    assert!(receipt_of(&mut story, id).verify(story.newest_network()).is_ok());
+}
+
+#[test]
+fn a_mark_from_beyond_a_retired_keys_reach_stops_no_group() {
+    let is_stopped = |has_changed: bool| {
+        let mut story = start();
+        let mut mark = Mark { progress: Progress::default(), lead: 1, fingerprint: Default::default() };
+        (mark.progress.position.term, mark.progress.position.index) = (1 << 20, 1 << 20);
+        let forged = SignedMark::new(&Story::key(CASH), story.newest_network(), CASH, mark);
+        if has_changed {
+            story.change_key(CASH, &[]);
+        }
+        let leader = story.leader(CASH);
+        story.forge(NodeId::gateway(0), leader, &Message::WitnessMessage(WitnessMessage::Show(forged)));
+        story.wait_ms(2_000);
+        has_stopped(&story, CASH)
+    };
+    assert!(is_stopped(false) && !is_stopped(true));
+}
+
+#[test]
+fn a_replica_that_has_missed_the_change_stands_still_until_it_is_given_the_secret() {
+    for group in [CASH, BUILDER] {
+        let mut story = start();
+        let absent = follower(&mut story, group);
+        story.kill(absent);
+        buy(&mut story, 1);
+        story.change_key(group, &[absent]);
+        buy(&mut story, 2);
+
+        story.boot(absent);
+        story.wait_ms(3_000);
+        assert!(story.replica(absent).unwrap().waiting_for.unwrap().contains("new key"));
+        buy(&mut story, 3);
+
+        story.give_secrets(absent);
+        story.wait_ms(3_000);
+        story.make_leader(absent);
+        assert!(buy(&mut story, 4).verify(story.newest_network()).is_ok());
+        assert!(story.members(group).into_iter().all(|id| story.troubles(id).is_empty()));
+    }
+}
+
+/// Whole machines go back, so the ledger has neither the new key nor the revisions that name it.
+#[test]
+fn a_ledger_that_is_put_back_to_before_the_change_never_goes_on() {
+    for others in [&[][..], &[ARCHIVES], &[ARCHIVES, BUILDER, GATEWAYS]] {
+        let mut story = start();
+        buy(&mut story, 1);
+        let backups = back_up(&story, &[CASH]);
+        story.change_key(CASH, &[]);
+        buy(&mut story, 2);
+        story.wait_ms(3_000);
+        kill(&mut story, &[&[CASH], others].concat());
+        put_back(&mut story, &backups);
+        story.members(CASH).into_iter().for_each(|id| story.put_back_first_files(id));
+        boot(&mut story, &[CASH]);
+        boot(&mut story, &Vec::from_iter(others.iter().copied().filter(|&it| it != ARCHIVES)));
+        for _ in 0..1_000 {
+            story.wait_ms(10);
+            let mut replicas = story.members(CASH).into_iter().filter_map(|id| story.replica(id));
+            assert!(replicas.all(|it| it.leader.is_none()), "it goes on from old disks, beside {others:?}");
+        }
+
+        for id in story.members(CASH) {
+            story.give_secrets(id);
+            story.publish(id);
+        }
+        assert_stopped_without_a_fork(&mut story);
+    }
+}
+
+/// Only its peers have told it of the change, so its host's file has none of the keys that its disk needs.
+#[test]
+fn an_archive_remembers_a_key_that_its_own_file_lacks() {
+    let mut story = Story::start_with_close(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100), 0);
+    let (archive, survivor) = (story.archives()[0], story.members(CASH)[0]);
+    story.change_key(CASH, &[archive]);
+    kill(&mut story, &[CASH]);
+    story.boot(survivor);
+    story.wait_ms(1_000);
+    story.recover(survivor);
+    story.put_back_first_files(archive);
+    pay(&mut story);
+    story.wait_ms(3_000);
+    let fence = |story: &Story| story.archive(archive).unwrap().groups[&CASH].fence;
+    assert!(fence(&story) > 0);
+
+    kill(&mut story, &[CASH, ARCHIVES]);
+    story.boot(archive);
+    story.wait_ms(1_000);
+    assert!(fence(&story) > 0, "it has taken the fence for a forgery");
+}
+
+#[test]
+fn an_override_on_an_empty_disk_and_a_restore_replay_both_keys() {
+    let (mut story, groups) = (start(), [CASH, BUILDER]);
+    let first = buy(&mut story, 1);
+    groups.into_iter().for_each(|group| story.change_key(group, &[]));
+    let second = buy(&mut story, 2);
+    story.wait_ms(2_000);
+    for group in groups {
+        let survivor = story.members(group)[0];
+        kill(&mut story, &[group]);
+        story.wipe(survivor);
+        story.boot(survivor);
+        story.wait_ms(1_000);
+        story.recover(survivor);
+    }
+    let third = buy(&mut story, 3);
+    story.wait_ms(2_000);
+
+    let disk = story.back_up(story.archives()[0]);
+    story.restore(&[disk]).unwrap();
+    story.wait_ms(3_000);
+    let network = story.newest_network().clone();
+    for receipt in [first, second, third, buy(&mut story, 4)] {
+        let id = receipt.verify(&network).unwrap();
+        assert_eq!(receipt_of(&mut story, id), receipt);
+    }
+}
