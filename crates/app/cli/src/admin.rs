@@ -12,7 +12,10 @@ use sb_protocol::{Address, Name, NodeId, action::kind};
 
 use crate::output::{note, say};
 use crate::overriding;
-use crate::status::Operator;
+use crate::status::{Operator, RECERTIFY};
+
+/// What `change-key` calls the operator's own keys.
+const AUTHORITY: Name = Name::new("authority");
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -145,10 +148,15 @@ enum Change {
         #[arg(long, value_name = "PLACE")]
         history_mirror: Option<String>,
     },
-    /// Give a ledger or builder group a new key. Its old receipts still verify.
+    /// Give a ledger, a builder group or the authority a new key. Old receipts and backups still verify.
+    ///
+    /// A new authority also renews the key that seals the network file, and the certificates of the operator and of every node.
     ChangeKey {
-        /// The ledger or builder group.
+        /// The ledger or builder group, or `authority`.
         whose: Name,
+        /// For `authority`, hosts that are down. They come back only with a new copy of their folders.
+        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+        without: Vec<Name>,
     },
     /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
     Finish,
@@ -253,7 +261,9 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
         _ => Vec::new(),
     };
-    let is_for_all = matches!(change, Change::Finish);
+    let changes_authority = matches!(change, Change::ChangeKey { whose, .. } if whose == AUTHORITY);
+    let is_for_all = changes_authority || matches!(change, Change::Finish);
+    let cuts_off = changes_authority || is_for_all && deployment.file().charters.under_way().is_some();
     let adds_archives = matches!(change, Change::AddArchives { .. });
     let sites = deployment.sites();
     if let Change::AddLedger { name, kind, issuer, ref genesis, .. } = change {
@@ -308,7 +318,16 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::SwitchFormat { without, history_mirror } => {
             deployment.switch_format(&without, history_mirror).map(|()| Vec::new())?
         }
-        Change::ChangeKey { whose } => deployment.change_group_key(whose)?,
+        Change::ChangeKey { whose, without } if whose == AUTHORITY => {
+            deployment.change_authority(&without).map(|()| Vec::new())?
+        }
+        Change::ChangeKey { whose, without } => {
+            ensure!(
+                without.is_empty(),
+                "--without is only for `authority`: a group's key changes without a minority of its nodes"
+            );
+            deployment.change_group_key(whose)?
+        }
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());
@@ -324,7 +343,8 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Deployment::suspend_announcement(operator.clone()).await?;
     }
     for id in finished? {
-        note!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
+        let first = if cuts_off { format!(", and is cut off: {RECERTIFY}") } else { String::new() };
+        note!("{id} does not answer{first}. When it is up, run `superbuilder admin finish`.");
     }
     let listed = NetworkFile::load(&operator.network_file())?.nodes;
     if let Some(id) = left.into_iter().find(|id| listed.contains_key(id)) {

@@ -1,6 +1,7 @@
 //! `superbuilder status`
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -17,6 +18,10 @@ use crate::output::{note, say};
 use crate::up::DEFAULT_DIRECTORY;
 
 /// Names a network, and gives the right to administer it.
+/// What mends a node whose certificate is from a retired authority.
+pub(crate) const RECERTIFY: &str =
+    "copy its host's folder from `hosts` to that host again, and restart the host";
+
 #[derive(clap::Args)]
 pub(crate) struct Operator {
     /// The operator's folder. The default is that of `superbuilder up`.
@@ -180,13 +185,21 @@ fn unfinished(file: &NetworkFile) -> Option<String> {
 }
 
 fn unretired_keys(file: &NetworkFile) -> impl Iterator<Item = String> {
-    file.network.key_changes.under_way().map(|(whose, _)| {
+    let groups = file.network.key_changes.under_way().map(|(group, _)| group.to_string());
+    groups.chain(file.charters.under_way().map(|_| "the authority".into())).map(|whose| {
         format!("the old key of {whose} is still good: run `superbuilder admin finish`, unless the command still runs")
     })
 }
 
 fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Option<String> {
     match status {
+        Err(AdminError::Unreachable(_, error))
+            if error.kind() == ErrorKind::InvalidData && !file.charters.is_empty() =>
+        {
+            Some(format!(
+                "does not answer: {error}. If it has missed the change of the authority, {RECERTIFY}"
+            ))
+        }
         Err(AdminError::Unreachable(_, error)) => Some(format!("does not answer: {error}")),
         Err(AdminError::Refused(_, why)) => Some(format!("does not answer: {why}")),
         Ok(NodeStatus { role, revision, .. }) => match &role.health {

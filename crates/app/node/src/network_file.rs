@@ -8,8 +8,8 @@ use sb_archive::restore::Known;
 use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_ledger::engine::Authority;
 use sb_protocol::{
-    ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, HistorySettings, LedgerInfo,
-    Name, Network, NodeId, PublicKey,
+    ArchiveSets, BuilderInfo, Charters, Genesis, GroupKey, GroupSignature, Hash, Hasher, HistorySettings,
+    LedgerInfo, Name, Network, NodeId, PublicKey,
     action::kind,
     format::{Format, MissingFormat, since},
     wire,
@@ -68,6 +68,9 @@ pub struct NetworkFile {
     /// Where old history goes. Without it, all stays on the nodes' disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<HistorySettings>,
+    /// The changes of the operator's own keys.
+    #[serde(default, skip_serializing_if = "Charters::is_empty")]
+    pub charters: Charters,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -116,7 +119,7 @@ impl Revision {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seal {
-    /// The same in every revision. A node believes the one in the file that it was started with.
+    /// A node believes the one in the file that it was started with. Only a charter leads to another.
     pub key: PublicKey,
     /// Covers the revision's number and digest.
     pub signature: GroupSignature,
@@ -167,6 +170,7 @@ impl NetworkFile {
             balances: BTreeMap::new(),
             authorities: BTreeMap::new(),
             history: None,
+            charters: Charters::default(),
             network,
             nodes: BTreeMap::new(),
         }
@@ -270,9 +274,9 @@ impl NetworkFile {
         file
     }
 
-    /// Signs it as it is now, unless it has been sealed with another key before.
+    /// Signs it as it is now, unless another key is to seal it.
     pub(crate) fn seal_with(&mut self, key: &GroupKey) -> Result<(), &'static str> {
-        if self.sealing_key().is_some_and(|earlier| earlier != key.public()) {
+        if self.charters.sealer().or(self.sealing_key()).is_some_and(|earlier| earlier != key.public()) {
             return Err("this is not the key that has sealed the network file so far");
         }
         self.seal = Some(Seal { key: key.public(), signature: key.sign(&self.revision().sealed_digest()) });
@@ -288,28 +292,45 @@ impl NetworkFile {
     pub(crate) fn check_seal(&self) -> Result<(), &'static str> {
         let problem = "`seal` does not fit: on a host, only the addresses and ports may be edited. Copy the \
             file from the operator's `hosts` folder again";
-        self.has_sealed(self.revision()).then_some(()).ok_or(problem)
+        let is_chartered = self.charters.is_chain(self.network.name)
+            && self.charters.sealer().is_none_or(|key| self.sealing_key() == Some(key));
+        (is_chartered && self.has_sealed(self.revision())).then_some(()).ok_or(problem)
     }
 
     /// Accepts what [`Self::configuration_for`] gives for `group` from a file of this network's operator.
     pub(crate) fn seal_check_for(&self, group: Name) -> SealCheck {
-        let key = self.sealing_key().expect("a node's file has a seal");
+        let first = self.first_sealer().expect("a node's file has a seal");
         SealCheck(Arc::new(move |logged| {
             let Ok(file) = serde_json::from_slice::<Self>(&logged.file) else { return false };
-            file.revision().is_sealed_by(key) && file.configuration_for(group) == *logged
+            file.is_sealed_under(first) && file.configuration_for(group) == *logged
         }))
     }
 
     /// What a backup or a restore is to check the groups' logs against.
     pub fn known(&self) -> Known<'_> {
-        let key = self.sealing_key();
+        let (first, revision, charters) = (self.first_sealer(), self.network.revision, self.charters.clone());
         let seal_check = SealCheck(Arc::new(move |logged| {
             let file = serde_json::from_slice::<Self>(&logged.file).ok();
-            file.zip(key).is_some_and(|(file, key)| {
-                file.network.revision == logged.network.revision && file.revision().is_sealed_by(key)
+            file.zip(first).is_some_and(|(file, first)| {
+                let is_in_line = if file.network.revision > revision {
+                    file.charters.extends(&charters)
+                } else {
+                    charters.extends(&file.charters)
+                };
+                file.network.revision == logged.network.revision && is_in_line && file.is_sealed_under(first)
             })
         }));
         Known { network: &self.network, founding: &self.founding, seal_check }
+    }
+
+    /// Whether its seal fits, and is by the key `first` or by one that charters lead to from that.
+    fn is_sealed_under(&self, first: PublicKey) -> bool {
+        self.first_sealer() == Some(first) && self.check_seal().is_ok()
+    }
+
+    /// The key that has sealed the network's first file. It tells this network from any other, for good.
+    pub(crate) fn first_sealer(&self) -> Option<PublicKey> {
+        self.charters.first_sealer().or(self.sealing_key())
     }
 
     pub(crate) fn sealing_key(&self) -> Option<PublicKey> {
@@ -433,11 +454,10 @@ impl NetworkFile {
         if let Some(history) = &self.history {
             meaning.extend(wire::encode(&("history", history)));
         }
-        if !self.network.key_changes.is_empty() {
-            meaning.extend(wire::encode(&(
-                "keys",
-                serde_json::to_vec(&self.network.key_changes).expect("its keys are strings"),
-            )));
+        if self.has_changed_keys() {
+            // In binary, a field that is left out would leave no trace.
+            let keys = ("keys", &self.network.key_changes, &self.charters);
+            meaning.extend(serde_json::to_vec(&keys).expect("its keys are strings"));
         }
         if self.restored {
             meaning.extend(wire::encode(&"restored"));
@@ -532,10 +552,14 @@ impl NetworkFile {
         Ok(())
     }
 
+    fn has_changed_keys(&self) -> bool {
+        !(self.network.key_changes.is_empty() && self.charters.is_empty())
+    }
+
     fn check_key_changes(&self) -> Result<(), String> {
         let changes = &self.network.key_changes;
-        if !changes.is_empty() && self.format_number() < since::KEY_CHANGES {
-            Err("`network.keyChanges` needs a later format".into())
+        if self.has_changed_keys() && self.format_number() < since::KEY_CHANGES {
+            Err("`network.keyChanges` and `charters` need a later format".into())
         } else if let Some(group) = changes.0.keys().find(|&&group| self.network.members(group).is_none()) {
             Err(format!("`network.keyChanges`: there is no ledger or builder group {group}"))
         } else if let Some(group) = changes.first_out_of_order() {
@@ -600,8 +624,17 @@ impl NetworkFile {
         let (ledgers, builders) = (self.founded_ledgers().len(), self.confirmed_builders().len());
         if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
             Err("`genesis`, `network.name` and `network.slotMs` never change".into())
-        } else if self.sealing_key() != next.sealing_key() {
-            Err("`seal.key` never changes".into())
+        } else if self.first_sealer() != next.first_sealer() {
+            Err("`seal.key` never changes without a charter".into())
+        } else if !next.charters.extends(&self.charters)
+            || self
+                .charters
+                .0
+                .iter()
+                .zip(&next.charters.0)
+                .any(|(one, other)| one.authority != other.authority)
+        {
+            Err("`charters`: it lacks a change of the operator's keys, so a key that was retired may have sealed it".into())
         } else if new.revision <= old.revision && next != self {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if next.format_number() < self.format_number() {
@@ -705,5 +738,56 @@ mod tests {
             assert!(!passes(&forged), "{forged:?}");
         }
         assert!(thief.seal(&mut own).is_err(), "the folder of another network has sealed it");
+    }
+
+    #[test]
+    fn a_retired_sealing_key_passes_for_the_past_and_seals_nothing_that_follows() {
+        let directory = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::create(directory.path(), Shape::default().name).unwrap();
+        let mut first = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
+        let (group, old_key) = (first.network.ledgers[0].name, operator.sealer(&first).unwrap());
+        operator.seal(&mut first).unwrap();
+        let changed = || {
+            let mut file = first.clone();
+            operator.announce_charter(&mut file).unwrap();
+            file.charters.0[0].step = sb_protocol::CharterStep::Used;
+            file.network.revision += 2;
+            operator.seal(&mut file).map(|()| file).unwrap()
+        };
+        let (thiefs_own, used) = (changed(), changed());
+        let by_old_key = |change: fn(&mut Charters)| {
+            let mut file = used.clone();
+            change(&mut file.charters);
+            file.network.revision += 9;
+            file.seal = Some(Seal {
+                key: old_key.public(),
+                signature: old_key.sign(&file.revision().sealed_digest()),
+            });
+            file
+        };
+        let is_taken = |file: &NetworkFile, after: &NetworkFile| {
+            let (next, last) = (file.configuration_for(group), after.configuration_for(group));
+            let verdicts =
+                [&first, &used].map(|own| own.seal_check_for(group).0(&next) && next.has_charters_of(&last));
+            assert_eq!(verdicts[0], verdicts[1], "replicas with different files must agree");
+            verdicts[0]
+        };
+
+        assert!(is_taken(&first, &first) && is_taken(&used, &first));
+        for forged in [
+            by_old_key(|_| {}),
+            by_old_key(|charters| charters.0.clear()),
+            by_old_key(|charters| charters.0[0].step = sb_protocol::CharterStep::Announced),
+            thiefs_own,
+        ] {
+            assert!(
+                !is_taken(&forged, &used) && !used.known().seal_check.0(&forged.configuration_for(group)),
+                "{forged:?}"
+            );
+        }
+        let (mut unsigned, stranger) = (used.clone(), GroupKey::from_secret([9; 32]));
+        unsigned.charters.0[0].sealer = stranger.public();
+        unsigned.seal_with(&stranger).unwrap();
+        assert!(!is_taken(&unsigned, &first));
     }
 }

@@ -9,14 +9,14 @@
 //!   identity.pem                    founded
 //!   evm/LEDGER.HASH.json            evm/LEDGER.HASH.json
 //!   groups/payments-0.key           nodes/payments-0.2/
-//!                                     node.toml  identity.pem  group.key  node.log  data/
+//!   charters/REVISION.{key,pem}       node.toml  identity.pem  group.key  node.log  data/
 //! ```
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair};
-use sb_protocol::{Genesis, GroupKey, Hasher, Name, NodeId, PublicKey, format::Format, wire};
+use sb_protocol::{Charter, Genesis, GroupKey, Hasher, Name, NodeId, PublicKey, format::Format, wire};
 
 use crate::admin::{Admin, NodeStatus};
 use crate::files::{self, InFile, SetupError};
@@ -32,7 +32,9 @@ pub(crate) const AUTHORITY: &str = "authority.pem";
 pub(crate) const AUTHORITY_KEY: &str = "authority.key";
 /// Only a restored network has it: the key that seals network files, which its first authority gave it.
 pub(crate) const SEALER_KEY: &str = "sealer.key";
-const IDENTITY: &str = "identity.pem";
+/// For each charter, the new authority's key and the operator's certificate from it.
+pub(crate) const CHARTERS: &str = "charters";
+pub(crate) const IDENTITY: &str = "identity.pem";
 pub(crate) const GROUP_KEY: &str = "group.key";
 pub(crate) const CONFIG: &str = "node.toml";
 pub(crate) const GENESIS: &str = "genesis.bin";
@@ -67,12 +69,45 @@ impl OperatorFolder {
     }
 
     fn make_authority(&self) -> Result<(), SetupError> {
-        let path = &self.path;
-        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(path)?;
-        let certificate = self.authority().self_signed(&key).in_file(path)?;
-        files::write_secret(&path.join(AUTHORITY_KEY), &key.serialize_pem())?;
-        files::write_public(&path.join(AUTHORITY), certificate.pem().as_bytes())?;
-        self.certify(Identity::Operator, 0, &path.join(IDENTITY))
+        let (_, certificate) =
+            self.draw_authority(&self.path.join(AUTHORITY_KEY), &self.path.join(IDENTITY))?;
+        files::write_public(&self.path.join(AUTHORITY), certificate.as_bytes())
+    }
+
+    /// Writes the key of a new authority, and the operator's certificate from it. Returns that key and its own certificate.
+    fn draw_authority(&self, key_file: &Path, identity: &Path) -> Result<(KeyPair, String), SetupError> {
+        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(key_file)?;
+        let certificate = self.authority().self_signed(&key).in_file(key_file)?;
+        files::write_secret(key_file, &key.serialize_pem())?;
+        files::write_secret(identity, &self.issue(key_file, Identity::Operator, 0)?)?;
+        Ok((key, certificate.pem()))
+    }
+
+    /// Draws the keys of a new charter, and announces it in `file`, which is then to be saved as the next revision.
+    /// The file alone says which keys are in use, so all of them change in one step.
+    pub(crate) fn announce_charter(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
+        let (revision, old) = (file.network.revision + 1, self.sealer(file)?);
+        let key_file = charter_key_in(&self.path, revision);
+        let (key, certificate) = self.draw_authority(&key_file, &key_file.with_extension("pem"))?;
+        let sealer = GroupKey::from_secret(sealer_of(&key)).public();
+        file.charters.announce(self.network, revision, &old, sealer, certificate);
+        Ok(())
+    }
+
+    /// The files of the authority that issues certificates by `file`: its key, and the operator's certificate from it.
+    fn issuer_files(&self, file: &NetworkFile) -> [PathBuf; 2] {
+        match file.charters.in_use().filter(|it| it.authority.is_some()) {
+            Some(charter) => {
+                ["key", "pem"].map(|it| charter_key_in(&self.path, charter.revision).with_extension(it))
+            }
+            None => [AUTHORITY_KEY, IDENTITY].map(|name| self.path.join(name)),
+        }
+    }
+
+    /// A new certificate for the node `id` of `file`, and its key, in PEM.
+    pub(crate) fn certify(&self, file: &NetworkFile, id: NodeId) -> Result<String, SetupError> {
+        let [key_file, _] = self.issuer_files(file);
+        self.issue(&key_file, Identity::Node(id), file.network.revision)
     }
 
     /// Notes in each host's folder beside it that the network has begun, so that no copy of one founds it again.
@@ -128,19 +163,24 @@ impl OperatorFolder {
 
     /// A way to the nodes' admin ports.
     pub fn admin(&self) -> Result<Admin, SetupError> {
-        let credentials =
-            Credentials::load(self.network, &self.path.join(AUTHORITY), &self.path.join(IDENTITY))?;
-        Ok(Admin::new(credentials, NetworkFile::load(&self.network_file())?.nodes))
+        let file = NetworkFile::load(&self.network_file())?;
+        let [_, identity] = self.issuer_files(&file);
+        Ok(Admin::new(Credentials::load_by(&file, &self.path.join(AUTHORITY), &identity)?, file.nodes))
     }
 
     /// Signs `file`, with a key that follows from the authority's. Every copy of this folder has it, and no host does.
     pub fn seal(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
-        file.seal_with(&self.sealer()?).in_file(&self.path.join(AUTHORITY_KEY))
+        let (sealer, [key_file, _]) = (self.sealer(file)?, self.issuer_files(file));
+        // Nodes believe a switch of format only from the key that seals now.
+        if file.charters.in_use().is_some() {
+            file.format = file.format.map(|it| FormatSwitch::sign(it.number, &sealer));
+        }
+        file.seal_with(&sealer).in_file(&key_file)
     }
 
     /// Names this program's newest format in `file`, which is then to be sealed as a new revision.
     pub fn switch_to_newest_format(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
-        file.format = Some(FormatSwitch::sign(Format::newest().number, &self.sealer()?));
+        file.format = Some(FormatSwitch::sign(Format::newest().number, &self.sealer(file)?));
         // A file from before format 10 could not say this.
         file.restored |= self.is_restored();
         Ok(())
@@ -149,10 +189,17 @@ impl OperatorFolder {
     /// Makes `file` that of a restored network. It keeps its format if it can, so that the last release can still run it.
     pub(crate) fn note_restore(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
         file.restored = true;
+        file.charters.note_restore();
         file.check_runnable().or_else(|_| self.switch_to_newest_format(file))
     }
 
-    pub(crate) fn sealer(&self) -> Result<GroupKey, SetupError> {
+    /// The key that is to seal `file`.
+    pub(crate) fn sealer(&self, file: &NetworkFile) -> Result<GroupKey, SetupError> {
+        if let Some(Charter { revision, .. }) = file.charters.in_use() {
+            return Ok(GroupKey::from_secret(sealer_of(&read_authority_key(&charter_key_in(
+                &self.path, *revision,
+            ))?)));
+        }
         let kept = self.path.join(SEALER_KEY);
         if kept.exists() {
             Ok(GroupSecrets::read(&kept)?.first())
@@ -162,7 +209,7 @@ impl OperatorFolder {
     }
 
     fn first_sealer(&self) -> Result<[u8; 32], SetupError> {
-        Ok(sealer_of(&self.authority_key()?))
+        Ok(sealer_of(&read_authority_key(&self.path.join(AUTHORITY_KEY))?))
     }
 
     /// The public key of `group`, whose secret is drawn if it has none yet.
@@ -206,7 +253,7 @@ impl OperatorFolder {
             let authority = self.path.join(AUTHORITY);
             files::write_public(&host.path.join(AUTHORITY), &fs::read(&authority).in_file(&authority)?)?;
         }
-        self.certify(Identity::Node(id), file.network.revision, &folder.join(IDENTITY))?;
+        files::write_secret(&folder.join(IDENTITY), &self.certify(file, id)?)?;
         let is_replica = file.is_replica(id);
         if is_replica {
             self.group_secrets(file, id.group)?.write(&folder.join(GROUP_KEY))?;
@@ -246,13 +293,9 @@ impl OperatorFolder {
         authority
     }
 
-    fn authority_key(&self) -> Result<KeyPair, SetupError> {
-        let path = self.path.join(AUTHORITY_KEY);
-        KeyPair::from_pem(&files::read_secret(&path)?).in_file(&path)
-    }
-
-    fn certify(&self, holder: Identity, revision: u64, file: &Path) -> Result<(), SetupError> {
-        let issuer = Issuer::new(self.authority(), self.authority_key()?);
+    /// A certificate and its key, from the authority whose key is in `file`.
+    fn issue(&self, file: &Path, holder: Identity, revision: u64) -> Result<String, SetupError> {
+        let issuer = Issuer::new(self.authority(), read_authority_key(file)?);
         let name = holder.certified_name(self.network).in_file(file)?.to_str().into_owned();
         let mut claims = subject(format!("{holder} of {}", self.network));
         for name in [name, format!("{revision}{REVISION_SUFFIX}")] {
@@ -260,7 +303,7 @@ impl OperatorFolder {
         }
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(file)?;
         let certificate = claims.signed_by(&key, &issuer).in_file(file)?;
-        files::write_secret(file, &(certificate.pem() + &key.serialize_pem()))
+        Ok(certificate.pem() + &key.serialize_pem())
     }
 }
 
@@ -273,11 +316,19 @@ fn subject(common_name: String) -> CertificateParams {
     claims
 }
 
+fn read_authority_key(path: &Path) -> Result<KeyPair, SetupError> {
+    KeyPair::from_pem(&files::read_secret(path)?).in_file(path)
+}
+
+pub(crate) fn charter_key_in(operator: &Path, revision: u64) -> PathBuf {
+    operator.join(CHARTERS).join(format!("{revision}.key"))
+}
+
 pub(crate) fn group_key_in(operator: &Path, group: Name) -> PathBuf {
     operator.join("groups").join(format!("{group}.key"))
 }
 
-/// The secret that seals the files of a network whose first authority has this `key`.
+/// The secret that seals network files, for the authority that has this `key`.
 pub(crate) fn sealer_of(key: &KeyPair) -> [u8; 32] {
     Hasher::new("sealer").bytes(key.serialized_der()).finish().0
 }

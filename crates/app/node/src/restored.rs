@@ -26,11 +26,11 @@ const TAKEN: &str = "restored.taken";
 const FILLING: &str = "filling";
 const OWNER: &str = "owner";
 
-/// One node, under one of the authorities that its network has had.
+/// One node, under the first authority that its network has had since any restore.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Owner {
     pub(crate) id: NodeId,
-    /// The key that seals its network's files, which no restore changes.
+    /// The first key that has sealed its network's files, which no restore changes.
     pub(crate) network: Option<PublicKey>,
     pub(crate) authority: Hash,
 }

@@ -354,7 +354,10 @@ impl Archive {
                 self.other_sets.hear(host.uptime_ms(), from, logs)
             }
             PeerMessage::Configuration(file) => {
-                if file.network.revision > self.revision() && (self.seal_check.0)(&file) {
+                if file.network.revision > self.revision()
+                    && (self.seal_check.0)(&file)
+                    && file.has_charters_of(&self.shared.file)
+                {
                     self.configure(file);
                 }
             }

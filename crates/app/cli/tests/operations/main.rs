@@ -6,6 +6,7 @@ mod archives;
 mod backups;
 mod balances;
 mod changes;
+mod charters;
 mod dead_archives;
 mod drivers;
 mod evm;

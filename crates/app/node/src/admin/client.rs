@@ -115,6 +115,11 @@ impl Admin {
         self.call(node, &Request::HoldKeys(secrets)).await
     }
 
+    /// Gives a node a new certificate and its key, in PEM.
+    pub(crate) async fn certify(&self, node: NodeId, identity: String) -> Result<(), AdminError> {
+        self.call(node, &Request::Certify(identity)).await
+    }
+
     /// Has a replica begin `operation`. Its status shows when that is done.
     pub async fn operate(&self, node: NodeId, operation: Operation) -> Result<(), AdminError> {
         self.call(node, &Request::Operate(operation)).await

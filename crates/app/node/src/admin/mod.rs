@@ -39,6 +39,8 @@ pub enum Request {
     Propose(NetworkFile),
     /// Adds these to a replica's key file, and has it hold them.
     HoldKeys(GroupSecrets),
+    /// Replaces the node's certificate and its key with these, in PEM, if the authority in use has issued them.
+    Certify(String),
     /// Begins an operation on its group.
     Operate(Operation),
     /// Tells an archive that this group is still being added: see [`sb_archive::Operation::Welcome`].
@@ -147,6 +149,9 @@ pub struct NodeStatus {
     pub vector_signatures: bool,
     /// The kinds of ledger that its program has rules for.
     pub kinds: Vec<Name>,
+    /// Names the authority that has issued its certificate.
+    #[serde(default)]
+    pub issuer: Option<sb_protocol::Hash>,
     /// How its role is doing.
     pub role: RoleStatus,
     /// The peers that it has been failing to reach for some seconds, each with the cause.

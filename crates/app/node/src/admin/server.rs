@@ -14,10 +14,11 @@ use tokio_rustls::server::TlsStream;
 
 use super::reservation::Reservation;
 use super::{Request, read_line, write_line};
+use crate::files;
 use crate::host::Snare;
 use crate::listener::{self, within};
 use crate::rpc::PublicCertificate;
-use crate::tls::{Purpose, refusal};
+use crate::tls::{Purpose, has_issued, refusal};
 use crate::{
     Credentials, GroupSecrets, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike,
 };
@@ -53,7 +54,8 @@ impl<P: Hosted> AdminServer<P> {
     }
 
     async fn serve_one(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        let (mut stream, request) = within(REQUEST_PATIENCE, self.hear(socket)).await?;
+        let (mut stream, request) =
+            within(REQUEST_PATIENCE, self.credentials.while_trusting(self.hear(socket))).await?;
         let outcome = match request {
             Request::Status => {
                 let status = self.remote.with_core(|core| core.status()).await;
@@ -71,12 +73,13 @@ impl<P: Hosted> AdminServer<P> {
             Request::Export => {
                 stream.get_ref().get_ref().0.set_nodelay(true)?;
                 write_line(&mut stream, &Ok::<_, String>(())).await?;
-                return super::export::serve(stream, &self.remote).await;
+                return self.credentials.while_trusting(super::export::serve(stream, &self.remote)).await;
             }
             Request::Reload => self.reload(None).await.and(self.renew_certificate().await),
             Request::Publish(file) => self.reload(Some(file)).await,
             Request::Propose(file) => self.remote.with_core(move |core| core.propose(&file)).await,
             Request::HoldKeys(secrets) => self.hold_keys(secrets).await,
+            Request::Certify(identity) => self.certify(identity).await,
             Request::Operate(operation) => {
                 if operation != super::Operation::RenewOverride {
                     tracing::info!(?operation, "the operator asks");
@@ -126,11 +129,53 @@ impl<P: Hosted> AdminServer<P> {
             if let Some(file) = published {
                 file.supersede(&config.network)?;
             }
-            Ok::<_, SetupError>((NetworkFile::load(&config.network)?, config.policy))
+            let file = NetworkFile::load(&config.network)?;
+            let credentials = (!file.charters.is_empty())
+                .then(|| Credentials::load_by(&file, &config.authority, &config.identity))
+                .transpose()?;
+            Ok::<_, SetupError>((file, config.policy, credentials))
         });
-        let (file, policy) =
+        let (file, policy, credentials) =
             read.await.expect("a panic stops the process").map_err(|error| error.to_string())?;
-        self.remote.with_core(|core| core.reload(file, policy)).await
+        if let Some(other) =
+            credentials.as_ref().map(Credentials::identity).filter(|&it| it != self.credentials.identity())
+        {
+            return Err(format!("its `identity` has become the certificate of {other}"));
+        }
+        self.remote
+            .with_core(move |core| {
+                core.reload(file, policy)?;
+                credentials.iter().for_each(|new| core.host.transport.renew_credentials(new));
+                Ok(())
+            })
+            .await
+    }
+
+    /// The certificate is saved before it is used, so that a restart never takes the node back.
+    async fn certify(&self, identity: String) -> Result<(), String> {
+        let config_file = self.config_file.lock().await;
+        let (path, file) = (config_file.clone(), self.remote.with_core(|core| core.file.clone()).await);
+        let own = self.credentials.identity();
+        let save = tokio::task::spawn_blocking(move || {
+            let config = NodeConfig::load(&path)?;
+            let new = Credentials::parse(
+                file.network.name,
+                &file.charters,
+                &config.authority,
+                (&config.identity, &identity),
+            )?;
+            let issuer = file.charters.in_use().and_then(|it| it.authority.as_deref());
+            if new.identity() != own || !issuer.is_some_and(|it| has_issued(it, &identity)) {
+                return Err(SetupError::new(
+                    &config.identity,
+                    format!("the new one is not from a new authority, or not for {own}"),
+                ));
+            }
+            files::write_secret(&config.identity, &identity).map(|()| new)
+        });
+        let new = save.await.expect("a panic stops the process").map_err(|error| error.to_string())?;
+        self.remote.with_core(move |core| core.host.transport.renew_credentials(&new)).await;
+        Ok(())
     }
 
     /// They are saved before they are held, since a replica that has signed with one needs it at every start.

@@ -122,7 +122,11 @@ impl Deployment {
             return Ok(Some(awaited));
         }
         self.note_commits()?;
-        let key_awaits = self.advance_key_changes(&admin, is_concerned).await?;
+        let charter_awaits = self.advance_charter(&admin).await?.filter(|_| only.is_none());
+        let key_awaits = match self.file.network.revision == revision {
+            true => charter_awaits.or(self.advance_key_changes(&admin, is_concerned).await?),
+            false => None,
+        };
         if self.file.network.revision != revision {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }

@@ -96,6 +96,7 @@ impl Deployment {
             let due = self.nodes_on(host).into_iter().filter(|&id| self.is_due(id));
             self.write_folder(host, &self.folder(host.name), due)?;
             self.add_secrets_to_folder(host)?;
+            self.renew_certificates_in_folder(host)?;
         }
         let mut written = self.file.members();
         written.retain(|id| !self.estate.provisioned.contains(id));

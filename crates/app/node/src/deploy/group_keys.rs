@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach, format::since};
 
 use super::{Deployment, Host};
@@ -14,8 +14,9 @@ impl Deployment {
     /// Announces a new key for `group`, unless a change of its key is under way. Returns its replicas, for
     /// [`Deployment::finish`].
     pub fn change_group_key(&mut self, group: Name) -> Result<Vec<NodeId>> {
+        let role = self.role(group).context("name a ledger, a builder group, or `authority`")?;
         ensure!(
-            self.role(group)?.is_replica(),
+            role.is_replica(),
             "{group} has no key of its own: only ledgers and builder groups do. `change-key authority` renews every certificate"
         );
         if self.file.network.key_changes.under_way().any(|(it, _)| it == group) {
@@ -23,6 +24,10 @@ impl Deployment {
             return Ok(self.staying(group));
         }
         self.check_keys_can_change()?;
+        ensure!(
+            self.file.charters.under_way().is_none(),
+            "the old authority's thief could still pose as a replica, and be given the key: first run `superbuilder admin finish`"
+        );
         ensure!(
             !self.file.founding.contains(&group) && self.file.new_builder() != Some(group),
             "{group} is still being added: withdraw it and add it again, or first run `superbuilder admin finish`"

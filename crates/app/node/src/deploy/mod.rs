@@ -18,6 +18,7 @@ mod announcement;
 mod archives;
 mod authority;
 mod changes;
+mod charters;
 mod description;
 mod edits;
 mod finish;
@@ -114,6 +115,9 @@ struct Estate {
     /// The issuer of the ledger that is being added, if it was a running ledger's issuer then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     inheritance: Option<authority::Inheritance>,
+    /// The hosts that the last change of the authority need not wait for.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    excused: BTreeSet<Name>,
 }
 
 /// A command does not write over an edit by hand that it has not read.

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::settings::{INHERITED, Settings};
 use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
 use crate::files::{self, InFile};
-use crate::operator::{AUTHORITY, CONFIG, DATA, NETWORK, SAVED_NETWORK};
+use crate::operator::{AUTHORITY, CHARTERS, CONFIG, DATA, NETWORK, SAVED_NETWORK};
 use crate::tls::digest_of_authority;
 use crate::{FileDisk, HostFolder, NetworkFile, NodeConfig, OperatorFolder};
 
@@ -30,7 +30,7 @@ const HOSTS: &str = "hosts";
 /// The one host of a network that `superbuilder up` has made.
 const LOCAL_HOST: &str = "host";
 /// What commands keep in the operator's folder: keys, opening files, the lists of overrides, and new nodes' settings.
-const OPERATOR_PARTS: [&str; 6] = ["groups", "balances", "evm", "lost", "landed", INHERITED];
+const OPERATOR_PARTS: [&str; 7] = ["groups", CHARTERS, "balances", "evm", "lost", "landed", INHERITED];
 
 /// The operator's folder, secrets included, and the configs in the hosts' folders beside it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,7 +110,7 @@ impl Setup {
         Ok(NetworkFile::parse(&text).in_file(path)?)
     }
 
-    /// Names its authority, which tells it from any other network that a restore has made of the same past.
+    /// Names its first authority since any restore, which tells it from any other network that a restore has made of the same past.
     pub fn authority(&self) -> Result<Hash> {
         let path = Path::new(OPERATOR).join(AUTHORITY);
         let text = sb_protocol::text::decode(self.bytes(&path)?).in_file(&path)?;

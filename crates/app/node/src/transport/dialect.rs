@@ -11,7 +11,7 @@ const NOTICE_LEAD: [u8; 12] = [0xff; 12];
 #[derive(Clone, Copy)]
 pub(super) struct Dialect {
     /// The key that seals the network file.
-    operator: Option<PublicKey>,
+    pub(super) operator: Option<PublicKey>,
     /// The latest that this node has heard of.
     pub(super) switch: Option<FormatSwitch>,
 }

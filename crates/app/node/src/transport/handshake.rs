@@ -53,7 +53,7 @@ pub(super) enum Outcome {
 
 #[derive(Clone)]
 pub(super) struct Handshakes {
-    credentials: Credentials,
+    pub(super) credentials: Credentials,
     file: watch::Sender<Arc<NetworkFile>>,
     shaken: Mailbox<Shaken>,
     dialer: Dialer,
@@ -73,7 +73,11 @@ impl Handshakes {
         handshakes.set_network(file);
         let door = handshakes.clone();
         handshakes.side.spawn(listener::serve(listener, "peer", move |socket| {
-            within(door.allowing_delay(HANDSHAKE_PATIENCE), door.clone().accept(socket))
+            let (patience, door) = (door.allowing_delay(HANDSHAKE_PATIENCE), door.clone());
+            within(
+                patience,
+                async move { door.credentials.while_trusting(door.clone().accept(socket)).await },
+            )
         }));
         handshakes
     }
@@ -98,7 +102,7 @@ impl Handshakes {
             if not_before > Instant::now() {
                 tokio::time::sleep_until(not_before.into()).await;
             }
-            let dialed = this.connect(peer, channel).await;
+            let dialed = this.credentials.while_trusting(this.connect(peer, channel)).await;
             this.shaken.post(Shaken { peer, channel, outcome: Outcome::Dialed(dialed) });
         });
     }

@@ -16,7 +16,6 @@ use super::failures::{Failures, Reach};
 use super::handshake::Handshakes;
 use super::outbound::Outbound;
 use super::{Envelope, Traffic};
-use crate::NetworkFile;
 use crate::tls::is_refusal;
 
 /// Between attempts to reach a peer that is down.
@@ -86,8 +85,8 @@ impl Sending {
     }
 
     /// Hangs up on the nodes that `file` does not admit.
-    pub(super) fn keep_only(&mut self, file: &NetworkFile) {
-        for route in self.routes.iter_mut().filter(|route| !file.nodes.contains_key(&route.peer)) {
+    pub(super) fn keep_only(&mut self, stays: impl Fn(NodeId) -> bool) {
+        for route in self.routes.iter_mut().filter(|route| !stays(route.peer)) {
             route.hang_up(&io::ErrorKind::NotFound.into(), &mut self.traffic);
         }
     }

@@ -288,7 +288,7 @@ fn another_version_of_the_wire_format_is_refused_in_so_many_words() {
 fn a_switch_of_format_is_heard_before_the_next_message_on_old_and_new_connections() {
     let mut bench = Bench::new();
     bench.issuer.1.seal(&mut bench.file).unwrap();
-    let switch = Some(FormatSwitch::sign(999, &bench.issuer.1.sealer().unwrap()));
+    let switch = Some(FormatSwitch::sign(999, &bench.issuer.1.sealer(&bench.file).unwrap()));
     let [mut first, mut second, mut third] =
         ["gateway/0", "payments-0/0", "payments-0/1"].map(|it| bench.start(it));
     deliver(&mut first, &mut second, letter("payments-0/0", Channel::Service, "before"));
@@ -307,8 +307,10 @@ fn no_node_can_make_up_a_switch_of_format() {
     let mut bench = Bench::new();
     bench.issuer.1.seal(&mut bench.file).unwrap();
     let (mut sender, mut receiver) = (bench.start("gateway/0"), bench.start("payments-0/0"));
-    let renumbered =
-        FormatSwitch { number: 1000, ..FormatSwitch::sign(999, &bench.issuer.1.sealer().unwrap()) };
+    let renumbered = FormatSwitch {
+        number: 1000,
+        ..FormatSwitch::sign(999, &bench.issuer.1.sealer(&bench.file).unwrap())
+    };
     for forged in [FormatSwitch::sign(999, &GroupKey::from_secret([7; 32])), renumbered] {
         sender.send(letter("payments-0/0", Channel::Service, dialect::notice_of(forged)));
         let next = deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "next"));

@@ -53,8 +53,8 @@ impl<L: Leader> Server<L> {
         let Some(bytes) = self.replica.take_configuration() else { return };
         let Ok(told) = wire::decode::<Configuration>(&bytes) else { return };
         let is_genuine = told.network.revision > self.newest.network.revision
-            && told.may_follow(&self.newest)
-            && self.replica.machine().is_some_and(|(machine, _)| (machine.seal_check.0)(&told));
+            && self.replica.machine().is_some_and(|(machine, _)| (machine.seal_check.0)(&told))
+            && told.may_follow(&self.newest);
         if is_genuine && told.network.builders.len() > self.newest.network.builders.len() {
             // What it has yet to tell rests on the old homes. It leads again once the new file is committed.
             self.drop_lead();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sb_protocol::format::{Format, since};
-use sb_protocol::{ArchiveSets, HistorySettings, KeyChanges, Network, sabotage::Bug};
+use sb_protocol::{ArchiveSets, Charters, HistorySettings, KeyChanges, Network, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -49,6 +49,8 @@ struct ArchivesInFile {
     restored: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     network: Option<KeysInFile>,
+    #[serde(default, skip_serializing_if = "Charters::is_empty")]
+    charters: Charters,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     round_ms: Option<u64>,
 }
@@ -140,11 +142,18 @@ impl Configuration {
     /// Addresses do not count, since hosts may reach each other by different ones.
     pub(crate) fn may_follow(&self, logged: &Self) -> bool {
         let (network, earlier) = (&self.network, &logged.network);
-        network == earlier
+        let has_same_meaning = network == earlier
             || Bug::any_planted([Bug::DecideByOwnFile, Bug::MoveReplica, Bug::ReleaseByOwnFile])
             || network.revision > earlier.revision
                 && self.confirmed_builders() >= logged.confirmed_builders()
-                && logged.has_its_groups_in(network)
+                && logged.has_its_groups_in(network);
+        has_same_meaning && self.has_charters_of(logged)
+    }
+
+    /// Whether it has every step of the charters of `earlier`. A [`SealCheck`] cannot tell that, since it must also pass the
+    /// revisions that an old key has sealed in its time. Both must have passed that check.
+    pub fn has_charters_of(&self, earlier: &Self) -> bool {
+        self.parts().charters.extends(&earlier.parts().charters)
     }
 
     /// Whether `later` has its ledgers and builder groups, each in the same place.

@@ -9,7 +9,9 @@ use sb_protocol::{Genesis, GroupKey, wire};
 use super::{ESTATE, Estate, LOCAL_HOST, OPERATOR, Setup};
 use crate::files::InFile;
 use crate::opening_file::Hashing;
-use crate::operator::{AUTHORITY_KEY, GENESIS, NETWORK, SAVED_NETWORK, SEALER_KEY, group_key_in, sealer_of};
+use crate::operator::{
+    AUTHORITY_KEY, GENESIS, NETWORK, SAVED_NETWORK, SEALER_KEY, charter_key_in, group_key_in, sealer_of,
+};
 use crate::{GroupSecrets, HostFolder, NetworkFile, NodeConfig};
 
 impl Setup {
@@ -56,7 +58,16 @@ impl Setup {
                 (GroupKey::from_secret(sealer_of(&key)), authority)
             }
         };
-        ensure!(file.sealing_key().is_none_or(|key| key == sealer.public()), "{}", is_another(&path));
+        ensure!(file.first_sealer().is_none_or(|key| key == sealer.public()), "{}", is_another(&path));
+        for charter in &file.charters.0 {
+            let path = charter_key_in(operator, charter.revision);
+            let key = KeyPair::from_pem(&text(&path)?).in_file(&path)?;
+            ensure!(
+                GroupKey::from_secret(sealer_of(&key)).public() == charter.sealer,
+                "{}",
+                is_another(&path)
+            );
+        }
         Ok(())
     }
 
