@@ -21,7 +21,7 @@ finishes what was interrupted, so there is no new kind of entry, message or head
 | What does a replica do that lacks the secret? | It stands still as if paused, with its admin port open, and `admin finish` mends it. | Exiting: the operator could then never reach it. Following the log without applying it: it could be elected, or ship ends to the archives under the old key. |
 | Where are the later keys? | In `Network`, so that every check has them, but only in its text form. The binary form is as it was, and a logged revision reads them from its file. The API shows them beside the network. | A second argument through every role. A field in the API's `network`: programs for 0.3.0 refuse it, and would have lost every call and not only receipts. |
 
-Three things were missing from the design.
+Four things were missing from the design.
 
 - **A bound on height does not stop new forgeries.** A thief can put a payment that was signed today into a forged block of height 5. So a retired key also has the latest expiry that any bundle
   could have had, and receipts are held to that. A shop is then safe one lifetime after the change.
@@ -29,6 +29,9 @@ Three things were missing from the design.
   It now notes the file on its disk whenever a key changes. `an_archive_remembers_a_key_that_its_own_file_lacks` fails without that.
 - **A mark that is read back from a log names no key.** A group that was put back to before the change would have called it forged, and gone on from old disks. A mark now names the newest
   key that its holder knows, which means "judge this only once you have that revision".
+- **An unknown key only objects, and stops nothing.** So groups that were put back together vouched for each other, and took the archives' reports for lies. A replica now asks whoever shows it
+  such a signature for the network file, and takes one that is sealed and has the key. It then stands still, or judges the evidence and stops.
+  Our first try left the gateways out, and a story then read an old balance through one. They now keep their file to show it, and a leader drops a call whose marks it cannot judge.
 
 ## The authority
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{LinkAt, Name, PublicKey, round::split_round_number};
+use crate::{LinkAt, Name, PublicKey};
 
 /// Where in a group's life a signature belongs. What is signed must cover it.
 #[derive(Debug, Clone, Copy)]
@@ -85,7 +85,7 @@ impl Reach {
         self.expiry_s = self.expiry_s.max(other.expiry_s);
         for (&builder, &number) in &other.links {
             let last = self.links.entry(builder).or_default();
-            *last = split_round_number(number).map_or(number, |(link, _)| link).max(*last);
+            *last = number.max(*last);
         }
     }
 }

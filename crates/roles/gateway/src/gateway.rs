@@ -8,8 +8,8 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_group::{
-    CallEvent, Caller, CancelOutcome, LatestMarks, MeasuredNetwork, Message, Reminders, Response, Route,
-    Rule, Sweeps, TimeTeller, Trouble, Witness, WitnessMessage,
+    CallEvent, Caller, CancelOutcome, Configuration, LatestMarks, MeasuredNetwork, Message, Reminders,
+    Response, Route, Rule, Sweeps, TimeTeller, Trouble, Witness, WitnessMessage,
 };
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{ArchiveSets, Name, Network, NodeId, Status, eip712};
@@ -96,6 +96,8 @@ pub struct Gateway {
     reminders: Reminders,
     teller: TimeTeller,
     kept_times: KeptTimes,
+    /// See [`Gateway::keep_file`].
+    file: Option<Arc<Configuration>>,
     outputs: Vec<Output>,
     pub(crate) work: Vec<(CallId, Work)>,
     seed: Seed,
@@ -134,6 +136,7 @@ impl Gateway {
             reminders: Reminders::default(),
             teller: TimeTeller::default(),
             kept_times: KeptTimes::default(),
+            file: None,
             outputs: Vec::new(),
             work: Vec::new(),
             seed,
@@ -152,6 +155,12 @@ impl Gateway {
         self.measured.restate(network);
         self.follow_measured();
         self.move_watches_home();
+    }
+
+    /// Keeps the sealed network file, for a group that has been put back to before a change of its key, and so cannot
+    /// judge the marks that it is shown.
+    pub fn keep_file(&mut self, file: Configuration) {
+        self.file = Some(Arc::new(file)).filter(|it| !it.network.key_changes.is_empty());
     }
 
     fn follow_measured(&mut self) {
@@ -423,6 +432,11 @@ impl Process for Gateway {
                     }
                     self.latest_marks.hear(host, &route, &witness_message);
                     self.witness.receive(host, &self.config.network, &route, &witness_message)
+                }
+                (Message::Knows { revision }, _) => {
+                    if let Some(file) = self.file.clone().filter(|it| it.network.revision > revision) {
+                        Message::Newer(file).send(host, route.peer);
+                    }
                 }
                 (Message::Newer(shown), _) => self.homes.hear_revision(group, &shown.network),
                 (Message::Recovery(message), _) => {

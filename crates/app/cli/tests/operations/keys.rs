@@ -47,7 +47,7 @@ async fn until_indexed(fleet: &Fleet, indexer: &Indexer) {
 async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_killed_at_each_step() {
     let mut fleet = Fleet::found(3).await;
     let load = Load::start(fleet.client()).await;
-    let (first, indexer) = (new_receipt(&fleet).await, Indexer::start(&fleet, "operator").await);
+    let (first, indexer) = (new_receipt(&fleet).await, Indexer::start(&fleet, "machine-0").await);
     let stolen = fs::read_to_string(fleet.path("operator/groups/payments-0.key")).unwrap();
     let stolen = GroupKey::from_secret(format!("0x{stolen}").parse::<sb_protocol::Hash>().unwrap().0);
     fleet.stop(2).await;
@@ -125,7 +125,7 @@ async fn old_disks_are_noticed_and_an_override_and_a_restore_work_after_a_change
         assert!(verifies(&fleet, &old).await);
         assert_eq!(receipt(&fleet, old.verify(&fleet.file().network).unwrap()).await, old);
     }
-    until_indexed(&fleet, &Indexer::start(&fleet, "operator").await).await;
+    until_indexed(&fleet, &Indexer::start(&fleet, "machine-0").await).await;
 }
 
 #[tokio::test]

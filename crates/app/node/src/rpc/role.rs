@@ -43,7 +43,8 @@ impl Node {
                 rulebook,
                 fixed_places: self.file.fixed_places(),
             };
-            let gateway = Gateway::new(config, self.disk(), host)?;
+            let mut gateway = Gateway::new(config, self.disk(), host)?;
+            gateway.keep_file(self.configuration());
             // A long tail takes seconds to read. A closed port sends clients to another gateway meanwhile.
             let listener = bind(self.config.listen.rpc, rpc_port)?;
             let rpc =
@@ -144,7 +145,8 @@ impl Hosted for Bridge {
     }
 
     fn configure(&mut self, file: Configuration) {
-        self.gateway.set_network(file.network);
+        self.gateway.set_network(file.network.clone());
+        self.gateway.keep_file(file);
     }
 }
 

@@ -156,6 +156,11 @@ impl Rollback {
         }
     }
 
+    /// The witnesses that have shown a mark under a key which `network` lacks.
+    pub(crate) fn witnesses_with_later_keys(&self, network: &Network) -> impl Iterator<Item = NodeId> {
+        self.marking.awaited_keys(network).map(|(witness, _)| witness)
+    }
+
     /// What to tell the operator if a replica that waits for a witness cannot judge its mark.
     pub(crate) fn key_trouble<C: RoleState>(
         &self,
@@ -243,7 +248,12 @@ impl Rollback {
                 // The gateway drops this lead's notices until it hears that earlier leads' marks have been checked.
                 let is_awaited = shown.len() > 1 || mark.position().term < scope.replica.term();
                 if is_awaited || !mark.is_in_the_past_of(scope.replica) {
-                    self.marking.check(scope.host, scope.network, scope.replica, (route, mark));
+                    let is_judged =
+                        self.marking.check(scope.host, scope.network, scope.replica, (route, mark)).is_some();
+                    // Only a later key could tell, so this caller may know more than the group does.
+                    if !is_judged && mark.key_revision > scope.network.revision {
+                        return false;
+                    }
                 }
             }
         }

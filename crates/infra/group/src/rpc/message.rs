@@ -52,7 +52,7 @@ pub enum Message {
     /// Between a group and the witnesses of how far it has come.
     WitnessMessage(WitnessMessage),
     /// A replica with no leader tells its peers which `revision` it knows. Its leader may be one that it has not heard of.
-    /// A gateway tells a ledger whose pulse shows a later one.
+    /// A gateway tells a ledger whose pulse shows a later one, and a replica tells a witness whose mark it cannot judge.
     Knows { revision: u64 },
     /// The answer of a peer whose log has a newer one.
     Newer(Arc<Configuration>),

@@ -5,14 +5,21 @@
 //!
 //! A replica that was down during a change lacks the new secret. It must not go on with the old one, so it **stands still**,
 //! as if it were paused, until the operator gives it the secret.
+//!
+//! A group whose machines are put back to before a change cannot judge the very signatures that show its loss. So a replica
+//! asks whoever shows it such a signature for the network file, and takes one that is sealed and has the key.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use sb_host::Host;
 use sb_protocol::{GroupKey, Name, Network, PublicKey, Reach};
 use serde::{Deserialize, Serialize};
 
 use super::Server;
-use crate::{Leader, RoleState};
+use crate::{Configuration, Leader, Message, RoleState};
+
+/// Between two questions for a file with a later key. Anyone can claim that there is one.
+const ASK_EVERY_MS: u64 = 250;
 
 /// What an operator needs to know of a replica, to change its group's key.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,12 +35,19 @@ pub(super) struct Secrets {
     first: PublicKey,
     by_key: BTreeMap<PublicKey, GroupKey>,
     /// The key that it must sign with and lacks, if any.
-    pub(super) lacking: Option<PublicKey>,
+    lacking: Option<PublicKey>,
+    /// The uptime from which it may ask for a later key again.
+    ask_at_ms: u64,
 }
 
 impl Secrets {
     pub(super) fn of(first: &GroupKey) -> Self {
-        Self { first: first.public(), by_key: [(first.public(), first.clone())].into(), lacking: None }
+        Self {
+            first: first.public(),
+            by_key: [(first.public(), first.clone())].into(),
+            lacking: None,
+            ask_at_ms: 0,
+        }
     }
 
     /// The secret of `key`. If it lacks that, it notes so.
@@ -79,6 +93,36 @@ impl<L: Leader> Server<L> {
         {
             machine.core.use_key(key.clone());
             machine.later_key = wanted;
+        }
+    }
+
+    /// Asks for the file of those that have shown it a signature which only a later revision could bear out.
+    pub(super) fn ask_for_later_keys(&mut self, host: &mut dyn Host) {
+        let (network, now_ms) = (&self.newest.network, host.uptime_ms());
+        if now_ms < self.secrets.ask_at_ms || self.replica.machine().is_none() {
+            return;
+        }
+        let witnesses = Vec::from_iter(self.rollback.witnesses_with_later_keys(network));
+        if self.replica.take_unjudged_revision() > network.revision || !witnesses.is_empty() {
+            self.secrets.ask_at_ms = now_ms + ASK_EVERY_MS;
+            self.replica.ask_for_configuration(host);
+            for witness in witnesses {
+                Message::Knows { revision: network.revision }.send(host, witness);
+            }
+        }
+    }
+
+    /// Takes a revision that anyone has `told`, if it is the operator's, and has this group sign with a key that is news here.
+    pub(super) fn learn_later_key(&mut self, told: &Configuration) {
+        let known = self.newest.network.key_changes.of(self.group);
+        let is_news =
+            later_key(&told.network, self.group).is_some_and(|key| known.iter().all(|it| it.key != key));
+        if is_news
+            && self.replica.machine().is_some_and(|(machine, _)| (machine.seal_check.0)(told))
+            && told.may_follow(&self.newest)
+        {
+            self.drop_lead();
+            self.adopt(Arc::new(told.clone()));
         }
     }
 

@@ -85,6 +85,7 @@ impl<L: Leader> Server<L> {
     }
 
     pub(super) fn hear_newer(&mut self, from: NodeId, told: &Configuration) {
+        self.learn_later_key(told);
         let is_asked =
             from.group == self.group || self.hints.asked_outsider.take_if(|id| *id == from).is_some();
         if is_asked

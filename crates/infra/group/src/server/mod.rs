@@ -403,6 +403,7 @@ impl<L: Leader> Process for Server<L> {
         self.follow_distances(host);
         self.advance_recovery(host);
         self.ask_for_newer(host);
+        self.ask_for_later_keys(host);
         self.advance_cross_checks(host);
         let history_ms =
             self.mover.advance(host, &mut self.replica).min(self.old_frames.advance(host, &mut self.replica));

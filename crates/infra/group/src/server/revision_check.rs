@@ -52,6 +52,7 @@ impl<L: Leader> Server<L> {
     pub(super) fn hear_archives_file(&mut self) {
         let Some(bytes) = self.replica.take_configuration() else { return };
         let Ok(told) = wire::decode::<Configuration>(&bytes) else { return };
+        self.learn_later_key(&told);
         let is_genuine = told.network.revision > self.newest.network.revision
             && self.replica.machine().is_some_and(|(machine, _)| (machine.seal_check.0)(&told))
             && told.may_follow(&self.newest);

@@ -109,6 +109,11 @@ impl<M: Machine> Replica<M> {
         self.consensus.archives()?.revision()
     }
 
+    /// The revision that an archive has claimed since the last call, if it has shown a signature by no known key. Otherwise 0.
+    pub fn take_unjudged_revision(&mut self) -> u64 {
+        self.consensus.take_unjudged_revision()
+    }
+
     /// Asks the archives for their network files.
     pub fn ask_for_configuration(&self, host: &mut dyn Host) {
         self.ask_every_archive(host, &ToArchive::WantConfiguration);

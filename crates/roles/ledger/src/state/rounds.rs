@@ -113,6 +113,11 @@ impl LedgerState {
         self.rounds.last_vote.as_ref().filter(|it| (it.round, it.base) == (round, base)).map(|it| &it.vote)
     }
 
+    /// The link of the last round that it has voted on.
+    pub(super) fn last_link_of_rounds(&self) -> Option<LinkAt> {
+        self.rounds.last_vote.as_ref().map(|it| it.round.whole())
+    }
+
     /// Whether the open block can take this `round`. Once it cannot, it never can again.
     pub(crate) fn has_room_for(&self, round: LinkAt) -> bool {
         let follows = |last: &CastOnRound| {

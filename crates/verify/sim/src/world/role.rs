@@ -48,9 +48,15 @@ impl Role {
             return Ok(Self::Archive(Archive::new(config, disk, host)?.into()));
         }
         if id.is_gateway() {
-            let config =
-                GatewayConfig { number: id.number, network: file.network, rulebook, fixed_places: None };
-            return Ok(Self::Gateway(Gateway::new(config, disk, host)?.into()));
+            let config = GatewayConfig {
+                number: id.number,
+                network: file.network.clone(),
+                rulebook,
+                fixed_places: None,
+            };
+            let mut gateway = Gateway::new(config, disk, host)?;
+            gateway.keep_file(file);
+            return Ok(Self::Gateway(gateway.into()));
         }
         let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
         let seal_check = SealCheck::accept_all();
@@ -88,7 +94,10 @@ impl Role {
         match self {
             Self::Ledger(ledger) => ledger.configure(file),
             Self::Builder(builder) => builder.configure(file),
-            Self::Gateway(gateway) => gateway.set_network(file.network),
+            Self::Gateway(gateway) => {
+                gateway.set_network(file.network.clone());
+                gateway.keep_file(file);
+            }
             Self::Archive(archive) => archive.configure(file),
         }
     }

@@ -2,15 +2,15 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use sb_client::api::{GetReceipt, WaitForOutcome};
+use sb_client::api::{GetReceipt, GetStatus, WaitForOutcome};
 use sb_group::{Message, Request, SignedMark, WitnessMessage};
 use sb_protocol::{BundleId, Forgery, NodeId, Receipt, Status};
 use sb_replica::{Mark, probe::Progress};
 use sb_sim::Story;
 
 use crate::{
-    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, GATEWAYS, buy_seats, genesis,
-    machines::{back_up, boot, follower, has_stopped, kill, put_back},
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, GATEWAYS, TICKETS, buy_seats, genesis,
+    machines::{back_up, boot, follower, has_stopped, kill, nodes, put_back},
     witnesses::{assert_stopped_without_a_fork, pay, start},
 };
 
@@ -62,8 +62,10 @@ fn a_ledger_settles_nothing_that_its_builder_groups_retired_key_has_signed() {
     story.lose(move |_, from, to, message| {
         let Some(mut forged) = message.cloned() else { return false };
         let Message::Call { request, .. } = &mut forged else { return false };
-        let (Request::Settle(certificate) | Request::End { certificate, .. }) = Arc::make_mut(request) else {
-            return false;
+        let certificate = match Arc::make_mut(request) {
+            Request::Settle(certificate) => certificate,
+            Request::End { certificate, .. } => &mut **certificate,
+            _ => return false,
         };
         let by_old_key = Story::key(BUILDER).sign(&certificate.digest(name));
         let is_genuine = std::mem::replace(&mut certificate.signature, by_old_key) != by_old_key;
@@ -151,6 +153,63 @@ fn a_ledger_that_is_put_back_to_before_the_change_never_goes_on() {
         }
         assert_stopped_without_a_fork(&mut story);
     }
+}
+
+/// The groups vouch for each other, and only the archives, or only the other ledger, know better.
+#[test]
+fn groups_that_are_put_back_together_learn_the_keys_that_show_their_loss() {
+    for (lost, down) in [(&[CASH, TICKETS, BUILDER][..], None), (&[CASH, BUILDER], Some(ARCHIVES))] {
+        let mut story = start();
+        buy(&mut story, 1);
+        let gone = [lost, &[GATEWAYS]].concat();
+        let backups = back_up(&story, &gone);
+        lost.iter().for_each(|&group| story.change_key(group, &[]));
+        buy(&mut story, 2);
+        story.wait_ms(3_000);
+        kill(&mut story, &[&gone, down.as_slice()].concat());
+        put_back(&mut story, &backups);
+        nodes(&story, &gone).into_iter().for_each(|id| story.put_back_first_files(id));
+        boot(&mut story, &gone);
+        story.wait_ms(5_000);
+
+        for id in nodes(&story, if down.is_some() { &[BUILDER] } else { lost }) {
+            let replica = story.replica(id).unwrap();
+            let lacks_key = replica.waiting_for.is_some_and(|it| it.contains("new key"));
+            assert!(lacks_key && !replica.leading, "{id} goes on from an old disk, with {down:?} down");
+        }
+    }
+}
+
+/// Only the gateways know better. If their files do not come through, they must still be told nothing old.
+#[test]
+fn a_gateway_believes_no_groups_that_were_all_put_back_to_before_their_keys() {
+    [true, false].into_iter().for_each(put_back_all_but_gateways);
+}
+
+fn put_back_all_but_gateways(is_file_told: bool) {
+    let (mut story, gone) = (start(), [CASH, TICKETS, BUILDER, ARCHIVES]);
+    buy(&mut story, 1);
+    let backups = back_up(&story, &gone);
+    gone[..3].iter().for_each(|&group| story.change_key(group, &[]));
+    let ids = [send_purchase(&mut story, 2), pay(&mut story).0];
+    story.wait_ms(3_000);
+    kill(&mut story, &gone);
+    put_back(&mut story, &backups);
+    nodes(&story, &gone).into_iter().for_each(|id| story.put_back_first_files(id));
+    story.lose(move |_, _, _, message| !is_file_told && matches!(message, Some(Message::Newer(_))));
+    boot(&mut story, &gone);
+    story.forget_outcomes();
+    for _ in 0..10 {
+        story.wait_ms(1_000);
+        for id in ids {
+            let said = story.ask(0, GetStatus { id }).map(|it| it.status);
+            assert!(matches!(said, Err(_) | Ok(Status::Applied { .. })), "{said:?}");
+        }
+        let balance = story.balance(CASH, Story::user(1).address());
+        assert!(matches!(balance, Err(_) | Ok(97)), "{balance:?}");
+    }
+    let is_led = story.members(CASH).into_iter().any(|id| story.replica(id).unwrap().leading);
+    assert_eq!(is_led, !is_file_told);
 }
 
 /// Only its peers have told it of the change, so its host's file has none of the keys that its disk needs.

@@ -58,6 +58,8 @@ pub(super) struct Archiving {
     forged: Vec<u64>,
     /// The last network file that an archive has sent.
     configuration: Option<Bytes>,
+    /// The revision claimed by the last archive that has shown a signature by no key that this replica knows.
+    unjudged_revision: u64,
 }
 
 impl Consensus {
@@ -71,6 +73,10 @@ impl Consensus {
 
     pub(crate) fn take_configuration(&mut self) -> Option<Bytes> {
         self.archiving.configuration.take()
+    }
+
+    pub(crate) fn take_unjudged_revision(&mut self) -> u64 {
+        std::mem::take(&mut self.archiving.unjudged_revision)
     }
 
     pub(crate) fn heard_of(&self, group: Name) -> Option<Heard> {

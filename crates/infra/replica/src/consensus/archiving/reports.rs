@@ -123,7 +123,10 @@ impl Consensus {
         let archives = self.archives()?;
         let last = archives.seats.get(&from)?.report.as_ref();
         let is_news = report.incarnation == self.incarnation && last.is_none_or(|it| it.round <= round);
-        if !is_news || last.is_none_or(|it| it.holding != holding) && !self.is_believable(&holding) {
+        if !is_news {
+            return None;
+        } else if last.is_none_or(|it| it.holding != holding) && !self.is_believable(&holding) {
+            self.archiving.unjudged_revision = report.revision;
             return None;
         }
         // This process never asked that. Another past of it may have, if it has gone on from a snapshot.
