@@ -47,7 +47,7 @@ async fn until_indexed(fleet: &Fleet, indexer: &Indexer) {
 async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_killed_at_each_step() {
     let mut fleet = Fleet::found(3).await;
     let load = Load::start(fleet.client()).await;
-    let (first, indexer) = (new_receipt(&fleet).await, Indexer::start(&fleet, "machine-0").await);
+    let (first_keys, indexer) = (fleet.file().network, Indexer::start(&fleet, "machine-0").await);
     let stolen = fs::read_to_string(fleet.path("operator/groups/payments-0.key")).unwrap();
     let stolen = GroupKey::from_secret(format!("0x{stolen}").parse::<sb_protocol::Hash>().unwrap().0);
     fleet.stop(2).await;
@@ -75,9 +75,11 @@ async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_ki
     }
     load.flows().await;
     fleet.run_admin(&format!("restart {}", returned.group)).await.unwrap();
-    load.check().await;
+    let first = load.check().await.into_iter().find(|it| it.id.single_on().is_none()).unwrap();
+    let first = receipt(&fleet, first.id).await;
 
     let mut last = new_receipt(&fleet).await;
+    assert!(first.verify(&first_keys).is_ok() && last.verify(&first_keys).is_err());
     assert!(verifies(&fleet, &first).await && verifies(&fleet, &last).await);
     let block = &mut last.parts[0].block;
     block.signature = stolen.sign(&block.hash);
