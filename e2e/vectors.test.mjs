@@ -1,9 +1,9 @@
 // The SDK against the protocol's published test vectors.
 
 import assert from 'node:assert/strict'
+import { generateKeyPairSync, sign } from 'node:crypto'
 import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
-import { ed25519 } from '@noble/curves/ed25519'
 import { buildBundle, bundleId, signBundle, signCancellation, withHints } from '@superbuilder/sdk'
 import { Forgery, verifyPlaceProof, verifyReceipt } from '@superbuilder/sdk/receipts'
 import { bytesToHex, hexToBytes } from 'viem'
@@ -96,8 +96,8 @@ test("only the bundle's own builder group can commit it", () => {
 test('a retired key is good only as far as it had come, and the next key is good anywhere', () => {
   const { receipt } = vectors
   const [{ block }, { link }] = [receipt.parts[0], receipt.commit]
-  const secret = new Uint8Array(32).fill(9)
-  const key = bytesToHex(ed25519.getPublicKey(secret))
+  const { publicKey, privateKey } = generateKeyPairSync('ed25519')
+  const key = bytesToHex(Buffer.from(publicKey.export({ format: 'jwk' }).x, 'base64url'))
   const reach = { height: block.header.height, links: { [link.group]: link.number }, expiryS: receipt.bundle.expiresAt, generation: 0, index: 0 }
   const passes = (group, oldKeyUpTo, judged = receipt) => {
     const keyChanges = { [group]: [{ revision: 2, key, isUsed: true, oldKeyUpTo }] }
@@ -118,6 +118,6 @@ test('a retired key is good only as far as it had come, and the next key is good
   assert.ok(!passes(link.group, { ...reach, links: {} }))
 
   const byNextKey = structuredClone(receipt)
-  byNextKey.parts[0].block.signature = bytesToHex(ed25519.sign(hexToBytes(block.hash), secret))
+  byNextKey.parts[0].block.signature = bytesToHex(sign(null, hexToBytes(block.hash), privateKey))
   assert.ok(passes(ledger, { ...reach, height: 0 }, byNextKey) && !passes(link.group, reach, byNextKey))
 })

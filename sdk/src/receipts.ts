@@ -57,7 +57,6 @@ function identify(trusted: FullNetworkInfo, bundle: Bundle, partCount: number) {
 }
 
 function verify(trusted: FullNetworkInfo, { bundle, parts, commit }: Receipt): Hex {
-  const { network } = trusted
   const { id, ledgers } = identify(trusted, bundle as Bundle, parts.length)
   const places = ledgers.map((ledger, index) => place(id, ledger, parts[index]!))
   const uncommitted = new Forgery("the receipt does not show that the bundle's builder group committed it")

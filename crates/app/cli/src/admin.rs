@@ -151,7 +151,8 @@ enum Change {
     /// Give a ledger, a builder group or the authority a new key. Old receipts and backups still verify.
     ///
     /// A new authority also renews the key that seals the network file, and the certificates of the operator and of every node.
-    ChangeKey {
+    #[command(name = "change-key")]
+    Key {
         /// The ledger or builder group, or `authority`.
         whose: Name,
         /// For `authority`, hosts that are down. They come back only with a new copy of their folders.
@@ -261,7 +262,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
         _ => Vec::new(),
     };
-    let changes_authority = matches!(change, Change::ChangeKey { whose, .. } if whose == AUTHORITY);
+    let changes_authority = matches!(change, Change::Key { whose, .. } if whose == AUTHORITY);
     let is_for_all = changes_authority || matches!(change, Change::Finish);
     let cuts_off = changes_authority || is_for_all && deployment.file().charters.under_way().is_some();
     let adds_archives = matches!(change, Change::AddArchives { .. });
@@ -318,16 +319,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::SwitchFormat { without, history_mirror } => {
             deployment.switch_format(&without, history_mirror).map(|()| Vec::new())?
         }
-        Change::ChangeKey { whose, without } if whose == AUTHORITY => {
-            deployment.change_authority(&without).map(|()| Vec::new())?
-        }
-        Change::ChangeKey { whose, without } => {
-            ensure!(
-                without.is_empty(),
-                "--without is only for `authority`: a group's key changes without a minority of its nodes"
-            );
-            deployment.change_group_key(whose)?
-        }
+        Change::Key { whose, without } => change_key(&mut deployment, whose, &without)?,
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());
@@ -358,6 +350,18 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
     }
     Ok(())
+}
+
+/// Returns the nodes to wait for.
+fn change_key(deployment: &mut Deployment, whose: Name, without: &[Name]) -> Result<Vec<NodeId>> {
+    if whose == AUTHORITY {
+        return deployment.change_authority(without).map(|()| Vec::new());
+    }
+    ensure!(
+        without.is_empty(),
+        "--without is only for `authority`: a group's key changes even if a minority is down"
+    );
+    deployment.change_group_key(whose)
 }
 
 fn warn_of_sites(before: &Sites, after: &Sites) {

@@ -91,9 +91,4 @@ impl Story {
         let node = &mut self.world.nodes[self.world.places[&id]];
         (node.file, node.later_secrets) = (file, Vec::new());
     }
-
-    /// The newest revision.
-    pub fn newest_network(&self) -> &Network {
-        &self.world.network
-    }
 }
