@@ -128,16 +128,20 @@ fn groups_that_lose_every_disk_come_back_from_the_archives() {
 
 #[test]
 fn a_slow_ledgers_bundles_wait_and_then_land() {
-    let report = passing_run(
-        12,
-        r#"
-        [[fault]]
-        at_s = 1
-        do = "pause"
-        target = "payments-0:all"
-        when = "after_seal"
-        for_s = 3
-        "#,
+    pause_a_ledger_before_its_vote("after_hold", 40);
+}
+
+#[test]
+fn a_slow_ledgers_bundles_wait_and_then_land_without_rounds() {
+    pause_a_ledger_before_its_vote("after_seal", 0);
+}
+
+fn pause_a_ledger_before_its_vote(when: &str, round_ms: u64) {
+    let fault =
+        format!("[[fault]]\nat_s = 1\ndo = 'pause'\ntarget = 'payments-0:all'\nwhen = '{when}'\nfor_s = 3\n");
+    let report = passing_run_with(
+        &fault,
+        &["--set", "duration_s=12", "--set", &format!("network.round_ms={round_ms}")],
     );
     assert_eq!(faults(&report), [("pause", 3)]);
     assert_eq!(report["bundles"]["failed"], 0);

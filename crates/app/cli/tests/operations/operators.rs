@@ -268,6 +268,28 @@ async fn an_edit_that_is_copied_to_the_hosts_by_hand_is_refused_and_holds_up_no_
 }
 
 #[tokio::test]
+async fn rounds_are_turned_off_and_on_only_while_every_group_can_hear_of_it() {
+    let mut fleet = Fleet::found(3).await;
+    for round_ms in [0, 25] {
+        let before = fleet.file().network.revision;
+        fleet.stop(1).await;
+        fleet.stop(2).await;
+        edit(&fleet, |file| file.round_ms = round_ms);
+        let output = fleet.run("admin finish --patience-s 1").await.unwrap_err();
+        assert!(output.contains("must be ready to turn rounds on or off"), "{output}");
+        let survivor = fleet.admin().status(fleet.node_on(0, BUILDER)).await.unwrap();
+        assert_eq!(survivor.revision, before);
+
+        (1..3).for_each(|host| fleet.start(host, ""));
+        fleet.leader(PAYMENTS).await;
+        eventually("the edit is taken", async || fleet.run_admin("finish").await.ok()).await;
+        let bundle = crate::load::transaction(fleet.file().network.name, PAYMENTS, true);
+        let status = fleet.client().send_and_wait(bundle).await.unwrap().status;
+        assert!(matches!(status, sb_protocol::Status::Applied { .. }), "{status:?}");
+    }
+}
+
+#[tokio::test]
 async fn an_edit_of_the_retention_while_a_command_waits_does_not_lock_the_operator_out() {
     let mut fleet = Fleet::found(3).await;
     fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();

@@ -258,6 +258,10 @@ async fn a_ledger_that_is_cut_off_keeps_only_its_own_links_from_being_pruned() {
     let (report, sprung) =
         tokio::join!(client.send_and_wait(transaction(network, PAYMENTS, true)), trap.sprung());
     assert!(report.is_ok() && sprung.is_ok());
+    // Rounds add to that link until its slot is over.
+    let head = async || client.call(api::GetHead { ledger: OTHER }).await.unwrap().height;
+    let height = head().await;
+    assert!(within(40, async || head().await > height + 1).await);
 
     let (payer, payee) = (user(SEED, 0), user(SEED, 1).address());
     let steps = [PAYMENTS, OTHER].map(|ledger| Step::transfer(ledger, payer.address(), payee, 1)).to_vec();

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{Name, NodeId};
 use tokio::task::JoinSet;
 
 use super::{Deployment, ELECTION_PATIENCE, EditedMeanwhile, UNREADY_PATIENCE, ask, leaders, persist};
 use crate::admin::{Admin, AdminError, Operation, Standing};
+use crate::{NetworkFile, operator::SAVED_NETWORK};
 
 /// Whether a command that waits `only` for these nodes, or else for all, waits for `group`.
 fn is_concerned(only: Option<&[NodeId]>, group: Name) -> bool {
@@ -20,6 +21,7 @@ impl Deployment {
     /// gives the groups of `nodes` (by default each group) the members that it names. It waits for new nodes to be started, and for no other group,
     /// which may be down. Returns the nodes that did not answer in the end.
     pub async fn finish(mut self, nodes: Option<&[NodeId]>, patience: Duration) -> Result<Vec<NodeId>> {
+        self.check_all_can_switch_rounds()?;
         self.save()?;
         self.lock = None;
         let sizes: BTreeMap<Name, usize> =
@@ -47,6 +49,18 @@ impl Deployment {
             .await
             .context("the change is recorded, and `superbuilder admin finish` carries on with it")?;
         Ok(silent)
+    }
+
+    /// A group that missed the start or the end of rounds would take no bundles until it was told.
+    fn check_all_can_switch_rounds(&self) -> Result<()> {
+        let saved = NetworkFile::load(&self.operator.path().join(SAVED_NETWORK))?;
+        let is_switch = (saved.round_ms == 0) != (self.file.round_ms == 0);
+        match self.file.network.groups().find(|&group| is_switch && !self.has_majority(group, None)) {
+            Some(group) => bail!(
+                "most nodes of {group} must be ready to turn rounds on or off: start them, or undo the edit"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// A change that was to leave groups of these `sizes` must not be called done once they have shrunk.
