@@ -48,9 +48,9 @@ impl Losers {
         }
     }
 
-    /// Whether `ledger` has run the singles that may have helped the bundle `id`, by its block at this `height`.
-    fn has_had_its_cut(&self, id: &BundleId, ledger: Name, height: u64) -> bool {
-        self.helped.get(id).is_some_and(|&(helper, last_cut)| helper == ledger && last_cut < height)
+    /// If singles of `ledger` may help the bundle `id`: whether it has run them, by its block at this `height`.
+    fn has_had_its_cut(&self, id: &BundleId, ledger: Name, height: u64) -> Option<bool> {
+        self.helped.get(id).filter(|(helper, _)| *helper == ledger).map(|&(_, last_cut)| last_cut < height)
     }
 
     /// Has those of these bundles fail that now surely fail on `ledger`, though no round has shown that.
@@ -90,6 +90,7 @@ impl Slot {
 
         let mut failing = BTreeMap::<_, Vec<_>>::new();
         let (mut retried_weight, mut retried_of) = (0, HashMap::<_, usize>::new());
+        let mut helped_weight = 0;
         losers.blocked.clear();
         for (Drafted { turn, id, bundle, parts }, stop) in rest() {
             for &(lane, _) in parts {
@@ -104,11 +105,18 @@ impl Slot {
                 _ if world.cx.core().turn(id).is_none() => {}
                 Stop::Fails(lane) if !self.deferrals.has(id) => {
                     let (ledger, base) = (lane.copy.ledger, lane.copy.base().expect("it has answered"));
-                    failing
-                        .entry((ledger, losers.has_had_its_cut(id, ledger, base.height)))
-                        .or_default()
-                        .push(*id);
-                    line.park(Until::Cut, *turn, bundle);
+                    match losers.has_had_its_cut(id, ledger, base.height) {
+                        // Until then, another bundle may bring what it lacks.
+                        Some(false) if helped_weight < MAX_RETRIED_WEIGHT => {
+                            helped_weight += bundle.weight();
+                            line.retry(world.cx, id);
+                        }
+                        Some(false) => line.park(Until::Cut, *turn, bundle),
+                        has_had_its_cut => {
+                            failing.entry((ledger, has_had_its_cut.is_some())).or_default().push(*id);
+                            line.park(Until::Cut, *turn, bundle);
+                        }
+                    }
                 }
                 Stop::Unready | Stop::Fails(_) => line.retry(world.cx, id),
                 Stop::Depends(lane, signer) => {
@@ -170,12 +178,12 @@ impl Slot {
         let Judged { failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
         self.failures.fail(world.cx, world.ledgers, failed);
         let Phase::Rounds(rounds) = &mut self.phase else { return };
-        for id in helped {
+        for &id in &helped {
             let before = rounds.losers.helped.entry(id).or_insert((ledger, height));
             if before.0 != ledger {
                 *before = (ledger, height);
             }
         }
-        others.iter().filter(|_| are_parked).for_each(|id| rounds.line.unpark(id));
+        helped.iter().chain(&others).filter(|_| are_parked).for_each(|id| rounds.line.unpark(id));
     }
 }

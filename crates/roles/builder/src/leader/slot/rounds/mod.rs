@@ -29,12 +29,13 @@ use self::{
 };
 use super::{
     DRAFT_STEP, DUE_DRAFT_STEP, Phase, Slot, Step, World,
+    answer_times::Times,
     draft::{Draft, Limits},
     errands::Errands,
 };
 use crate::{
     BuilderCommand,
-    leader::{Context, Ledgers, certificates::is_in_arrears},
+    leader::{Context, Ledgers, certificates::is_in_arrears, staging::Need},
 };
 
 /// The most that a round's bundles may weigh. It takes most of a slot on a busy machine.
@@ -106,6 +107,8 @@ pub(super) struct Rounds {
     attempted: (u64, u64),
     /// When the next round may begin, if the last is over by then.
     due_ms: u64,
+    /// How long the last rounds have taken.
+    length: Times,
     /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.
     decided_index: u64,
     /// Whether the last round's holds are likely to be in the way of the next.
@@ -149,9 +152,16 @@ impl Rounds {
         cx.core().weight().saturating_sub(in_round + self.line.passed_over())
     }
 
-    /// How long it is until the next round may begin.
-    pub(super) fn links_in_ms(&self, cx: &Context) -> u64 {
-        self.due_ms.saturating_sub(cx.host.uptime_ms())
+    /// When the next round is likely to begin.
+    pub(super) fn need(&self, cx: &Context) -> Need {
+        let length_ms = self.length.steady_ms();
+        let over_ms = match &self.stage {
+            Stage::Between => 0,
+            Stage::Reading(round) | Stage::Logging(round, _) | Stage::Voting(round, _) => {
+                round.begun_ms + length_ms
+            }
+        };
+        Need::Round { in_ms: self.due_ms.max(over_ms).saturating_sub(cx.host.uptime_ms()), length_ms }
     }
 
     pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {

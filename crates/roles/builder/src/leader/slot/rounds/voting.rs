@@ -216,6 +216,7 @@ impl Slot {
         let took_ms = cx.host.uptime_ms() - round.begun_ms;
         let (since_ms, weight, pending) = (cx.since_ms(round.slot), round.draft.weight, cx.core().weight());
         tracing::debug!(target: SLOT_LOG, since_ms, took_ms, weight, pending, any_kept_turn, "decided a round");
+        rounds.length.note(took_ms);
         cx.host.observe("round_ms", took_ms);
         cx.host.reach(Point::AfterDecide);
         if round.is_review {
