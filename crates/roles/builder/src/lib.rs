@@ -1,21 +1,26 @@
 //! A builder group: saves bundles, ties each slot's into a link, and decides them. No I/O.
 //!
+//! A link is made of *rounds*. One is open at a time, and each goes through the steps from *read* to *decide*.
+//!
 //! | step | when | what the log gets |
 //! | --- | --- | --- |
 //! | save | as bundles come. They are *staged* at once: sent ahead to their ledgers | the bundles |
-//! | read | as each batch begins, the first at the slot's start: the ledgers' keys that are new, at their bases | |
-//! | simulate | when the ledgers have answered, or time is up | the batch, and of the first the bundles that surely fail |
-//! | offer | once the batch is confirmed. The last one asks for the votes | |
-//! | decide | when the votes have come, and at the deadline for those that do not | the votes. Applying them decides every bundle that they complete or veto |
-//! | book | once the outcomes have been told | the word to store their statuses, and sign the certificates |
+//! | read | once in each `round_ms`, if the last round is decided: the keys of the bundles that wait | |
+//! | simulate | when the ledgers have answered, or time is up | the round, and after a second read the bundles that surely fail |
+//! | offer | once the round is confirmed | |
+//! | decide | when the votes have come, and at the deadline for those that do not | the votes. Applying them decides every bundle that they complete or veto, and signs the ledgers' decisions |
+//! | end | when the slot has no time for another round | the word to sign the link's certificates, on which receipts rest |
+//!
+//! Without rounds, a link is voted on once. It then grows by *batches*, each of which is read, simulated and offered. A
+//! large one is *booked* by an entry of its own: its statuses are stored only after its outcomes have been told.
 //!
 //! Certificates are made from the log whenever a ledger lacks one. [`BuilderState`] is the replicated
 //! state; [`BuilderLeader`] drives the slot, and a new one simply carries on from the log.
 //!
 //! # What is persisted
 //!
-//! Decided links, in a record log; and in each checkpoint's head the pending bundles, the open link with what is unbooked of it,
-//! the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
+//! Ended links, in a record log, each with the decisions that its ledgers may lack; and in each checkpoint's head the pending
+//! bundles, the open link and round, the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
 
 mod ancestry;
 mod leader;

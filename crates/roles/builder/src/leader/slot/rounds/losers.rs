@@ -105,18 +105,13 @@ impl Slot {
                 _ if world.cx.core().turn(id).is_none() => {}
                 Stop::Fails(lane) if !self.deferrals.has(id) => {
                     let (ledger, base) = (lane.copy.ledger, lane.copy.base().expect("it has answered"));
-                    match losers.has_had_its_cut(id, ledger, base.height) {
-                        // Until then, another bundle may bring what it lacks.
-                        Some(false) if helped_weight < MAX_RETRIED_WEIGHT => {
-                            helped_weight += bundle.weight();
-                            line.retry(world.cx, id);
-                        }
-                        Some(false) => line.park(Until::Cut, *turn, bundle),
-                        has_had_its_cut => {
-                            failing.entry((ledger, has_had_its_cut.is_some())).or_default().push(*id);
-                            line.park(Until::Cut, *turn, bundle);
-                        }
+                    let has_had_its_cut = losers.has_had_its_cut(id, ledger, base.height);
+                    // While it waits for the cut, other bundles may bring what it lacks, or take what the singles bring.
+                    helped_weight += if has_had_its_cut == Some(false) { bundle.weight() } else { 0 };
+                    if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
+                        failing.entry((ledger, has_had_its_cut == Some(true))).or_default().push(*id);
                     }
+                    line.park(Until::Cut, *turn, bundle);
                 }
                 Stop::Unready | Stop::Fails(_) => line.retry(world.cx, id),
                 Stop::Depends(lane, signer) => {
