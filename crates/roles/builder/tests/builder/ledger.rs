@@ -155,8 +155,13 @@ impl Ledger {
             match self.respond(network, (came_ms, time_ms), look.as_ref().unwrap_or(&request)) {
                 Some(mut response) => {
                     let (looks_ahead, request) = (look.is_some(), look.unwrap_or(request));
-                    if matches!(request, Request::Read { .. } | Request::Offer { .. } | Request::Round { .. })
-                    {
+                    if matches!(
+                        request,
+                        Request::Read { .. }
+                            | Request::Offer { .. }
+                            | Request::Round { .. }
+                            | Request::Settle(_)
+                    ) {
                         self.asked.push((came_ms % network.slot_ms, request.clone()));
                     }
                     (self.lie)(&request, &mut response);

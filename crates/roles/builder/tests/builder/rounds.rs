@@ -137,6 +137,23 @@ fn slow_commits_on_all_ledgers_make_rounds_longer_and_lose_none() {
 }
 
 #[test]
+fn a_round_that_has_outlasted_its_beat_is_settled_after_the_reads_for_the_next() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    stage.ledger(b).commit_ms = 60;
+    stage.wait_until(400);
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(20);
+    let next = stage.save([a, b]).unwrap();
+    stage.waits_ms(next);
+    let kinds = stage.ledger(b).asked.iter().map(|(_, request)| match request {
+        Request::Read { .. } => "read",
+        Request::Round { .. } => "offer",
+        _ => "decision",
+    });
+    assert_eq!(Vec::from_iter(kinds), ["read", "offer", "read", "decision", "offer"]);
+}
+
+#[test]
 fn a_ledger_that_is_always_slower_than_the_others_gets_one_round_in_a_slot() {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());
     stage.ledger(a).commit_ms = 250;

@@ -4,7 +4,7 @@
 //! Between -> Reading -> Logging -> Voting -> Between
 //! ```
 //!
-//! A slot is cut into *beats* of `round_ms`. One round begins in each, as soon as the last is decided and a bundle is
+//! A slot is cut into *beats* of `round_ms`. One round begins in each, as soon as the last has its votes and a bundle is
 //! staged. So a lone bundle waits for nothing, and under load each round takes in all that came during the last.
 //! The next round is drafted while this one is voted on. A round that links nothing skips `Logging` and `Voting`.
 //! Once a slot has no time for another round, its link is ended. A new leader carries on from the log.
@@ -95,6 +95,9 @@ impl Share {
 #[derive(Default)]
 pub(super) struct Rounds {
     stage: Stage,
+    /// The last round, while the votes that commit all of it are on their way through the log. The next round's entry
+    /// comes after theirs, so it need not wait for them.
+    deciding: Option<(Round, Voting)>,
     line: Line,
     /// The draft for the next round, and if that is a review, the weight that has rested until then.
     next: Draft,
@@ -107,7 +110,7 @@ pub(super) struct Rounds {
     attempted: (u64, u64),
     /// When the next round may begin, if the last is over by then.
     due_ms: u64,
-    /// How long the last rounds have taken.
+    /// How long the last rounds have taken until their votes were in.
     length: Times,
     /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.
     decided_index: u64,
@@ -140,16 +143,19 @@ impl Rounds {
 
     /// The number of its round that is open in the log.
     pub(super) fn number(&self) -> Option<u64> {
-        if let Stage::Voting(_, voting) = &self.stage { Some(voting.number) } else { None }
+        match (&self.deciding, &self.stage) {
+            (Some((_, voting)), _) | (_, Stage::Voting(_, voting)) => Some(voting.number),
+            _ => None,
+        }
     }
 
     /// The weight in line for the next round.
     pub(super) fn in_line(&self, cx: &Context) -> usize {
         let in_round = match &self.stage {
             Stage::Reading(round) | Stage::Logging(round, _) => round.draft.weight,
-            Stage::Between | Stage::Voting(..) => cx.core().linked_weight(),
+            Stage::Between | Stage::Voting(..) => 0,
         };
-        cx.core().weight().saturating_sub(in_round + self.line.passed_over())
+        cx.core().weight().saturating_sub(in_round + cx.core().linked_weight() + self.line.passed_over())
     }
 
     /// When the next round is likely to begin.
@@ -258,7 +264,11 @@ impl Slot {
             Stage::Reading(round) => self.await_round_reads(world, &mut rounds, round),
             Stage::Voting(round, mut voting) => {
                 let wake_ms = self.collect_round_votes(world, &mut rounds, &round, &mut voting);
-                rounds.stage = Stage::Voting(round, voting);
+                if voting.is_sure() && !round.is_review {
+                    rounds.deciding = Some((round, voting));
+                } else {
+                    rounds.stage = Stage::Voting(round, voting);
+                }
                 wake_ms
             }
             stage @ (Stage::Between | Stage::Logging(..)) => {
@@ -299,10 +309,12 @@ impl Slot {
 
         // A ledger answers a read after the decisions that came before it, so that it meets no holds. That costs two commits.
         let awaits_decisions = rounds.is_contended || rounds.rested.is_some() || rounds.next.has_checks();
+        let has_sent_decisions =
+            rounds.deciding.is_none() && world.cx.confirmed_index() >= rounds.decided_index;
         let is_due = is_between
             && next_ms.is_some()
             && now_ms >= rounds.due_ms
-            && (!awaits_decisions || world.cx.confirmed_index() >= rounds.decided_index);
+            && (has_sent_decisions || !awaits_decisions);
         if is_due && rounds.next.bundles.is_empty() {
             let is_new_beat = mem::replace(&mut rounds.attempted, Rounds::beat(world.cx)) != rounds.attempted;
             if world.staging.take_news() | is_new_beat {

@@ -35,13 +35,27 @@ pub(super) struct Voting {
     first_answer_ms: u64,
     /// Whether some bundle has been void, and has kept its turn.
     any_kept_turn: bool,
+    /// Whether every ledger so far has accepted all its parts.
+    is_unanimous: bool,
 }
 
 impl Voting {
     /// For the open round, which is in the present state.
     pub(super) fn new(cx: &Context, number: u64, proposed_ms: Option<u64>) -> Self {
         let wait = Wait::NotBegun { index: cx.applied_index(), proposed_ms };
-        Self { number, wait, answers: Vec::new(), first_answer_ms: 0, any_kept_turn: false }
+        Self {
+            number,
+            wait,
+            answers: Vec::new(),
+            first_answer_ms: 0,
+            any_kept_turn: false,
+            is_unanimous: true,
+        }
+    }
+
+    /// Whether the votes that are on their way through the log commit every bundle.
+    pub(super) fn is_sure(&self) -> bool {
+        matches!(self.wait, Wait::Over) && self.is_unanimous
     }
 
     pub(super) fn hear(&mut self, cx: &Context, ledger: Name, response: Response) {
@@ -133,9 +147,11 @@ impl Slot {
             return if voting.answers.is_empty() { until_ms } else { log_at_ms.min(until_ms) };
         }
         voting.wait = Wait::Over;
+        rounds.length.note(now_ms - round.begun_ms);
         world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
         let late = rounds.patience.stop_waiting();
         if !late.is_empty() {
+            voting.is_unanimous = false;
             for ledger in late {
                 let parts = world.cx.core().recent(number).map_or(0, |it| it.parts_of(ledger).len());
                 rounds.shares.entry(ledger).or_default().offered += parts;
@@ -154,6 +170,8 @@ impl Slot {
         voting: &mut Voting,
     ) {
         let (mut votes, number) = (mem::take(&mut voting.answers), voting.number);
+        voting.is_unanimous &=
+            votes.iter().all(|(_, it)| it.as_ref().is_some_and(|it| it.vote.vetoes.is_empty()));
         take_turns(&mut votes, number, |(ledger, _)| *ledger);
         world.cx.propose(BuilderCommand::RoundVotes { number, votes: votes.clone() });
         for (ledger, vote) in votes {
@@ -191,7 +209,11 @@ impl Slot {
         let (World { cx, ledgers, .. }, Phase::Rounds(rounds)) = (&mut *world, &mut self.phase) else {
             return;
         };
-        let Stage::Voting(_, voting) = &mut rounds.stage else { return };
+        let ((Some((_, voting)), _) | (_, Stage::Voting(_, voting))) =
+            (&mut rounds.deciding, &mut rounds.stage)
+        else {
+            return;
+        };
         voting.any_kept_turn |= any_kept_turn;
         let (number, any_kept_turn) = (voting.number, voting.any_kept_turn);
         for &(ledger, _) in settled {
@@ -204,9 +226,14 @@ impl Slot {
             return;
         }
 
-        let Stage::Voting(round, _) = mem::take(&mut rounds.stage) else { unreachable!("it was just that") };
-        // The other ledgers' vetoes may have decided all of one ledger's parts.
-        rounds.patience.stop_waiting();
+        let (round, _) = rounds.deciding.take().unwrap_or_else(|| {
+            // The other ledgers' vetoes may have decided all of one ledger's parts.
+            rounds.patience.stop_waiting();
+            let Stage::Voting(round, voting) = mem::take(&mut rounds.stage) else {
+                unreachable!("it was just that")
+            };
+            (round, voting)
+        });
         if any_kept_turn {
             rounds.is_contended = true;
             rounds.redraft(cx);
@@ -216,7 +243,6 @@ impl Slot {
         let took_ms = cx.host.uptime_ms() - round.begun_ms;
         let (since_ms, weight, pending) = (cx.since_ms(round.slot), round.draft.weight, cx.core().weight());
         tracing::debug!(target: SLOT_LOG, since_ms, took_ms, weight, pending, any_kept_turn, "decided a round");
-        rounds.length.note(took_ms);
         cx.host.observe("round_ms", took_ms);
         cx.host.reach(Point::AfterDecide);
         if round.is_review {
