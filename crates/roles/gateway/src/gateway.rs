@@ -37,6 +37,10 @@ use crate::{
     watches::Question,
 };
 
+/// A leader that is merely behind will save or refuse what it has been sent. Giving up would leave the client unsure, and
+/// make room in the window for more. So a call to save gets up to this much longer.
+const MORE_FOR_A_SAVE_MS: u64 = 3_000;
+
 /// What a gateway needs to start.
 #[derive(Clone)]
 pub struct GatewayConfig {
@@ -59,6 +63,16 @@ pub(crate) enum Purpose {
     Merged(Merged),
 }
 
+/// When to give up a call to a leader.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Deadline {
+    at_ms: u64,
+    group: Name,
+    call: sb_group::CallId,
+    /// Until then it is put off while the leader keeps answering calls to save.
+    latest_ms: u64,
+}
+
 /// The result of a job.
 pub(crate) enum Finished {
     Written(io::Result<()>),
@@ -73,8 +87,8 @@ pub struct Gateway {
     pub(crate) config: GatewayConfig,
     measured: MeasuredNetwork,
     pub(crate) caller: Caller<Purpose>,
-    /// When to give up each call to a leader, and its group. Entries outlive their calls' answers.
-    deadlines: BinaryHeap<Reverse<(u64, Name, sb_group::CallId)>>,
+    /// Entries outlive their calls' answers.
+    deadlines: BinaryHeap<Reverse<Deadline>>,
     pub(crate) groups: Groups,
     homes: Homes,
     sweeps: Sweeps,
@@ -284,9 +298,10 @@ impl Gateway {
 
     /// Calls a group's leader for a client, who is not kept waiting for long.
     pub(crate) fn ask(&mut self, host: &mut dyn Host, name: Name, request: sb_group::Request, why: Purpose) {
-        let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
+        let at_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
+        let latest_ms = at_ms + if matches!(why, Purpose::Save(_)) { MORE_FOR_A_SAVE_MS } else { 0 };
         let call = self.caller.call(host, name, request, why);
-        self.deadlines.push(Reverse((deadline_ms, name, call)));
+        self.deadlines.push(Reverse(Deadline { at_ms, group: name, call, latest_ms }));
     }
 
     fn hear(&mut self, host: &mut dyn Host, mut event: CallEvent<Purpose>) {
@@ -379,22 +394,28 @@ impl Gateway {
 
     /// Makes all that waits for the `lost` groups overdue, since another gateway may do better.
     fn let_go_of(&mut self, lost: &[Name], now_ms: u64) {
-        let hasten = |Reverse((deadline_ms, group, call))| {
-            Reverse((if lost.contains(&group) { now_ms } else { deadline_ms }, group, call))
+        let hasten = |Reverse(it): Reverse<Deadline>| {
+            Reverse(if lost.contains(&it.group) {
+                Deadline { at_ms: now_ms, latest_ms: now_ms, ..it }
+            } else {
+                it
+            })
         };
         self.deadlines = self.deadlines.drain().map(hasten).collect();
         self.fail_waits(lost);
     }
 
     fn give_up_overdue_calls(&mut self, host: &mut dyn Host) {
-        while let Some(&Reverse((deadline_ms, group, call))) = self.deadlines.peek()
-            && deadline_ms <= host.uptime_ms()
+        while let Some(&Reverse(deadline @ Deadline { at_ms, group, call, latest_ms })) =
+            self.deadlines.peek()
+            && at_ms <= host.uptime_ms()
         {
             self.deadlines.pop();
-            let next_piece_by_ms = (self.caller.last_piece_ms(call))
-                .map(|last_ms| self.groups[&group].deadline_ms(last_ms, &self.config.network));
-            if let Some(later_ms) = next_piece_by_ms.filter(|&it| it > host.uptime_ms()) {
-                self.deadlines.push(Reverse((later_ms, group, call)));
+            let after = |progress_ms| self.groups[&group].deadline_ms(progress_ms, &self.config.network);
+            let next_piece_by_ms = self.caller.last_piece_ms(call).map(after);
+            let next_answer_by_ms = self.groups[&group].intake.served_ms.map(|it| after(it).min(latest_ms));
+            if let Some(at_ms) = next_piece_by_ms.max(next_answer_by_ms).filter(|&it| it > host.uptime_ms()) {
+                self.deadlines.push(Reverse(Deadline { at_ms, ..deadline }));
             } else if let Some((why, was_sent)) = self.caller.cancel(call) {
                 self.counts.given_up += 1;
                 self.conclude(host, group, why, None, was_sent);

@@ -9,7 +9,8 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
+use super::helpers::Helpers;
+use crate::{Message, Window, WindowSize};
 
 /// Bundles in one job: about 3 ms of work.
 const JOB_BUNDLES: usize = 64;
@@ -24,8 +25,12 @@ const TAKE_BACK_MS: u64 = 400;
 
 /// Up to this many waiting bundles are no backlog to share out...
 const FEW_BUNDLES: usize = 4 * JOB_BUNDLES;
-/// ...but if they wait for this long, every follower is given a copy, and the first answer counts.
+/// ...but if they wait for this long, the followers that are quick get a copy, and the first answer counts.
 const HEDGE_AFTER_MS: u64 = 60;
+
+/// Calls to save are let in only while the jobs that have begun take less than this, at the rate that is achieved.
+/// The rest wait where they can still be refused for nothing.
+const WINDOW: WindowSize = WindowSize { queue_ms: 150, least: 2 * FEW_BUNDLES };
 
 /// A job's number says which queue it is of, so that a follower keeps the two apart as well.
 const FIRST_URGENT_JOB: u64 = 1 << 63;
@@ -176,6 +181,9 @@ pub(crate) struct Checker<T> {
     shared: BTreeMap<u64, Shared>,
     /// Jobs from this one on have not been hedged.
     unhedged: u64,
+    helpers: Helpers,
+    /// The weight of all batches.
+    window: Window,
 }
 
 impl<T> Checker<T> {
@@ -188,7 +196,14 @@ impl<T> Checker<T> {
             local_bundles: 0,
             shared: BTreeMap::new(),
             unhedged: next_job,
+            helpers: Helpers::default(),
+            window: Window::default(),
         }
+    }
+
+    /// Whether a batch that is submitted now will be checked soon.
+    pub(crate) fn has_room(&self) -> bool {
+        self.window.has_room(WINDOW)
     }
 
     /// For how long the oldest job on this machine has been waiting.
@@ -209,12 +224,14 @@ impl<T> Checker<T> {
         (tag, bundles): (T, Vec<SignedBundle>),
     ) {
         let has_backlog = self.local_bundles > FEW_BUNDLES && self.delay_ms(host) >= SHARE_AFTER_MS;
-        let followers = if has_backlog { followers() } else { Vec::new() };
+        let followers =
+            if has_backlog { self.helpers.quick(followers(), host.uptime_ms()) } else { Vec::new() };
         let is_hinted = Purpose::of(self.next_job, self.group, network).reads_hints(host)
             && bundles.iter().filter(|it| it.hints.is_empty()).count() <= JOB_BUNDLES / 2;
         let jobs = bundles.len().div_ceil(if is_hinted { HINTED_JOB_BUNDLES } else { JOB_BUNDLES }).max(1);
         let job_bundles = bundles.len().div_ceil(jobs);
         let weight = bundles.iter().map(|signed| signed.bundle.weight()).sum();
+        self.window.add(weight);
         self.batches.insert(self.next_job, Batch { tag, weight, results: vec![None; jobs] });
         let mut bundles = bundles.into_iter();
         for job in self.next_job..self.next_job + jobs as u64 {
@@ -223,6 +240,7 @@ impl<T> Checker<T> {
                 Some(follower) => {
                     Message::Check { job, revision: network.revision, bundles: bundles.clone() }
                         .send(host, follower);
+                    self.helpers.give(follower, job, host.uptime_ms() + TAKE_BACK_MS + 2 * network.delay_ms);
                     self.shared.insert(job, Shared { follower, since_ms: host.uptime_ms(), bundles });
                 }
                 None => self.run_here(host, network, job, bundles),
@@ -258,7 +276,8 @@ impl<T> Checker<T> {
         network: &Arc<Network>,
         followers: impl Fn() -> Vec<NodeId>,
     ) -> u64 {
-        self.take_back(host, network).min(self.hedge(host, network.revision, followers))
+        self.window.advance(host.uptime_ms());
+        self.take_back(host, network).min(self.hedge(host, network, followers))
     }
 
     fn take_back(&mut self, host: &mut dyn Host, network: &Arc<Network>) -> u64 {
@@ -274,15 +293,22 @@ impl<T> Checker<T> {
     }
 
     /// A few jobs that wait for long show a machine that something else keeps busy.
-    fn hedge(&mut self, host: &mut dyn Host, revision: u64, followers: impl Fn() -> Vec<NodeId>) -> u64 {
+    fn hedge(&mut self, host: &mut dyn Host, network: &Network, followers: impl Fn() -> Vec<NodeId>) -> u64 {
         while let Some((&job, Local { since_ms, bundles })) = self.local.range(self.unhedged..).next() {
             if host.uptime_ms() < since_ms + HEDGE_AFTER_MS {
                 return since_ms + HEDGE_AFTER_MS;
             }
             self.unhedged = job + 1;
             if self.local_bundles <= FEW_BUNDLES {
-                let check = Message::Check { job, revision, bundles: bundles.clone() };
-                followers().into_iter().for_each(|follower| check.send(host, follower));
+                let check = Message::Check { job, revision: network.revision, bundles: bundles.clone() };
+                for follower in self.helpers.quick(followers(), host.uptime_ms()) {
+                    self.helpers.give(
+                        follower,
+                        job,
+                        host.uptime_ms() + HEDGE_AFTER_MS + 2 * network.delay_ms,
+                    );
+                    check.send(host, follower);
+                }
             }
         }
         u64::MAX
@@ -298,7 +324,10 @@ impl<T> Checker<T> {
         &mut self,
         job: u64,
         told: Vec<Result<Passed, Refusal>>,
+        follower: NodeId,
+        now_ms: u64,
     ) -> Option<(T, Verdicts)> {
+        self.helpers.returned(follower, job, now_ms);
         let bundles =
             self.shared.get(&job).map(|it| &it.bundles).or(self.local.get(&job).map(|it| &it.bundles));
         let bundles = bundles.filter(|bundles| bundles.len() == told.len())?;
@@ -318,7 +347,8 @@ impl<T> Checker<T> {
         if batch.results.iter().any(Option::is_none) {
             return None;
         }
-        let Batch { tag, results, .. } = self.batches.remove(&first)?;
+        let Batch { tag, results, weight } = self.batches.remove(&first)?;
+        self.window.remove(weight, weight);
         Some((tag, results.into_iter().flatten().flatten().collect()))
     }
 }

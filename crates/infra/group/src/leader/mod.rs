@@ -2,6 +2,7 @@
 
 pub(crate) mod checker;
 pub(crate) mod context;
+mod helpers;
 mod housekeeping;
 mod pulses;
 mod saving;
@@ -18,7 +19,8 @@ use crate::{
     BUNDLE_LOG, Call, Context, Leader, Pulse, Request, Response, RoleState, Rule, RuleCounts, Space, Trouble,
     history::room::Lack,
     overload::{
-        admission::{Gathered, Latecomers, Saving},
+        admission::{Gathered, Saving},
+        copies::Copies,
         reads::CALL_COST,
     },
     state::{machine::Applied, second_check::SecondCheckBudget},
@@ -43,9 +45,10 @@ pub(crate) struct Leadership<L> {
     pub(crate) overloaded_by: RuleCounts,
     /// Whether too many of the group's disks are nearly full.
     pub(crate) lack_of_room: Option<Lack>,
-    latecomers: Latecomers,
-    /// Busy senders' calls that the role is not ready for, each with its weight, and that by gateway.
-    held: VecDeque<(Save, usize)>,
+    copies: Copies,
+    /// The calls that wait for room in the two queues of checks, the urgent one last. Each has its weight, which is
+    /// also counted by gateway.
+    held: [VecDeque<(Save, usize)>; 2],
     held_space: Space<u16>,
     gathered: Gathered,
     second_checks: SecondCheckBudget,
@@ -81,8 +84,8 @@ impl<L: Leader> Leadership<L> {
             unheard: UnheardTime::new(cx.host.uptime_ms()),
             overloaded_by: RuleCounts::default(),
             lack_of_room: None,
-            latecomers: Latecomers::default(),
-            held: VecDeque::new(),
+            copies: Copies::default(),
+            held: Default::default(),
             held_space: Space::new(MAX_SAVING_WEIGHT, 0),
             gathered: Gathered::default(),
             second_checks: SecondCheckBudget::default(),

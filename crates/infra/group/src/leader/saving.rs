@@ -1,7 +1,7 @@
 //! A call to save, from its arrival to its acknowledgement: room, signatures, times, and the log.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
@@ -11,7 +11,8 @@ use sb_store::StoreError;
 
 use super::{Awaited, Leadership, pulses::NextPulse};
 use crate::{
-    Admitted, Applicant, BUNDLE_LOG, Call, Command, Context, Holding, Leader, Response, Rule, Verdicts,
+    Admitted, Applicant, BUNDLE_LOG, Call, Command, Context, Holding, Leader, Response, RoleState, Rule,
+    Verdicts,
     history::room::Lack,
     overload::admission::{Gathered, Saving, Terms, gather_ms},
     time::expiry::{SavingLimits, TimeVerdict},
@@ -20,9 +21,11 @@ use crate::{
 /// A group that must wait for its archives refuses transactions once it has for this long, and two round trips. It could
 /// not acknowledge them, and each would add to the log that it must keep.
 const MAX_UNARCHIVED_MS: u64 = 1000;
-/// A call to save waits for the role for so long at most, which is well within its gateway's patience...
+/// A call to save waits for the role for so long at most.
 const MAX_HELD_MS: u64 = 1000;
-/// ...and the role is asked again this often.
+/// It is refused if its check has not begun after this long, which is within its gateway's patience.
+const MAX_UNCHECKED_MS: u64 = 1500;
+/// The calls that wait are looked at this often.
 const HELD_STEP_MS: u64 = 5;
 /// An entry waits for up to this long for calls whose signatures are still being checked.
 const LINGER_MS: u64 = 4;
@@ -59,36 +62,57 @@ impl Save {
     fn is_light(&self) -> bool {
         self.senders.iter().all(|sender| sender.is_light())
     }
+
+    /// Whether it has waited too long, or all its singles have missed their last cut.
+    fn is_overdue(&self, now_ms: u64, next_cut_ms: u64) -> bool {
+        now_ms >= self.arrived_ms + MAX_UNCHECKED_MS
+            || self.within_ms.iter().max().is_some_and(|&ms| next_cut_ms > self.arrived_ms + u64::from(ms))
+    }
 }
 
 impl<L: Leader> Leadership<L> {
-    /// Takes a call in now, unless the role has more urgent work and the call is a busy sender's.
+    /// Takes a call in now, or has it wait for its turn.
     pub(super) fn save(&mut self, cx: &mut Context<L>, save: Save) {
-        let gateway = save.call.from.number;
-        let is_early = !self.held.is_empty() || !self.role.is_ready_for_more();
-        if !is_early || save.is_light() || !self.held_space.has_room(gateway, gateway.into(), 1) {
-            return self.take_in(cx, save);
+        let (gateway, is_urgent) = (save.call.from.number, cx.saves_singles() || save.is_light());
+        if self.held[usize::from(is_urgent)].is_empty() && self.has_turn(cx, &save, is_urgent) {
+            self.take_in(cx, save, is_urgent, None);
+        } else if self.held_space.has_room(gateway, gateway.into(), 1) {
+            let weight = save.bundles.iter().map(|signed| signed.bundle.weight()).sum();
+            self.held_space.take(gateway, gateway.into(), weight);
+            self.held[usize::from(is_urgent)].push_back((save, weight));
+        } else {
+            self.take_in(cx, save, is_urgent, Some(Rule::Space));
         }
-        let weight = save.bundles.iter().map(|signed| signed.bundle.weight()).sum();
-        self.held_space.take(gateway, gateway.into(), weight);
-        self.held.push_back((save, weight));
+    }
+
+    /// Whether the call would be checked soon. A busy sender's also waits while the role has more urgent work.
+    fn has_turn(&self, cx: &mut Context<L>, save: &Save, is_urgent: bool) -> bool {
+        cx.resources.checkers.of(is_urgent).has_room()
+            && (is_urgent
+                || self.role.is_ready_for_more()
+                || cx.host.uptime_ms() >= save.arrived_ms + MAX_HELD_MS)
     }
 
     /// Returns when to be called again.
     pub(super) fn take_in_held(&mut self, cx: &mut Context<L>) -> u64 {
         let now_ms = cx.host.uptime_ms();
-        while let Some((save, weight)) = self.held.pop_front_if(|(save, _)| {
-            self.role.is_ready_for_more() || now_ms >= save.arrived_ms + MAX_HELD_MS
-        }) {
-            self.held_space.give_back(save.call.from.number.into(), weight);
-            self.take_in(cx, save);
+        for is_urgent in [true, false] {
+            while let Some((save, _)) = self.held[usize::from(is_urgent)].front() {
+                let has_turn = self.has_turn(cx, save, is_urgent);
+                if !has_turn && !save.is_overdue(now_ms, cx.next_cut_ms()) {
+                    break;
+                }
+                let (save, weight) = self.held[usize::from(is_urgent)].pop_front().expect("just seen");
+                self.held_space.give_back(save.call.from.number.into(), weight);
+                self.take_in(cx, save, is_urgent, (!has_turn).then_some(Rule::Delay));
+            }
         }
-        if self.held.is_empty() { u64::MAX } else { now_ms + HELD_STEP_MS }
+        if self.held.iter().all(VecDeque::is_empty) { u64::MAX } else { now_ms + HELD_STEP_MS }
     }
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
-    fn take_in(&mut self, cx: &mut Context<L>, save: Save) {
-        let is_urgent = cx.saves_singles() || save.is_light();
+    /// By the rule that it is `refused_by`, there is room for nothing new.
+    fn take_in(&mut self, cx: &mut Context<L>, save: Save, is_urgent: bool, refused_by: Option<Rule>) {
         let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
         let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), cx.next_cut_ms(), call.from.number);
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
@@ -100,15 +124,24 @@ impl<L: Leader> Leadership<L> {
         let lacks_room = self.lack_of_room.is_some_and(|it| it == Lack::OfReplicas || waits_for_archives);
         let is_full =
             lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
+        let refused_by = is_full.then_some(Rule::Space).or(refused_by);
         let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
-        bundles.retain(|SignedBundle { bundle, .. }| {
+        bundles.retain(|signed @ SignedBundle { bundle, signatures, .. }| {
             let within_ms = within_ms.get(terms.len());
             let last_cut_ms = within_ms.map_or(u64::MAX, |&ms| arrived_ms + u64::from(ms));
             let (sender, saving) = (senders.get(terms.len()).copied(), self.saving.held() + taken);
-            let room = if is_full {
-                Err(self.overloaded_by.refuse(Rule::Space))
-            } else if next_cut_ms > last_cut_ms {
-                Err(self.overloaded_by.refuse(Rule::Delay))
+            let known = self.copies.passed(signed);
+            let room = if !is_full && known.as_ref().is_some_and(|it| cx.core().pending(&it.id).is_some()) {
+                Ok(())
+            } else if let Some(rule) = refused_by.or_else(|| {
+                let is_late =
+                    next_cut_ms > last_cut_ms || self.copies.is_late(bundle, signatures, arrived_ms);
+                is_late.then_some(Rule::Delay)
+            }) {
+                if within_ms.is_some() && now_ms > arrived_ms {
+                    self.copies.note_late(bundle, signatures, now_ms);
+                }
+                Err(self.overloaded_by.refuse(rule))
             } else {
                 // What the role lacks comes free only with a slot.
                 self.role.find_room(cx, Applicant { bundle, sender, saving }).map_err(|rule| {
@@ -116,20 +149,25 @@ impl<L: Leader> Leadership<L> {
                     Refusal::Overloaded { retry_after_ms: cx.network.slot_ms }
                 })
             };
-            let fits = room.is_ok();
-            taken += if fits { bundle.weight() } else { 0 };
-            terms.push(room.map(|()| Terms { last_cut_ms, sender }));
-            fits
+            let needs_check = room.is_ok() && known.is_none();
+            taken += if room.is_ok() { bundle.weight() } else { 0 };
+            terms.push(room.map(|()| Terms { last_cut_ms, sender, known }));
+            needs_check
         });
-        if bundles.len() < terms.len() {
+        if terms.iter().any(Result::is_err) {
             cx.host.reach(Point::Overloaded);
         }
-        if bundles.is_empty() {
+        if terms.iter().all(Result::is_err) {
             let refusals = terms.into_iter().filter_map(Result::err);
             return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
         }
         self.saving.take(gateway, gateway.into(), taken);
-        cx.check_for(Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken }), bundles, is_urgent);
+        let purpose = Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken });
+        if bundles.is_empty() {
+            self.checked(cx, purpose, Vec::new());
+        } else {
+            cx.check_for(purpose, bundles, is_urgent);
+        }
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
@@ -143,14 +181,18 @@ impl<L: Leader> Leadership<L> {
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut unfit = BTreeMap::new();
         let mut judge = |terms: Result<Terms, Refusal>| {
-            let terms @ Terms { sender, .. } = terms?;
+            let terms = terms?;
             let last_cut_ms = terms.last_cut_after_check_ms(arrived_ms..checked_ms, cx.network.slot_ms);
-            let bundle = checked.next().expect("a verdict for each taken")?;
+            let Terms { sender, known, .. } = terms;
+            let bundle =
+                known.map_or_else(|| checked.next().expect("a verdict for each that was checked"), Ok)?;
+            self.copies.note_passed(&bundle, arrived_ms, checked_ms);
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(Rule::Delay.refusal());
             }
-            let is_late = next_cut_ms > last_cut_ms || self.latecomers.includes(&bundle.id, arrived_ms);
+            let is_late = next_cut_ms > last_cut_ms
+                || self.copies.is_late(&bundle.bundle, &bundle.signatures, arrived_ms);
             match (
                 cx.judge_by_time(&limits, &bundle.id, is_late),
                 bundle.bundle.check_new(cx.network, cx.format()),
@@ -164,7 +206,7 @@ impl<L: Leader> Leadership<L> {
                 }
                 (TimeVerdict::TooLate, Ok(())) => {
                     if is_late {
-                        self.latecomers.add(bundle.id, cx.host.uptime_ms());
+                        self.copies.note_late(&bundle.bundle, &bundle.signatures, checked_ms);
                     }
                     return Err(self.overloaded_by.refuse(Rule::Delay));
                 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod bounds;
+pub(crate) mod copies;
 pub(crate) mod delay;
 pub(crate) mod fair_queue;
 pub(crate) mod log_limit;

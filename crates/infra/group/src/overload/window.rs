@@ -57,9 +57,14 @@ impl Window {
         self.unanswered
     }
 
+    /// The weight at which it is full.
+    pub fn limit(&self, WindowSize { queue_ms, least }: WindowSize) -> usize {
+        least.max(self.rate_per_s * (self.round_trip_ms + queue_ms) as usize / 1000)
+    }
+
     /// Whether more may be sent.
-    pub fn has_room(&self, WindowSize { queue_ms, least }: WindowSize) -> bool {
-        self.unanswered < least.max(self.rate_per_s * (self.round_trip_ms + queue_ms) as usize / 1000)
+    pub fn has_room(&self, size: WindowSize) -> bool {
+        self.unanswered < self.limit(size)
     }
 
     /// Counts `weight` that is being sent.

@@ -148,7 +148,7 @@ impl<L: Leader> Server<L> {
             }
             Message::Checked { job, verdicts } if from.group == cx.group => {
                 if let Some((purpose, verdicts)) =
-                    cx.resources.checkers.of_job(job).checked_there(job, verdicts)
+                    cx.resources.checkers.of_job(job).checked_there(job, verdicts, from, cx.host.uptime_ms())
                 {
                     lead.checked(cx, purpose, verdicts);
                 }

@@ -15,10 +15,11 @@ use crate::sends::SendTag;
 const WINDOW_MS: u64 = 300;
 /// It may have this much before its rate is known: about 100 ms of one core's signature checks.
 const LEAST_WINDOW: usize = 2_048;
-/// So many singles make no queue, even at a leader that is short of processors. In an overload the window may shrink to
-/// this, and only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue
-/// would pass for distance, and widen the window that has caused it.
-const QUEUELESS_SINGLES: usize = 256;
+/// In an overload the rate is known, and the window follows it down to this.
+const LEAST_OVERLOADED_WINDOW: usize = 64;
+/// Only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue would
+/// pass for distance, and widen the window that has caused it.
+const QUEUELESS: usize = 2 * LEAST_OVERLOADED_WINDOW;
 /// What an ordinary bundle weighs for its one signature.
 const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
@@ -52,13 +53,11 @@ pub(crate) struct Intake {
     window: Window,
     delay: Delay,
     surge: Option<Surge>,
-    patience_ms: u64,
-    least_window: usize,
-    /// The weight that makes no queue at the leader.
-    queueless: usize,
-    /// The weight that light senders have sent past a full window, and its bound.
+    takes_singles: bool,
+    /// The weight that light senders have sent past a full window.
     bypassing: usize,
-    most_bypassing: usize,
+    /// The uptime at which the leader last answered for something that it had checked.
+    pub(crate) served_ms: Option<u64>,
     /// For how long the group has had a leader. Waiting for an election is no overload, so this is the clock.
     led_ms: u64,
     /// The uptime at which that was last brought up to date, if it had a leader then.
@@ -75,11 +74,8 @@ impl Intake {
             window: Window::default(),
             delay: Delay::default(),
             surge: None,
-            patience_ms: if takes_singles { SINGLE_PATIENCE_MS } else { BUNDLE_PATIENCE_MS },
-            least_window: if takes_singles { LEAST_WINDOW } else { LEAST_WINDOW * BUNDLE_WEIGHT },
-            queueless: if takes_singles { QUEUELESS_SINGLES } else { LEAST_WINDOW * BUNDLE_WEIGHT / 2 },
-            // A builder group holds back the calls of busy senders, so its window can stay full for a second.
-            most_bypassing: if takes_singles { 0 } else { LEAST_WINDOW * BUNDLE_WEIGHT },
+            takes_singles,
+            served_ms: None,
             bypassing: 0,
             led_ms: 0,
             heard_ms: None,
@@ -101,7 +97,7 @@ impl Intake {
 
     fn follow_surge(&mut self, now_ms: u64) {
         // After a pause the whole queue may fit in the window, and is then no nearer its answers.
-        let waiting = self.weight().saturating_sub(self.least_window);
+        let waiting = self.weight().saturating_sub(self.weight_of(LEAST_WINDOW));
         if self.has_queue() {
             self.surge.get_or_insert_with(|| Surge::new(now_ms, self.led_ms));
         } else {
@@ -137,12 +133,17 @@ impl Intake {
 
     /// An overload has no burst to wait for the end of, so bundles then wait no longer than singles.
     fn patience_ms(&self) -> u64 {
-        if self.delay.is_overloaded() { SINGLE_PATIENCE_MS } else { self.patience_ms }
+        if self.delay.is_overloaded() || self.takes_singles { SINGLE_PATIENCE_MS } else { BUNDLE_PATIENCE_MS }
+    }
+
+    /// What so many ordinary transactions weigh.
+    fn weight_of(&self, transactions: usize) -> usize {
+        transactions * if self.takes_singles { 1 } else { BUNDLE_WEIGHT }
     }
 
     fn window_size(&self) -> WindowSize {
-        let least = self.delay.allowed(self.least_window as u64) as usize;
-        let least = if self.delay.is_overloaded() { least.min(self.queueless) } else { least };
+        let least =
+            self.weight_of(if self.delay.is_overloaded() { LEAST_OVERLOADED_WINDOW } else { LEAST_WINDOW });
         WindowSize { queue_ms: self.delay.allowed(WINDOW_MS), least }
     }
 
@@ -157,8 +158,10 @@ impl Intake {
 
     /// Whether a light sender's bundle may go past others' queue and a full window. It never overtakes one of its own.
     pub(crate) fn may_bypass(&self, send_tag: &SendTag) -> bool {
-        self.has_queue()
-            && self.bypassing + send_tag.weight <= self.most_bypassing
+        // A builder group holds back the calls of busy senders, so its window can stay full for a second.
+        !self.takes_singles
+            && self.has_queue()
+            && self.bypassing + send_tag.weight <= self.window.limit(self.window_size())
             && !self.queue.has_flow(send_tag.origin.address, flow_of(send_tag))
     }
 
@@ -182,7 +185,7 @@ impl Intake {
     pub(crate) fn depart(&self, send_tags: &[SendTag]) -> Departure {
         let weight = send_tags.iter().map(|it| it.weight).sum();
         let bypassing = send_tags.iter().map(SendTag::bypassing_weight).sum();
-        let had_no_queue = self.window.unanswered() <= self.queueless;
+        let had_no_queue = self.window.unanswered() <= self.weight_of(QUEUELESS);
         Departure { led_ms: self.led_ms, weight, bypassing, had_no_queue }
     }
 
@@ -193,6 +196,7 @@ impl Intake {
         self.window.remove(weight, checked);
         self.surge.iter_mut().for_each(|surge| surge.count_answer(weight));
         if checked > 0 {
+            self.served_ms = self.heard_ms;
             self.window.time(self.waited_ms(led_ms), had_no_queue);
         }
     }
