@@ -19,7 +19,7 @@ pub struct Window {
     periods: VecDeque<(u64, usize)>,
     rate_per_s: usize,
     /// How long an answer takes that has no queue to wait in.
-    round_trip_ms: u64,
+    round_trip_ms: Option<u64>,
 }
 
 /// How large a [`Window`] is.
@@ -59,7 +59,7 @@ impl Window {
 
     /// The weight at which it is full.
     pub fn limit(&self, WindowSize { queue_ms, least }: WindowSize) -> usize {
-        least.max(self.rate_per_s * (self.round_trip_ms + queue_ms) as usize / 1000)
+        least.max(self.rate_per_s * (self.round_trip_ms.unwrap_or(0) + queue_ms) as usize / 1000)
     }
 
     /// Whether more may be sent.
@@ -80,6 +80,7 @@ impl Window {
 
     /// Learns that an answer took `took_ms`. If it `had_no_queue` to wait in, that is the round trip.
     pub fn time(&mut self, took_ms: u64, had_no_queue: bool) {
-        self.round_trip_ms = if had_no_queue { took_ms } else { self.round_trip_ms.min(took_ms) };
+        self.round_trip_ms =
+            Some(self.round_trip_ms.filter(|_| !had_no_queue).map_or(took_ms, |it| it.min(took_ms)));
     }
 }
