@@ -207,7 +207,7 @@ impl<T> Checker<T> {
     }
 
     /// For how long the oldest job on this machine has been waiting.
-    fn delay_ms(&self, host: &dyn Host) -> u64 {
+    pub(crate) fn delay_ms(&self, host: &dyn Host) -> u64 {
         self.local.first_key_value().map_or(0, |(_, job)| host.uptime_ms() - job.since_ms)
     }
 

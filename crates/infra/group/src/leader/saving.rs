@@ -29,6 +29,9 @@ const MAX_UNCHECKED_MS: u64 = 1500;
 const HELD_STEP_MS: u64 = 5;
 /// An entry waits for up to this long for calls whose signatures are still being checked.
 const LINGER_MS: u64 = 4;
+/// Slow checks show a machine that is short of processors, where small entries would take what the checks need. So an
+/// entry then waits for half of the time that they take, up to this.
+const MAX_LINGER_MS: u64 = 50;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
@@ -114,7 +117,10 @@ impl<L: Leader> Leadership<L> {
     /// By the rule that it is `refused_by`, there is room for nothing new.
     fn take_in(&mut self, cx: &mut Context<L>, save: Save, is_urgent: bool, refused_by: Option<Rule>) {
         let Save { call, arrived_ms, mut bundles, watch, within_ms, senders } = save;
-        let (now_ms, next_cut_ms, gateway) = (cx.host.uptime_ms(), cx.next_cut_ms(), call.from.number);
+        let (now_ms, gateway) = (cx.host.uptime_ms(), call.from.number);
+        // A check will take about as long as those that are under way, and may so miss the next cut.
+        let misses_cut = now_ms + cx.resources.checkers.of(is_urgent).delay_ms(cx.host) > cx.next_cut_ms();
+        let next_cut_ms = cx.next_cut_ms() + if misses_cut { cx.network.slot_ms } else { 0 };
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
         let waits_for_archives = L::waits_for_archives(cx.settings);
         if waits_for_archives && self.next_pulse.as_ref().is_some_and(is_overdue) {
@@ -245,6 +251,8 @@ impl<L: Leader> Leadership<L> {
         // The calls of one beat come together, and their checks end one after the other.
         let since_ms = *self.gathered.since_ms.get_or_insert(cx.host.uptime_ms());
         let linger_ms = if cx.resources.checkers.are_busy() { LINGER_MS.min(gap_ms) } else { 0 };
+        let check_ms = cx.resources.checkers.of(true).delay_ms(cx.host);
+        let linger_ms = linger_ms.max((check_ms / 2).min(MAX_LINGER_MS));
         // Each caller comes to this ledger at another moment of its sweep.
         let linger_ms =
             linger_ms.max(if cx.saves_singles() { cx.network.sweep_ms().min(gap_ms / 4) } else { 0 });

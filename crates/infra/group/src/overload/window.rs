@@ -52,6 +52,11 @@ impl Window {
         self.rate_per_s
     }
 
+    /// How long an answer takes that has no queue to wait in.
+    pub fn round_trip_ms(&self) -> u64 {
+        self.round_trip_ms.unwrap_or(0)
+    }
+
     /// The weight that the leader has.
     pub fn unanswered(&self) -> usize {
         self.unanswered
@@ -59,7 +64,7 @@ impl Window {
 
     /// The weight at which it is full.
     pub fn limit(&self, WindowSize { queue_ms, least }: WindowSize) -> usize {
-        least.max(self.rate_per_s * (self.round_trip_ms.unwrap_or(0) + queue_ms) as usize / 1000)
+        least.max(self.rate_per_s * (self.round_trip_ms() + queue_ms) as usize / 1000)
     }
 
     /// Whether more may be sent.

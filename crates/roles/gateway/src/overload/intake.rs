@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use sb_group::{Delay, FairQueue, Rule, Window, WindowSize, forecast_ms};
+use sb_group::{Delay, FairQueue, Holding, Rule, Window, WindowSize, forecast_ms};
 use sb_protocol::{Load, NodeId, Refusal, SignedBundle};
 
 use super::surge::Surge;
@@ -15,17 +15,19 @@ use crate::sends::SendTag;
 const WINDOW_MS: u64 = 300;
 /// It may have this much before its rate is known: about 100 ms of one core's signature checks.
 const LEAST_WINDOW: usize = 2_048;
-/// In an overload the rate is known, and the window follows it down to this.
-const LEAST_OVERLOADED_WINDOW: usize = 64;
+/// Once the leader is behind, its rate is known, and the window follows it down to this.
+const LEAST_KNOWN_WINDOW: usize = 64;
 /// Only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue would
 /// pass for distance, and widen the window that has caused it.
-const QUEUELESS: usize = 2 * LEAST_OVERLOADED_WINDOW;
+const QUEUELESS: usize = 2 * LEAST_KNOWN_WINDOW;
 /// What an ordinary bundle weighs for its one signature.
 const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
 const SINGLE_PATIENCE_MS: u64 = 400;
 /// Bundles have no such promise, so a burst of them is queued. With the window, that makes 3 s.
 const BUNDLE_PATIENCE_MS: u64 = 3_000 - WINDOW_MS;
+/// A sender with so little pending has no queue of its own, in sockets or elsewhere, for which time must be kept.
+const WALLET_WEIGHT: u32 = 16;
 /// The most that may wait here, which takes about 70 MB.
 const MAX_QUEUED: usize = 1 << 18;
 /// How often the whole queue is searched for those that have waited too long.
@@ -54,6 +56,8 @@ pub(crate) struct Intake {
     delay: Delay,
     surge: Option<Surge>,
     takes_singles: bool,
+    /// Whether an answer has taken longer than a window should, and none has been prompt with nothing queued since.
+    is_behind: bool,
     /// The weight that light senders have sent past a full window.
     bypassing: usize,
     /// The uptime at which the leader last answered for something that it had checked.
@@ -75,6 +79,7 @@ impl Intake {
             delay: Delay::default(),
             surge: None,
             takes_singles,
+            is_behind: false,
             served_ms: None,
             bypassing: 0,
             led_ms: 0,
@@ -123,12 +128,13 @@ impl Intake {
         self.queue.cost() + self.window.unanswered()
     }
 
-    /// What is left now of the time that a single has to spare.
-    pub(crate) fn slack_ms(&self) -> u64 {
+    /// What is left now of the time that a single of this `sender` has to spare.
+    pub(crate) fn slack_ms(&self, sender: Holding) -> u64 {
         let of_a_burst_ms = SINGLE_PATIENCE_MS + WINDOW_MS;
         // Behind a standing queue, clients soon ask a second gateway, which cannot know of their first half second.
-        let divisor = if self.delay.has_stood_for(SINGLE_PATIENCE_MS) { 2 } else { 1 };
-        self.delay.allowed(of_a_burst_ms).min(of_a_burst_ms / divisor)
+        let is_crowded = self.delay.has_stood_for(SINGLE_PATIENCE_MS) || self.delay.is_overloaded();
+        let slack_ms = of_a_burst_ms / if is_crowded { 2 } else { 1 };
+        if sender.flow <= WALLET_WEIGHT { slack_ms } else { slack_ms.min(self.delay.allowed(of_a_burst_ms)) }
     }
 
     /// An overload has no burst to wait for the end of, so bundles then wait no longer than singles.
@@ -142,8 +148,11 @@ impl Intake {
     }
 
     fn window_size(&self) -> WindowSize {
-        let least =
-            self.weight_of(if self.delay.is_overloaded() { LEAST_OVERLOADED_WINDOW } else { LEAST_WINDOW });
+        let least = self.weight_of(if self.is_behind || self.delay.is_overloaded() {
+            LEAST_KNOWN_WINDOW
+        } else {
+            LEAST_WINDOW
+        });
         WindowSize { queue_ms: self.delay.allowed(WINDOW_MS), least }
     }
 
@@ -197,7 +206,10 @@ impl Intake {
         self.surge.iter_mut().for_each(|surge| surge.count_answer(weight));
         if checked > 0 {
             self.served_ms = self.heard_ms;
-            self.window.time(self.waited_ms(led_ms), had_no_queue);
+            let took_ms = self.waited_ms(led_ms);
+            self.window.time(took_ms, had_no_queue);
+            self.is_behind =
+                took_ms > self.window.round_trip_ms() + WINDOW_MS || self.is_behind && self.has_queue();
         }
     }
 

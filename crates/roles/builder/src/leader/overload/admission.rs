@@ -4,7 +4,7 @@
 //! The line may be several links long, so a burst is queued. Light senders do not wait behind it, since a link
 //! has extra room for their bundles. So a line that is too long still takes as much of theirs as fits there.
 
-use std::{cmp, collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem};
 
 use sb_group::{Applicant, Holding, Request};
 use sb_protocol::{Load, Name};
@@ -37,8 +37,6 @@ pub(crate) fn is_full(weight: usize, cap: usize, is_prompt: impl Fn() -> bool) -
 pub(crate) struct Progress {
     /// The weight that has become final.
     pub(crate) finished: usize,
-    /// The weight of the pending bundles that touch it.
-    pub(crate) backlog: Load,
     /// The weight that it has yet to stage, or has declined to.
     pub(crate) unstaged: Load,
 }
@@ -83,12 +81,11 @@ impl Admission {
         self.line.delay.advance(began_ms, self.is_standing || self.line.delay.is_overloaded());
         self.taken_before = self.line.taken;
         self.line.end_slot();
-        for (name, Progress { finished, backlog, unstaged }) in progress {
+        for (name, Progress { finished, unstaged }) in progress {
             let ledger = self.ledgers.entry(name).or_default();
             ledger.line.note_ended(finished);
             ledger.line.end_slot();
-            // Each round may have left the same bundles over.
-            let left_over = cmp::min_by_key(mem::take(&mut ledger.left_over), backlog, |it| it.total());
+            let left_over = mem::take(&mut ledger.left_over);
             ledger.was_left_over = if unstaged.total() > left_over.total() { unstaged } else { left_over };
             ledger.line.delay.advance(began_ms, ledger.is_behind());
         }

@@ -89,14 +89,14 @@ fn in_an_overload_every_link_is_full_the_line_is_short_and_light_senders_are_nev
 #[test]
 fn a_ledger_that_keeps_bundles_waiting_slot_after_slot_gets_no_more_until_it_stops() {
     let ([hub, behind, other], mut admission) = (LEDGERS, Admission::default());
-    let (backlog, mut slots) = (Load::ordinary(10_000), 1..);
+    let mut slots = 1..;
     let rooms = [10_000, 10_000, 10_000, 100].map(|left_over| {
         let time = time_at(slots.next().unwrap() * 1000);
         admission.left_over(behind, Load::ordinary(left_over));
         admission.end_slot(
             time,
             0,
-            LEDGERS.into_iter().map(|it| (it, Progress { finished: 100, backlog, ..Progress::default() })),
+            LEDGERS.into_iter().map(|it| (it, Progress { finished: 100, ..Progress::default() })),
         );
         admission.advance(time, 0, 0);
         let mut takes = |ledger, sender| {
