@@ -27,6 +27,8 @@ const TAKE_BACK_MS: u64 = 400;
 const FEW_BUNDLES: usize = 4 * JOB_BUNDLES;
 /// ...but if they wait for this long, the followers that are quick get a copy, and the first answer counts.
 const HEDGE_AFTER_MS: u64 = 60;
+/// A backlog's jobs are copied once they have waited for twice as long as the window should take.
+const HEDGE_BACKLOG_AFTER_MS: u64 = 2 * WINDOW.queue_ms;
 
 /// Calls to save are let in only while the jobs that have begun take less than this, at the rate that is achieved.
 /// The rest wait where they can still be refused for nothing.
@@ -292,23 +294,19 @@ impl<T> Checker<T> {
         u64::MAX
     }
 
-    /// A few jobs that wait for long show a machine that something else keeps busy.
+    /// Jobs that wait for long show a machine that something else keeps busy.
     fn hedge(&mut self, host: &mut dyn Host, network: &Network, followers: impl Fn() -> Vec<NodeId>) -> u64 {
         while let Some((&job, Local { since_ms, bundles })) = self.local.range(self.unhedged..).next() {
-            if host.uptime_ms() < since_ms + HEDGE_AFTER_MS {
-                return since_ms + HEDGE_AFTER_MS;
+            let after_ms =
+                if self.local_bundles <= FEW_BUNDLES { HEDGE_AFTER_MS } else { HEDGE_BACKLOG_AFTER_MS };
+            if host.uptime_ms() < since_ms + after_ms {
+                return since_ms + after_ms;
             }
             self.unhedged = job + 1;
-            if self.local_bundles <= FEW_BUNDLES {
-                let check = Message::Check { job, revision: network.revision, bundles: bundles.clone() };
-                for follower in self.helpers.quick(followers(), host.uptime_ms()) {
-                    self.helpers.give(
-                        follower,
-                        job,
-                        host.uptime_ms() + HEDGE_AFTER_MS + 2 * network.delay_ms,
-                    );
-                    check.send(host, follower);
-                }
+            let check = Message::Check { job, revision: network.revision, bundles: bundles.clone() };
+            for follower in self.helpers.quick(followers(), host.uptime_ms()) {
+                self.helpers.give(follower, job, host.uptime_ms() + HEDGE_AFTER_MS + 2 * network.delay_ms);
+                check.send(host, follower);
             }
         }
         u64::MAX
@@ -372,5 +370,25 @@ mod tests {
             assert_eq!(matches!(vectors, Vectors::Twice(..)), has_vectors && !is_parts);
             assert_eq!(host.random != 0, has_vectors && !is_parts);
         }
+    }
+
+    /// How many of 100 jobs in a second are copied to a follower, which takes `follower_ms` for each.
+    fn copies_to_a_follower(follower_ms: u64) -> usize {
+        let (mut helpers, follower) = (Helpers::default(), NodeId { group: Name::new("cash"), number: 1 });
+        let mut given = Vec::new();
+        for now_ms in (0..1000).step_by(10) {
+            let done = given.iter().filter(|&&job| job + follower_ms == now_ms);
+            done.for_each(|&job| helpers.returned(follower, job, now_ms));
+            for follower in helpers.quick(vec![follower], now_ms) {
+                helpers.give(follower, now_ms, now_ms + HEDGE_AFTER_MS);
+                given.push(now_ms);
+            }
+        }
+        given.len()
+    }
+
+    #[test]
+    fn a_follower_that_is_short_of_processors_too_soon_gets_no_more_copies() {
+        assert_eq!([10, 200].map(copies_to_a_follower), [100, 6]);
     }
 }

@@ -55,3 +55,38 @@ fn a_call_that_a_ping_has_overtaken_by_another_way_is_not_held_against_the_leade
     assert_eq!(reaction([1, 2, 1, 2, 1, 2]), (false, false));
     assert_eq!(reaction([1; 6]), (true, true));
 }
+
+/// Whether a call goes through a follower, after the gateway has had no processor for 300 ms. The answer to its first ping
+/// since then comes sooner by that way, but only just if `direct_follows`.
+fn takes_a_detour(direct_follows: bool) -> bool {
+    let (network, mut host) = (Arc::new(network(1)), MemoryHost::new(0));
+    let mut caller = Caller::new(&mut host, network.clone(), NodeId::gateway(0));
+    for (pause_ms, is_first) in [(100, true), (100, true), (300, false), (50, false)] {
+        host.now_ms += pause_ms;
+        host.sent.clear();
+        caller.advance(&mut host);
+        let Ok(Message::Ping { awaited: forgotten, .. }) = wire::decode(&host.sent[0].bytes) else {
+            panic!("no ping")
+        };
+        let stamp = Stamp { generation: 0, session: 1, notices: 0, mark: None };
+        let pong =
+            Message::Pong { term: 1, stamp, forgotten, can_serve: true, pulse: Pulse::default(), span_ms: 0 };
+        let relayed =
+            Message::Relayed { behind: vec![LEADER], ahead: Vec::new(), message: wire::encode(&pong).into() };
+        let ways = [(!is_first).then_some((1, relayed)), (is_first || direct_follows).then_some((0, pong))];
+        for (number, message) in ways.into_iter().flatten() {
+            let (route, pong) =
+                Route::receive(&mut host, &network, NodeId::GATEWAYS, NodeId { number, ..LEADER }, message)
+                    .unwrap();
+            caller.receive(&mut host, route, pong);
+        }
+    }
+    host.sent.clear();
+    caller.call(&mut host, MONEY, Request::Header(None), ());
+    host.sent[0].to != LEADER
+}
+
+#[test]
+fn a_pause_that_makes_every_way_late_sends_no_call_through_a_follower() {
+    assert_eq!([true, false].map(takes_a_detour), [false, true]);
+}

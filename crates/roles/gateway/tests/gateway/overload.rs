@@ -235,3 +235,44 @@ fn each_refusal_is_counted_by_its_rule() {
     let by_rule = Vec::from_iter(counts.overloaded_by.metrics().filter(|&(_, count)| count > 0));
     assert_eq!((counts.overloaded, by_rule), (3952, vec![("overloaded_by_delay_total", 3952)]));
 }
+
+/// What the sender of a bundle hears, whose call is answered after `took_ms` while later ones are answered at once.
+fn heard_from_a_leader_that_is_behind(took_ms: u64) -> Result<(), ApiError> {
+    let mut stage = Stage::new();
+    let call = stage.send([purchase(0)], None);
+    let slow = stage.asked(BUILDER);
+    for salt in 1..=took_ms / 500 {
+        stage.pass(500);
+        stage.send([purchase(salt)], None);
+        let asked = stage.all_asked(BUILDER).pop().unwrap();
+        stage.judge(&asked, &Ok(PENDING));
+    }
+    stage.judge(&slow, &Ok(PENDING));
+    stage.items(&call).remove(0).map(drop)
+}
+
+#[test]
+fn a_save_is_not_given_up_while_its_leader_keeps_saving_but_nobody_waits_for_ever() {
+    assert_eq!([4000, 5500].map(heard_from_a_leader_that_is_behind), [Ok(()), Err(ApiError::OutcomeUnknown)]);
+}
+
+#[test]
+fn a_builder_that_is_short_of_processors_is_left_no_queue() {
+    let (mut stage, mut salts, mut queue) = (Stage::new(), 0.., VecDeque::new());
+    let (mut work, mut longest_ms) = (0, 0);
+    // Ten senders offer 2,000 bundles a second, and the leader saves 500.
+    for now_ms in (0..10_000).step_by(TICK_MS as usize) {
+        stage.origin = client(now_ms / TICK_MS % 10, 1);
+        stage.send(salts.by_ref().take(20).map(purchase), None);
+        stage.pass(TICK_MS);
+        queue.extend(stage.all_asked(BUILDER).into_iter().map(|asked| (now_ms, asked)));
+        work += 5;
+        while let Some((sent_ms, asked)) = queue.pop_front_if(|(_, it)| it.bundles().len() <= work) {
+            work -= asked.bundles().len();
+            stage.judge(&asked, &Ok(APPLIED));
+            longest_ms = longest_ms.max(if now_ms > 5000 { now_ms - sent_ms } else { 0 });
+        }
+        assert!(!queue.is_empty() || work < 100, "it is left idle at {now_ms} ms");
+    }
+    assert!((1..800).contains(&longest_ms), "a call was with the leader for {longest_ms} ms");
+}

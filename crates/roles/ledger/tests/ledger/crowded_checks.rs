@@ -3,7 +3,10 @@
 use sb_group::{Request, Response};
 use sb_protocol::{Refusal, SignedBundle, Status, Wallet};
 
-use crate::{cast::*, net::Net};
+use crate::{
+    cast::*,
+    net::{Asked, Net},
+};
 
 /// The builder keeps as much unanswered as it may, while 50 wallets a second each send one single.
 fn singles_refused_beside(backlog: usize) -> usize {
@@ -87,4 +90,51 @@ fn a_single_whose_check_outlasts_its_cut_is_refused_unless_it_is_saved_already()
     assert!(verdicts[1..].iter().all(|it| matches!(it, Err(Refusal::Overloaded { .. }))));
     net.wait_ms(2000);
     assert_eq!(net.status(&late), Status::Unknown);
+}
+
+fn save(net: &mut Net, bundles: Vec<SignedBundle>) -> Asked {
+    net.send(
+        gateway(),
+        CASH,
+        Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() },
+    )
+}
+
+/// Whether each was saved.
+fn saved(answer: Option<Response>) -> Vec<bool> {
+    let Some(Response::Saved(verdicts)) = answer else { panic!("no verdicts: {answer:?}") };
+    verdicts.iter().map(Result::is_ok).collect()
+}
+
+#[test]
+fn a_call_behind_stalled_checks_is_refused_in_time_and_costs_no_check() {
+    let mut net = Net::start();
+    let [first, second] = [600, 1]
+        .map(|count| Vec::from_iter((0..count).map(|_| net.sign(&ALICE, pay(&ALICE, 1)).to_signed())));
+    net.node(CASH).check_on_one_core();
+    let first = save(&mut net, first);
+    net.node(CASH).stall_checks(3000);
+    let (jobs, second) = (net.node(CASH).singles_jobs(), save(&mut net, second));
+    net.wait_ms(1900);
+    assert_eq!(saved(net.answer(second)), [false]);
+    net.wait_ms(1500);
+    assert_eq!((saved(net.answer(first)), net.node(CASH).singles_jobs()), (vec![true; 600], jobs));
+}
+
+#[test]
+fn a_copy_of_a_single_whose_check_was_slow_costs_no_check_unless_it_differs() {
+    let mut net = Net::start();
+    let [single, other] = [(); 2].map(|()| net.sign(&ALICE, pay(&ALICE, 1)).to_signed());
+    net.node(CASH).check_on_one_core();
+    save(&mut net, vec![single.clone()]);
+    net.node(CASH).stall_checks(400);
+    net.wait_ms(500);
+    let (jobs, copy) = (net.node(CASH).singles_jobs(), save(&mut net, vec![single.clone()]));
+    net.wait_ms(100);
+    assert_eq!((saved(net.answer(copy)), net.node(CASH).singles_jobs()), (vec![true], jobs));
+
+    let forged = SignedBundle { signatures: other.signatures.clone(), ..single.clone() };
+    let mixed = save(&mut net, vec![forged, single, other]);
+    net.wait_ms(100);
+    assert_eq!(saved(net.answer(mixed)), [false, true, true]);
 }

@@ -28,6 +28,8 @@ struct Machine {
     held_reads: Option<Vec<Job>>,
     /// If one core checks all signatures: the jobs that wait for it, and when it is next free.
     checks: Option<(Turns, u64)>,
+    /// How many jobs of singles' checks it has been given.
+    singles_jobs: usize,
     answers: BTreeMap<u64, Response>,
     /// How many notices the stamp of the last answer counted.
     notices_stamped: u64,
@@ -64,6 +66,7 @@ impl Machine {
     }
 
     fn queue(&mut self, lane: Lane, job: Job, uptime_ms: u64) {
+        self.singles_jobs += usize::from(lane == Lane::Singles);
         if let (Some((turns, free_ms)), Lane::Compute | Lane::Singles) = (&mut self.checks, lane) {
             if turns.is_empty() {
                 *free_ms = uptime_ms;
@@ -180,6 +183,15 @@ impl Node {
 
     pub(crate) fn check_on_one_core(&mut self) {
         self.machine.checks = Some(Default::default());
+    }
+
+    /// Keeps that core from its checks until so long from now.
+    pub(crate) fn stall_checks(&mut self, for_ms: u64) {
+        self.machine.checks.as_mut().expect("it checks on one core").1 = self.host.now_ms + for_ms;
+    }
+
+    pub(crate) fn singles_jobs(&self) -> usize {
+        self.machine.singles_jobs
     }
 
     pub(crate) fn hold_reads(&mut self) {
