@@ -45,4 +45,13 @@ One run had two ledgers on three cores, and 43 transactions a second, all paying
 `eth_subscribe` followed the signed headers, and told of the Ethereum block with the same number. That block is made at the *cut*, so under rounds every head and log came a whole slot late, and a new subscription began with a block that was already there.
 No reasoning had foreseen it. An end-to-end test heard the log of a deployment that it had made before subscribing. Now the seal of one block leads to the next Ethereum block, and forks are noticed by Ethereum's own parent hashes as well.
 
-0.3.0's SDK passed its own end-to-end tests of the SDK, the shop and the indexer against a network with rounds. Its `verify` command accepted receipts that its `receipt` command had fetched right after their outcomes.
+With 40 mints a second for one buyer, the medians and p99s in ms were these, in one run each. No read was in doubt, and none lacked an outcome that had been told.
+
+| | rounds | without |
+| --- | --- | --- |
+| the outcome | 38, 69 | 544, 1,045 |
+| then `eth_call` of the buyer's balance at `latest` | 6, 16 | 27, 62 |
+| the same at `finalized` | 517, 988 | 962, 998 |
+| a new head, after its cut | 56, 68 | 75, 123 |
+
+0.3.0's SDK passed its own end-to-end tests of the SDK, the shop, the indexer and EVM ledgers against a network with rounds. Its `verify` command accepted receipts that its `receipt` command had fetched right after their outcomes.
