@@ -61,7 +61,7 @@ async fn a_new_key_is_funded_buys_a_ticket_and_proves_it_offline() {
     let block = succeed(&running, &["block", "ticketing-0", &header["height"].to_string()]);
     assert_eq!(block["linked"][0]["committed"][0]["id"], id);
     let is_builder = |node: &sb_protocol::NodeId| running.local.network().builder(node.group).is_some();
-    let (builder, others): (Vec<_>, Vec<_>) = running.local.nodes().into_iter().partition(is_builder);
+    let (builder, others): (Vec<_>, Vec<_>) = running.local.nodes().partition(is_builder);
     for node in builder {
         running.local.kill(node).await;
     }

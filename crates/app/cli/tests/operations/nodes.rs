@@ -165,9 +165,7 @@ async fn every_alert_and_panel_watches_metrics_that_exist_and_each_alert_has_its
     let watched = words.into_iter().flatten().filter(is_of_a_node).map(str::to_owned);
     for metric in watched.chain(documented_metrics()) {
         let is_served = async || {
-            for (lab, node) in
-                labs.iter().flat_map(|lab| lab.local.nodes().into_iter().map(move |it| (lab, it)))
-            {
+            for (lab, node) in labs.iter().flat_map(|lab| lab.local.nodes().map(move |it| (lab, it))) {
                 let page = lab.get(node, "/metrics").await.1;
                 if page.contains(&format!("\n{metric}{{"))
                     || page.contains(&format!("TYPE {metric} histogram"))

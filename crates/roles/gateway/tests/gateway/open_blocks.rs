@@ -24,7 +24,7 @@ fn a_call_for_the_open_block_is_asked_again_when_the_slot_ends() {
 #[test]
 fn receipts_that_wait_for_the_slot_leave_the_window_to_other_reads() {
     let mut stage = Stage::new();
-    (0..500).for_each(|salt| drop(stage.call(GetReceipt { id: id_of(&payment(salt)) })));
+    (0..500).for_each(|salt| _ = stage.call(GetReceipt { id: id_of(&payment(salt)) }));
     let mut put_off = 0;
     while put_off < 500 {
         let asked = stage.all_asked(MONEY);
