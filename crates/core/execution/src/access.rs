@@ -60,17 +60,21 @@ pub struct Access<'a> {
 }
 
 impl<'a> Access<'a> {
+    #[inline]
     pub(crate) fn new(state: &'a dyn State) -> Self {
         Self::on_credit(state, &|_| 0)
     }
 
+    #[inline]
     pub(crate) fn for_single(state: &'a dyn State) -> Self {
-        Self { may_overwrite: true, ..Self::new(state) }
+        let mut access = Self::new(state);
+        access.may_overwrite = true;
+        access
     }
 
+    #[inline]
     pub(crate) fn on_credit(state: &'a dyn State, unspent: &'a dyn Fn(&Key) -> u64) -> Self {
-        let (effects, shortfalls, later_changes) = Default::default();
-        Self { state, unspent, effects, shortfalls, later_changes, declared: None, may_overwrite: false }
+        Self { state, unspent, effects: Effects::new(), shortfalls: Shortfalls::new(), later_changes: HashMap::default(), declared: None, may_overwrite: false }
     }
 
     pub(crate) fn into_chained(mut self) -> Chained {

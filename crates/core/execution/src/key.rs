@@ -15,11 +15,13 @@ sb_protocol::byte_string!(
 
 impl Key {
     /// The key with this tag about an account.
+    #[inline]
     pub fn of_account(tag: u8, account: Address) -> Self {
         Self::new(tag, &account.0)
     }
 
     /// The key with this tag about an asset.
+    #[inline]
     pub fn of_asset(tag: u8, asset: Name) -> Self {
         Self::new(tag, asset.as_bytes())
     }
@@ -31,6 +33,7 @@ impl Key {
         Self::new(tag, &blake3::hash(&subject).as_bytes()[..23])
     }
 
+    #[inline]
     fn new(tag: u8, subject: &[u8]) -> Self {
         let mut key = [0; 24];
         key[0] = tag;
@@ -39,6 +42,7 @@ impl Key {
     }
 
     /// Its tag.
+    #[inline]
     pub fn tag(&self) -> u8 {
         self.0[0]
     }
@@ -49,6 +53,7 @@ impl Key {
     }
 
     /// Whether it names a cell, not a counter.
+    #[inline]
     pub fn is_cell(&self) -> bool {
         self.0[0] >= 128
     }

@@ -15,6 +15,8 @@ use smallvec::SmallVec;
 
 /// Enough for a bundle of three steps, so that a record is seldom moved as it grows.
 const USUAL_BUNDLE_BYTES: usize = 220;
+/// The busiest names come first, and looking through so many is quicker than hashing one.
+const FEW_NAMES: usize = 12;
 
 type Names = IndexSet<Name, foldhash::fast::RandomState>;
 
@@ -145,7 +147,10 @@ impl PackedBundle {
     fn of(checked: &CheckedBundle, names: &mut Names) -> Self {
         let Bundle { network, ref steps, expires_at, salt } = checked.bundle;
         let mut addresses = SmallVec::new();
-        let mut place = |name| names.insert_full(name).0 as u32;
+        let mut place = |name| {
+            let early = names.iter().take(FEW_NAMES).position(|known| *known == name);
+            early.unwrap_or_else(|| names.insert_full(name).0) as u32
+        };
         let mut number = |address| match addresses.iter().position(|&known| known == address) {
             Some(place) => place + 1,
             None if address == Address::default() => 0,
