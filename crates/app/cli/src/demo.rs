@@ -76,7 +76,9 @@ impl Demo {
             "only half of it was applied"
         );
 
-        say!("\n2. When the slot ends, both ledgers seal their part in a block, and link {link} ties the two.\n")?;
+        say!(
+            "\n2. When the slot ends, both ledgers seal their part in a block, and link {link} ties the two.\n"
+        )?;
         self.show_block(MONEY, id).await?;
         self.show_block(ledger, id).await
     }

@@ -74,7 +74,15 @@ impl<'a> Access<'a> {
 
     #[inline]
     pub(crate) fn on_credit(state: &'a dyn State, unspent: &'a dyn Fn(&Key) -> u64) -> Self {
-        Self { state, unspent, effects: Effects::new(), shortfalls: Shortfalls::new(), later_changes: HashMap::default(), declared: None, may_overwrite: false }
+        Self {
+            state,
+            unspent,
+            effects: Effects::new(),
+            shortfalls: Shortfalls::new(),
+            later_changes: HashMap::default(),
+            declared: None,
+            may_overwrite: false,
+        }
     }
 
     pub(crate) fn into_chained(mut self) -> Chained {

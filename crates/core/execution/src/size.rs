@@ -95,7 +95,8 @@ impl Room {
     }
 
     fn note_cap(&mut self, effects: &Effects) {
-        if effects.iter().any(|(key, effect)| matches!(effect, Effect::Write(_)) && *key == Authority::cap()) {
+        if effects.iter().any(|(key, effect)| matches!(effect, Effect::Write(_)) && *key == Authority::cap())
+        {
             self.cap = None;
         }
     }

@@ -40,6 +40,8 @@ pub(super) struct LinkOfRounds {
     /// Of the ids of all places, in the block's order.
     accepted: GrowingRoot,
     pub(super) summary: LinkSummary,
+    /// The weight of void places that has been given back to the block.
+    given_back: usize,
     /// The first rounds, up to one that has open places. The others are still sections.
     pub(super) settled: Vec<Arc<Intact<Vec<Place>>>>,
     /// The bundles that have landed in those.
@@ -57,6 +59,7 @@ impl LinkOfRounds {
             link,
             accepted: GrowingRoot::default(),
             summary,
+            given_back: 0,
             settled: Vec::new(),
             record: GrowingRecord::default(),
             end: None,
@@ -166,6 +169,20 @@ impl LedgerState {
         self.rounds.last_vote = Some(CastOnRound { round, base, vote });
         if !held.parts.is_empty() {
             self.head.unsettled.entry(height).or_default().push(held.sealed());
+        }
+    }
+
+    /// Lets the later rounds of the block at `height` have the room of so many void `parts`, which have this `weight`.
+    ///
+    /// Otherwise bundles that another ledger keeps putting off would fill this one's blocks. Running them was work, though,
+    /// so at most one block's weight is given back.
+    pub(super) fn give_back_room(&mut self, height: u64, parts: usize, weight: usize) {
+        let most = self.max_linked_weight();
+        let block = self.head.unsealed.as_mut().filter(|block| block.base.height == height);
+        if let Some((block, link)) = block.zip(self.rounds.links.get_mut(&height)) {
+            let weight = weight.min(most - link.given_back);
+            link.given_back += weight;
+            block.give_back(parts, weight);
         }
     }
 

@@ -282,19 +282,20 @@ fn a_block_takes_only_its_own_kind_of_offer() {
 }
 
 #[test]
-fn the_cap_on_parts_is_for_all_rounds_together() {
+fn the_cap_on_parts_is_for_all_rounds_together_and_a_void_place_gives_its_room_back() {
     let mut net = start();
     net.set_policy(
         CASH,
         StandardPolicy { block_size: BlockSize { singles: 9, parts: 1 }, ..Default::default() },
     );
-    let (alices, bobs) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
     for _ in 0..2 {
-        let first = net.round(0, &[&alices]);
-        net.decide(&first, &[Void]);
-        let second = net.round(1, &[&bobs]);
-        assert_eq!([first.vetoes(CASH), second.vetoes(CASH)], [&[][..], &[(0, Veto::NotNow)]]);
-        net.decide(&second, &[Void]);
+        let (alices, bobs) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
+        let rounds = [(&bobs, Void, true), (&alices, Committed, true), (&bobs, Void, false)];
+        for (index, (bundle, decision, has_room)) in (0..).zip(rounds) {
+            let round = net.round(index, &[bundle]);
+            assert_eq!(round.vetoes(CASH).is_empty(), has_room, "round {index}");
+            net.decide(&round, &[decision]);
+        }
         net.next_slot();
     }
 }

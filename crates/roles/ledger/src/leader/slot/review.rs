@@ -6,7 +6,7 @@ use sb_protocol::{BundleId, LinkAt, Veto};
 use crate::{
     Batch,
     leader::{Context, staging::Staging},
-    state::{MAX_LINKED_WEIGHT, goes_by_offers},
+    state::goes_by_offers,
 };
 
 /// A builder group with so many links open in earlier blocks has all its parts put off until it settles one.
@@ -32,7 +32,7 @@ impl Limit {
     /// That of a whole block.
     pub(super) fn of_block(cx: &Context) -> Self {
         let parts = cx.settings.policy.block_size().parts as usize;
-        Self { parts, weight: MAX_LINKED_WEIGHT.min(cx.core().engine().max_weight()) }
+        Self { parts, weight: cx.core().max_linked_weight() }
     }
 }
 

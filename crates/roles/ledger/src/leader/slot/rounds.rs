@@ -85,7 +85,7 @@ impl Voters {
         let entry = first.or_else(|| {
             let block = block.filter(|_| cx.core().has_room_for(round))?;
             (block.passed, block.expects_first) = (round.number, false);
-            let (limit, held) = (Limit::of_block(cx), cx.core().places_in_open_block());
+            let (limit, held) = (Limit::of_block(cx), cx.core().parts_in_open_block());
             let batch = review(cx, staging, round, offer, (limit, held));
             // The bundles go into the log with their round, and so share its write to the disk.
             staging.flush(cx);
