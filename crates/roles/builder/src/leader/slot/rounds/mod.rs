@@ -236,9 +236,11 @@ impl Rounds {
         };
         let since_ms = cx.since_ms(slot);
         let at_ms = if self.begun == now { (beat + 1) * cx.round_ms() } else { since_ms };
-        // An offer that comes after the seal is lost work. But if offers take most of a slot, its first beat is the best try.
-        let offer_ms = self.patience.until_offered_ms(cx, self.next.weight).min(cx.network.slot_ms * 3 / 4);
-        (takes_rounds && cx.round_ms() > 0 && at_ms + offer_ms < cx.network.slot_ms).then_some(at_ms)
+        // An offer that comes after the seal is lost work. But if offers take most of a slot, its start is the best try,
+        // unless the round's entry would queue behind the last link's end.
+        let (offer_ms, slot_ms) = (self.patience.until_offered_ms(cx, self.next.weight), cx.network.slot_ms);
+        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && !self.is_ending;
+        (takes_rounds && cx.round_ms() > 0 && is_in_time).then_some(at_ms)
     }
 }
 
