@@ -1,8 +1,8 @@
 //! Links that are made of rounds: when rounds begin, whom they wait for, and how a link ends.
 
 use sb_execution::{Range, View};
-use sb_group::{Request, Response};
-use sb_protocol::{BundleId, Decision, Name, split_round_number};
+use sb_group::{Request, Response, Trouble};
+use sb_protocol::{Address, BundleId, Decision, Name, Step, Wallet, split_round_number};
 
 use crate::stage::{LEDGERS, Stage};
 
@@ -236,4 +236,55 @@ fn a_bundle_that_is_put_off_is_offered_only_a_few_times_in_a_slot() {
     stage.wait_ms(1950);
     assert!(stage.is_pending(id));
     assert_eq!(rounds_of(&mut stage, a).len(), 6);
+}
+
+#[test]
+fn a_vote_with_another_oldest_round_than_its_ledger_signed_is_a_miss() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    stage.ledger(a).lie = Box::new(|_, response| {
+        if let Response::RoundVote(vote) = response {
+            vote.oldest_open -= 1;
+        }
+    });
+    stage.wait_until(0);
+    let id = stage.save([a, b]).unwrap();
+    assert!(longest_wait_ms(&mut stage, [b, c], 900) <= 40 && stage.is_pending(id));
+    assert_eq!(rounds_of(&mut stage, a).len(), 2, "it is left out for the rest of the slot");
+}
+
+#[test]
+fn bundles_that_one_ledger_keeps_waiting_close_only_that_ledger() {
+    let stages_nothing = |_: &Request, response: &mut Response| {
+        if let Response::Staged(kept) = response {
+            kept.fill(false);
+        }
+    };
+    let fails_all_and_will_not_show_it = |_: &Request, response: &mut Response| match response {
+        Response::Base { views, .. } => views.fill(View::Counter(Range { low: 0, high: 0 })),
+        Response::Seen { .. } => *response = Response::Trouble(Trouble::Unavailable),
+        _ => {}
+    };
+    let lies: [fn(&Request, &mut Response); 2] = [stages_nothing, fails_all_and_will_not_show_it];
+    for lie in lies {
+        let ([a, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());
+        stage.ledger(a).lie = Box::new(lie);
+        stage.save_many([a, b], 5000);
+        assert!(longest_wait_ms(&mut stage, [b, c], 5000) <= 40);
+        assert!(stage.save([a, b]).is_err());
+        assert!(stage.ledger(a).checked <= 7 * 5000, "a bundle is sent again once in a slot");
+    }
+}
+
+#[test]
+fn a_bundle_waits_for_the_funds_that_one_for_a_down_ledger_brings_for_some_slots_and_not_rounds() {
+    let ([down, hub, other], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    empty_all_wallets(&mut stage, hub);
+    stage.ledger(down).is_up = false;
+    stage.wait_ms(1000);
+    let borrower = Wallet::derive(0, "borrower", 0);
+    let pay = |ledgers: [Name; 2], to| move |payer, _| ledgers.map(|it| Step::transfer(it, payer, to, 1));
+    stage.save_steps(1, pay([hub, down], borrower.address()));
+    let spend = stage.sign(&borrower, 1, pay([hub, other], Address([7; 20])));
+    let id = stage.save_signed(&spend).remove(0).unwrap();
+    assert!((4000..=5100).contains(&stage.waits_ms(id)));
 }

@@ -30,8 +30,8 @@ pub(super) enum Until {
     RoomOn(Name),
     /// This ledger's return.
     Up(Name),
-    /// The next slot.
-    Cut,
+    /// This ledger's next block.
+    Cut(Name),
     /// The next review. It *rests* meanwhile: it is unlikely to land, and nothing says when that changes.
     Review,
 }
@@ -61,8 +61,8 @@ pub(super) struct Line {
     released: BTreeSet<Until>,
     /// The accounts that are credited by the bundles that wait for a ledger's return, each with how many.
     awaited: HashMap<Account, usize>,
-    /// How often each bundle has been put off in this slot.
-    put_off: HashMap<BundleId, u8>,
+    /// How often each bundle has been put off in this slot, and by which ledger last.
+    put_off: HashMap<BundleId, (u8, Name)>,
 }
 
 impl Line {
@@ -84,7 +84,7 @@ impl Line {
     /// What waits because of one ledger.
     pub(super) fn left_over(&self) -> impl Iterator<Item = (Name, Load)> {
         self.queues.iter().filter_map(|(until, queue)| match *until {
-            Until::RoomOn(ledger) | Until::Up(ledger) => Some((ledger, queue.load)),
+            Until::RoomOn(ledger) | Until::Up(ledger) | Until::Cut(ledger) => Some((ledger, queue.load)),
             _ => None,
         })
     }
@@ -99,14 +99,17 @@ impl Line {
         self.unstaged.bundles.values()
     }
 
-    pub(super) fn begin_slot(&mut self) {
+    /// Releases what has waited for a cut, and returns its weight.
+    pub(super) fn begin_slot(&mut self) -> usize {
         self.put_off.clear();
+        let cuts = Vec::from_iter(self.queues.keys().copied().filter(|it| matches!(it, Until::Cut(_))));
+        cuts.into_iter().map(|until| self.release(until, usize::MAX)).sum()
     }
 
-    /// Counts that a ledger has said *not now* to the bundle `id`.
-    pub(super) fn note_put_off(&mut self, id: BundleId) {
-        let times = self.put_off.entry(id).or_default();
-        *times = times.saturating_add(1);
+    /// Counts that `ledger` has said *not now* to the bundle `id`.
+    pub(super) fn note_put_off(&mut self, id: BundleId, ledger: Name) {
+        let times = self.put_off.get(&id).map_or(1, |(times, _)| times.saturating_add(1));
+        self.put_off.insert(id, (times, ledger));
     }
 
     /// Has the next draft begin with those that were not staged, and take its share of each queue.
@@ -185,7 +188,7 @@ impl Line {
             Until::RoomOn(ledger) | Until::Up(ledger) => {
                 (limits.is_up)(ledger).then(|| (until, (limits.cap_on)(ledger)))
             }
-            Until::Cut | Until::Review => None,
+            Until::Cut(_) | Until::Review => None,
         };
         let shares = Vec::from_iter(self.queues.keys().filter_map(share));
         // While ledgers are behind with staging, more would only be looked at in vain.
@@ -241,8 +244,8 @@ impl Line {
         (draft, is_due): (&mut Draft, bool),
         (turn, bundle): (u64, &Arc<CheckedBundle>),
     ) -> bool {
-        if !self.put_off.is_empty() && self.put_off.get(&bundle.id) >= Some(&MAX_PUT_OFF) {
-            self.park(Until::Cut, turn, bundle);
+        if let Some(&(MAX_PUT_OFF.., ledger)) = self.put_off.get(&bundle.id) {
+            self.park(Until::Cut(ledger), turn, bundle);
             return true;
         }
         match draft.take(cx, limits, staging, turn, bundle) {

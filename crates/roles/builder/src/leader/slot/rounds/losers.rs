@@ -111,7 +111,7 @@ impl Slot {
                     if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
                         failing.entry((ledger, has_had_its_cut == Some(true))).or_default().push(*id);
                     }
-                    line.park(Until::Cut, *turn, bundle);
+                    line.park(Until::Cut(ledger), *turn, bundle);
                 }
                 Stop::Unready | Stop::Fails(_) => line.retry(world.cx, id),
                 Stop::Depends(lane, signer) => {

@@ -204,8 +204,7 @@ impl Rounds {
         let mut released = 0;
         if mem::replace(&mut self.slot, slot) != slot {
             self.shares.clear();
-            self.line.begin_slot();
-            released += self.line.release(Until::Cut, usize::MAX);
+            released += self.line.begin_slot();
         }
         if self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
             released += *self.rested.insert(self.line.release(Until::Review, usize::MAX));
@@ -386,6 +385,7 @@ impl Slot {
                 self.admission.left_over(ledger, load);
             }
         }
+        rounds.next.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
         for (ledger, ids) in world.staging.take_to_screen(cx.core()) {
             rounds.losers.judge_again(world, ledger, ids);
         }

@@ -190,7 +190,7 @@ impl Slot {
             for (id, veto) in self.note_vetoes(world, (number, ledger), &vote.vetoes, parts) {
                 if veto == Veto::NotNow {
                     share.decided -= 1;
-                    rounds.line.note_put_off(id);
+                    rounds.line.note_put_off(id, ledger);
                 }
             }
             if round.is_review && oldest_open == number {
