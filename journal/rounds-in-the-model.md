@@ -6,7 +6,7 @@ A bundle waits for the next slot, so its p99 has been about 1,010 ms since the f
 pieces of about 40 ms. Each is read, simulated, logged, offered, voted, decided and settled by itself, while each ledger still makes one block a second.
 Outcomes are then told while their blocks are open, which changes the argument for promise 2. So the design was checked before it was coded.
 
-**The nodes have no rounds yet.** This page is their specification, for a network with one builder group. The same rules are code in
+This page was written before the nodes had rounds, as their specification for a network with one builder group. The same rules are code in
 [`rounds/ledger.rs`](../crates/verify/model/src/rounds/ledger.rs), [`builder.rs`](../crates/verify/model/src/rounds/builder.rs) and [`steps.rs`](../crates/verify/model/src/rounds/steps.rs).
 Numbered rules such as rule 2 and B10 are those of [the protocol](../docs/internals/protocol.md).
 
@@ -153,7 +153,7 @@ Three ledgers with three rounds had not finished after 99 s, and are left out.
 
 ## The deliberate bugs
 
-[`flaws.rs`](../crates/verify/model/src/rounds/flaws.rs) describes each, and its test prints a shortest way to the breach, of 2 to 14 steps. They are an argument of the model, and not in `sabotage.rs`, since no node has their code.
+[`flaws.rs`](../crates/verify/model/src/rounds/flaws.rs) describes each, and its test prints a shortest way to the breach, of 2 to 14 steps. They are an argument of the model. Ten have a twin in the nodes' code.
 
 | shows the need for | bugs, and what each breaks first |
 | --- | --- |
@@ -179,12 +179,7 @@ A run whose nodes have rounds must set `Allowances::has_rounds`. Then:
 - A read may show writes of the open block. It must show exactly the first so many writes to its key, since it waits for that key's open parts. Allowing any sum of them would have been easier, and less strict.
 - Such a read counts as having seen the write that it shows, so a later read of another ledger must show the other part.
 
-[Its tests](../crates/verify/audit/tests/check/rounds.rs) catch a lie of each kind. Whoever builds rounds must still do these:
-
-- `Cut::after` takes parts to be open from their block's seal. That suits singles, but would object to a *bundle* that fails as `held` by a part of the open block.
-- A failure's window opens at the last cut that was seen. It could open at the last told part, which is stricter.
-- `longest_open_ms` goes by a section's `settled_at_ms`. So that must be the time of `End`, or of the seal if that is later.
-- A run must wait for its last blocks to be finalized before it fetches the chains.
+[Its tests](../crates/verify/audit/tests/check/rounds.rs) catch a lie of each kind. [A later entry](rounds-in-the-simulator.md) has the rest, and how the simulator runs the nodes' own rounds.
 
 ## What the model leaves out
 

@@ -154,6 +154,14 @@ They are in `crates/verify/sim/tests/stories`, one subject a file. In `struck_ar
 
 The last is for hunting. A few stories need a link of one batch to set their scene, and then fail.
 
+### Rounds
+
+The stories of `rounds/` freeze a ledger, kill or freeze a leader, and stop or destroy a whole group, each at twelve steps of a round and of its link's end.
+Others lose, repeat or delay one offer, decision or end, or let a single meet a round at the cut. [The journal](../rounds-in-the-simulator.md) has what they found, and their deliberate bugs.
+
+In a run that has had rounds at any time, the audit takes an outcome to prove only that its blocks were cut. A probe is held to the bound of rounds only if no node has had a fault, no revision has changed and nobody has lied, from 2 s before it until its outcome.
+A lie can leave a ledger with a link whose true end no longer fits what it has landed. After the healing the simulator gives such a link an end that does, if that ledger or its builder group is the liar.
+
 ### Batches
 
 The [rules of batches](../../docs/internals/protocol.md#batches) are tested by the model check, by half of the seeds, and by the stories of `batches.rs`.
