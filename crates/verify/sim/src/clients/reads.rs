@@ -10,10 +10,12 @@ use sb_client::{
 };
 use sb_protocol::{AsOf, BundleId, Name, Status, Step, action::kind};
 
-use super::{Clients, Errand, OpenCall};
+use super::{Clients, Errand, OpenCall, RETRY_MS};
 use crate::{Check, world::World};
 
 const READS_PER_S: u64 = 30;
+/// The statuses that a longer read has not got are asked for once more, so many at a time.
+const SHORT_READ_IDS: usize = 20;
 
 impl Clients {
     /// Makes the reads that are due in this millisecond.
@@ -107,7 +109,15 @@ impl Clients {
         let Ok(reply) = answer else { return };
         match (request, reply) {
             (_, Reply::GetStatus(report) | Reply::Cancel(report)) => self.told(world, call, report),
-            (_, Reply::GetStatuses(items)) => {
+            (Request::GetStatuses(GetStatuses { ids }), Reply::GetStatuses(items)) => {
+                // A group turns away a long read that its gateway has no allowance left for.
+                let refused = ids.iter().zip(&items).filter(|(_, item)| item.0 == Err(ApiError::Unavailable));
+                let refused =
+                    Vec::from_iter(refused.map(|(&id, _)| id).filter(|_| ids.len() > SHORT_READ_IDS));
+                for (turn, ids) in (1..).zip(refused.chunks(SHORT_READ_IDS)) {
+                    let again = Request::from(GetStatuses { ids: ids.to_vec() });
+                    self.put_off(world.now_ms + turn * RETRY_MS, Errand::Read(again.into()));
+                }
                 items.into_iter().flat_map(|item| item.0).for_each(|report| self.told(world, call, report));
             }
             (&Request::GetPart(GetPart { ledger, id }), Reply::GetPart(part)) => {

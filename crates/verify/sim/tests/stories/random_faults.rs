@@ -13,6 +13,7 @@ use crate::{
     chance::{Dice, marker},
     is_certificate, is_offer,
     machines::{boot, kill, kill_peers},
+    messages::is_vote,
     tell_all,
 };
 
@@ -51,7 +52,7 @@ fn a_ledger_that_is_faulty_in_ever_new_ways_holds_up_no_bundle_of_the_others() {
                 |it| it.is_some(),
                 is_offer,
                 is_certificate,
-                |it| matches!(it, Some(Message::Answer { response: Response::Vote { .. }, .. })),
+                is_vote,
                 |it| matches!(it, Some(Message::Answer { response: Response::Seen { .. }, .. })),
                 |it| matches!(it, Some(Message::Call { request, .. }) if matches!(**request, Request::Stage { .. })),
             ]);

@@ -1,13 +1,17 @@
 //! Faults at each step of a round, and of the end of its link.
 
+use sb_client::api::{GetEvent, GetStatus};
+use sb_group::{Message, Request};
 use sb_host::Point;
-use sb_protocol::Name;
+use sb_protocol::{Decision, Name, Network, Status};
+use sb_sim::Story;
 
 use super::{PROMPT_MS, Scene};
 use crate::{
-    BUILDER, CASH, FEES, TICKETS,
+    ARCHIVES, BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS,
     chance::tell_each,
-    machines::{boot, kill},
+    machines::{back_up, boot, has_stopped, kill, kill_all_but, put_back, recover_in_doubt_within},
+    messages::{is_end, is_offer, is_vote, is_witness_message, request},
 };
 
 /// What a fault may cost a bundle on healthy ledgers.
@@ -28,9 +32,9 @@ const STEPS: [Point; 12] = [
     Point::LinkEnded,
 ];
 
-/// Tells a story from each step of the round in which seats are bought, and checks its record. Unless that round opens
-/// its link, an earlier one has landed a seat.
-fn strike_at_each_step(strike: impl Fn(&mut Scene)) {
+/// Tells a story from each step of the round in which seats are bought. Unless that round opens its link, an earlier
+/// one has landed a seat.
+fn from_each_step(tell: impl Fn(Scene)) {
     tell_each((0..).zip(STEPS), |(seed, step)| {
         let mut scene = Scene::new(seed);
         if step != Point::AfterOpen {
@@ -38,8 +42,16 @@ fn strike_at_each_step(strike: impl Fn(&mut Scene)) {
             scene.applied_within(first, PROMPT_MS);
             scene.story.wait_ms(PROMPT_MS);
         }
-        let bought = [2, 3].map(|user| scene.buy(user));
+        (2..=3).for_each(|user| _ = scene.buy(user));
         scene.story.wait_for_step(step);
+        tell(scene);
+    });
+}
+
+/// The same, where all those seats must be sold in the end, and the record must be sound.
+fn strike_at_each_step(strike: impl Fn(&mut Scene)) {
+    from_each_step(|mut scene| {
+        let bought = scene.sent.clone();
         strike(&mut scene);
         bought.into_iter().for_each(|id| _ = scene.applied_within(id, 2000));
         scene.audit();
@@ -125,6 +137,73 @@ fn a_group_that_loses_every_disk_in_a_round_is_recovered_whole() {
             story.boot(survivor);
             story.wait_ms(1000);
             story.recover(survivor);
+        });
+    }
+}
+
+/// The archives are down when it comes back, so only the marks that went with the round can show what it has lost.
+#[test]
+fn a_group_that_is_put_back_to_a_step_of_a_round_stops_and_is_recovered_whole() {
+    for group in [BUILDER, CASH] {
+        strike_at_each_step(|scene| {
+            let backups = back_up(&scene.story, &[group]);
+            scene.story.lose(|_, _, _, message| is_witness_message(message));
+            scene.lands_within(HEALTHY_WITHIN_MS);
+            let story = &mut scene.story;
+            kill(story, &[group, ARCHIVES]);
+            put_back(story, &backups);
+            story.wait_ms(100);
+            story.heal();
+            boot(story, &[group]);
+            story.wait_ms(2000);
+            assert!(has_stopped(story, group), "it goes on from old disks");
+            boot(story, &[ARCHIVES]);
+            kill_all_but(story, backups[0].0);
+            recover_in_doubt_within(story, backups[0].0, 4000);
+        });
+    }
+}
+
+#[test]
+fn a_restore_from_any_step_splits_no_bundle_and_leaves_no_block_open() {
+    from_each_step(|mut scene| {
+        let copy = scene.story.back_up(scene.story.archives()[0]);
+        scene.story.wait_ms(1000);
+        scene.story.restore(&[copy]).unwrap();
+        scene.story.wait_ms(3000);
+        assert_eq!(scene.story.unfinalized(), []);
+        let is_applied = |&&id: &&_| {
+            scene.story.ask(0, GetStatus { id }).is_ok_and(|it| matches!(it.status, Status::Applied { .. }))
+        };
+        let sold = scene.sent.iter().filter(is_applied).count() as u64;
+        let event = scene.story.ask(0, GetEvent { ledger: TICKETS, event: GIG }).unwrap().value.unwrap();
+        assert_eq!((scene.story.balance(CASH, SHOP), event.seats - event.seats_left), (Ok(sold), sold));
+        scene.lands_within(PROMPT_MS);
+    });
+}
+
+/// Rule 13. Each group stops hearing its archives just before it logs what the message would tell.
+#[test]
+fn no_offer_vote_decision_or_end_leaves_a_group_before_its_archives_have_it() {
+    type Kind = fn(Option<&Message>) -> bool;
+    let commits: Kind = |message| matches!(request(message), Some(Request::Settle(it)) if it.ids(Decision::Committed).next().is_some());
+    let cases = [
+        (Point::AfterRead, BUILDER, is_offer as Kind),
+        (Point::AfterOpen, CASH, is_vote),
+        (Point::AfterHold, BUILDER, commits),
+        (Point::BeforeEnd, BUILDER, is_end),
+    ];
+    for delay_ms in [1, 40] {
+        tell_each(cases, |(step, group, tells)| {
+            let mut scene = Scene::on(0, Network { delay_ms, ..Story::network(&THREE_LEDGERS) });
+            scene.buy(1);
+            scene.story.wait_for_step(step);
+            scene.story.lose(move |_, from, to, message| {
+                assert!(from.group != group || !tells(message), "it tells, at {delay_ms} ms each way");
+                (from.group, to.group) == (ARCHIVES, group)
+            });
+            scene.story.wait_ms(2500);
+            scene.audit();
         });
     }
 }
