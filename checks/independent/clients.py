@@ -306,7 +306,8 @@ class Clients:
         """On the healed network: every status, the last state, some receipts, the chains, and their certificates."""
         last, deadline = self.record["last"], time.time() + 30
         await asyncio.sleep(3)
-        self.record["network"] = (await self.insist("sb_getNetwork"))["network"]
+        description = await self.insist("sb_getNetwork")
+        self.record |= {"network": description["network"], "key_changes": description.get("keyChanges", {})}
         if not all(await asyncio.gather(*(self.insist("sb_getHead", ledger=ledger) for ledger in self.ledgers))):
             raise SystemExit("safety FAILED: a ledger has stopped for good, so its chain cannot be judged")
         while (open_ids := [id for id in self.ids if last.get(id, {"status": 100})["status"] == 100]) and time.time() < deadline:

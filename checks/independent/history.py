@@ -5,7 +5,7 @@ from collections import defaultdict, namedtuple
 from itertools import accumulate
 
 from model import first_state, run_part
-from wire import ledgers_of, links_in
+from wire import is_signed, ledgers_of, links_in
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
 SLEW = 0.05  # Rule 8: how far from real time a clock may run while it follows its wall clock.
@@ -87,7 +87,7 @@ class Replay:
 
 class History:
     def __init__(self, record):
-        vars(self).update(record)
+        vars(self).update({"key_changes": {}} | record)
         self.sends, self.statuses, self.parts = defaultdict(list), defaultdict(list), defaultdict(list)
         self.known_applied, self.answered, self.catch_ups = {}, defaultdict(list), {}
         self.ended = {call["params"]["subscription"] for call in self.calls if call["method"] == "sb_outcomes" and "error" in call}
@@ -126,6 +126,16 @@ class History:
             self.statuses[report["id"]].append(Seen(*times, report))
         for id in applied + [report["id"] for report in reports if report["status"] == 200]:
             self.known_applied[id] = min(call["end"], self.known_applied.get(id, math.inf))
+
+    def has_signed(self, group, place, digest, signature, id="0x00000000"):
+        """Whether a key of the group has, that is good at this `place`: a header or a link. A receipt also names its bundle's `id`."""
+        def is_good(reach):
+            is_within = reach and (place["number"] <= reach["links"].get(place["group"], 0) if "number" in place else place["height"] <= reach["height"])
+            return not reach or is_within and int(id[:10], 16) <= reach["expiryS"]
+
+        changes = self.key_changes.get(group, [])
+        keys = zip([self.keys[group]] + [change["key"] for change in changes], [change.get("oldKeyUpTo") for change in changes] + [None])
+        return any(is_good(reach) and is_signed(key, digest, signature) for key, reach in keys)
 
     def clock_error_s(self, group, time, sign):
         """How far a group's time may have leant ahead (1) or behind (-1). Not at all, unless most of its clocks are wrong."""

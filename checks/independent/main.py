@@ -30,6 +30,7 @@ import framing
 import fsyncs
 import homes
 import hosts
+import keys
 import liars
 import limits
 import losses
@@ -65,8 +66,8 @@ TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wall
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
                                               pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches,
-                                              old_history, orders, sites, releases, rounds)}
-PORTS = {name: range(10_000 + 580 * place, 10_570 + 580 * place) for place, name in enumerate(TRIALS)}
+                                              old_history, orders, sites, releases, rounds, keys)}
+PORTS = {name: range(10_000 + 570 * place, 10_560 + 570 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):

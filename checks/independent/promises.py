@@ -5,7 +5,7 @@ from functools import partial
 
 from history import CLOCK_SLACK_S, History, Place, Send, parts_of
 from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, run_part, run_steps
-from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, links_in, root,
+from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, ledgers_of, links_in, root,
                   root_by_proof)
 
 STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more bytes to the state.
@@ -80,9 +80,8 @@ def forward_only(history):
                 yield f"{id} was known at {first_known}, then {seen}"
 
 
-def is_sealed(history, seal):
-    key = history.keys[seal["header"]["ledger"]]
-    return header_hash(seal["header"]) == seal["hash"] and is_signed(key, seal["hash"], seal["signature"])
+def is_sealed(history, seal, *id):
+    return header_hash(header := seal["header"]) == seal["hash"] and history.has_signed(header["ledger"], header, seal["hash"], seal["signature"], *id)
 
 
 def accepted_ids(section):
@@ -453,14 +452,14 @@ def receipts(history):
             top = root_by_proof(id, part["proof"])
             is_restored = top == header["own"] and any(fault.get("loses_parts") and fault["group"] == header["ledger"] for fault in history.faults)
             restored.append(is_restored)
-            good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit or is_restored else (
+            good &= is_sealed(history, part["block"], id) and (top == header["own"] if not commit or is_restored else (
                 {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
                 and header["slot"] == commit["link"]["slot"]))
             good &= [block["seal"] for block in history.chains[header["ledger"]][header["height"] - 1:header["height"]]] == [part["block"]]
         if commit:
             digests = [certificate_digest(commit["link"], ledger, root_by_proof(id, commit["proof"]), commit["void"]) for ledger in ledgers]
             good &= any((restored[place] or commit["link"]["height"] == headers[place]["height"])
-                        and is_signed(history.keys[commit["link"]["group"]], digests[place], commit["signature"])
+                        and history.has_signed(commit["link"]["group"], commit["link"], digests[place], commit["signature"], id)
                         for place in range(len(ledgers) if restored[0] else 1))
         if not good:
             yield f"the receipt of {id} proves nothing"
@@ -477,7 +476,7 @@ def certificates(history):
         link, section = sections.get((ask["ledger"], ask["group"], by, ask[by]), (certificate["link"], None))
         committed, void = ([id for id, decision in certificate["parts"] if decision == wanted] for wanted in ("committed", "void"))
         digest = certificate_digest(link, ask["ledger"], root(committed), root(void))
-        if (certificate["link"], certificate["ledger"]) != (link, ask["ledger"]) or not is_signed(history.keys[ask["group"]], digest, certificate["signature"]):
+        if (certificate["link"], certificate["ledger"]) != (link, ask["ledger"]) or not history.has_signed(ask["group"], link, digest, certificate["signature"]):
             yield f"{call['method']} {ask} is not signed by that group"
         if not section or set(committed) != {part["id"] for part in section["committed"]} or {id for _, id in section["void"]} - set(void + committed):
             yield f"{call['method']} {ask} decides otherwise than the chain"

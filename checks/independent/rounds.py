@@ -10,6 +10,7 @@ from typing import Any
 import batches
 import changes
 import crashes
+import indexers
 import limits
 import mutations
 import promises
@@ -20,7 +21,7 @@ from nemesis import Nemesis
 from network import Network
 from operating import History, Scene
 from timing import RICH
-from wire import is_signed, ledgers_of, own_section_digest, root_by_proof
+from wire import ledgers_of, own_section_digest, root_by_proof
 
 ROUND_MS, OTHER_ROUND_MS = 40, [0, 0, 10, 40, 40, 250, 1000]
 CALM_S, BEFORE_THE_SEAL_S, OLD_VERDICTS = 8, 0.2, 100
@@ -58,6 +59,7 @@ async def add_a_ledger(scene: Scene, done: asyncio.Future[None]) -> None:
 async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
     scene, seed, done = Scene(nemesis, clients, f"{options.seed}/rounds"), options.seed, asyncio.Future[None]()
     clients.record["story"] = {"changes": [], "previous": options.previous and str(options.previous.resolve()), "verdicts": []}
+    index = asyncio.create_task(indexers.follow(clients, scene.network, done))
     await asyncio.sleep(CALM_S)
     await nemesis.storm(f"{seed}/rounds", options.seconds / 2)
     await nemesis.failovers(f"{seed}/rounds", options.seconds / 3)
@@ -66,6 +68,7 @@ async def harm(nemesis: Nemesis, clients: Clients, options: Namespace) -> None:
     await add_a_ledger(scene, done)
     await asyncio.sleep(CALM_S)
     done.set_result(None)
+    await index
     clients.life_s = 598  # Only bundles that live nearly as long as any may can soon be a new builder group's.
     await nemesis.growth(seed)
 
@@ -108,7 +111,7 @@ def places_are_kept(history: History) -> Iterator[str]:
             section, proof = found["section"], found["proof"]
             headers = [block["seal"]["header"] for block in history.chains[section["ledger"]][section["height"] - 1 :][:1]]
             is_true = headers and headers[0] | section == headers[0] and root_by_proof(id, proof) == section["own"]
-            is_own = is_signed(history.keys[section["ledger"]], own_section_digest(section), found["signature"])
+            is_own = history.has_signed(section["ledger"], section, own_section_digest(section), found["signature"], id)
             if not (is_true and is_own and found["bundle"] == history.bundles[id]["bundle"]):
                 yield f"the proof of {id} has {section}, and the chain has {headers}"
         elif call.get("error", {}).get("code") == batches.NOT_FOUND and call["start"] > history.known_applied.get(id, call["end"]):
@@ -144,6 +147,7 @@ def notes(history: History) -> list[str]:
         f"{len(told_early(history))} of {len(linked)} bundles on {MONEY[0]} were told while their block was open",
         f"{len(reads_of_open_blocks(history))} reads showed parts of an open block",
         f"`round_ms` was changed {len(history.story['changes'])} times",
+        f"the indexer gave {len(history.indexed)} answers",
         f"the previous release judged {len(history.story['verdicts'])} receipts",
     ]
 
@@ -184,6 +188,7 @@ SHARE_OF_RATE, LAYOUT = 0.3, {"round_ms": ROUND_MS}
 SAFETY: list[Any] = [
     old_verifiers_accept,
     places_are_kept,
+    indexers.indexes_are_true,
     there_were_rounds,
     batches.one_call_saves,
     batches.what_is_told_has_a_receipt,
@@ -199,6 +204,7 @@ LIES = [
     (promises.never_half, mutations.never_half),
     (old_verifiers_accept, an_old_verifier_objects),
     (places_are_kept, a_place_is_in_another_block),
+    (indexers.indexes_are_true, indexers.an_index_has_more_money),
     (there_were_rounds, every_seal_comes_first),
     (batches.what_is_told_has_a_receipt, batches.a_receipt_is_denied),
 ]
