@@ -23,7 +23,7 @@ BUILDER, GATEWAY = "builder-0", "gateway"
 PORTS = range(9000, 9900)
 HARMS = ["kill", "pause", "cut", "empty", "old", "amnesia", "kill-all", "pause-all", "cut-all"]
 STORIES = [f"{harm}:{group}" for group in (*EVM_LEDGERS, BUILDER) for harm in HARMS] + [f"{harm}:{GATEWAY}" for harm in HARMS[:3]]
-STORIES += ["strand:", f"strand:{PAYING}", f"strand:{SELLING}", "flood:singles", "flood:heavy", "flood:parts", "flood:reads"]
+STORIES += ["strand:", f"strand:{PAYING}", f"strand:{SELLING}", "flood:singles", "flood:heavy", "flood:parts", "flood:reads", "rounds:"]
 
 
 class Stories:
@@ -37,6 +37,11 @@ class Stories:
             await self.flood(target)
         elif harm == "strand":
             await self.strand(target)
+        elif harm == "rounds":
+            await self.change_rounds()
+        elif harm == "upgrade":
+            fault["harms"] = [*EVM_LEDGERS, BUILT_IN]
+            await self.upgrade()
         elif target == GATEWAY:
             gateway = self.dice.choice(self.clients.gateways)
             fault["harms"] = [gateway.id]
@@ -64,6 +69,25 @@ class Stories:
             await self.network.cables.mend(ways, reset=self.dice.random() < 0.5)
         else:
             await crashes.crash(victims, self.dice, "kept" if harm == "kill" else harm)
+
+    async def change_rounds(self) -> None:
+        for round_ms in (0, 10, 0, 500, 0, 40 if self.options.round_ms is None else self.options.round_ms):
+            await crashes.bad_moment(self.dice)
+            self.network.edit("round_ms", round_ms)
+            await self.network.change("finish")
+            await asyncio.sleep(1.5)
+
+    async def upgrade(self) -> None:
+        """One host at a time gets the new program. Then the format is switched, and rounds are turned on."""
+        self.network.binary = self.options.binary.resolve()
+        for address in sorted({node.ports["address"] for node in self.network.nodes}):
+            for node in (nodes := [node for node in self.network.nodes if node.ports["address"] == address]):
+                node.binary = self.network.binary
+            await crashes.crash(nodes, self.dice)
+            await self.network.recovered(self.network.nodes)
+            await asyncio.sleep(4)
+        await self.network.change("switch-format")
+        await self.change_rounds()
 
     async def flood(self, kind: str) -> None:
         for _ in range(60):
@@ -101,8 +125,9 @@ async def run(options: argparse.Namespace) -> Json:
     options.out.mkdir(parents=True)
     write_genesis(options.out / "evm.json")
     ledgers = ", ".join(f'{ledger} = {{ genesis = "evm.json" }}' for ledger in EVM_LEDGERS)
-    network = Network(options.binary.resolve(), options.out, ISSUER.address, "", 1, options.replicas, PORTS, evm=f"{{ {ledgers} }}",
-                      retention_s=None if options.old_history else RETENTION_S, round_ms=options.round_ms,
+    founder, round_ms = (options.previous, None) if options.previous else (options.binary, options.round_ms)
+    network = Network(founder.resolve(), options.out, ISSUER.address, "", 1, options.replicas, PORTS, evm=f"{{ {ledgers} }}",
+                      retention_s=None if options.old_history else RETENTION_S, round_ms=round_ms,
                       policies={BUILT_IN: "not_now_percent = 30", PAYING: "not_now_percent = 10"},
                       more_ledgers={"payments": 1, "ticketing": 0, "marketplace": 0, "loyalty": 0})
     dice, bucket = random.Random(options.seed), Bucket()
@@ -114,7 +139,7 @@ async def run(options: argparse.Namespace) -> Json:
             await bucket.serve(network)
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(PATIENCE_S)) as session:
             clients = Clients(session, [node for node in network.nodes if node.group.startswith(GATEWAY)], dice)
-            order = options.stories or dice.sample(STORIES, len(STORIES))
+            order = ["upgrade:"] * bool(options.previous) + (options.stories or dice.sample(STORIES, len(STORIES)))
             await clients.open_shop()
             clients.start_load(options.rate)
             stories = Stories(network, clients, options)
@@ -159,6 +184,7 @@ if __name__ == "__main__":
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--old-history", action="store_true", help="history moves at once to a store that fails in every third story")
     parser.add_argument("--round-ms", type=int, help="the time between rounds, or 0 for none; by default what `init` chooses")
+    parser.add_argument("--previous", type=Path, help="the last release, which then founds the network, and is upgraded under load")
     parser.add_argument("--rate", type=float, default=40, help="checkouts a second")
     parser.add_argument("--flood", type=int, default=600, help="endless loops a second")
     parser.add_argument("--outage-s", type=float, default=60)
