@@ -803,6 +803,27 @@ export interface Methods {
     result: Certificate
   }
   /**
+   * The decisions by which a ledger has so far settled a link's rounds, also if that link has not ended. Two of one round
+   * that decide one bundle in different ways are proof against the builder group. A link that was not made of rounds has none.
+   */
+  sb_getSettledRounds: {
+    params: {
+      /**
+       * The builder group.
+       */
+      group: Name
+      /**
+       * The height of the block that took its link.
+       */
+      height: number
+      /**
+       * The ledger, which is the one that answers.
+       */
+      ledger: Name
+    }
+    result: RoundDecision[]
+  }
+  /**
    * Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline. An outcome comes
    * before its blocks are sealed, so a call that follows it waits for the end of that slot.
    */
@@ -1423,6 +1444,31 @@ export interface Proof {
    * The other children of each node above the leaf, lowest first.
    */
   siblings: Hash[]
+}
+/**
+ * A builder group's decision on one round, as a ledger has settled it.
+ */
+export interface RoundDecision {
+  /**
+   * The link that the round is of, and the ledger's block.
+   */
+  link: LinkAt
+  /**
+   * The round's index in that link.
+   */
+  round: number
+  /**
+   * The ledger that it is for.
+   */
+  ledger: Name
+  /**
+   * The round's parts as they were offered to that ledger, each with its decision.
+   */
+  parts: [BundleId, Decision][]
+  /**
+   * The group's signature, as of a certificate whose link has the round's number.
+   */
+  signature: GroupSignature
 }
 /**
  * Proof that every part of a bundle is in its ledger's chain.

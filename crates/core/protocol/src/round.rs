@@ -1,25 +1,27 @@
 //! Rounds: the pieces of a link that are offered, voted on, decided and settled one by one, while its blocks are open.
 //!
 //! A round is a small link with a [number](round_number) of its own, so its votes are [`Vote`]s and its decisions are
-//! [`Certificate`](crate::Certificate)s. Their signatures cover that number, so they fit no other round, nor the whole link.
+//! [`Certificate`]s. Their signatures cover that number, so they fit no other round, nor the whole link.
 //!
 //! The link's *end* is a certificate under the link's own number. It lists each id that any round offered to the ledger
 //! once: as committed if any round committed it, and otherwise as void. Receipts rest on it. It holds no votes, since a
 //! ledger lands a part only by its round's decision. Journal: journal/rounds-in-the-model.md.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, GroupKey, Hash, Hasher, LinkAt, Name, Share, Veto, Vote};
+use crate::{Base, BundleId, Certificate, Decision, GroupKey, GroupSignature, Hash, Hasher, LinkAt, Name, Share, Veto, Vote};
 
 /// The most rounds in one link.
 pub const MAX_ROUNDS: u64 = 1 << 16;
 
 /// No link's own number has this bit.
 const ROUND_BIT: u64 = 1 << 63;
+const MAX_LINKS: u64 = ROUND_BIT / MAX_ROUNDS;
 
 /// The number of a round: that of its `link`, and its `index` there, which is below [`MAX_ROUNDS`]. It rises with both.
 pub fn round_number(link: u64, index: u64) -> u64 {
-    assert!(link < ROUND_BIT / MAX_ROUNDS && index < MAX_ROUNDS, "both fit in one number");
+    assert!(link < MAX_LINKS && index < MAX_ROUNDS, "both fit in one number");
     ROUND_BIT + link * MAX_ROUNDS + index
 }
 
@@ -75,6 +77,37 @@ impl RoundVote {
     pub fn peer_shares(&self, voter: Name) -> Option<&[Share]> {
         let (last, shares) = self.vote.shares.split_last()?;
         (*last == own_share(voter, &self.so_far, self.oldest_open)).then_some(shares)
+    }
+}
+
+/// A builder group's decision on one round, as a ledger has settled it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RoundDecision {
+    /// The link that the round is of, and the ledger's block.
+    pub link: LinkAt,
+    /// The round's index in that link.
+    pub round: u16,
+    /// The ledger that it is for.
+    pub ledger: Name,
+    /// The round's parts as they were offered to that ledger, each with its decision.
+    pub parts: Vec<(BundleId, Decision)>,
+    /// The group's signature, as of a certificate whose link has the round's number.
+    pub signature: GroupSignature,
+}
+
+impl RoundDecision {
+    /// That `certificate` without its votes, if it is on a round. A JSON reader could not hold the round's number exactly.
+    pub fn of(certificate: Certificate) -> Option<Self> {
+        let Certificate { link, ledger, parts, signature, .. } = certificate;
+        let round = split_round_number(link.number)?.1.try_into().ok()?;
+        Some(Self { link: link.whole(), round, ledger, parts, signature })
+    }
+
+    /// What the group has signed, for [`Certificate::verify`] and [`Certificate::contradiction`].
+    pub fn into_certificate(self) -> Option<Certificate> {
+        let Self { link, round, ledger, parts, signature } = self;
+        let number = (link.number < MAX_LINKS).then(|| round_number(link.number, round.into()))?;
+        Some(Certificate { link: LinkAt { number, ..link }, ledger, parts, votes: Vec::new(), signature })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use sb_protocol::{
     Address, Block, BlockSummary, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, PlaceProof,
-    Receipt, Reference, SignedHeader, text,
+    Receipt, Reference, RoundDecision, SignedHeader, text,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -352,6 +352,18 @@ methods! {
         #[serde(default)]
         disowned: bool,
     } -> Certificate;
+
+    /// The decisions by which a ledger has so far settled a link's rounds, also if that link has not ended. Two of one round
+    /// that decide one bundle in different ways are proof against the builder group. A link that was not made of rounds has none.
+    "sb_getSettledRounds": GetSettledRounds {
+        /// The builder group.
+        group: Name,
+        /// The height of the block that took its link.
+        #[serde(deserialize_with = "text::number")]
+        height: u64,
+        /// The ledger, which is the one that answers.
+        ledger: Name,
+    } -> Vec<RoundDecision>;
 
     /// Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline. An outcome comes
     /// before its blocks are sealed, so a call that follows it waits for the end of that slot.

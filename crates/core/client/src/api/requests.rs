@@ -36,6 +36,7 @@ impl Request {
             Self::Eth(it) if it.method.is_long_read() => Some(it.ledger),
             Self::GetCertificate(it) => Some(it.group),
             Self::GetSettledCertificate(it) => Some(it.ledger),
+            Self::GetSettledRounds(it) => Some(it.ledger),
             _ => None,
         }
     }

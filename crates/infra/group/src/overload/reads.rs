@@ -48,7 +48,7 @@ impl Request {
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::Place(_) | Self::CommitProof(_) => 512,
-                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } => {
+                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } | Self::SettledRounds { .. } => {
                     Self::LONG_READ_COST.into()
                 }
                 _ => 0,

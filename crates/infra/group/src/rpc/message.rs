@@ -7,7 +7,7 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Pulse, Reason, Refusal, RoundVote,
+    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Pulse, Reason, Refusal, RoundDecision, RoundVote,
     SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
@@ -211,6 +211,8 @@ pub enum Request {
     JudgeAhead { ids: Vec<BundleId> },
     /// Gateway to a ledger, from format 11: the proof of this single's place.
     Place(BundleId),
+    /// Gateway to a ledger, from format 11: the decisions that it has settled on the rounds of `group` in the block at `height`.
+    SettledRounds { height: u64, group: Name },
 }
 
 impl Request {
@@ -313,6 +315,8 @@ pub enum Response {
     Later { after_ms: u64 },
     /// To `Header(None)`, while the block that is open for rounds holds something: that block's `height`, and the `tip` before it.
     OpenBlock { height: u64, tip: Option<Box<SignedHeader>> },
+    /// To `SettledRounds`.
+    Rounds(Vec<RoundDecision>),
 }
 
 /// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.
@@ -357,6 +361,7 @@ impl Response {
             | Self::Summaries(_)
             | Self::PartProof(_)
             | Self::Place(_)
+            | Self::Rounds(_)
             | Self::Later { .. }
             | Self::OpenBlock { .. }
             | Self::Certificate(_)

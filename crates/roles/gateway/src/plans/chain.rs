@@ -6,11 +6,11 @@ use sb_client::{
     ApiError,
     api::{
         EncodedBlock, GetBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSettledCertificate,
-        GetSummaries, Head, Reply,
+        GetSettledRounds, GetSummaries, Head, Reply,
     },
 };
 use sb_group::{Request, Response};
-use sb_protocol::{BYTES_PER_WEIGHT, Certificate, Name, Network, wire};
+use sb_protocol::{BYTES_PER_WEIGHT, Certificate, Name, Network, format::since, wire};
 
 use super::{Heard, MISFIT, Plan, known_ledger, reply};
 
@@ -113,6 +113,18 @@ pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificat
     let GetSettledCertificate { group, height, ledger, disowned } = *call;
     ask_ledger(network, ledger, Request::SettledCertificate { height, group, disowned }, |heard| {
         of_certificate(certificate_in(heard)?, |it| Ok(Reply::GetSettledCertificate(it)))
+    })
+}
+
+pub(super) fn settled_rounds(network: &Network, format: u16, call: &GetSettledRounds) -> Result<Plan, ApiError> {
+    let GetSettledRounds { group, height, ledger } = *call;
+    if format < since::ROUNDS {
+        return Err(ApiError::InvalidRequest("there are no rounds before format 11: use sb_getSettledCertificate".into()));
+    }
+    ask_ledger(network, ledger, Request::SettledRounds { height, group }, |heard| {
+        let Response::Rounds(rounds) = heard? else { return Err(MISFIT) };
+        let bytes = rounds.iter().map(|round| size_of_val(round) + size_of_val(&round.parts[..])).sum();
+        Plan::compute(bytes, move || Ok(Reply::GetSettledRounds(rounds)))
     })
 }
 

@@ -133,6 +133,7 @@ pub(crate) fn plan(config: &GatewayConfig, format: u16, call: Call) -> Result<Pl
         Call::GetSummaries(it) => chain::summaries(network, &it),
         Call::GetCertificate(it) => chain::certificate(network, &it),
         Call::GetSettledCertificate(it) => chain::settled_certificate(network, &it),
+        Call::GetSettledRounds(it) => chain::settled_rounds(network, format, &it),
         Call::SendBundle(_)
         | Call::SendAndWait(_)
         | Call::SendBundles(_)

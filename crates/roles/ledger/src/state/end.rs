@@ -1,7 +1,7 @@
 //! The end of a link of rounds: the builder group's word that no more of it can be committed.
 //!
 //! A ledger takes only an end that commits exactly what has landed here. So two ledgers that were told different things
-//! either hold two ends that contradict each other, or one of them never finalizes its block.
+//! either hold two ends that contradict each other, or one of them never finalizes its block. Both keep the rounds' decisions.
 
 use std::sync::Arc;
 
@@ -97,16 +97,12 @@ impl LedgerState {
         let Some(Ending { evidence, listed_at }) = link.and_then(|link| link.end.take()) else { return };
         let is_void = |(_, (_, decision)): &(u32, Place)| *decision == Decision::Void;
         let void = (0..).zip(self.places_at(height)).filter(is_void).map(|(at, (id, _))| (at, id)).collect();
-        let LinkOfRounds { link, record, .. } = self.rounds.links.remove(&height).expect("it has ended");
+        let LinkOfRounds { link, record, kept, .. } = self.rounds.links.remove(&height).expect("it has ended");
         let unsettled = self.head.unsettled.remove(&height);
         assert!(unsettled.is_some_and(|rounds| rounds.is_empty()), "an end settles every round");
         let shelved = Shelved { group: link.group, places: listed_at, evidence, disowned: None };
-        self.history.put_linked(
-            change.store,
-            height,
-            record.finish(link.group, void, change.time_ms),
-            &[shelved],
-        );
+        let record = record.finish(link.group, void, change.time_ms);
+        self.history.put_linked(change.store, height, record, &([shelved].as_slice(), kept));
     }
 
     /// The end of the link of rounds at `height`, if it has come before the seal.

@@ -12,7 +12,7 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord};
+use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord, round_evidence::KeptRound};
 
 /// What rounds add to a checkpoint's head.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -44,7 +44,9 @@ pub(super) struct LinkOfRounds {
     given_back: usize,
     /// The first rounds, up to one that has open places. The others are still sections.
     pub(super) settled: Vec<Arc<Intact<Vec<Place>>>>,
-    /// The bundles that have landed in those.
+    /// Their decisions.
+    pub(super) kept: Vec<Arc<KeptRound>>,
+    /// The bundles that have landed in them.
     pub(super) record: GrowingRecord,
     pub(super) end: Option<Ending>,
 }
@@ -60,7 +62,7 @@ impl LinkOfRounds {
             accepted: GrowingRoot::default(),
             summary,
             given_back: 0,
-            settled: Vec::new(),
+            settled: Vec::new(), kept: Vec::new(),
             record: GrowingRecord::default(),
             end: None,
         }
@@ -73,7 +75,9 @@ impl LinkOfRounds {
     /// Counts what one decision has `settled`, and takes over the first of the `rounds` that have no open place.
     pub(super) fn note_settled(&mut self, settled: LinkSummary, rounds: &mut Vec<Section>) {
         let whole = rounds.iter().take_while(|round| round.settled_at_ms.is_some()).count();
-        for Section { parts, .. } in rounds.drain(..whole) {
+        for round in rounds.drain(..whole) {
+            self.kept.push(round.as_kept_round().into());
+            let parts = round.parts;
             let landed = parts.iter().filter(|part| part.decision == Decision::Committed);
             self.record.push(&Vec::from_iter(landed.map(|part| &*part.bundle)));
             let places = Vec::from_iter(parts.iter().map(|part| (part.bundle.id, part.decision)));

@@ -263,6 +263,31 @@ fn an_end_commits_exactly_what_has_landed_and_voids_what_is_left() {
 }
 
 #[test]
+fn a_split_round_can_be_proved_though_one_ledger_never_gets_its_end() {
+    let mut net = start();
+    let [bobs, alices, vetoed] = [(&BOB, 1), (&ALICE, 1), (&BOB, 4)].map(|(who, seats)| net.sign(who, checkout(who, seats)));
+    let first = net.round(0, &[&bobs]);
+    net.decide(&first, &[Committed]);
+    let split = net.round(7, &[&vetoed, &alices]);
+    assert_eq!(net.settle(CASH, split.certificate(CASH, &[Void, Committed])), Ok(()));
+    assert_eq!(net.settle(TICKETS, split.certificate(TICKETS, &[Void, Void])), Ok(()));
+    let end = end_of(&split, CASH, &[(&bobs, Committed), (&alices, Committed), (&vetoed, Void)]);
+    assert_eq!(net.end(end, Vec::new()), Ok(()));
+    net.wait_ms(6000);
+
+    let [finalized, unended] = BOTH.map(|ledger| {
+        net.restart(ledger);
+        let request = Request::SettledRounds { height: split.at(ledger).height, group: BUILDER.group };
+        let Response::Rounds(rounds) = net.ask(gateway(), ledger, request) else { panic!() };
+        assert_eq!(Vec::from_iter(rounds.iter().map(|it| it.round)), [0, 7]);
+        Vec::from_iter(rounds.into_iter().map(|it| it.into_certificate().unwrap()))
+    });
+    assert_eq!((net.open_links(CASH).len(), net.open_links(TICKETS).len()), (0, 1));
+    let lies = [0, 1].map(|round| finalized[round].contradiction(&unended[round], &net.network));
+    assert_eq!(lies, [None, Some(alices.id)]);
+}
+
+#[test]
 fn a_block_takes_only_its_own_kind_of_offer() {
     let mut net = start();
     let alices = net.sign(&ALICE, checkout(&ALICE, 1));

@@ -148,6 +148,7 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
         ),
         ("sb_getSettledCertificate", json!({ "group": BUILDER, "height": round, "ledger": PAYMENTS })),
         ("sb_getReceipt", json!({ "id": id })),
+        ("sb_getSettledRounds", json!({ "group": BUILDER, "height": round, "ledger": PAYMENTS })),
         ("sb_getPlaceProof", json!({ "id": id })),
         ("sb_getNetwork", json!({})),
         ("sb_getHealth", json!({})),

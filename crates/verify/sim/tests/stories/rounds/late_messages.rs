@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{GetBlock, GetSettledCertificate},
+    api::{GetBlock, GetSettledCertificate, GetSettledRounds},
 };
 use sb_group::{Message, Request};
 use sb_host::Point;
@@ -43,6 +43,9 @@ impl Overheard {
 fn listed(scene: &mut Scene, (ledger, height): (Name, u64), id: BundleId) -> Vec<Decision> {
     let question = GetSettledCertificate { group: BUILDER, height, ledger, disowned: false };
     let end = scene.story.ask(0, question).unwrap();
+    let rounds = scene.story.ask(0, GetSettledRounds { group: BUILDER, height, ledger }).unwrap();
+    let commits = |parts: &[_]| parts.contains(&(id, Decision::Committed));
+    assert_eq!(rounds.iter().any(|round| commits(&round.parts)), commits(&end.parts), "by its rounds' decisions");
     end.parts.into_iter().filter(|part| part.0 == id).map(|part| part.1).collect()
 }
 
