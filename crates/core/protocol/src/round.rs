@@ -10,7 +10,10 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, BundleId, Certificate, Decision, GroupKey, GroupSignature, Hash, Hasher, LinkAt, Name, Share, Veto, Vote};
+use crate::{
+    Base, BundleId, Certificate, Decision, GroupKey, GroupSignature, Hash, Hasher, LinkAt, Name, Share, Veto,
+    Vote,
+};
 
 /// The most rounds in one link.
 pub const MAX_ROUNDS: u64 = 1 << 16;

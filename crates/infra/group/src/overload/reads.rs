@@ -48,9 +48,10 @@ impl Request {
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::Place(_) | Self::CommitProof(_) => 512,
-                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } | Self::SettledRounds { .. } => {
-                    Self::LONG_READ_COST.into()
-                }
+                Self::Block(_)
+                | Self::Certificate { .. }
+                | Self::SettledCertificate { .. }
+                | Self::SettledRounds { .. } => Self::LONG_READ_COST.into(),
                 _ => 0,
             }
     }

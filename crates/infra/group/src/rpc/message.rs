@@ -7,8 +7,8 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Pulse, Reason, Refusal, RoundDecision, RoundVote,
-    SignedBundle, SignedHeader, Status, Vote, wire,
+    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Pulse, Reason, Refusal, RoundDecision,
+    RoundVote, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 

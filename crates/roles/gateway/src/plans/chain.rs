@@ -116,10 +116,16 @@ pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificat
     })
 }
 
-pub(super) fn settled_rounds(network: &Network, format: u16, call: &GetSettledRounds) -> Result<Plan, ApiError> {
+pub(super) fn settled_rounds(
+    network: &Network,
+    format: u16,
+    call: &GetSettledRounds,
+) -> Result<Plan, ApiError> {
     let GetSettledRounds { group, height, ledger } = *call;
     if format < since::ROUNDS {
-        return Err(ApiError::InvalidRequest("there are no rounds before format 11: use sb_getSettledCertificate".into()));
+        return Err(ApiError::InvalidRequest(
+            "there are no rounds before format 11: use sb_getSettledCertificate".into(),
+        ));
     }
     ask_ledger(network, ledger, Request::SettledRounds { height, group }, |heard| {
         let Response::Rounds(rounds) = heard? else { return Err(MISFIT) };

@@ -21,7 +21,11 @@ pub(crate) struct KeptRound {
 impl Section {
     pub(super) fn as_kept_round(&self) -> KeptRound {
         let places = self.parts.iter().map(|part| part.index).collect();
-        KeptRound { round: self.link, places, evidence: self.disowned.iter().chain(&self.evidence).cloned().collect() }
+        KeptRound {
+            round: self.link,
+            places,
+            evidence: self.disowned.iter().chain(&self.evidence).cloned().collect(),
+        }
     }
 }
 
@@ -31,7 +35,9 @@ pub(super) fn decisions(rounds: &[KeptRound], ledger: Name, mut ids: &[BundleId]
     for KeptRound { round, places, evidence } in rounds {
         let ids = ids.split_off(..places.len()).expect("the block lists each round's places");
         let accepted = || places.iter().copied().zip(ids.iter().copied());
-        decisions.extend(evidence.iter().filter_map(|it| RoundDecision::of(it.certificate(*round, ledger, accepted()))));
+        decisions.extend(
+            evidence.iter().filter_map(|it| RoundDecision::of(it.certificate(*round, ledger, accepted()))),
+        );
     }
     decisions
 }

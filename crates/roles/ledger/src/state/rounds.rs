@@ -12,7 +12,9 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord, round_evidence::KeptRound};
+use super::{
+    Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord, round_evidence::KeptRound,
+};
 
 /// What rounds add to a checkpoint's head.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,7 +64,8 @@ impl LinkOfRounds {
             accepted: GrowingRoot::default(),
             summary,
             given_back: 0,
-            settled: Vec::new(), kept: Vec::new(),
+            settled: Vec::new(),
+            kept: Vec::new(),
             record: GrowingRecord::default(),
             end: None,
         }

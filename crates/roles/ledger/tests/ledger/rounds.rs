@@ -265,7 +265,8 @@ fn an_end_commits_exactly_what_has_landed_and_voids_what_is_left() {
 #[test]
 fn a_split_round_can_be_proved_though_one_ledger_never_gets_its_end() {
     let mut net = start();
-    let [bobs, alices, vetoed] = [(&BOB, 1), (&ALICE, 1), (&BOB, 4)].map(|(who, seats)| net.sign(who, checkout(who, seats)));
+    let [bobs, alices, vetoed] =
+        [(&BOB, 1), (&ALICE, 1), (&BOB, 4)].map(|(who, seats)| net.sign(who, checkout(who, seats)));
     let first = net.round(0, &[&bobs]);
     net.decide(&first, &[Committed]);
     let split = net.round(7, &[&vetoed, &alices]);

@@ -45,7 +45,11 @@ fn listed(scene: &mut Scene, (ledger, height): (Name, u64), id: BundleId) -> Vec
     let end = scene.story.ask(0, question).unwrap();
     let rounds = scene.story.ask(0, GetSettledRounds { group: BUILDER, height, ledger }).unwrap();
     let commits = |parts: &[_]| parts.contains(&(id, Decision::Committed));
-    assert_eq!(rounds.iter().any(|round| commits(&round.parts)), commits(&end.parts), "by its rounds' decisions");
+    assert_eq!(
+        rounds.iter().any(|round| commits(&round.parts)),
+        commits(&end.parts),
+        "by its rounds' decisions"
+    );
     end.parts.into_iter().filter(|part| part.0 == id).map(|part| part.1).collect()
 }
 
