@@ -41,6 +41,9 @@ use crate::{
 /// make room in the window for more. So a call to save gets up to this much longer.
 const MORE_FOR_A_SAVE_MS: u64 = 3_000;
 
+/// While all of a leader's answers come late, its silence must last this much longer to show that it is out of reach.
+const MORE_WHILE_SLOW_MS: u64 = 400;
+
 /// What a gateway needs to start.
 #[derive(Clone)]
 pub struct GatewayConfig {
@@ -374,10 +377,17 @@ impl Gateway {
         let (network, now_ms) = (&self.config.network, host.uptime_ms());
         let lost = self.groups.stirred().filter_map(|(name, group)| {
             let searching_since_ms = self.caller.searching_since_ms(name, now_ms);
+            let slow_ms = if self.caller.is_slow_by_every_way(name, now_ms) { MORE_WHILE_SLOW_MS } else { 0 };
             let cannot_follow = self.notes.cannot_follow(name, now_ms);
             group
                 .reach
-                .review(network, name, (group.silent_from_ms(), searching_since_ms), cannot_follow, now_ms)
+                .review(
+                    network,
+                    name,
+                    (group.silent_from_ms() + slow_ms, searching_since_ms),
+                    cannot_follow,
+                    now_ms,
+                )
                 .then_some(name)
         });
         let lost: Vec<Name> = lost.collect();

@@ -54,6 +54,19 @@ fn a_gateway_that_reaches_a_majority_waits_through_their_election() {
 }
 
 #[test]
+fn a_group_whose_answers_are_all_late_may_be_silent_for_a_little_longer() {
+    for (late_ms, silent_ms, is_given_up) in [(10, 500, true), (200, 500, false), (200, 700, true)] {
+        let mut stage = Stage::new();
+        stage.pass(500);
+        let sent = stage.send([payment(1)], None);
+        stage.relay_late_pong(MONEY, late_ms);
+        stage.cut_off(MONEY, ALL);
+        stage.pass(silent_ms);
+        assert_eq!(stage.answer(&sent).is_some(), is_given_up, "{late_ms} ms late, {silent_ms} ms silent");
+    }
+}
+
+#[test]
 fn a_gateway_does_not_take_its_own_pause_for_a_cut() {
     let mut stage = Stage::new();
     let sent = stage.send([payment(1)], None);

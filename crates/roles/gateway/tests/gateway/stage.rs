@@ -390,6 +390,19 @@ impl Stage {
         self.say(group, &pong);
     }
 
+    /// The answer to a ping of `late_ms` ago comes through a follower.
+    pub(crate) fn relay_late_pong(&mut self, group: Name, late_ms: u64) {
+        let forgotten = vec![(1 << 63) + self.host.now_ms - late_ms];
+        let &mut Leader { number, stamp, .. } = self.leader(group);
+        let pong =
+            Message::Pong { span_ms: 0, term: 0, stamp, forgotten, can_serve: true, pulse: Pulse::default() };
+        let (behind, message) = (vec![NodeId { group, number }], wire::encode(&pong).into());
+        let relayed = wire::encode(&Message::Relayed { behind, ahead: Vec::new(), message });
+        let follower = NodeId { group, number: (number + 1) % 3 };
+        self.gateway.receive(&mut self.host, follower, Channel::Service, relayed.into());
+        self.settle();
+    }
+
     fn leader(&mut self, group: Name) -> &mut Leader {
         self.leaders.get_mut(&group).unwrap()
     }
