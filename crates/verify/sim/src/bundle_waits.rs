@@ -28,7 +28,7 @@ use crate::{
 
 /// The wait for a slot, one that is lost, and most of a third. Checked for slots of one second.
 const LANDS_WITHIN_MS: u64 = 3000;
-/// By then a fault or a change leaves no trace in how rounds are paced.
+/// By then a fault, a change or a rush leaves no trace in how rounds are paced.
 const SETTLED_AFTER_MS: u64 = 2000;
 /// What the short stalls of processes may add to a probe in rounds.
 const STALLS_MS: u64 = 100;
@@ -144,6 +144,7 @@ impl BundleWaits {
             && !is_revised
             && world.changing.is_empty()
             && world.liar.is_none()
+            && !world.plan.rush_ms.as_ref().is_some_and(|rush_ms| rush_ms.contains(&world.now_ms))
             && monitor.has_all_been_well(world, 0)
             && world.all_ids().into_iter().all(is_well)
             && world.network.groups().all(|group| world.has_committed(group))
