@@ -404,6 +404,36 @@ fn a_new_leader_fixes_an_own_section_that_it_finds_open() {
 }
 
 #[test]
+fn a_deferred_single_that_has_expired_during_an_outage_does_not_land_in_the_old_block() {
+    let (mut net, round, [alices, _]) = cut_with_round_open();
+    let decision = round.certificate(CASH, &[Void]);
+    net.node(CASH).move_clock(25_000);
+    net.send(BUILDER, CASH, Request::Settle(decision));
+    net.wait_ms(2000);
+    assert_eq!(net.chain(CASH).keys_held(), 0);
+    assert!(!matches!(net.status(&alices), Status::Applied { .. }));
+}
+
+#[test]
+fn where_no_round_may_fit_in_a_slot_a_block_that_was_read_waits_for_its_first() {
+    let mut network = sb_protocol::Network { slot_ms: 80, ..network() };
+    network.builders.truncate(1);
+    let mut net = Net::start_on(network, &Rulebook::standard());
+    net.set_round_ms(20);
+    let alices = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.stage_everywhere(&alices);
+    net.next_slot();
+    let base = net.base(CASH);
+    net.wait_ms(90);
+    assert!(net.offer_round(CASH, base, 0, &[alices.id]).is_some());
+    net.wait_ms(10);
+    assert_eq!(net.chain(CASH).height(), base.height);
+
+    let unread = net.next_block();
+    assert_eq!(net.next_block(), unread + 1, "a block that nobody reads is sealed on time");
+}
+
+#[test]
 fn a_look_ahead_shows_a_top_up_that_is_passed_on_and_no_help_from_rival_buyers() {
     let mut net = start();
     let (carol, dave) = (sb_protocol::Wallet::derive(0, "user", 2), sb_protocol::Address([9; 20]));

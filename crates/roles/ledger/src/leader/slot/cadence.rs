@@ -93,6 +93,12 @@ impl Cadence {
         if knows_ages { spare_ms.min(slot_ms / 2).saturating_add_signed(self.start_ms) } else { 0 }
     }
 
+    pub(super) fn finish_cut(&mut self, cx: &mut Context) {
+        let (height, outside_time) =
+            (cx.core().height() + 1, cx.outside_time_for_cut(&mut self.was_unwitnessed));
+        cx.propose_landing(LedgerCommand::FinishCut { height, outside_time });
+    }
+
     pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64) {
         (self.slot, self.start_ms) = (slot, start_ms(cx, slot));
         let (now_ms, slot_ms) = (cx.host.uptime_ms() as i64, cx.network.slot_ms);
