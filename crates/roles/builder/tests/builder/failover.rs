@@ -52,6 +52,17 @@ fn a_slow_ledger_is_waited_for_as_long_as_that_gets_it_linked() {
     }
 }
 
+/// As on slow disks. One ledger that is as slow is left out, as the test above shows.
+#[test]
+fn when_all_ledgers_are_slow_the_deadlines_follow_them() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    LEDGERS.into_iter().for_each(|it| (stage.ledger(it).cut_ms, stage.ledger(it).vote_ms) = (430, 800));
+    for latest_ms in [2400, 1100, 1100] {
+        let id = stage.save([a, b]).unwrap();
+        assert!(stage.waits_ms(id) < latest_ms);
+    }
+}
+
 #[test]
 fn a_builder_leader_that_is_elected_after_the_slot_began_still_links_in_it() {
     let [a, b, _] = LEDGERS;

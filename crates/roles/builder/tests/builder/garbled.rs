@@ -7,11 +7,11 @@ use std::{
 
 use sb_builder::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, Link, Opening};
 use sb_execution::{Footprint, Range, Reading, Rulebook, View, kinds::Money};
-use sb_group::{Command, GroupMachine, OpenLinks, Response, RoleState, SealCheck, Tidy};
+use sb_group::{Command, Configuration, GroupMachine, OpenLinks, Response, RoleState, SealCheck, Tidy};
 use sb_host::MemoryDisk;
 use sb_protocol::{
     Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network,
-    Reason, Salt, Share, Status, Step, Veto, Vote, action::kind, root, wire,
+    Reason, Salt, Share, Status, Step, Veto, Vote, action::kind, format::since, root, round_number, wire,
 };
 use sb_replica::Machine;
 use sb_store::{Found, Store, StoreConfig};
@@ -45,21 +45,26 @@ impl Replica {
     }
 
     fn with_open_link_in(network: Network, rulebook: Rulebook) -> Self {
+        let mut replica = Self::with_bundle(network, rulebook, 0);
+        replica.log(BuilderCommand::Open(opening(0, 1)));
+        replica
+    }
+
+    fn with_bundle(network: Network, rulebook: Rulebook, round_ms: u64) -> Self {
         let steps = [A, B].map(|it| Step::transfer(it, PAYER, Address([7; 20]), 1)).into();
         let bundle = Bundle { network: NETWORK, steps, expires_at: 60, salt: Salt::default() };
         let id = bundle.id(&network).unwrap();
         let setup = BuilderSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook };
         let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
         let mut machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
-        machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network).into())));
+        let mut file = Configuration::from(Arc::new(network));
+        if round_ms > 0 {
+            file = file.with_format(since::ROUNDS).with_round_ms(round_ms);
+        }
+        machine.run(&mut store, 0, Command::Configure(Arc::new(file)));
         let bundle = CheckedBundle::new(id, bundle, Default::default());
         machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
-        let (mut replica, bases) = (
-            Self { machine, store, id },
-            [A, B].map(|it| (it, Base { height: 1, ..Base::default() })).into(),
-        );
-        replica.log(BuilderCommand::Open(Opening { slot: 0, turns: vec![0], chained: Vec::new(), bases }));
-        replica
+        Self { machine, store, id }
     }
 
     fn log(&mut self, command: BuilderCommand) -> BuilderEvent {
@@ -91,6 +96,12 @@ impl Replica {
         assert!(replica.link().certificate(A).unwrap().ids(Decision::Committed).eq([&replica.id]));
         replica
     }
+}
+
+/// The first bundle, simulated on the blocks of this `slot` and `height`.
+fn opening(slot: u64, height: u64) -> Opening {
+    let bases = [A, B].map(|it| (it, Base { height, slot, ..Base::default() })).into();
+    Opening { slot, turns: vec![0], chained: Vec::new(), bases }
 }
 
 /// What `value` can become by one flipped bit, or by the two that lie between one decision and the other.
@@ -347,4 +358,31 @@ fn a_link_takes_a_batch_only_until_some_ledgers_word_is_recorded() {
         replica.log(BuilderCommand::Extend { number: 1, batch });
         assert_eq!(replica.machine.core.is_linked(&id), !has_vote);
     }
+}
+
+#[test]
+fn a_link_of_rounds_keeps_its_slot_and_its_blocks_and_ends_only_between_rounds() {
+    let mut replica = Replica::with_bundle(network(), Rulebook::standard(), 40);
+    let links = |replica: &mut Replica, command| {
+        replica.log(command);
+        replica.machine.core.is_linked(&replica.id)
+    };
+    assert!(links(&mut replica, BuilderCommand::Round(opening(7, 1))));
+    assert_eq!(replica.log(BuilderCommand::End { number: 1 }), BuilderEvent::Ended { ledgers: Vec::new() });
+    assert!(!links(&mut replica, BuilderCommand::Close { number: round_number(1, 0) }));
+
+    assert!(!links(&mut replica, BuilderCommand::Round(opening(7, 2))), "another block");
+    assert!(!links(&mut replica, BuilderCommand::Round(opening(8, 1))), "another slot");
+    assert!(!links(&mut replica, BuilderCommand::Open(opening(8, 2))), "a link of batches");
+    replica.log(BuilderCommand::End { number: 1 });
+    assert_eq!(replica.link().certificate(A).unwrap().parts, [(replica.id, Decision::Void)]);
+    assert!(links(&mut replica, BuilderCommand::Round(opening(8, 2))));
+    assert_eq!(replica.machine.core.undecided().unwrap().number, round_number(2, 0));
+}
+
+#[test]
+fn a_network_without_rounds_logs_none() {
+    let mut replica = Replica::with_bundle(network(), Rulebook::standard(), 0);
+    replica.log(BuilderCommand::Round(opening(7, 1)));
+    assert!(replica.machine.core.unended().is_none());
 }
