@@ -112,6 +112,13 @@ impl Net {
         }
     }
 
+    /// Lets this time go by with every ledger frozen.
+    #[allow(dead_code, reason = "only the tests of rounds freeze them")]
+    pub(crate) fn freeze_ms(&mut self, duration_ms: u64) {
+        self.uptime_ms += duration_ms;
+        self.nodes.values_mut().for_each(|node| node.host.now_ms = self.uptime_ms);
+    }
+
     /// Waits for the next cut, and returns its slot.
     pub(crate) fn next_slot(&mut self) -> u64 {
         self.wait_ms(self.network.slot_ms - self.ms_into_slot());

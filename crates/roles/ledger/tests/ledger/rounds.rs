@@ -295,6 +295,7 @@ fn a_block_takes_only_its_own_kind_of_offer() {
     net.stage_everywhere(&alices);
     let base = net.base(CASH);
     assert!(net.offer(CASH, base, &[alices.id]).is_none());
+    assert_eq!(net.chain(CASH).base(), Some(base), "it says so at once, and not at the seal");
 
     let round = net.round(0, &[&alices]);
     net.set_round_ms(0);
@@ -407,11 +408,11 @@ fn a_new_leader_fixes_an_own_section_that_it_finds_open() {
 fn a_deferred_single_that_has_expired_during_an_outage_does_not_land_in_the_old_block() {
     let (mut net, round, [alices, _]) = cut_with_round_open();
     let decision = round.certificate(CASH, &[Void]);
-    net.node(CASH).move_clock(25_000);
+    net.freeze_ms(25_000);
     net.send(BUILDER, CASH, Request::Settle(decision));
     net.wait_ms(2000);
     assert_eq!(net.chain(CASH).keys_held(), 0);
-    assert!(!matches!(net.status(&alices), Status::Applied { .. }));
+    assert_eq!(net.failure(&alices), Some(Reason::Expired));
 }
 
 #[test]
