@@ -171,6 +171,10 @@ impl Gateway {
         }
         self.measured.restate(network);
         self.follow_measured();
+        // The calls that wait for a group's first pong leave with it, and must show the marks that are on the disk.
+        for group in self.config.network.groups() {
+            self.caller.show_marks(group, self.witness.to_show(group));
+        }
         self.move_watches_home();
     }
 

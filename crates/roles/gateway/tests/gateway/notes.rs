@@ -1,6 +1,6 @@
 //! What a gateway does with answers that the archives do not have yet.
 
-use sb_client::ApiError;
+use sb_client::{ApiError, api::GetStatus};
 use sb_group::{
     Acquaintance, Fence, Message, Note, NotedSingle, NotesPage, RecoveryMessage, SignedMark, Signer,
     TailAnswer, TailQuestion, WitnessMessage,
@@ -74,6 +74,22 @@ fn collect(stage: &mut Stage) -> (Vec<NotedSingle>, Option<SignedMark>) {
 
 fn segments(stage: &Stage) -> Vec<(String, u64)> {
     stage.disk.list().unwrap().into_iter().filter(|(file, _)| file.starts_with("notes-")).collect()
+}
+
+/// Without them, a ledger that has gone on from old disks would answer it.
+#[test]
+fn a_call_that_waits_for_a_restarted_gateways_first_pong_shows_the_marks_on_its_disk() {
+    let mut stage = without_archives();
+    save(&mut stage, 1);
+    stage.cut_off(MONEY, &[1, 2]);
+    stage.hold_up_pongs(MONEY, true);
+    stage.restart();
+    stage.call(GetStatus { id: id_of(&payment(1)) });
+
+    stage.stamp(MONEY).mark = Some(mark(2, 30, None));
+    stage.hold_up_pongs(MONEY, false);
+    stage.pass(200);
+    assert_eq!(stage.asked(MONEY).shown, [unprotected(20)]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, GatewayStatus, Origin, Output};
 use sb_group::TailAnswer;
-use sb_group::{Message, Pulse, Request, Response, Stamp};
+use sb_group::{Message, Pulse, Request, Response, SignedMark, Stamp};
 use sb_host::{Channel, Fatal, MemoryDisk, MemoryHost, Process};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
@@ -102,6 +102,8 @@ pub(crate) struct Asked {
     /// The stamp of its answer, if that is not the one of the moment when it is delivered.
     stamp: Option<Stamp>,
     pub(crate) request: Request,
+    /// The marks that came with it.
+    pub(crate) shown: Vec<SignedMark>,
 }
 
 impl Asked {
@@ -468,12 +470,13 @@ impl Stage {
                 self.gateway.receive(&mut self.host, from, Channel::Service, message.into());
             }
             _ if !leader.is_up || leader.number != number => {}
-            Message::Call { serial, request, .. } => {
+            Message::Call { serial, request, shown, .. } => {
                 leader.inbox.push(Asked {
                     group,
                     serial,
                     stamp: None,
                     request: Arc::unwrap_or_clone(request),
+                    shown,
                 });
             }
             Message::Ping { .. } if leader.is_held_up => {}
