@@ -57,6 +57,6 @@ are lists that such a root can sign.
 
 ## What is open
 
-- A shop's copy of the keys is out of date from the second step until it fetches them again, and it refuses true receipts meanwhile. A planned change could wait between the first two steps.
+- After an urgent change, a shop refuses true receipts until it fetches the keys again. A planned change avoids that with `--only-announce`.
 - A retired key can still forge the past, including a mark that stops its group. Refusing all its marks would also discard true evidence of an old loss.
 - A follower that is cut off from the operator, far behind in applying, and helping its leader to ship could sign an end beyond the bound. No test has brought that about.

@@ -152,15 +152,21 @@ enum Change {
     ///
     /// A new authority also renews the key that seals the network file, and the certificates of the operator and of every node.
     #[command(name = "change-key")]
-    Key {
-        /// The ledger or builder group, or `authority`.
-        whose: Name,
-        /// For `authority`, hosts that are down. They come back only with a new copy of their folders.
-        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
-        without: Vec<Name>,
-    },
+    Key(Key),
     /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
     Finish,
+}
+
+#[derive(clap::Args)]
+struct Key {
+    /// The ledger or builder group, or `authority`.
+    whose: Name,
+    /// For a group, stop once the new key is announced, so that shops can learn it first. Repeat the command without this to go on.
+    #[arg(long)]
+    only_announce: bool,
+    /// For `authority`, hosts that are down. They come back only with a new copy of their folders.
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+    without: Vec<Name>,
 }
 
 #[derive(clap::Args)]
@@ -262,7 +268,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
         _ => Vec::new(),
     };
-    let changes_authority = matches!(change, Change::Key { whose, .. } if whose == AUTHORITY);
+    let changes_authority = matches!(change, Change::Key(Key { whose, .. }) if whose == AUTHORITY);
     let is_for_all = changes_authority || matches!(change, Change::Finish);
     let cuts_off = changes_authority || is_for_all && deployment.file().charters.under_way().is_some();
     let adds_archives = matches!(change, Change::AddArchives { .. });
@@ -319,7 +325,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Change::SwitchFormat { without, history_mirror } => {
             deployment.switch_format(&without, history_mirror).map(|()| Vec::new())?
         }
-        Change::Key { whose, without } => change_key(&mut deployment, whose, &without)?,
+        Change::Key(key) => change_key(&mut deployment, key)?,
         Change::Finish => Vec::new(),
     };
     warn_of_sites(&sites, &deployment.sites());
@@ -353,15 +359,19 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
 }
 
 /// Returns the nodes to wait for.
-fn change_key(deployment: &mut Deployment, whose: Name, without: &[Name]) -> Result<Vec<NodeId>> {
+fn change_key(
+    deployment: &mut Deployment,
+    Key { whose, only_announce, without }: Key,
+) -> Result<Vec<NodeId>> {
     if whose == AUTHORITY {
-        return deployment.change_authority(without).map(|()| Vec::new());
+        ensure!(!only_announce, "--only-announce is only for a group: no client needs to know the authority");
+        return deployment.change_authority(&without).map(|()| Vec::new());
     }
     ensure!(
         without.is_empty(),
         "--without is only for `authority`: a group's key changes even if a minority is down"
     );
-    deployment.change_group_key(whose)
+    deployment.change_group_key(whose, only_announce)
 }
 
 fn warn_of_sites(before: &Sites, after: &Sites) {

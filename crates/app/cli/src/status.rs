@@ -1,6 +1,6 @@
 //! `superbuilder status`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use sb_client::api::GetStatus;
 use sb_node::admin::{AdminError, Health, NodeStatus};
-use sb_node::deploy::Sites;
+use sb_node::deploy::{Deployment, Sites};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
@@ -76,13 +76,14 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         note!("warning: a copy of a host's folder could give a new machine old data: {error}");
     }
     let sites = Sites::of(&operator, &file)?;
+    let only_announced = Deployment::only_announced_keys(&operator)?;
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
         .chain(broken_links(&statuses))
         .chain(file.network.ledgers.iter().filter_map(|ledger| different_policies(ledger.name, &statuses)))
         .chain(unfinished(&file))
-        .chain(unretired_keys(&file))
+        .chain(unretired_keys(&file, &only_announced))
         .chain(sites.troubles())
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
@@ -92,6 +93,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     } else {
         say!("network {}, revision {}", file.network.name, file.network.revision)?;
         sites.summary().iter().try_for_each(|line| say!("{line}"))?;
+        for group in only_announced {
+            say!(
+                "{group} has announced a new key, and uses it once you run `superbuilder admin change-key {group}`"
+            )?;
+        }
         say!("{}\n{}\n", signatures(&statuses), versions(&statuses, &file))?;
         print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
         file.network
@@ -184,8 +190,9 @@ fn unfinished(file: &NetworkFile) -> Option<String> {
     ))
 }
 
-fn unretired_keys(file: &NetworkFile) -> impl Iterator<Item = String> {
-    let groups = file.network.key_changes.under_way().map(|(group, _)| group.to_string());
+fn unretired_keys(file: &NetworkFile, only_announced: &BTreeSet<Name>) -> impl Iterator<Item = String> {
+    let groups = file.network.key_changes.under_way().map(|(group, _)| group);
+    let groups = groups.filter(|group| !only_announced.contains(group)).map(|group| group.to_string());
     groups.chain(file.charters.under_way().map(|_| "the authority".into())).map(|whose| {
         format!("the old key of {whose} is still good: run `superbuilder admin finish`, unless the command still runs")
     })

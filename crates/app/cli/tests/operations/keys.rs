@@ -53,7 +53,7 @@ async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_ki
     fleet.stop(2).await;
 
     // It is killed before it has told any node, and then after each further step.
-    open(&fleet).await.change_group_key(PAYMENTS).unwrap();
+    open(&fleet).await.change_group_key(PAYMENTS, false).unwrap();
     assert_refused(fleet.run("status").await, "the old key of payments-0 is still good");
     fleet.run_until("change-key payments-0", async || last_change(&fleet, PAYMENTS).unwrap().is_used).await;
     fleet.run_until("finish", async || last_change(&fleet, PAYMENTS).unwrap().is_done()).await;
@@ -97,10 +97,16 @@ async fn old_disks_are_noticed_and_an_override_and_a_restore_work_after_a_change
     replicas.iter().for_each(|&id| copy(&fleet.path_of(id, ""), &fleet.path(&format!("old-{}", id.number))));
     (0..3).for_each(|host| fleet.boot(host, ""));
     fleet.all_is_well().await;
-    for group in [PAYMENTS, BUILDER] {
-        fleet.run_admin(&format!("change-key {group}")).await.unwrap();
-    }
+    // A key that is only announced stays so through other changes, and a shop that has learnt it takes its receipts.
+    fleet.run_admin("change-key payments-0 --only-announce").await.unwrap();
+    fleet.run_admin("change-key builder-0").await.unwrap();
+    fleet.run_admin("finish").await.unwrap();
+    assert!(fleet.run("status").await.unwrap().contains("payments-0 has announced a new key"));
+    let known_to_shop = fleet.client().call(api::GetNetwork {}).await.unwrap().network;
+    assert!(!known_to_shop.key_changes.of(PAYMENTS)[0].is_used);
+    fleet.run_admin("change-key payments-0").await.unwrap();
     let second = new_receipt(&fleet).await;
+    assert!(last_change(&fleet, PAYMENTS).unwrap().is_done() && second.verify(&known_to_shop).is_ok());
 
     // The ledger's disks and key files go back to before the change.
     fleet.stop_all(0..3).await;

@@ -327,6 +327,7 @@ impl Deployment {
         self.estate.leaving.retain(|id, _| id.group != name);
         self.estate.overriding.remove(&name);
         self.estate.sizes.remove(&name);
+        self.estate.only_announced.remove(&name);
         self.file.network.ledgers.retain(|ledger| ledger.name != name);
         self.file.network.builders.retain(|builder| builder.name != name);
         self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));

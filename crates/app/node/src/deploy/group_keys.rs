@@ -1,27 +1,34 @@
 //! Changing a group's key, by the three steps of [`KeyChange`]. Each is one revision of the network file, so a command
 //! that is killed leaves nothing to take back. Journal: journal/keys-that-change.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach, format::since};
 
-use super::{Deployment, Host};
+use super::{Deployment, ESTATE, Host, migrate};
 use crate::admin::{Admin, NodeStatus};
 use crate::operator::GROUP_KEY;
+use crate::{OperatorFolder, files};
 
 impl Deployment {
     /// Announces a new key for `group`, unless a change of its key is under way. Returns its replicas, for
-    /// [`Deployment::finish`].
-    pub fn change_group_key(&mut self, group: Name) -> Result<Vec<NodeId>> {
+    /// [`Deployment::finish`]. If it is `only_announced`, the change waits there until this is called again without that.
+    pub fn change_group_key(&mut self, group: Name, only_announced: bool) -> Result<Vec<NodeId>> {
         let role = self.role(group).context("name a ledger, a builder group, or `authority`")?;
         ensure!(
             role.is_replica(),
             "{group} has no key of its own: only ledgers and builder groups do. `change-key authority` renews every certificate"
         );
-        if self.file.network.key_changes.under_way().any(|(it, _)| it == group) {
-            tracing::info!("a change of the key of {group} is under way, and this command finishes that");
-            return Ok(self.staying(group));
+        self.estate.only_announced.remove(&group);
+        self.estate.only_announced.extend(only_announced.then_some(group));
+        if let Some((_, change)) = self.file.network.key_changes.under_way().find(|&(it, _)| it == group) {
+            ensure!(
+                !only_announced || !change.is_used,
+                "{group} signs with its new key already: run `superbuilder admin finish`"
+            );
+            tracing::info!("{group} has announced the key {} already, so no other is drawn", change.key);
+            return self.save_estate().map(|()| self.staying(group));
         }
         self.check_keys_can_change()?;
         ensure!(
@@ -37,6 +44,13 @@ impl Deployment {
         let network = &mut self.file.network;
         network.key_changes.announce(group, key, network.revision + 1);
         self.save_revision().map(|()| self.staying(group))
+    }
+
+    /// The groups of `operator` whose new keys are to stay only announced for now.
+    pub fn only_announced_keys(operator: &OperatorFolder) -> Result<BTreeSet<Name>> {
+        let path = operator.path().join(ESTATE);
+        let estate = path.exists().then(|| migrate::estate(files::read_toml(&path)?, &path)).transpose()?;
+        Ok(estate.unwrap_or_default().only_announced)
     }
 
     /// Refuses unless every group and every set of archives can learn of a new key now.
@@ -109,7 +123,9 @@ impl Deployment {
     ) -> Result<Option<String>> {
         let (changes, mut awaited) = (self.file.network.key_changes.clone(), None);
         for (group, change) in changes.under_way() {
-            if let Some(lacking) = self.step_awaits(admin, group, change).await {
+            if self.estate.only_announced.contains(&group) {
+                continue;
+            } else if let Some(lacking) = self.step_awaits(admin, group, change).await {
                 awaited = awaited.or(Some(lacking).filter(|_| is_concerned(&group)));
                 continue;
             } else if change.is_used {

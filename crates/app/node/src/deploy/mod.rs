@@ -118,6 +118,9 @@ struct Estate {
     /// The hosts that the last change of the authority need not wait for.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     excused: BTreeSet<Name>,
+    /// The groups whose new keys stay only announced, until the operator says to go on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    only_announced: BTreeSet<Name>,
 }
 
 /// A command does not write over an edit by hand that it has not read.

@@ -288,8 +288,10 @@ impl Deployment {
         for (id, address) in Vec::from_iter(moves) {
             self.file.nodes.entry(id).and_modify(|endpoint| endpoint.address.clone_from(address));
         }
-        let Estate { hosts, host, numbers, sizes, inheritance, .. } = std::mem::take(&mut self.estate);
-        self.estate = Estate { hosts, host, numbers, sizes, inheritance, ..Estate::default() };
+        let Estate { hosts, host, numbers, sizes, inheritance, only_announced, .. } =
+            std::mem::take(&mut self.estate);
+        self.estate =
+            Estate { hosts, host, numbers, sizes, inheritance, only_announced, ..Estate::default() };
         self.estate.move_hosts(addresses)?;
         for id in homeless {
             if let Err(error) = self.grow(id.group, 1, &[]) {
