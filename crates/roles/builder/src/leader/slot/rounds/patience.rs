@@ -54,6 +54,7 @@ pub(super) struct Patience {
     times: [AnswerTimes; 2],
     /// How long the group takes to commit an entry and have it confirmed.
     commit: Times,
+    has_committed: bool,
 }
 
 impl Patience {
@@ -75,6 +76,10 @@ impl Patience {
     }
 
     pub(super) fn note_commit(&mut self, took_ms: u64) {
+        // The first is all that there is to go by.
+        if !mem::replace(&mut self.has_committed, true) {
+            self.commit.note(took_ms);
+        }
         self.commit.note(took_ms);
     }
 
