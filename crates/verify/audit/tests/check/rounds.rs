@@ -58,7 +58,12 @@ fn with_rounds_a_read_of_an_open_block_shows_what_has_landed_in_it() {
 
 #[test]
 fn without_rounds_an_outcome_proves_the_seal_and_a_read_is_exactly_as_of_its_point() {
-    assert_caught(false, &[(2200, cash(70))], Promise::Reads, "sealed: true } had been seen before");
+    assert_caught(
+        false,
+        &[(2200, cash(70))],
+        Promise::Reads,
+        "sealed: true, with_parts: false } had been seen before",
+    );
     assert_caught(false, &[(2050, cash(70))], Promise::Reads, "the replay has Count(100) there");
 }
 
