@@ -44,7 +44,8 @@ use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
 pub use state::{
-    BadCertificate, Batch, Delivery, HeldCandidate, LedgerCommand, LedgerEvent, LedgerSetup, LedgerState,
+    Abridged, BadCertificate, Batch, Delivery, HeldCandidate, LedgerCommand, LedgerEvent, LedgerSetup,
+    LedgerState,
 };
 
 /// One replica of a ledger.

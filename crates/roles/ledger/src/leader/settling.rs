@@ -8,7 +8,7 @@ use sb_protocol::{Certificate, Hash, LinkAt, NodeId};
 use sb_replica::ProposalId;
 
 use super::Context;
-use crate::{BadCertificate, LedgerCommand};
+use crate::BadCertificate;
 
 /// The most calls that wait for the log. An honest builder group has a few.
 const MAX_WAITING: usize = 64;
@@ -81,7 +81,7 @@ impl Settling {
                 // A copy waits for the first, so that a small message cannot be used to fill the log.
                 let first = self.proposed.iter().find(|it| it.digest == digest).map(|it| it.entry);
                 if first.is_none() || call.is_some() {
-                    let entry = first.or_else(|| cx.propose(LedgerCommand::Settle(certificate)));
+                    let entry = first.or_else(|| cx.propose(cx.core().command_to_settle(certificate)));
                     self.proposed.extend(entry.map(|entry| Proposed { entry, digest, link, call }));
                 }
                 return;
