@@ -24,6 +24,7 @@ So ledgers keep each round's decision, at about 3 bytes a part and 100 a round, 
 
 The model tries them again after each settling. The nodes try once more: when the last block's rounds are settled, or 300 ms into the slot. Only a late voter makes instalments, so more tries would gain little.
 A new leader does not wait, since its singles may be older than they look.
+The first version ran them whenever that second entry came, so after an outage one landed long after its expiry. Now they wait for the next cut if their slot is over.
 
 An Ethereum block is closed at once and whole. Closing it in two stages would put settled parts between its singles, and give the second stage fuel of its own.
 So an EVM ledger runs the singles on a copy of its holds, and puts off the whole block only if one really depends. Otherwise the copy is kept, and nothing runs twice.
@@ -59,6 +60,12 @@ The changes were not timed one by one, but each shows in its own column.
 
 So the slot's start stalls for about 143 ms where it did for 187, and the thread's whole cost has hardly changed. Two thirds of the cut is now the engine, and its profile is flat.
 Of the whole thread, decoding, encoding and compressing take about 30%. Only sheets, or singles that run early, would change either much.
+
+## Fewer bytes in the log
+
+At full size `on-sale` came near its disk's bandwidth. Rounds had a ledger log each part's id three times beside its body: with the round, its decision and the end.
+The last two now name the block's places, at two bytes each, and every replica makes the certificate whole before it checks it.
+At a tenth of `on-sale`, in alternating runs, all nodes wrote 4,923 and 5,536 bytes a transaction, against 5,342 and 5,874.
 
 ## Not taken: checking a round's votes together
 
