@@ -38,8 +38,8 @@ pub trait Disk: Send + Sync {
     /// Makes every creation, renaming and removal so far durable.
     fn sync_directory(&self) -> io::Result<()>;
 
-    /// Leaves the disk to others for a moment, between the steps of a long write that nothing waits for.
-    fn give_way(&self) {}
+    /// Leaves the disk to others between the steps of a long write that nothing waits for, for so long on average.
+    fn give_way(&self, _mean_ms: u64) {}
 
     /// The size of a sector, which divides [`SECTOR_BYTES`].
     fn sector_bytes(&self) -> usize {

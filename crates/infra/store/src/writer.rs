@@ -44,7 +44,7 @@ impl StoreJob {
         self
     }
 
-    /// Says whether to spread it over about half a slot, so that it holds up no log's fsync. Its lane is busy meanwhile.
+    /// Says whether to spread it over about a second, so that it holds up no log's fsync. Its lane is busy meanwhile.
     pub fn spread(self, is_spread: bool) -> Self {
         Self { is_spread, ..self }
     }
@@ -68,8 +68,7 @@ impl StoreJob {
     fn write(&mut self, progress: &mut Progress) -> io::Result<()> {
         let writer = &self.writer;
         progress.hashes.first_frames = self.first_hashed.take();
-        let steps =
-            if self.is_spread { Steps::spread(self.unwritten_bytes(progress)) } else { Steps::HURRIED };
+        let steps = self.steps(progress);
         for (id, stream) in StreamId::all().zip(&self.streams) {
             writer.write_frames(id, stream, steps, progress)?;
         }
@@ -90,12 +89,16 @@ impl StoreJob {
         writer.remove_dropped_segments(manifest, &self.streams, progress)
     }
 
-    fn unwritten_bytes(&self, progress: &Progress) -> u64 {
+    fn steps(&self, progress: &Progress) -> Steps {
+        if !self.is_spread {
+            return Steps::HURRIED;
+        }
         let layout = self.writer.config.layout;
         let written = |id| progress.streams.get(&id).map_or(0, |it| it.written_frames);
         let streams = StreamId::all().zip(&self.streams);
         let frames = streams.map(|(id, stream)| layout.frame_at(stream.end()).saturating_sub(written(id)));
-        frames.sum::<u64>() * layout.payload_bytes()
+        let last_syncs = if self.manifest.is_some() { progress.streams.len() as u64 } else { 0 };
+        Steps::spread(frames.sum::<u64>() * layout.payload_bytes(), last_syncs)
     }
 }
 
@@ -180,8 +183,8 @@ impl Writer {
 
     fn sync_frames(&self, id: StreamId, steps: Steps, progress: &mut StreamProgress) -> io::Result<()> {
         let unsynced = progress.synced_frames..progress.written_frames;
-        if steps.give_way && !unsynced.is_empty() {
-            self.disk.give_way();
+        if let Some(pause_ms) = steps.pause_ms.filter(|_| !unsynced.is_empty()) {
+            self.disk.give_way(pause_ms);
         }
         self.config.layout.files(id, unsynced).try_for_each(|file| self.disk.sync(&file))?;
         progress.synced_frames = progress.written_frames;

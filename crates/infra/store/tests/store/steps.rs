@@ -10,7 +10,7 @@ use sb_store::{Found, RecordLog, Store, StoreConfig, StreamId};
 struct Counts {
     unsynced_bytes: usize,
     largest_sync_bytes: usize,
-    pauses: usize,
+    paused_ms: u64,
 }
 
 #[derive(Default)]
@@ -52,13 +52,13 @@ impl Disk for CountingDisk {
         self.0.sync_directory()
     }
 
-    fn give_way(&self) {
-        self.1.lock().unwrap().pauses += 1;
+    fn give_way(&self, mean_ms: u64) {
+        self.1.lock().unwrap().paused_ms += mean_ms;
     }
 }
 
-/// Writes one block in one job. Returns its largest sync in quarters of a MiB, and how often it gave way.
-fn write_block(mib: usize, is_spread: bool) -> (usize, usize) {
+/// Writes one block in one job. Returns its largest sync in quarters of a MiB, and for how many ms it gave way.
+fn write_block(mib: usize, is_spread: bool) -> (usize, u64) {
     let disk = Arc::new(CountingDisk::default());
     let mut store = Store::create(disk.clone(), StoreConfig::STANDARD).unwrap();
     let mut blocks = RecordLog::open(&mut store, StreamId(0)).unwrap();
@@ -68,13 +68,16 @@ fn write_block(mib: usize, is_spread: bool) -> (usize, usize) {
     store.finish(&written);
     assert!(blocks.reader(&store).get(1).unwrap() == Found::Present(block));
     let counts = disk.1.lock().unwrap();
-    (counts.largest_sync_bytes >> 18, counts.pauses)
+    (counts.largest_sync_bytes >> 18, counts.paused_ms)
 }
 
 #[test]
-fn a_block_is_written_in_at_most_16_small_steps_unless_it_must_hurry() {
-    assert_eq!(write_block(2, true), (1, 7));
-    assert_eq!(write_block(12, true), (3, 15));
+fn a_block_is_written_in_small_steps_within_a_second_unless_it_must_hurry() {
+    for (mib, quarters) in [(2, 1), (12, 3)] {
+        let (largest_sync, paused_ms) = write_block(mib, true);
+        assert_eq!(largest_sync, quarters);
+        assert!((800..=900).contains(&paused_ms), "{paused_ms}");
+    }
     assert_eq!(write_block(12, false), (8, 0));
     assert_eq!(write_block(33, true), (8, 0));
 }
