@@ -64,6 +64,7 @@ The same measure now stretches a slot without rounds.
 | with the two changes below | **1,866 ms** |
 | the same without rounds | 2,930 ms |
 | two archives 200 ms slower, rounds, first version | 2,520 ms |
+| with the changes below | 2,180 ms |
 | the same without rounds | 5,150 ms |
 
 A round then takes six fsyncs in a row, and about 660 ms. The first guess was that a round which misses the seal costs little, since it is tried again at once. On slow disks it blocks the next slot's round, and costs a second.
