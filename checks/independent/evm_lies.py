@@ -37,7 +37,8 @@ def lies(history: History) -> Iterator[Lie]:
     yield promises.old_state_is_its_blocks, [it for it in history.answered("eth_call") if "at" in it][-1], "result", "0x0"
     stream = max(history.record["streams"], key=lambda it: len(it["items"]))
     yield promises.streams_have_no_gaps, stream, "items", stream["items"][:1] + stream["items"][2:]
-    single = history.sure_singles()[0]
+    upgraded = max((it["ended"] for it in history.record["faults"] if it["name"] == "upgrade:"), default=0)
+    single = next(it for it in history.sure_singles() if it["began"] > upgraded + promises.RECOVERY_S + promises.LIMIT_S + 0.1)
     yield promises.singles_take_2_s, single, "began", single["ended"] - promises.LIMIT_S - 0.01
 
 
