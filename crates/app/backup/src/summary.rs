@@ -53,7 +53,13 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "cut: {}", time(self.time_ms))?;
+        match self.groups.iter().find(|(_, row)| self.time_ms == 0 && row.time_ms == 0) {
+            Some((group, _)) => writeln!(
+                formatter,
+                "cut: the founding of {group}, which keeps nothing. The others keep this:"
+            )?,
+            None => writeln!(formatter, "cut: {}", time(self.time_ms))?,
+        }
         write!(formatter, "{:<24} {:>12}  {:<24}  gives up", "group", "last entry", "its time")?;
         for (group, Row { index, time_ms, entries_beyond, beyond_ms }) in &self.groups {
             write!(formatter, "\n{:<24} {index:>12}  {:<24}  ", group.as_str(), time(*time_ms))?;

@@ -19,6 +19,8 @@ pub struct Cut {
     pub groups: BTreeMap<Name, Kept>,
     /// The groups that were added after it, and that the restored network does not have.
     pub lost_groups: BTreeSet<Name>,
+    /// Those that were still being added, and so have told no client anything.
+    founding: BTreeSet<Name>,
 }
 
 /// What one group keeps.
@@ -49,7 +51,7 @@ impl Cut {
     /// of a log's checkpoint, for the marks that are older than that.
     pub fn of(
         logs: BTreeMap<Name, GroupLog>,
-        Known { network, seal_check, .. }: &Known,
+        Known { network, seal_check, founding }: &Known,
         frames: impl Fn(Name, FrameRange) -> Option<Bytes>,
     ) -> Result<Self, Unrestorable> {
         let mut histories =
@@ -82,12 +84,15 @@ impl Cut {
             }
             groups.insert(group, Kept { log, index, time_ms: kept.time_ms, end_time_ms: all.time_ms });
         }
-        Ok(Self { groups, lost_groups: BTreeSet::new() })
+        Ok(Self { groups, lost_groups: BTreeSet::new(), founding: (*founding).clone() })
     }
 
-    /// Every group keeps all that it had logged before this time. One that has just been founded has logged no time yet.
+    /// Every group keeps all that it had logged before this time. It is 0 if a group in service has no time in what it
+    /// keeps, since a ledger may have served for long before its archives had more than its first checkpoint.
     pub fn time_ms(&self) -> u64 {
-        self.groups.values().map(|kept| kept.time_ms).filter(|&it| it > 0).min().unwrap_or(0)
+        let counted =
+            self.groups.iter().filter(|(group, kept)| kept.time_ms > 0 || !self.founding.contains(group));
+        counted.map(|(_, kept)| kept.time_ms).min().unwrap_or(0)
     }
 }
 

@@ -155,8 +155,9 @@ impl Tail {
     /// Takes an answer that goes on from what it has, and says whether it did. The stretch must then go to the journal.
     pub(super) fn take(&mut self, network: &Network, route: &Route, answer: &TailAnswer) -> bool {
         let &TailAnswer { question, mark, ref stretch } = answer;
+        // A gateway that has missed a change of the key must still serve. The route shows that the ledger has sent this.
         let is_next =
-            question == self.question(question.wanted) && mark.is_signed_by(network, route.peer.group);
+            question == self.question(question.wanted) && mark.may_be_signed_by(network, route.peer.group);
         if is_next {
             (self.kept, self.confirmed) = (Some(KeptTail::after(mark, stretch)), Some(question.wanted));
             (self.attempts, self.ask_at_ms) = (0, 0);

@@ -212,6 +212,14 @@ fn put_back_all_but_gateways(is_file_told: bool) {
     assert_eq!(is_led, !is_file_told);
 }
 
+#[test]
+fn a_gateway_that_has_missed_the_change_still_serves_singles_while_the_archives_are_down() {
+    let mut story = start();
+    story.change_key(CASH, &[NodeId::gateway(0)]);
+    kill(&mut story, &[ARCHIVES]);
+    assert!(pay(&mut story).1 <= 2_000);
+}
+
 /// Only its peers have told it of the change, so its host's file has none of the keys that its disk needs.
 #[test]
 fn an_archive_remembers_a_key_that_its_own_file_lacks() {

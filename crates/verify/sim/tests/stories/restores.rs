@@ -140,6 +140,28 @@ fn a_copy_from_any_moment_of_a_slot_loses_only_what_came_after_it() {
 }
 
 #[test]
+fn a_copy_with_only_a_ledgers_first_checkpoint_claims_no_later_cut() {
+    let mut story = Story::found(0, Story::network(&CASH_AND_TICKETS), genesis(USERS, 100_000));
+    let archive = story.archives()[0];
+    story.lose(|_, from, to, _| from.group == CASH && to.group == Story::ARCHIVES);
+    story.wait_ms(3_000);
+    crate::witnesses::pay(&mut story);
+    let paid_ms = story.now_ms();
+    story.wait_ms(3_000);
+    story.heal();
+    story.wait_for("the seed", |story| story.archive(archive).unwrap().groups[&CASH].end.is_some());
+
+    let cut_ms = story.restore(&[story.back_up(archive)]).unwrap();
+    story.wait_ms(3_000);
+    assert_eq!(
+        story.balance(CASH, Story::user(1).address()),
+        Ok(100_000),
+        "the copy was to lack the payment"
+    );
+    assert!(cut_ms < paid_ms, "it claims to keep all up to {cut_ms} ms");
+}
+
+#[test]
 fn an_archive_that_lags_for_one_group_takes_the_others_back_too() {
     for group in [BUILDER, CASH, TICKETS] {
         let mut shop = Shop::open(1, &[]);
