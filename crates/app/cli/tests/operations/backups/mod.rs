@@ -49,5 +49,9 @@ pub(crate) fn boot_restored(fleet: &mut Fleet) {
 
 fn cut_in(said: &str) -> SystemTime {
     let time = said.lines().find_map(|line| line.strip_prefix("cut: ")).unwrap_or_else(|| panic!("{said}"));
+    // A group logs its first time up to a second after it is founded.
+    if time.starts_with("the founding of") {
+        return SystemTime::UNIX_EPOCH;
+    }
     chrono::DateTime::parse_from_rfc3339(time).unwrap().into()
 }
