@@ -23,7 +23,7 @@
 //! # What is persisted
 //!
 //! The engine's state, in tables; headers, own sections, settled linked sections and the
-//! [`Evidence`] of their certificates, on shelves; and
+//! evidence of their certificates, on shelves; and
 //! in each checkpoint's head the saved singles, staged bundles, held batches, open parts, last votes, and the
 //! rounds of the blocks that are not finalized.
 

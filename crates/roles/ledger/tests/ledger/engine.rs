@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sb_execution::{Key, Range, View};
-use sb_group::{Change, Command, GroupMachine, SealCheck};
+use sb_group::{Change, Command, Configuration, GroupMachine, SealCheck};
 use sb_host::MemoryDisk;
 use sb_ledger::{
     Batch, Delivery, LedgerCommand, LedgerSetup, LedgerState,
@@ -12,8 +12,8 @@ use sb_ledger::{
     },
 };
 use sb_protocol::{
-    Certificate, CheckedBundle, Decision, Failure, Genesis, Hash, LinkAt, Name, Reason, Share, Status, Veto,
-    Vote, root, wire,
+    Certificate, CheckedBundle, Decision, Failure, Genesis, Hash, LinkAt, Name, Network, Reason, Share,
+    Status, Veto, Vote, format::since, root, round_number, wire,
 };
 use sb_replica::Machine;
 use sb_store::{Manifest, Store, StoreConfig, StoreError};
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{cast::*, link::signed, net::Net};
 
 const SEATS: u64 = 4;
+const MAX_WEIGHT: usize = 3 * CHECKOUT_WEIGHT;
 
 /// Gives each transaction the next of [`SEATS`] numbers when it lands.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -117,6 +118,10 @@ impl Engine for BoxOffice {
         keys.iter().map(number).map(|number| View::Counter(Range { low: number, high: number })).collect()
     }
 
+    fn max_weight(&self) -> usize {
+        MAX_WEIGHT
+    }
+
     fn usage(&self) -> Usage {
         Usage { keys_stored: self.owners.len(), ..Usage::default() }
     }
@@ -132,6 +137,10 @@ struct Replica {
 
 impl Replica {
     fn found() -> Self {
+        Self::found_on(Arc::new(network()).into())
+    }
+
+    fn found_on(file: Configuration) -> Self {
         let (engine, genesis) = (Box::new(BoxOffice::default()), Box::new(|| Ok(genesis())));
         let setup =
             LedgerSetup { network: NETWORK, ledger: CASH, slot_ms: 1000, key: key_of(CASH), engine, genesis };
@@ -139,7 +148,7 @@ impl Replica {
         let mut store = Store::create(disk.clone(), StoreConfig::TINY).unwrap();
         let mut replica =
             Self { machine: GroupMachine::genesis(&setup, &mut store).unwrap(), setup, disk, store };
-        replica.log(Command::Configure(Arc::new(Arc::new(network()).into())));
+        replica.log(Command::Configure(file.into()));
         replica
     }
 
@@ -259,4 +268,28 @@ fn no_checkpoint_is_made_of_a_bundle_that_has_changed_in_memory() {
         let checkpoint = std::panic::catch_unwind(|| Replica::found().log(command(vec![sale.into()])));
         assert_eq!(checkpoint.is_ok(), flipped == 0);
     }
+}
+
+#[test]
+fn void_rounds_give_back_one_blocks_weight_and_no_more() {
+    let mut net = Net::start();
+    let one_group = Network { builders: network().builders[..1].into(), ..network() };
+    let file = Configuration::from(Arc::new(one_group));
+    let mut replica = Replica::found_on(file.with_format(since::ROUNDS).with_round_ms(40));
+    let sale = [Arc::new(net.sign(&ALICE, checkout(&ALICE, 1)))];
+    let delivery = Delivery { bundles: sale.to_vec(), forget: Vec::new() };
+    replica.log(Command::Own(LedgerCommand::Stage([(BUILDER.group, delivery)].into())));
+    replica.cut(1, &Arc::new(net.sign(&BOB, pay(&BOB, 1))));
+    let base = replica.machine.core.base().unwrap();
+
+    let is_held = |index| {
+        let link = LinkAt::on(&base, BUILDER.group, round_number(1, index));
+        let batch = Batch { number: link.number, max_weight: MAX_WEIGHT as u32, ..batch(0, &sale).remove(0) };
+        replica.log(Command::Own(LedgerCommand::Round { height: 1, batch }));
+        let (parts, votes, signature) = (vec![(sale[0].id, Decision::Void)], Vec::new(), Default::default());
+        let void = signed(Certificate { link, ledger: CASH, parts, votes, signature });
+        replica.log(Command::Own(LedgerCommand::Settle(void)));
+        replica.machine.core.round_vote(link, base).unwrap().vote.vetoes.is_empty()
+    };
+    assert_eq!((0..9).map(is_held).position(|is_held| !is_held), Some(2 * MAX_WEIGHT / CHECKOUT_WEIGHT));
 }
