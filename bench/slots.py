@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Runs a scenario with slots of one second, and prints a line for each slot.
 
+The columns are those of a slot without rounds, so add --set=network.round_ms=0.
+
 The columns are the second of the run, and then:
   p99                        the p99 of the bundles that were sent in it, less 1,000 ms
   rd hld cl off dec bk       ms into the slot: read, bulk held, close, last offers, told, booked. A lost slot has none
