@@ -21,7 +21,7 @@ finishes what was interrupted, so there is no new kind of entry, message or head
 | What does a replica do that lacks the secret? | It stands still as if paused, with its admin port open, and `admin finish` mends it. | Exiting: the operator could then never reach it. Following the log without applying it: it could be elected, or ship ends to the archives under the old key. |
 | Where are the later keys? | In `Network`, so that every check has them, but only in its text form. The binary form is as it was, and a logged revision reads them from its file. The API shows them beside the network. | A second argument through every role. A field in the API's `network`: programs for 0.3.0 refuse it, and would have lost every call and not only receipts. |
 
-Four things were missing from the design.
+Five things were missing from the design.
 
 - **A bound on height does not stop new forgeries.** A thief can put a payment that was signed today into a forged block of height 5. So a retired key also has the latest expiry that any bundle
   could have had, and receipts are held to that. A shop is then safe one lifetime after the change.
@@ -32,6 +32,8 @@ Four things were missing from the design.
 - **An unknown key only objects, and stops nothing.** So groups that were put back together vouched for each other, and took the archives' reports for lies. A replica now asks whoever shows it
   such a signature for the network file, and takes one that is sealed and has the key. It then stands still, or judges the evidence and stops.
   Our first try left the gateways out, and a story then read an old balance through one. They now keep their file to show it, and a leader drops a call whose marks it cannot judge.
+- **A gateway that had missed the change stopped serving singles while the archives were down**, since it could not check the mark on the ledger's tail. A seed found that. It now keeps a tail under
+  a key that it does not know yet. The connection shows that a replica has sent it, and every replica has the key anyway.
 
 ## The authority
 
@@ -55,8 +57,23 @@ anything: other members, a ledger, or a group's key whose secret only the thief 
 charter would look like a remedy and not be one. The remedy is a restore. A root becomes worth having with ledgers that other parties own, where it keeps the *operator* from speaking for an owner. `Charter` and `KeyChange`
 are lists that such a root can sign.
 
+## How it was checked
+
+A debug build ran on three cores of a busy machine, with one client that sent a bundle after each outcome. Each key was changed three times, and no bundle failed.
+
+| change | the command took | the slowest bundle took |
+| --- | --- | --- |
+| a ledger's key | 781 to 833 ms | 28 to 33 ms |
+| the builder group's key | 783 to 998 ms | 30 to 43 ms |
+| the authority | 903 to 1,224 ms | 63 to 234 ms |
+
+`operations/keys.rs` and `operations/charters.rs` use real hosts, and `stories/changed_keys.rs` the simulator, where one seed in ten also changes a key. The simulator has no certificates, so no seed changes the authority.
+We took out the bounds, the standing still, the archive's note, the learning of keys, the gateway's tolerance and the hanging up, one at a time, and a test failed each time. No test fails if a mark from a log names
+no key, since the stories' witnesses also hold the whole mark.
+
 ## What is open
 
 - After an urgent change, a shop refuses true receipts until it fetches the keys again. A planned change avoids that with `--only-announce`.
 - A retired key can still forge the past, including a mark that stops its group. Refusing all its marks would also discard true evidence of an old loss.
 - A follower that is cut off from the operator, far behind in applying, and helping its leader to ship could sign an end beyond the bound. No test has brought that about.
+- While a group is being added, other nodes see another network than it does. A group that was put back may then refuse their file, and learns its keys only from the operator.
