@@ -100,7 +100,7 @@ test('a retired key is good only as far as it had come, and the next key is good
   const key = bytesToHex(Buffer.from(publicKey.export({ format: 'jwk' }).x, 'base64url'))
   const reach = { height: block.header.height, links: { [link.group]: link.number }, expiryS: receipt.bundle.expiresAt, generation: 0, index: 0 }
   const passes = (group, oldKeyUpTo, judged = receipt) => {
-    const keyChanges = { [group]: [{ revision: 2, key, isUsed: true, oldKeyUpTo }] }
+    const keyChanges = { [group]: [{ announcedIn: 2, key, isUsed: true, oldKeyUpTo }] }
     try {
       return verifyReceipt({ ...vectors, keyChanges }, judged) === vectors.bundle.id
     } catch (error) {

@@ -21,7 +21,7 @@ from pathlib import Path
 from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, hexed
 
 ISSUER, PAYEE, LEDGERS = Wallet("0"), Wallet("1").address, ["payments-0", "payments-1"]
-HOSTS, LIMIT_S = 6, 60
+HOSTS, LIMIT_S, RECEIPTS = 6, 60, 200
 # Each file is synced, renamed, and its folder synced. Each question to a node is a connection.
 KILL_POINTS = {"fdatasync": 40, "fsync": 40, "rename": 30, "renameat2": 4, "unlink": 8, "connect": 250}
 
@@ -235,7 +235,18 @@ class Load:
         balances = [int(self.call("sb_getBalance", ledger=ledger, account=PAYEE)["value"]) for ledger in LEDGERS]
         demand(applied and balances == [applied] * 2, f"{applied} bundles were applied, and the ledgers have {balances}")
         demand(all(self.call("sb_getStatus", id=id)["status"] == status for id, status in self.outcomes.items()), "a status has changed")
+        landed, receipt = [id for id, status in self.outcomes.items() if status == 200], self.fleet.folder / "receipt.json"
+        for id in landed[::len(landed) // RECEIPTS + 1]:
+            receipt.write_text(json.dumps(self.call("sb_getReceipt", id=id)))
+            verdict = subprocess.run([self.fleet.binary, "verify", receipt, "--network", self.fleet.operator / "network.toml"], capture_output=True, text=True)
+            demand(not verdict.returncode, f"the receipt of {id} is refused: {verdict.stderr}")
         return f"{applied} of {len(self.outcomes)} bundles were applied, on both ledgers"
+
+
+def keys_retired(file, whose):
+    if whose == "authority":
+        return sum(charter["step"] == "done" for charter in file.get("charters", []))
+    return sum("oldKeyUpTo" in change for change in file["network"].get("keyChanges", {}).get(whose, []))
 
 
 def choose(fleet, dice):
@@ -253,6 +264,7 @@ def choose(fleet, dice):
     choices += [(f"grow gateway --replicas {len(fleet.members('gateway')) + 1}", lambda: True)] * (len(fleet.members("gateway")) < 4)
     choices += [(f"add-ledger payments-{new} --kind payments", lambda: serves(f"payments-{new}"))] * (len(file["network"]["ledgers"]) < 4)
     choices += [(f"add-builder-group builder-{new} --notice-s 8", lambda: serves(f"builder-{new}") and "announcement" not in fleet.file())] * (len(file["network"]["builders"]) < 2)
+    choices += [(f"change-key {it}", lambda it=it: keys_retired(fleet.file(), it) > keys_retired(file, it)) for it in (group, "authority")] * 2
     return dice.choice(choices + [(words, lambda: True) for words in (f"restart {group}", "spread-leaders", "finish")])
 
 

@@ -1696,7 +1696,7 @@ export interface KeyChange {
   /**
    * The revision of the network that has announced it.
    */
-  revision: number
+  announcedIn: number
   /**
    * The new key.
    */

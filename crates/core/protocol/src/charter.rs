@@ -22,6 +22,7 @@ pub enum CharterStep {
 #[serde(deny_unknown_fields)]
 pub struct Charter {
     /// The revision of the network file that has announced it.
+    #[serde(rename = "announced_in")]
     pub revision: u64,
     /// The seal of the file covers this, and the charter's own signature does not.
     pub step: CharterStep,

@@ -95,6 +95,8 @@ impl Reach {
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub struct KeyChange {
     /// The revision of the network that has announced it.
+    // An operator raises the file's `revision` by hand, and must find only one.
+    #[serde(rename = "announcedIn")]
     pub revision: u64,
     /// The new key.
     pub key: PublicKey,

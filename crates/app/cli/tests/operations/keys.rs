@@ -104,7 +104,8 @@ async fn old_disks_are_noticed_and_an_override_and_a_restore_work_after_a_change
     assert!(fleet.run("status").await.unwrap().contains("payments-0 has announced a new key"));
     let known_to_shop = fleet.client().call(api::GetNetwork {}).await.unwrap().network;
     assert!(!known_to_shop.key_changes.of(PAYMENTS)[0].is_used);
-    fleet.run_admin("change-key payments-0").await.unwrap();
+    let said = fleet.run_admin("change-key payments-0").await.unwrap();
+    assert!(said.contains("has been stolen since, run this command once more"), "{said}");
     let second = new_receipt(&fleet).await;
     assert!(last_change(&fleet, PAYMENTS).unwrap().is_done() && second.verify(&known_to_shop).is_ok());
 

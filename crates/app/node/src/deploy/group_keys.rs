@@ -20,7 +20,7 @@ impl Deployment {
             role.is_replica(),
             "{group} has no key of its own: only ledgers and builder groups do. `change-key authority` renews every certificate"
         );
-        self.estate.only_announced.remove(&group);
+        let has_waited = self.estate.only_announced.remove(&group);
         self.estate.only_announced.extend(only_announced.then_some(group));
         if let Some((_, change)) = self.file.network.key_changes.under_way().find(|&(it, _)| it == group) {
             ensure!(
@@ -28,6 +28,13 @@ impl Deployment {
                 "{group} signs with its new key already: run `superbuilder admin finish`"
             );
             tracing::info!("{group} has announced the key {} already, so no other is drawn", change.key);
+            if has_waited && !only_announced {
+                tracing::warn!(
+                    "the replicas of {group} and the backups have had its new key since revision {}. If one of those, or the \
+                     operator's folder, has been stolen since, run this command once more when it is done",
+                    change.revision
+                );
+            }
             return self.save_estate().map(|()| self.staying(group));
         }
         self.check_keys_can_change()?;
