@@ -159,6 +159,14 @@ test('a crashed builder gets another leader, and its replica comes back', async 
   await shows('#verdict', 'all healthy')
 })
 
+test('without rounds, a purchase is final only after its seals and its certificate', async (t) => {
+  const plain = await startNetwork(['--ledgers', 'payments=1,ticketing=1', '--gateways', '1', '--round-ms', '0'])
+  const { page } = await openPage(browser, plain.gateways[0])
+  t.after(() => page.close().then(plain.stop))
+  await page.getByRole('button', { name: 'Buy a ticket' }).click()
+  await page.locator('.journey', { hasText: /Saved.*Linked.*, block .*, block .*Certified.*Final/ }).waitFor()
+})
+
 test('an on-sale shows in the rate and the waits, without the page fetching a block', async () => {
   seen.methods.clear()
   await press('Start an on-sale')

@@ -8,30 +8,38 @@ use std::sync::Mutex;
 
 use sb_client::{
     ApiError, Method,
-    api::{Reply, Request, WaitForHeight},
+    api::{Reply, WaitForHeight},
     eth::{EthCall, EthError, EthMethod, EthReply, EthSubscription},
 };
 use sb_eth::Unanswerable;
 use sb_protocol::{Hash, Name};
-use serde_json::value::RawValue;
 
 use super::{
-    arrival::Arrival,
     chains::{Ends, RETRY_AFTER},
     json_rpc::Json,
-    session::{Client, Patience},
 };
 
 /// With rounds a cut follows the seal before it at once, or nearly. One that has not come by so many looks belongs to a
 /// ledger without rounds, whose next seal will soon follow it.
 const QUICK_LOOKS: usize = 3;
 
+/// What an [`EthFollower`] needs of the gateway and the client, beyond what any follower does.
+pub(super) trait EthEnds: Ends {
+    /// Like [`Ends::read`], for a call of Ethereum's.
+    async fn read_eth(
+        &self,
+        call: EthCall,
+        is_doubted: bool,
+        check: impl FnOnce(Reply) -> Result<Reply, ApiError>,
+    ) -> Result<Json, ApiError>;
+
+    /// Sends each item of a JSON `array`.
+    async fn send_each(&self, array: Json);
+}
+
 /// Stands between [`pass_on`](super::chains::pass_on) and a subscriber.
 pub(super) struct EthFollower<'a, S> {
     pub(super) subscriber: &'a S,
-    /// Sends the subscriber an item, and does not wait for it to be read.
-    pub(super) tell: &'a (dyn Fn(Json) + Sync),
-    pub(super) client: &'a Client,
     pub(super) ledger: Name,
     pub(super) wanted: EthSubscription,
     pub(super) next: Mutex<Next>,
@@ -45,7 +53,7 @@ pub(super) struct Next {
     pub(super) parent: Option<Hash>,
 }
 
-impl<S: Ends> EthFollower<'_, S> {
+impl<S: EthEnds> EthFollower<'_, S> {
     fn next(&self) -> Next {
         *self.next.lock().expect("a panic stops the process")
     }
@@ -63,8 +71,7 @@ impl<S: Ends> EthFollower<'_, S> {
             Reply::Eth(Ok(result)) => check(result).map(|()| reply),
             _ => Err(ApiError::Unavailable),
         };
-        let request = Request::Eth(EthCall { ledger: self.ledger, method });
-        self.client.result(request.into(), Arrival::now(), (Patience::Own, is_doubted), check).await
+        self.subscriber.read_eth(EthCall { ledger: self.ledger, method }, is_doubted, check).await
     }
 
     /// The header of the next block and its hash, once it has been cut.
@@ -89,7 +96,7 @@ impl<S: Ends> EthFollower<'_, S> {
     }
 }
 
-impl<S: Ends> Ends for EthFollower<'_, S> {
+impl<S: EthEnds> Ends for EthFollower<'_, S> {
     const CAN_RESUME: bool = false;
 
     async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
@@ -117,13 +124,9 @@ impl<S: Ends> Ends for EthFollower<'_, S> {
     }
 
     async fn send(&self, item: Json) {
-        if self.wanted == EthSubscription::Heads {
-            return self.subscriber.send(item).await;
+        match self.wanted {
+            EthSubscription::Heads => self.subscriber.send(item).await,
+            EthSubscription::Logs(_) => self.subscriber.send_each(item).await,
         }
-        let logs: Vec<&RawValue> = serde_json::from_str(item.get()).expect("logs are written as an array");
-        // They are all handed over before any wait, since only then do they count as unread.
-        logs.into_iter().for_each(|log| (self.tell)(log.to_owned()));
-        drop(item);
-        self.client.session.until_flowing().await;
     }
 }

@@ -18,13 +18,14 @@ use sb_client::{
     eth::{EthCall, EthMethod, EthReply, EthSubscription},
 };
 use sb_protocol::{Name, SignedHeader};
+use serde_json::value::RawValue;
 use tokio::sync::oneshot;
 
 use super::{
     arrival::Arrival,
     chains::{Ends, GIVE_UP_LAST_AFTER, RETRY_AFTER, Start, pass_on},
     errands::Fetched,
-    eth_subscriptions::{EthFollower, Next},
+    eth_subscriptions::{EthEnds, EthFollower, Next},
     json_rpc::{self, Answer, Json, json},
     outbox::Outbox,
     overload::memory::Claim,
@@ -229,9 +230,8 @@ impl<'a> Subscriber<'a> {
         };
         let start = Start { height: latest?, is_from_head: true };
         self.accept();
-        let (tell, next) =
-            (|item| self.tell(Ok(item)), Next { number: start.height + 1, parent: None }.into());
-        let follower = EthFollower { subscriber: self, tell: &tell, client, ledger, wanted, next };
+        let next = Next { number: start.height + 1, parent: None }.into();
+        let follower = EthFollower { subscriber: self, ledger, wanted, next };
         pass_on(&follower, start, ledger, |height| GetHeader { ledger, height }, |seal| seal).await
     }
 
@@ -280,6 +280,26 @@ impl Ends for Subscriber<'_> {
 
     async fn send(&self, item: Json) {
         self.tell(Ok(item));
+        self.outbox.client.session.until_flowing().await;
+    }
+}
+
+impl EthEnds for Subscriber<'_> {
+    async fn read_eth(
+        &self,
+        call: EthCall,
+        is_doubted: bool,
+        check: impl FnOnce(Reply) -> Result<Reply, ApiError>,
+    ) -> Result<Json, ApiError> {
+        let request = Request::Eth(call).into();
+        self.outbox.client.result(request, Arrival::now(), (Patience::Own, is_doubted), check).await
+    }
+
+    async fn send_each(&self, array: Json) {
+        let items: Vec<&RawValue> = serde_json::from_str(array.get()).expect("it was written as an array");
+        // They are all handed over before any wait, since only then do they count as unread.
+        items.into_iter().for_each(|item| self.tell(Ok(item.to_owned())));
+        drop(array);
         self.outbox.client.session.until_flowing().await;
     }
 }
