@@ -85,6 +85,22 @@ test('an order that is built and sent three times is paid once, and the failures
   for (const reference of ['', 'two words', '@17', 17]) assert.throws(() => client.build(steps, { reference }), /reference:/)
 })
 
+test('a closed sale takes only what its organizer has signed, and a voucher only once among all buyers', async () => {
+  const event = { ledger: 'ticketing-0', from: seller.address, asset: 'encore' }
+  await land([{ ...event, action: 'create-event', amount: 9, price: 25, accepts: ['payments'] }, { ...event, action: 'close-sale' }])
+  const other = privateKeyToAccount(network.keys[1])
+  const sell = async (fan, price, reference) => {
+    const sale = { ...event, action: 'sell-ticket', to: fan.address, amount: 1, price, payment: 2 }
+    const bundle = client.build([sale, { ...pay(price), from: fan.address }], { reference })
+    const signatures = await Promise.all([seller, fan].map((it) => client.signAlone(bundle, it)))
+    return (await client.sendAndWait(await client.combine(bundle, ...signatures))).reason
+  }
+  const unsigned = client.build([pay(25), { ...event, action: 'buy-ticket', from: buyer.address, amount: 1, payment: 1 }])
+  assert.equal((await client.sendAndWait(await client.sign(unsigned, buyer))).reason, 'sale_closed')
+  assert.deepEqual([await sell(buyer, 5, 'V-1'), await sell(other, 5, 'V-1'), await sell(other, 26)], [undefined, 'reference_used', 'wrong_amount'])
+  assert.deepEqual(await Promise.all([buyer, other].map((it) => client.tickets('ticketing-0', 'encore', it.address))), [1, 0])
+})
+
 test('each of many outcomes comes once, and each applied one has a receipt', async () => {
   // More than 16 in a block give its Merkle tree a second level.
   const ids = await Promise.all(Array.from({ length: 40 }, () => send([pay(1)])))

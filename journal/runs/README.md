@@ -24,6 +24,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [The final proof, in short](final-proof.md)
 - [The final independent check](final-independent-check.md)
 - [An independent test of 0.4.0's fixes to EVM ledgers and their clients](independent-test-of-the-evm-fixes.md)
+- [An independent test of changed keys, reads under rounds and signed sales](independent-test-of-keys-reads-and-sales.md)
 
 ## Reviews
 
