@@ -28,6 +28,10 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 
 | decision | what decided it |
 | --- | --- |
+| [Decide bundles in rounds](rounds.md) | Bundles' p99 fell from 1,020 ms to about 70. |
+| [A round is a small link, and the end has no votes](a-ledgers-rounds.md) | Reasoned: votes, certificates and receipts keep their forms. |
+| [Calls for an open block wait at the gateway](reads-of-an-open-block.md) | The last release's SDK and its tests pass unchanged. |
+| [Spread the stores' writes over the slot](stalls.md) | The on-sale's p99 fell from 305 to 263 ms. |
 | [Links grow by batches, with a fixed close](the-new-slot.md) | From the last admission to the outcomes: 47 ms, against 294. |
 | [Ledgers hold batches as they come](the-ledgers-slot.md) | It takes 34 ms of CPU off the path to every outcome. |
 | [Send bundles ahead](staging.md) | Reasoned: over a second of signature checks would not fit a grace of 400 ms. |
@@ -134,6 +138,9 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [On that page, a newer block takes an older one's column](live-page-and-slots-that-go-back.md) | One block a year ahead had crashed the tab. |
 | [The command is the root package](packages-metrics-and-circles.md) | An installed package would have lost the overflow checks. |
 | [A short manual, with its fine print in the journal](the-manual.md) | The documents had 48,000 words. |
+| [Keys change on a running network](keys-that-change.md) | A change takes about a second, and fails no bundle. |
+| [A signed sale is the organizer's own step](signed-sales.md) | 2,000 at once took about 300 ms, where signing a price into each sold one a second. |
+| [A gateway says why a transaction was slow](why-was-it-slow.md) | Checkouts took over 2 s while the metrics showed a p99 of 95 ms. |
 
 ## Checking it
 
@@ -144,6 +151,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [The audit orders events by cause, and not by clocks](record-check.md) | It checks 20 million transactions in 27 s. |
 | [A model check on the real state machines](model-check.md) | Up to 7 million states, and eight planted bugs caught. |
 | [Check rounds in the model before the nodes](rounds-in-the-model.md) | Reasoned: outcomes that are told while their blocks are open change the argument for promise 2. |
+| [Judge rounds in the audit and the simulator](rounds-in-the-simulator.md) | Telling the older stories with rounds found that void places starved healthy bundles. |
 | [A liar in the simulator](lying-group.md) | 42 of 70 seeds failed at first. |
 | [Keep bugs as stories, and not as seeds](stories-and-stalls.md) | 8 of 16 kept seeds passed with their fix reverted. |
 | [Name each loss exactly](seeds-with-archives.md) | 13 of 2,094 fresh seeds then failed. |
