@@ -14,3 +14,40 @@ The tester wrote none of the nodes' code. It used [the independent check](../../
 | A link is no longer open only at a slot's start. | Half of the faults come at any moment, and half at the slot's turn. A link is stranded by keeping its last rounds and its end from one ledger. |
 
 The new trial, `rounds`, also checks the proofs of singles' places, and has 0.3.0 verify receipts.
+The trial `keys` changes groups' keys and the authority beside rounds, and `evm.py` now changes `round_ms` and can upgrade from 0.3.0.
+
+## What did not hold
+
+**A restarted gateway let a forked ledger call an acknowledged single unknown.** It is a wrong answer, is older than rounds, and [is mended](../bugs/a-restarted-gateways-first-calls-showed-no-marks.md).
+
+**Turning rounds on or off while a group was down stopped bundles.** `finish` recorded the change and gave up. When the group returned it was ready, but it and its peers answered *missed* to each other's kind of offer.
+Every bundle on that ledger, or every bundle if it was the builder group, stayed pending until `finish` was run again. `finish` now refuses that change unless every group is ready. A group that fails during the command can still miss it, and `status` then says to run `finish`.
+
+**`pileups` still fails `what_waits_can_be_cancelled`,** 15 times, as it did with 0.3.0. The clocks had just leapt forward while a ledger was frozen, which is known issue 10. Those bundles were all cancelled in the end.
+
+## What was run
+
+The builds were development builds from the hour in which rounds were written, some with changes that were not yet committed. Two networks shared four cores, at 40 to 200 new bundles a second, with their data in memory.
+Each trial had one builder group, three replicas and rounds of 40 ms unless its row says otherwise.
+
+RESULTS
+
+- In the last run of `rounds`, 3,494 of 5,715 bundles on one ledger were told while their block was open, and 9,684 reads showed parts of an open block. The other bundles mostly met `round_ms` 0 or two builder groups.
+- 0.3.0 verified all 300 receipts that it was given. Half were chosen from bundles that had been void in an earlier round of their link. Its indexer refuses a network of format 11, as the manual says.
+- While other ledgers lied, lost their disks or were overridden, the p99 of swaps on healthy ledgers was 0.2 to 0.4 s. That includes the checker's proxies and its own delays.
+- Three runs missed bounds on time while a compiler shared their cores, and the checker itself woke up to 1.3 s late. `limits` and the EVM stories were run again without it, and kept every bound. `divergence` was not.
+
+## What reading found
+
+The ledger's and the builder's code was read against [the rules](../rounds-in-the-model.md), for a way to split a bundle, to tell a wrong outcome or to leave a hold for ever. None was found.
+
+## The checks that others changed
+
+- The audit is stricter about reads, about the start of a failure's window and about the order of told parts. It newly lets a *bundle* fail as `held` by a part of the open block, only with rounds, and still not by a void part of its own group.
+- The simulator lets a certificate commit an id with a void place only if that id has landed in the same section. Its excuse for paused archives now ends, which is stricter.
+- Four tests of real networks changed. The test of metrics accepts one from either of two networks, with rounds and without. The paused ledger is tested both ways. The test of pruning waits for the link's slot to end before its old assertions.
+  The test that kills leaders between batches now runs only without rounds, and the simulator's stories do that for rounds. None has lost an assertion.
+
+## Not run
+
+NOTRUN
