@@ -27,7 +27,7 @@ from splits import failovers
 from wire import cancel_digest, ledgers_of
 
 SHARE_OF_RATE, MIN_CLOSE_MS, NODE_SETTINGS = 0.3, 400, {"client_hints": "true", "vector_signatures": "false"}
-LAYOUT = {**wallets.LAYOUT, "more_ledgers": {"loyalty": 3}}
+LAYOUT = {**wallets.LAYOUT, "more_ledgers": {"loyalty": 3}, "round_ms": 0}
 POINTS = ("after_batch", "after_hold", "after_tell", "short_vote", "offered_again", "chained")
 CALM_S, PENDING, APPLIED, NOT_FOUND = 8, 100, 200, 2005
 

@@ -102,7 +102,8 @@ async def experiment(options, record):
     crashes.close_s = close_ms / 1000
     settings = ({"min_close_ms": close_ms} if close_ms else {}) | getattr(trial, "NODE_SETTINGS", {})
     layout = ({} if options.round_ms is None else {"round_ms": options.round_ms}) | getattr(trial, "LAYOUT", {})
-    network = Network(binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
+    builder_groups = getattr(trial, "BUILDER_GROUPS", 2 - options.seed % 2)
+    network = Network(binary.resolve(), options.out, ISSUER, BANNED, builder_groups, options.replicas, PORTS[options.only],
                       node_settings=settings, **layout)
     crashes.has_rounds = network.has_rounds
     record["troubles"] = network.troubles

@@ -184,7 +184,7 @@ def every_seal_comes_first(history: History) -> None:
         block["seal"]["header"]["sealedAtMs"] = 0
 
 
-SHARE_OF_RATE, LAYOUT = 0.3, {"round_ms": ROUND_MS}
+SHARE_OF_RATE, BUILDER_GROUPS, LAYOUT = 0.3, 1, {"round_ms": ROUND_MS}
 SAFETY: list[Any] = [
     old_verifiers_accept,
     places_are_kept,

@@ -27,19 +27,32 @@ Every bundle on that ledger, or every bundle if it was the builder group, stayed
 
 ## What was run
 
-The builds were development builds from the hour in which rounds were written, some with changes that were not yet committed. Two networks shared four cores, at 40 to 200 new bundles a second, with their data in memory.
+The builds were development builds from the hour in which rounds were written, some with changes that were not yet committed. Two networks shared four cores, at 40 to 200 new bundles a second beside each trial's own traffic, with their data in memory.
 Each trial had one builder group, three replicas and rounds of 40 ms unless its row says otherwise.
 
-RESULTS
+| trials | bundles | result |
+| --- | --- | --- |
+| `rounds`, three times | 114,363 | The last run passed. The first two had mistakes of the new trial's own: it never started the second builder group, and it ran 0.3.0's indexer. So the first could not judge the bundles' last statuses. |
+| `releases`: `across_the_switch`, from 0.3.0 to rounds | 23,149 | Passed. |
+| `keys`, twice | 23,678 | Passed. |
+| `evm.py`: all 37 earlier stories, and three shorter runs, of which two began on 0.3.0 and two had old history |  | No safety check broke. One run was late, as described below. |
+| `wipeouts`, `overrides`, `archives`, `fsyncs`, and 8 of the 15 stories of `restores` | 135,942 | Passed. |
+| `old_history`, `retention`, `changes`, `homes` | 72,871 | Passed. |
+| `outages`, `clocks`, `liars`, `wallets`, `rush`, `orders`, `limits` | 163,080 | Passed. |
+| `storm` with two builder groups, and so with no rounds | 25,461 | Passed. |
+| `storm` with five replicas, and `divergence` | 39,060 | No safety check broke. Both were late, as described below. |
+| `unprotected` | 29,262 | One wrong answer, as described above. That story and two others passed after the fix. |
+| `pileups` | 44,750 | It failed only as described above. |
 
-- In the last run of `rounds`, 3,494 of 5,715 bundles on one ledger were told while their block was open, and 9,684 reads showed parts of an open block. The other bundles mostly met `round_ms` 0 or two builder groups.
-- 0.3.0 verified all 300 receipts that it was given. Half were chosen from bundles that had been void in an earlier round of their link. Its indexer refuses a network of format 11, as the manual says.
-- While other ledgers lied, lost their disks or were overridden, the p99 of swaps on healthy ledgers was 0.2 to 0.4 s. That includes the checker's proxies and its own delays.
-- Three runs missed bounds on time while a compiler shared their cores, and the checker itself woke up to 1.3 s late. `limits` and the EVM stories were run again without it, and kept every bound. `divergence` was not.
+- In the last run of `rounds`, 3,494 of 5,715 bundles on one ledger were told while their block was open, and 9,684 reads showed parts of an open block. Part of that run has no rounds.
+- 0.3.0 verified all 300 receipts that it was given. Bundles that had been void in an earlier round of their link were chosen first. Its indexer refuses a network of format 11, as the manual says.
+- Swaps that met no failover had a p99 of 0.2 to 0.4 s in most trials. That includes the checker's proxies and its own delays.
+- Four runs missed bounds on time while compilers or other tests shared their cores, and the checker itself woke up to 1.3 s late. `limits` and the EVM stories whose late singles were printed were run again without those, and kept every bound.
+  `divergence` and the `storm` with five replicas were not. Their singles took up to 2.8 and 2.3 s.
 
 ## What reading found
 
-The ledger's and the builder's code was read against [the rules](../rounds-in-the-model.md), for a way to split a bundle, to tell a wrong outcome or to leave a hold for ever. None was found.
+The ledger's and the builder's code was read against [the rules](../rounds-in-the-model.md), for a way to split a bundle, to tell a wrong outcome or to leave a hold for ever. None was found. Of the changes that followed, only the larger ones were read.
 
 ## The checks that others changed
 
@@ -50,4 +63,6 @@ The ledger's and the builder's code was read against [the rules](../rounds-in-th
 
 ## Not run
 
-NOTRUN
+- With rounds: `disks`, `hosts`, `backups`, `replacements`, `answers`, `strangers`, `commands`, `mixes`, `panics`, `framing`, `losses`, `aftershocks`, `waiters`, `sites`, `upgrade`, `full_size.py` and `killed_commands.py`.
+- `batches`, which now turns rounds off, and `mixed_and_back` on a build that has the code of rounds.
+- Most trials ran before the last changes to the nodes. Only `fsyncs`, `orders`, `homes`, five stories of `restores` and one run of `evm.py` had rounds together with a ledger's shorter entries for decisions.
