@@ -32,6 +32,8 @@ A request beyond its bounds ([`bounds.rs`](../../crates/infra/group/src/overload
 
 ## Overload
 
+[Admission now goes by the rate that is achieved](../admit-by-the-achieved-rate.md), and no longer by the link's size.
+
 Five rules decide what is taken, queued or refused. The metrics `overloaded_by_…_total` say which rule has refused how much.
 
 | rule | | applied to |

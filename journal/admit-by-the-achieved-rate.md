@@ -1,0 +1,79 @@
+# Admit by the rate that is achieved, and refuse before spending
+
+## The problem
+
+In an overload on machines that were short of processors, clients heard *outcome unknown* for seconds on end (bug 602). With a third of the processor time
+taken away, no bundle landed while it lasted in two runs of three. Threads' own accounts showed why: signature checks run at a low priority, and waited 50 times as long as they ran.
+
+- A leader began every check at once, so nothing could be refused after that. Its queue had no deadline.
+- A gateway gave up after 2 s, which freed its window, and sent more. Clients sent copies, which were checked again.
+- The windows' floors were 1,536 of weight, and 6,144 more for light senders. On three cores that is seconds of work.
+- The builder forecast its line from the link's limit, which says nothing under rounds.
+- Late pongs sent calls through followers, and then made the leader look as if it lost calls.
+
+## What is built
+
+| change | replaces |
+| --- | --- |
+| A builder's line, and each ledger's, is forecast from the most weight that has ended in one of the last slots. It *stands* once some of it has waited a whole slot. A burst may wait three slots, or two under rounds. | The link's limit, and separate counts for ledgers |
+| Light senders share the room beyond a long line by the rule of space, so the lightest are refused last. | First come, first served |
+| Calls wait ahead of their checks, which hold 150 ms of work. A call that has not begun after 1.5 s is refused, and so is a single that would miss its last cut at the checks' present delay. | A queue only for a builder's busy senders |
+| A leader remembers for 2 s what has passed a slow check. A copy of that is not checked. | The list of late singles by id, which needed the check first |
+| A gateway's window falls to 64 transactions once an answer is late. Light senders pass it by one window at most. | Three floors and a fixed bypass |
+| A save is not given up while its leader goes on saving, for up to 5 s. | |
+| An entry waits for half of the time that checks take, up to 50 ms. | |
+| A follower gets copies of checks only while it returns them in time. | Copies to every follower |
+| A detour must have overtaken the present way, by 200 ms if other ways have been late too. Such a group may also be silent for longer before it counts as lost. | Any prompt pong after a late one |
+
+## Measured
+
+Five ledgers, three archives and three gateways share three cores, with files in memory. They carried 11,000 tx/s with none refused; no higher rate was tried. The load steps from 3,000 tx/s
+to the rate given for 10 s. A bystander sends 40 transactions. *Before* is f5a4744f, without rounds. *After* is 8ab1058d, with rounds and that morning's other changes.
+The two ran in turn, on a host whose speed changed by up to a factor of two.
+
+| 30,000 tx/s | before | after |
+| --- | --- | --- |
+| served a second | 9,613; 7,803; 5,868 | 14,508; 8,921; 8,026 |
+| calls given up | 237; 690; 813 | 0; 0; 0 |
+| singles over 2 s | 1,163; 815; 832 | 44; 36; 31, all from the first second |
+| bundles' p99, s | 5.0; 7.0; 10.9 | 2.7; 2.9; 2.7 |
+| the bystander: unknown | 3; 6; 18 | 0; 0; 0 |
+| the bystander: refused | 9; 4; 14 | 3; 8; 8 |
+
+| 20,000 tx/s, frozen a third of the time in bursts that average 50 ms | before | after |
+| --- | --- | --- |
+| served a second | 2,759; 3,508; 1,337 | 6,301; 6,213; 9,736 |
+| of those, bundles | 230; 0; 0 | 1,067; 1,595; 2,592 |
+| calls given up | 416; 396; 195 | 7; 16; 0 |
+| singles over 2 s | 2,113; 1,462; 3,543 | 218; 171; 9 |
+| calls through followers | 592; 1,318; 387 | 5; 18; 103 |
+| elections | 3; 3; 1 | 0; 0; 0 |
+| the bystander: unknown | 17; 17; 16 | 0; 0; 0 |
+| the bystander: refused | 14; 10; 17 | 4; 6; 4 |
+| singles refused from 3 s after the end, of 4,784 | 60; 0; 2,847 | 223; 65; 73 |
+
+So frozen, 7,500 tx/s got 6,504 served. Without that, the worse runs serve 73% and 81% of 11,000, which **misses** nine tenths, though the host was slower then too.
+Reading what it then refuses costs a gateway about 17 µs a transaction, which is a seventh of these cores.
+
+`overload.toml` at 9% of its rates on four cores had 2, 1 and 0 elections, against 1 in one run before. The one that was traced was a leader that heard no majority.
+Before, frozen leaders also handed over since "calls keep getting lost", in two runs of three. After, none did. `overload.toml` applied 90,166 to 124,056 singles, against 63,901, and no bundle failed, against 8,413.
+
+## Steps, and what failed
+
+One run each, at 30,000 tx/s, so only large differences mean anything. The changes were not measured one by one.
+
+| | served | note |
+| --- | --- | --- |
+| Calls wait ahead of checks, and windows fall to 64 | 7,801 to 8,233 | No call was given up. But the nodes' own threads spent the cores on small entries. |
+| A floor of 256 instead | 11,061 | Bundles waited twice as long for their acknowledgement, and the bystander was refused more often. |
+| Checks at normal priority | 19,442 | No bundle landed for 7 s, and 4,134 singles took over 2 s. |
+| Checks at `nice` 5 | 12,488 | When frozen too, 1,270 singles were late, against 141. |
+| Entries wait for slow checks, and windows fall at the first late answer | 10,044 to 11,325 | This is what was kept. |
+
+## What it costs, and what is left
+
+- In the simulator, with failing leaders 20 ms apart, 51 of 6,247 singles took 1.2 s or more, against 24 to 31. With the changes to detours taken out it was 41. None took 2 s.
+- Late singles are counted from their first attempt. A second gateway cannot know of that, and no node can time a socket that a starved gateway has yet to read.
+- A freeze of several hundred ms still looks like a cut, and a refusal of a call that was sent twice must still be told as *outcome unknown*.
+- Late archives still make gateways write tails, up to 1 MB in these runs. Rule 14 needs that, and waiting longer would take the time from singles.
+- A call that is given up after all leaves its gateway's window. Only the leader still counts it.
