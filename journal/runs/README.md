@@ -53,4 +53,5 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [The final check of 0.3.0](final-check-of-0.3.0.md)
 - [An independent test of 0.4.0's changes to storage, backups and formats](independent-check-of-operating-0.4.0.md)
 - [A fifth review of the checks that changed](fifth-review-of-changed-checks.md)
+- [A sixth review of the checks that changed](sixth-review-of-changed-checks.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
