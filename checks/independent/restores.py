@@ -37,7 +37,7 @@ def folder(scene: Scene, name: str) -> Path:
 
 
 def cut_in(said: str) -> float:
-    found = re.search(r"(?m)^cut: (\S+)", said)
+    found = re.search(r"(?m)^cut: (\d\S+)", said)
     return datetime.fromisoformat(found[1]).timestamp() if found else 0
 
 
