@@ -56,12 +56,14 @@ fn a_call_that_a_ping_has_overtaken_by_another_way_is_not_held_against_the_leade
     assert_eq!(reaction([1; 6]), (true, true));
 }
 
-/// Whether a call goes through a follower, after the gateway has had no processor for 300 ms. The answer to its first ping
-/// since then comes sooner by that way, but only just if `direct_follows`.
-fn takes_a_detour(direct_follows: bool) -> bool {
+/// Whether a call goes through a follower, after the gateway has had no processor for 300 ms. So many `pings` since then
+/// have been answered by that way, and none yet by the direct one.
+fn takes_a_detour(pings: usize) -> bool {
     let (network, mut host) = (Arc::new(network(1)), MemoryHost::new(0));
     let mut caller = Caller::new(&mut host, network.clone(), NodeId::gateway(0));
-    for (pause_ms, is_first) in [(100, true), (100, true), (300, false), (50, false)] {
+    for (pause_ms, is_direct) in
+        [(100, true), (100, true), (300, false), (50, false)].into_iter().take(2 + pings)
+    {
         host.now_ms += pause_ms;
         host.sent.clear();
         caller.advance(&mut host);
@@ -73,13 +75,11 @@ fn takes_a_detour(direct_follows: bool) -> bool {
             Message::Pong { term: 1, stamp, forgotten, can_serve: true, pulse: Pulse::default(), span_ms: 0 };
         let relayed =
             Message::Relayed { behind: vec![LEADER], ahead: Vec::new(), message: wire::encode(&pong).into() };
-        let ways = [(!is_first).then_some((1, relayed)), (is_first || direct_follows).then_some((0, pong))];
-        for (number, message) in ways.into_iter().flatten() {
-            let (route, pong) =
-                Route::receive(&mut host, &network, NodeId::GATEWAYS, NodeId { number, ..LEADER }, message)
-                    .unwrap();
-            caller.receive(&mut host, route, pong);
-        }
+        let (number, message) = if is_direct { (0, pong) } else { (1, relayed) };
+        let (route, pong) =
+            Route::receive(&mut host, &network, NodeId::GATEWAYS, NodeId { number, ..LEADER }, message)
+                .unwrap();
+        caller.receive(&mut host, route, pong);
     }
     host.sent.clear();
     caller.call(&mut host, MONEY, Request::Header(None), ());
@@ -88,5 +88,5 @@ fn takes_a_detour(direct_follows: bool) -> bool {
 
 #[test]
 fn a_pause_that_makes_every_way_late_sends_no_call_through_a_follower() {
-    assert_eq!([true, false].map(takes_a_detour), [false, true]);
+    assert_eq!([1, 2].map(takes_a_detour), [false, true]);
 }
