@@ -55,7 +55,7 @@ The other 7.5 are the gateway's beat, the save and staging. The p99 comes from t
 Wrong guesses:
 
 - **We blamed the gateway for turns of 20 to 100 ms at each cut.** The tracing caused them: the log of slots had a line for each transaction's wait. It no longer has. The run of 6,213 above had that load too.
-- **We touched 48 GiB before the runs, to rule out fresh memory.** No run then collapsed for memory, but the disk was slow in ten of the next fourteen on-sales, against two of eleven on other machines. The two may be connected in the host.
+- **We touched 48 GiB before the runs, to rule out fresh memory.** No run then collapsed for memory, but the disk was slow for part or all of ten of the next fourteen on-sales, against two of thirteen on other machines. The two may be connected in the host.
 
 ## Not mended
 
