@@ -56,3 +56,10 @@ Those scenes cover old disks and rule 13, so the stories of rounds now strike wi
 Three of those stories at first passed with their bugs. One never got its bundle into a second round of the same block, and two did not read at the right moment.
 
 The model's other bugs have no twin. Most would need two guards removed at once, since builder and ledger both check, or could not be planted without a panic.
+
+## Two failures of the whole suite
+
+Seed 29 with wrong clocks showed a ledger that made blocks too fast. Its leader kept two spare cuts as two whole slots, which is 2.1 blocks at the fastest pace, and the audit allows two and the block that is open.
+Without rounds, no transaction enters a block late enough for that tenth to show. The leader now keeps exactly two, and the audit is unchanged.
+
+The 16 seeds with a rush reached the middle of a bulk 11 times, where their test wants 12. It now runs further seeds until it has 12, as the other tests of coverage do. All of them must pass.

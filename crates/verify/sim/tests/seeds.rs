@@ -68,8 +68,10 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 
 #[test]
 fn seeds_pass_with_a_rush_whose_bulk_is_several_batches() {
-    let tally = pass(0..16, &Focus { rush: true, ..Focus::default() });
-    assert!(tally.points.get(&Point::MidBulk) >= Some(&12), "too few bulks have several batches: {tally}");
+    pass_and_reach(16, &Focus { rush: true, ..Focus::default() }, |tally| {
+        let are_few = tally.points.get(&Point::MidBulk) < Some(&12);
+        Vec::from_iter(are_few.then(|| "12 batches in the middle of a bulk".to_owned()))
+    });
 }
 
 #[test]
