@@ -58,3 +58,9 @@ A builder's replica now gives that answer only on reports to questions that it h
 
 Seed 2227 found singles refused for 3 s after the archives had caught up again. Now that every reminded mark is compared, each of a dozen witnesses began a read of its own for the same few marks. An archive has room for eight reads, and one that finds none waits out its whole time, so the warning lapsed before it was taken back.
 Comparisons of one index now share a read, and the all-clear comes 200 ms after the last warning. The seed was not changed, and is among those that CI runs.
+
+## Emptied archives warned while they were being refilled
+
+Seed 1010100177 found the singles of both ledgers turned away for over 2 s, which we first blamed on admission: wiped archives had got a builder group's checkpoint, took the ledgers' mark for a loss before the rest of the log had come, and crashed 27 ms after warning, so that no all-clear came.
+An archive that was seeded while it had no log now warns of a short log only once it has stored all that a leader had committed, though a contradicted mark, or one from an overlooked witness, still makes it warn at once; to wait only for the first entries did not help, since the log came in several runs.
+By reading, an empty archive that has been offered no checkpoint, or one that restarts halfway, can still warn needlessly, which holds up a ledger in doubt until 3 s after its last warning.

@@ -124,7 +124,13 @@ impl Witnessing {
                 *overlooked_in = Some(network.revision);
             }
             is_clear &= *finding == Finding::BorneOut;
-            has_lost |= is_lacking && group.has_caught_up();
+            // An emptied archive is short of every mark until the group has sent it the rest of its log.
+            let is_early = *finding == Finding::Short && overlooked_in.is_none() && group.is_being_refilled();
+            if is_lacking && group.has_caught_up() && !is_early {
+                let (index, is_short) = (mark.progress.position.index, *finding == Finding::Short);
+                tracing::debug!(group = %name, %witness, index, ?own, is_short, "the log lacks a mark");
+                has_lost = true;
+            }
             true
         });
         // A doubt ends wrongly only if a witness was not asked. Otherwise a lying builder group could stop every ledger.

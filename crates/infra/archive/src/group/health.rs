@@ -44,6 +44,11 @@ impl Group {
         self.catch_up.is_done
     }
 
+    /// Whether it had no log, and the group has begun to give it one, but has not finished.
+    pub(crate) fn is_being_refilled(&self) -> bool {
+        self.refilled_at.is_some_and(|index| self.kept.holding().end().is_none_or(|end| end.index() < index))
+    }
+
     /// Whether it lacks any of its newest checkpoint, or of the log after that.
     pub(super) fn is_damaged(&self) -> bool {
         let newest = self.kept.holding().checkpoint;

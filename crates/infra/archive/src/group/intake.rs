@@ -95,6 +95,9 @@ impl Group {
             Request::Append { fence, run, is_whole } => {
                 if self.admits(context, fence, None) && self.is_credible(context.now_ms, &mut asker, &run.end)
                 {
+                    if is_whole {
+                        self.refilled_at = self.refilled_at.map(|it| it.min(run.end.end.index()));
+                    }
                     let (bytes, until_ms) = (run.bytes(), context.now_ms + EARLY_MS);
                     self.take_in_turn(Offered {
                         from: from.number,

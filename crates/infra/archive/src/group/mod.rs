@@ -42,6 +42,9 @@ pub(crate) struct Group {
     last_batch: u64,
     /// Whether some of its files may no longer be needed.
     wants_sweep: bool,
+    /// Set if this process was seeded while it had no log: the index at which it will have all that the group had
+    /// committed. It is the highest possible until a leader has said.
+    refilled_at: Option<u64>,
     intake: intake::Intake,
     queries: queries::Queries,
     catch_up: catch_up::CatchUp,
@@ -74,6 +77,7 @@ impl Group {
             kept,
             last_batch: 0,
             wants_sweep: true,
+            refilled_at: None,
             intake: Default::default(),
             queries: Default::default(),
             catch_up: Default::default(),

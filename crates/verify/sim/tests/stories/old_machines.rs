@@ -511,3 +511,28 @@ fn a_single_that_snapshots_have_forgotten_is_not_refused_as_expired() {
     assert_eq!(story.send(&single), Err(ApiError::InDoubt));
     assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
 }
+
+#[test]
+fn emptied_archives_warn_nobody_while_they_are_refilled() {
+    let mut story = start();
+    land(&mut story, vec![fee()]);
+    buy(&mut story, CASH);
+    kill(&mut story, &[BUILDER, ARCHIVES]);
+    story.archives().into_iter().for_each(|id| story.wipe(id));
+    let has_warned = Rc::new(Cell::new(false));
+    let noted = has_warned.clone();
+    story.lose(move |_, _, _, message| {
+        noted.set(noted.get() || matches!(message, Some(Message::WitnessMessage(WitnessMessage::Warn(_)))));
+        false
+    });
+    boot(&mut story, &[ARCHIVES]);
+    story.wait_ms(3000);
+    // So the archives look at the marks between the checkpoint and the entries after it.
+    story.delay_by(|from, to| if (from.group, to.group) == (BUILDER, ARCHIVES) { 120 } else { 0 });
+    boot(&mut story, &[BUILDER]);
+    story.wait_for("the archives to have the builder's log", |story| {
+        story.archives().into_iter().all(|id| story.archive(id).unwrap().groups[&BUILDER].end.is_some())
+    });
+    story.wait_ms(3000);
+    assert!(!has_warned.get());
+}

@@ -115,6 +115,9 @@ impl Group {
         let end = checkpoint.end;
         let is_wanted = end.is_hashed() && end.generation <= self.fence && self.ends_before(end);
         if is_wanted && self.make_way() && checkpoint.is_signed(&self.keyring) {
+            if self.end.is_none() {
+                self.refilled_at = Some(u64::MAX);
+            }
             self.begin_fetch(context, from, Purpose::Seed(checkpoint));
         }
     }
