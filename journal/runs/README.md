@@ -55,3 +55,4 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [A fifth review of the checks that changed](fifth-review-of-changed-checks.md)
 - [A sixth review of the checks that changed](sixth-review-of-changed-checks.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
+- [Figures of rounds](figures-of-rounds.md)
