@@ -102,10 +102,9 @@ impl Cadence {
     pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64) {
         (self.slot, self.start_ms) = (slot, start_ms(cx, slot));
         let (now_ms, slot_ms) = (cx.host.uptime_ms() as i64, cx.network.slot_ms);
-        let shortest_ms = slot_ms * 100 / FASTEST_PERCENT;
-        let all_spare_ms = now_ms - (SPARE_CUTS * shortest_ms) as i64;
+        let all_spare_ms = now_ms - (SPARE_CUTS * slot_ms) as i64;
         let uses_spare = self.may_cut_ms > all_spare_ms;
-        self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + shortest_ms as i64;
+        self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + (slot_ms * 100 / FASTEST_PERCENT) as i64;
         self.leading_since_ms = self.leading_since_ms.min(cx.time_ms());
         let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
         let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
