@@ -60,7 +60,7 @@ The model's other bugs have no twin. Most would need two guards removed at once,
 ## Two failures of the whole suite
 
 Seed 29 with wrong clocks said that a ledger made blocks too fast. Its leader keeps two spare cuts as two whole slots, which is 2.1 blocks at the fastest pace. The audit allowed two, and the block that is open, and counts from when a transaction was sent.
-Rounds did not change the pace, but they let a part be sent up to half a slot later than batches did, and so that tenth showed. With rounds the audit now allows it: 96 ms. It is still stricter than it is without rounds.
+Rounds did not change the pace, but they let a part be sent up to half a slot later than batches did, and so that tenth showed. With rounds the audit now allows it: 96 ms. An independent reading confirmed that figure. No test holds the audit to that boundary.
 
 Having the leader keep exactly two was tried first. The staircase with a moving lead then made 219 blocks where its test allows 218. The likely cause is that the shortest gap is rounded down, from 952.4 ms to 952, which the leader still does. Rounding it up was not tried.
 

@@ -63,4 +63,5 @@ Comparisons of one index now share a read, and the all-clear comes 200 ms after 
 
 Seed 1010100177 found the singles of both ledgers turned away for over 2 s, which we first blamed on admission: wiped archives had got a builder group's checkpoint, took the ledgers' mark for a loss before the rest of the log had come, and crashed 27 ms after warning, so that no all-clear came.
 An archive that was seeded while it had no log now warns of a short log only once it has stored all that a leader had committed, though a contradicted mark, or one from an overlooked witness, still makes it warn at once; to wait only for the first entries did not help, since the log came in several runs.
+An independent reading found that this withheld a true warning for good, if a group on old disks seeded the archives and then died. So the archive waits only while the group has offered it some log within the last second.
 By reading, an empty archive that has been offered no checkpoint, or one that restarts halfway, can still warn needlessly, which holds up a ledger in doubt until 3 s after its last warning.

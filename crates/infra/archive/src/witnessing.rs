@@ -125,7 +125,8 @@ impl Witnessing {
             }
             is_clear &= *finding == Finding::BorneOut;
             // An emptied archive is short of every mark until the group has sent it the rest of its log.
-            let is_early = *finding == Finding::Short && overlooked_in.is_none() && group.is_being_refilled();
+            let is_early =
+                *finding == Finding::Short && overlooked_in.is_none() && group.is_being_refilled(now_ms);
             if is_lacking && group.has_caught_up() && !is_early {
                 let (index, is_short) = (mark.progress.position.index, *finding == Finding::Short);
                 tracing::debug!(group = %name, %witness, index, ?own, is_short, "the log lacks a mark");

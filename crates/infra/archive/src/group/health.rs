@@ -44,9 +44,14 @@ impl Group {
         self.catch_up.is_done
     }
 
-    /// Whether it had no log, and the group has begun to give it one, but has not finished.
-    pub(crate) fn is_being_refilled(&self) -> bool {
-        self.refilled_at.is_some_and(|index| self.kept.holding().end().is_none_or(|end| end.index() < index))
+    /// Whether it had no log, and the group is still at work on giving it one. A group that has fallen silent may
+    /// have had no more to give.
+    pub(crate) fn is_being_refilled(&self, now_ms: u64) -> bool {
+        const SILENCE_MS: u64 = 1000;
+        now_ms < self.fed_ms + SILENCE_MS
+            && self
+                .refilled_at
+                .is_some_and(|index| self.kept.holding().end().is_none_or(|end| end.index() < index))
     }
 
     /// Whether it lacks any of its newest checkpoint, or of the log after that.

@@ -95,6 +95,7 @@ impl Group {
             Request::Append { fence, run, is_whole } => {
                 if self.admits(context, fence, None) && self.is_credible(context.now_ms, &mut asker, &run.end)
                 {
+                    self.fed_ms = context.now_ms;
                     if is_whole {
                         self.refilled_at = self.refilled_at.map(|it| it.min(run.end.end.index()));
                     }

@@ -45,6 +45,8 @@ pub(crate) struct Group {
     /// Set if this process was seeded while it had no log: the index at which it will have all that the group had
     /// committed. It is the highest possible until a leader has said.
     refilled_at: Option<u64>,
+    /// The uptime at which the group last offered it some of its log.
+    fed_ms: u64,
     intake: intake::Intake,
     queries: queries::Queries,
     catch_up: catch_up::CatchUp,
@@ -78,6 +80,7 @@ impl Group {
             last_batch: 0,
             wants_sweep: true,
             refilled_at: None,
+            fed_ms: 0,
             intake: Default::default(),
             queries: Default::default(),
             catch_up: Default::default(),

@@ -512,8 +512,8 @@ fn a_single_that_snapshots_have_forgotten_is_not_refused_as_expired() {
     assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
 }
 
-#[test]
-fn emptied_archives_warn_nobody_while_they_are_refilled() {
+/// Stops when emptied archives have the builder's checkpoint. The flag says whether they have warned the ledgers.
+fn begin_to_refill_archives() -> (Story, Rc<Cell<bool>>) {
     let mut story = start();
     land(&mut story, vec![fee()]);
     buy(&mut story, CASH);
@@ -533,6 +533,20 @@ fn emptied_archives_warn_nobody_while_they_are_refilled() {
     story.wait_for("the archives to have the builder's log", |story| {
         story.archives().into_iter().all(|id| story.archive(id).unwrap().groups[&BUILDER].end.is_some())
     });
+    (story, has_warned)
+}
+
+#[test]
+fn emptied_archives_warn_nobody_while_they_are_refilled() {
+    let (mut story, has_warned) = begin_to_refill_archives();
     story.wait_ms(3000);
     assert!(!has_warned.get());
+}
+
+#[test]
+fn emptied_archives_warn_of_a_short_log_once_its_group_has_fallen_silent() {
+    let (mut story, has_warned) = begin_to_refill_archives();
+    kill(&mut story, &[BUILDER]);
+    story.wait_ms(3000);
+    assert!(has_warned.get());
 }

@@ -116,7 +116,7 @@ impl Group {
         let is_wanted = end.is_hashed() && end.generation <= self.fence && self.ends_before(end);
         if is_wanted && self.make_way() && checkpoint.is_signed(&self.keyring) {
             if self.end.is_none() {
-                self.refilled_at = Some(u64::MAX);
+                (self.refilled_at, self.fed_ms) = (Some(u64::MAX), context.now_ms);
             }
             self.begin_fetch(context, from, Purpose::Seed(checkpoint));
         }
