@@ -3,6 +3,19 @@
 Each comparison ran on a fresh virtual machine of 32 EPYC cores without AVX-512 IFMA, which ran nothing else. Both builds were release builds without LTO, each with its own driver and scenario files. They ran alternately. No audit objected.
 The figures are bundles' p99 in ms, in the order of the runs.
 
+## Whole runs of `68a4684d`
+
+All met their files' bounds, and refused nothing. The host withheld at most 3.3 core-seconds from a run.
+
+| | bundles' p50/p99/longest | singles' p99 | the nodes' cores |
+| --- | --- | --- | --- |
+| `tidewell`, 0.3.0 | 530/1,020/1,039, 530/1,020/1,040, 528/1,018/1,039 | 1,004 | 6.5, 6.6, 6.4 |
+| `tidewell`, rounds | 47/71/113, 47/71/109, 48/74/121 | 1,003 to 1,004 | 9.1, 8.5, 8.8 |
+| `hot-seats`, 0.3.0 | 535/1,035/1,083, 535/1,035/1,137, 532/1,033/1,062 | 1,004 to 1,005 | 7.1, 6.6, 7.1 |
+| `hot-seats`, rounds | 47/73/117, 45/72/154, 46/71/112 | 1,003 to 1,004 | 10.0, 9.4, 9.5 |
+
+With rounds, the buyers of the last seats had a p99 of 71 to 72, and those of the front row 64 to 66.
+
 ## Short runs of `fcc3531d`
 
 | scenario, and its warm-up and length in s | 0.3.0 | rounds | conditions |
