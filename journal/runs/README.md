@@ -56,3 +56,4 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [A sixth review of the checks that changed](sixth-review-of-changed-checks.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
 - [Figures of rounds](figures-of-rounds.md)
+- [Where the time goes](where-the-time-goes.md)
