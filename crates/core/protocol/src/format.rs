@@ -64,6 +64,8 @@ pub mod since {
     pub const TOO_LATE_SINGLES: u16 = 11;
     /// Keys can change.
     pub const KEY_CHANGES: u16 = 11;
+    /// A log holds bundles in sheets, which workers have encoded and compressed.
+    pub const SHEETS: u16 = 11;
     /// A network file can set `round_ms`, which splits each slot's link into rounds.
     pub const ROUNDS: u16 = 11;
     /// A ticketing ledger takes `sell-ticket` steps.

@@ -85,7 +85,7 @@ pub use consensus::{Continuity, Stretch};
 pub use fingerprint::Fingerprint;
 pub use lineage::{Heard, Mark};
 pub use log::{Entry, Payload, Position};
-pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
+pub use machine::{Barrier, EncodeHead, Event, Machine, Preparation, ProposalId};
 pub use membership::{Membership, Operation, OperationError};
 pub use message::Transfer;
 pub use migrate::unfinished_work;

@@ -6,6 +6,9 @@ use sb_store::{Store, StoreError};
 /// Encodes a copy of a machine's [head](Machine::head).
 pub type EncodeHead = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
+/// Work that makes a command quicker to apply. No result depends on whether it runs.
+pub type Preparation = Box<dyn FnOnce() + Send>;
+
 /// A deterministic state machine. It may use the store's streams below 39.
 pub trait Machine: Sized + Send + 'static {
     /// What is needed to make or restore the machine. It must not make replicas differ.
@@ -21,6 +24,11 @@ pub trait Machine: Sized + Send + 'static {
 
     /// Applies one committed command.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied;
+
+    /// Learns of a command that a follower has received, and may never apply.
+    fn look_ahead(&self, _command: &Bytes) -> Option<Preparation> {
+        None
+    }
 
     /// Says why a directory of format 8 cannot be opened, if it cannot. It gets the checkpoint's head, the newest
     /// epoch and the commands after the checkpoint. The old program can still use a directory that is refused.

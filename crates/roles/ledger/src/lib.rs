@@ -45,7 +45,7 @@ use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
 pub use state::{
     Abridged, BadCertificate, Batch, Delivery, HeldCandidate, LedgerCommand, LedgerEvent, LedgerSetup,
-    LedgerState,
+    LedgerState, SheetDelivery,
 };
 
 /// One replica of a ledger.

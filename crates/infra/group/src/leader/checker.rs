@@ -6,11 +6,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_host::{Host, Lane};
 use sb_protocol::{
     BundleId, CheckedBundle, Checks, Hint, Name, Network, NodeId, Refusal, SignedBundle, Vectors,
+    format::since,
 };
 use serde::{Deserialize, Serialize};
 
 use super::helpers::Helpers;
-use crate::{Message, Window, WindowSize};
+use crate::{Message, RowMaker, Sheet, Window, WindowSize};
 
 /// Bundles in one job: about 3 ms of work.
 const JOB_BUNDLES: usize = 64;
@@ -37,13 +38,19 @@ const WINDOW: WindowSize = WindowSize { queue_ms: 150, least: 2 * FEW_BUNDLES };
 /// A job's number says which queue it is of, so that a follower keeps the two apart as well.
 const FIRST_URGENT_JOB: u64 = 1 << 63;
 
-/// What checking came to, for each bundle of a batch in order.
-pub type Verdicts = Vec<Result<Arc<CheckedBundle>, Refusal>>;
+/// What checking came to.
+#[derive(Clone, Default)]
+pub struct Checked {
+    /// For each bundle of a batch in order.
+    pub verdicts: Vec<Result<Arc<CheckedBundle>, Refusal>>,
+    /// Those that this machine's workers have made of the bundles that passed. See [`Sheet::covering`].
+    pub sheets: Vec<Arc<Sheet>>,
+}
 
 /// The result of a job on this machine.
 pub(crate) struct CheckedHere {
     pub(crate) job: u64,
-    pub(crate) verdicts: Verdicts,
+    pub(crate) checked: Checked,
     /// The leader for whom a follower did it.
     pub(crate) asked_by: Option<NodeId>,
 }
@@ -107,13 +114,20 @@ impl Purpose {
 
 impl CheckJob {
     /// Starts it on this machine.
-    pub(crate) fn start(self, host: &mut dyn Host, network: &Arc<Network>) {
+    pub(crate) fn start(self, host: &mut dyn Host, network: &Arc<Network>, row_maker: Option<RowMaker>) {
         let Self { number: job, purpose, bundles, asked_by } = self;
         let (network, checks) = (network.clone(), purpose.checks(host));
+        let logs_sheets = host.format() >= since::SHEETS;
         let work = move || {
             let verdicts = checks.run(bundles.to_vec(), &network);
-            let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
-            Box::new(CheckedHere { job, verdicts, asked_by }) as _
+            let verdicts = Vec::from_iter(verdicts.into_iter().map(|verdict| verdict.map(Arc::new)));
+            let sheet = asked_by.is_none().then(|| Sheet::of(verdicts.iter().flatten().cloned().collect()));
+            if let Some(sheet) = &sheet {
+                logs_sheets.then(|| sheet.packed());
+                row_maker.inspect(|make| make(sheet));
+            }
+            let checked = Checked { verdicts, sheets: Vec::from_iter(sheet) };
+            Box::new(CheckedHere { job, checked, asked_by }) as _
         };
         host.spawn(if is_urgent(job) { Lane::Singles } else { Lane::Compute }, Box::new(work));
     }
@@ -123,7 +137,7 @@ struct Batch<T> {
     tag: T,
     weight: usize,
     /// One for each of its jobs, whose numbers run on from the batch's own.
-    results: Vec<Option<Verdicts>>,
+    results: Vec<Option<Checked>>,
 }
 
 struct Local {
@@ -186,6 +200,8 @@ pub(crate) struct Checker<T> {
     helpers: Helpers,
     /// The weight of all batches.
     window: Window,
+    /// The role's, as of the last batch.
+    pub(crate) row_maker: Option<RowMaker>,
 }
 
 impl<T> Checker<T> {
@@ -200,6 +216,7 @@ impl<T> Checker<T> {
             unhedged: next_job,
             helpers: Helpers::default(),
             window: Window::default(),
+            row_maker: None,
         }
     }
 
@@ -268,7 +285,11 @@ impl<T> Checker<T> {
         self.local.insert(job, Local { since_ms: host.uptime_ms(), bundles: bundles.clone() });
         self.local_bundles += bundles.len();
         let purpose = Purpose::of(job, self.group, network);
-        CheckJob { number: job, purpose, bundles, asked_by: None }.start(host, network);
+        CheckJob { number: job, purpose, bundles, asked_by: None }.start(
+            host,
+            network,
+            self.row_maker.clone(),
+        );
     }
 
     /// Finds other hands for the jobs that are overdue, and says when to look again.
@@ -313,8 +334,8 @@ impl<T> Checker<T> {
     }
 
     /// Takes a result from this machine. Returns its batch, if that is now complete.
-    pub(crate) fn checked_here(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
-        self.local.contains_key(&job).then(|| self.finish(job, verdicts))?
+    pub(crate) fn checked_here(&mut self, job: u64, checked: Checked) -> Option<(T, Checked)> {
+        self.local.contains_key(&job).then(|| self.finish(job, checked))?
     }
 
     /// Takes a follower's result. Returns its batch, if that is now complete.
@@ -324,7 +345,7 @@ impl<T> Checker<T> {
         told: Vec<Result<Passed, Refusal>>,
         follower: NodeId,
         now_ms: u64,
-    ) -> Option<(T, Verdicts)> {
+    ) -> Option<(T, Checked)> {
         self.helpers.returned(follower, job, now_ms);
         let bundles =
             self.shared.get(&job).map(|it| &it.bundles).or(self.local.get(&job).map(|it| &it.bundles));
@@ -334,20 +355,25 @@ impl<T> Checker<T> {
             Ok(Arc::new(CheckedBundle::new(id, signed.bundle, signed.signatures).with_hints(hints)))
         });
         let verdicts = verdicts.collect();
-        self.finish(job, verdicts)
+        self.finish(job, Checked { verdicts, sheets: Vec::new() })
     }
 
-    fn finish(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
+    fn finish(&mut self, job: u64, checked: Checked) -> Option<(T, Checked)> {
         self.shared.remove(&job);
         self.local_bundles -= self.local.remove(&job).map_or(0, |local| local.bundles.len());
         let (&first, batch) = self.batches.range_mut(..=job).next_back().expect("a job has a batch");
-        batch.results[(job - first) as usize] = Some(verdicts);
+        batch.results[(job - first) as usize] = Some(checked);
         if batch.results.iter().any(Option::is_none) {
             return None;
         }
         let Batch { tag, results, weight } = self.batches.remove(&first)?;
         self.window.remove(weight, weight);
-        Some((tag, results.into_iter().flatten().flatten().collect()))
+        let mut all = Checked::default();
+        for Checked { verdicts, sheets } in results.into_iter().flatten() {
+            all.verdicts.extend(verdicts);
+            all.sheets.extend(sheets);
+        }
+        Some((tag, all))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sb_host::{HistoryUse, Host, Lane, Point};
+use sb_host::{Bytes, HistoryUse, Host, Lane, Point};
 use sb_protocol::{
     BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor,
 };
@@ -10,15 +10,15 @@ use sb_replica::{Machine, ProposalId, Replica};
 use sb_store::{Store, StoreError, reaching};
 
 use crate::{
-    Admitted, Applicant, Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState,
-    Route, Rule, SignedMark, Statuses, Trouble, Verdicts,
+    Admitted, Applicant, Call, Checked, Command, Gauge, GroupMachine, Message, Pulse, Request, Response,
+    RoleState, Route, Rule, Sheet, SheetsFor, SignedMark, Statuses, Trouble,
     cross_check::CrossChecks,
     history::jobs::HistoryDone,
     leader::{checker::Checkers, saving::Checking},
     overload::reads::DiskReads,
     rollback::{MayTell, Rollback, signed_mark::Tellable},
     rpc::responder::Responder,
-    state::machine::ProposedBundles,
+    state::machine::Decoded,
     time::{leader::LeaderClock, outside::Readings},
 };
 
@@ -49,8 +49,9 @@ pub trait Leader: Sized {
     /// The last word on whether to save a bundle whose form and signatures are good.
     fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
 
-    /// The moment to write to the log whatever has gathered: these `bundles` are being saved.
-    fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Admitted]);
+    /// The moment to write to the log whatever has gathered: these `bundles` are being saved. They are the rows of the
+    /// `sheets`, in the same order.
+    fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Admitted], sheets: &[Arc<Sheet>]);
 
     /// How long it is until the next moment by which what has gathered should be in the log.
     fn until_due_ms(&self, cx: &Context<Self>) -> u64 {
@@ -79,7 +80,7 @@ pub trait Leader: Sized {
     }
 
     /// Takes the result of [`Context::check`].
-    fn checked(&mut self, cx: &mut Context<Self>, call: Call, verdicts: Verdicts) {}
+    fn checked(&mut self, cx: &mut Context<Self>, call: Call, checked: Checked) {}
 
     /// Takes a message that is not a call.
     fn receive(&mut self, cx: &mut Context<Self>, from: Route, message: Message) {}
@@ -250,14 +251,23 @@ impl<L: Leader> Context<'_, L> {
         self.propose_bundles(Command::Own(command))
     }
 
+    /// The same for one whose bundles are in `sheets`. The log must have come to
+    /// [`since::SHEETS`](sb_protocol::format::since::SHEETS).
+    pub fn propose_sheets(
+        &mut self,
+        sheets: Vec<Arc<Sheet>>,
+        command: <L::RoleState as RoleState>::Command,
+    ) -> Option<ProposalId> {
+        self.propose_bundles(Command::Sheets(sheets, SheetsFor::Own(command)))
+    }
+
     pub(crate) fn propose_bundles(
         &mut self,
         command: Command<<L::RoleState as RoleState>::Command>,
     ) -> Option<ProposalId> {
         let time_ms = self.time_ms();
-        let entry = command.entry(time_ms);
-        let proposed = ProposedBundles { entry: entry.clone(), time_ms, command };
-        self.machine().0.proposed.borrow_mut().push_back(proposed);
+        let entry = Bytes::from(command.entry(time_ms));
+        self.machine().0.decoded.borrow_mut().push_back(Decoded { entry: entry.clone(), time_ms, command });
         self.replica.propose(entry)
     }
 
@@ -405,6 +415,7 @@ impl<L: Leader> Context<'_, L> {
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>, is_urgent: bool) {
+        self.resources.checkers.of(is_urgent).row_maker = self.machine().0.row_maker();
         let followers = || followers(self.group, self.replica);
         self.resources.checkers.of(is_urgent).submit(self.host, self.network, followers, (purpose, bundles));
     }

@@ -77,8 +77,6 @@ pub(crate) struct Leadership<L> {
 
 impl<L: Leader> Leadership<L> {
     pub(crate) fn new(cx: &mut Context<L>, unlogged_ms: u64) -> Self {
-        // What an earlier lead has left there will never be applied.
-        cx.machine().0.proposed.borrow_mut().clear();
         Self {
             role: L::new(cx),
             unheard: UnheardTime::new(cx.host.uptime_ms()),

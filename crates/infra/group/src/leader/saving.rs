@@ -6,13 +6,13 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{CheckedBundle, Refusal, SignedBundle, Status};
+use sb_protocol::{CheckedBundle, Refusal, SignedBundle, Status, format::since};
 use sb_store::StoreError;
 
 use super::{Awaited, Leadership, pulses::NextPulse};
 use crate::{
-    Admitted, Applicant, BUNDLE_LOG, Call, Command, Context, Holding, Leader, Response, RoleState, Rule,
-    Verdicts,
+    Admitted, Applicant, BUNDLE_LOG, Call, Checked, Command, Context, Holding, Leader, Response, RoleState,
+    Rule, Sheet, SheetsFor,
     history::room::Lack,
     overload::admission::{Gathered, Saving, Terms, gather_ms},
     time::expiry::{SavingLimits, TimeVerdict},
@@ -170,19 +170,21 @@ impl<L: Leader> Leadership<L> {
         self.saving.take(gateway, gateway.into(), taken);
         let purpose = Checking::ToSave(ToSave { call, watch, arrived_ms, terms, taken });
         if bundles.is_empty() {
-            self.checked(cx, purpose, Vec::new());
+            self.checked(cx, purpose, Checked::default());
         } else {
             cx.check_for(purpose, bundles, is_urgent);
         }
     }
 
-    pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
+    pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, checked: Checked) {
         // Another processor has made them.
-        CheckedBundle::warm(verdicts.iter().flatten().map(|it| &**it));
+        CheckedBundle::warm(checked.verdicts.iter().flatten().map(|it| &**it));
         let ToSave { call, watch, arrived_ms, terms, taken } = match purpose {
             Checking::ToSave(to_save) => to_save,
-            Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
+            Checking::ForRole(call) => return self.role.checked(cx, call, checked),
         };
+        let Checked { verdicts, sheets } = checked;
+        self.gathered.sheets.extend(sheets);
         let limits @ SavingLimits { next_cut_ms, .. } = cx.saving_limits();
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut unfit = BTreeMap::new();
@@ -267,23 +269,26 @@ impl<L: Leader> Leadership<L> {
 
     pub(super) fn flush(&mut self, cx: &mut Context<L>) {
         self.flushed_ms = cx.host.uptime_ms();
-        let Gathered { mut bundles, calls, .. } = mem::take(&mut self.gathered);
+        let Gathered { mut bundles, calls, mut sheets, .. } = mem::take(&mut self.gathered);
         if !calls.is_empty() {
             // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
             let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
             bundles.retain(|it| u64::from(it.bundle.id.expiry_s()) <= latest_expiry_s);
             let checked = Vec::from_iter(bundles.iter().map(|it| it.bundle.clone()));
-            let save = if cx.saves_singles() {
-                let count = self.second_checks.take(&checked, self.flushed_ms);
-                Command::VerifyAndSave(checked, count)
-            } else {
-                Command::Save(checked)
+            sheets = Sheet::covering(&checked, &sheets);
+            let verified = cx.saves_singles().then(|| self.second_checks.take(&checked, self.flushed_ms));
+            let save = match verified {
+                _ if cx.format() >= since::SHEETS => {
+                    Command::Sheets(sheets.clone(), SheetsFor::Save { verified: verified.unwrap_or(0) })
+                }
+                Some(verified) => Command::VerifyAndSave(checked, verified),
+                None => Command::Save(checked),
             };
             let proposal_id = cx.propose_bundles(save);
             self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
         }
         // After the entry, so that whatever has expired by its time has by the role's too.
-        self.role.flush(cx, &bundles);
+        self.role.flush(cx, &bundles, &sheets);
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was

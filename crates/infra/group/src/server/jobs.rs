@@ -24,22 +24,25 @@ impl<L: Leader> Server<L> {
     ) {
         let Some(network) = self.network().filter(|network| network.revision == revision) else { return };
         let purpose = Purpose::of(job, self.group, &network);
-        CheckJob { number: job, purpose, bundles, asked_by: Some(leader) }.start(host, &network);
+        CheckJob { number: job, purpose, bundles, asked_by: Some(leader) }.start(host, &network, None);
     }
 
     pub(super) fn checked_here(
         &mut self,
         host: &mut dyn Host,
-        CheckedHere { job, verdicts, asked_by }: CheckedHere,
+        CheckedHere { job, checked, asked_by }: CheckedHere,
     ) {
         if let Some(leader) = asked_by {
-            let verdicts =
-                verdicts.into_iter().map(|verdict| verdict.map(|bundle| Passed::of(&bundle))).collect();
+            let verdicts = checked
+                .verdicts
+                .into_iter()
+                .map(|verdict| verdict.map(|bundle| Passed::of(&bundle)))
+                .collect();
             return Message::Checked { job, verdicts }.send(host, leader);
         }
         self.as_leader(host, |lead, cx| {
-            if let Some((purpose, verdicts)) = cx.resources.checkers.of_job(job).checked_here(job, verdicts) {
-                lead.checked(cx, purpose, verdicts);
+            if let Some((purpose, checked)) = cx.resources.checkers.of_job(job).checked_here(job, checked) {
+                lead.checked(cx, purpose, checked);
             }
         });
     }

@@ -76,6 +76,7 @@ impl<L: Leader> Server<L> {
 
     pub(super) fn drop_lead(&mut self) {
         self.lead = None;
+        self.replica.machine().inspect(|(machine, _)| machine.decoded.borrow_mut().clear());
         self.rollback.end_lead();
         self.revision_check = Default::default();
         self.complaints.end_lead();
@@ -147,10 +148,10 @@ impl<L: Leader> Server<L> {
                 );
             }
             Message::Checked { job, verdicts } if from.group == cx.group => {
-                if let Some((purpose, verdicts)) =
+                if let Some((purpose, checked)) =
                     cx.resources.checkers.of_job(job).checked_there(job, verdicts, from, cx.host.uptime_ms())
                 {
-                    lead.checked(cx, purpose, verdicts);
+                    lead.checked(cx, purpose, checked);
                 }
             }
             message => lead.role.receive(cx, route, message),

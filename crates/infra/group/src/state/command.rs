@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use sb_protocol::format::since;
 use sb_protocol::{BundleId, CheckedBundle, wire};
 use sb_replica::archive::Incarnations;
@@ -9,7 +10,7 @@ use sb_store::OldHashes;
 use serde::{Deserialize, Serialize};
 
 use super::format::old_witness;
-use crate::{Configuration, Stored, Tidy, Witness};
+use crate::{Configuration, Sheet, Stored, Tidy, Witness};
 
 /// An entry of a group's log, which also carries the leader's time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,7 +44,7 @@ pub enum Command<C> {
     /// The gateways through which replicas from before a recovery may still be serving. Its time is not used.
     Unfenced(Vec<u16>),
     /// A long [`Command::Save`] or [`Command::Own`]: its length, and then its encoding in LZ4's block format.
-    Compressed(bytes::Bytes),
+    Compressed(Bytes),
     /// Lets go of some history, which a majority has found in the history store. Its time is not used.
     Moved(Stored),
     /// No new outcome could be told for so many milliseconds of the next [`Command::Tidy`]'s running
@@ -65,6 +66,28 @@ pub enum Command<C> {
     Witness(Witness),
     /// From format 11: hashes, which a majority has confirmed, of frames that had none. Its time is not used.
     OldHashes(OldHashes),
+    /// From [`since::SHEETS`]: bundles, and what they are for. It is never compressed again.
+    Sheets(Vec<Arc<Sheet>>, SheetsFor<C>),
+}
+
+/// The place of [`Command::Sheets`], so that it can be told without decoding it.
+const SHEETS: u32 = 20;
+
+/// Why an entry has sheets.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SheetsFor<C> {
+    /// As [`Command::VerifyAndSave`].
+    Save {
+        /// How many of the first bundles every replica checks again.
+        verified: u32,
+    },
+    /// One of the role's own commands, which finds them in [`Change::sheets`](crate::Change::sheets).
+    Own(C),
+}
+
+/// Whether a logged `command` is a [`Command::Sheets`].
+pub(crate) fn has_sheets(command: &[u8]) -> bool {
+    matches!(wire::decode_start::<(u64, u32)>(command), Ok((_, SHEETS)))
 }
 
 /// The time at which a leader gave a logged `command`, if that is used.
@@ -78,6 +101,12 @@ const MIN_COMPRESSED_BYTES: usize = 1024;
 impl<C: Serialize> Command<C> {
     /// The entry by which a leader gives it at `time_ms`. Six disks write each entry, so a long one is compressed.
     pub(crate) fn entry(&self, time_ms: u64) -> Vec<u8> {
+        if let Self::Sheets(sheets, _) = self {
+            let sheets_bytes: usize = sheets.iter().map(|it| it.packed().len() + size_of::<u32>()).sum();
+            let mut entry = Vec::with_capacity(sheets_bytes + MIN_COMPRESSED_BYTES);
+            wire::encode_onto(&mut entry, &(time_ms, self));
+            return entry;
+        }
         let plain = wire::encode(self);
         if plain.len() >= MIN_COMPRESSED_BYTES
             && matches!(self, Self::Save(_) | Self::VerifyAndSave(..) | Self::Own(_))
@@ -113,7 +142,10 @@ impl<C> Command<C> {
     /// The role's own command, if it is one.
     pub fn own(&self) -> Option<&C> {
         match self {
-            Self::Own(command) | Self::OwnWithMarks(command, _) | Self::OwnAfter(command, _) => Some(command),
+            Self::Own(command)
+            | Self::OwnWithMarks(command, _)
+            | Self::OwnAfter(command, _)
+            | Self::Sheets(_, SheetsFor::Own(command)) => Some(command),
             _ => None,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sb_host::HistoryObject;
 use sb_protocol::wire;
 
-use crate::{Command, Configuration, time::running::RunningTime};
+use crate::{Command, Configuration, state::command::has_sheets, time::running::RunningTime};
 
 /// The place of [`Command::Save`], which is most of a log and so is not decoded.
 const SAVE: u32 = 0;
@@ -29,7 +29,8 @@ impl Reached {
         let mut reached = Self { time_ms, revisions: Vec::from_iter(configuration), moved: Vec::new() };
         for command in commands {
             let Ok((time_ms, place)) = wire::decode_start::<(u64, u32)>(command) else { continue };
-            match (place != SAVE).then(|| wire::decode::<(u64, Command<()>)>(command)) {
+            match (place != SAVE && !has_sheets(command)).then(|| wire::decode::<(u64, Command<()>)>(command))
+            {
                 Some(Ok((_, Command::Configure(next)))) => reached.revisions.push(next),
                 Some(Ok((_, Command::Moved(stored)))) => reached.moved.push(stored.moved.object()),
                 Some(Ok((

@@ -4,23 +4,25 @@ use std::{
     cell::{Cell, RefCell},
     collections::VecDeque,
     mem,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
+use bytes::Bytes;
 use sb_host::{HistoryStore, HistoryUse, Host};
 use sb_protocol::format::Format;
 use sb_protocol::{
     BundleId, CheckedBundle, Failure, GroupKey, HistorySettings, Name, Network, PublicKey, Reach, Reason,
     SignatureCode, Status, wire,
 };
-use sb_replica::{EncodeHead, Machine, archive::Incarnations};
+use sb_replica::{EncodeHead, Machine, Preparation, archive::Incarnations};
 use sb_store::{Needed, Store, StoreError};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Command, Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Tidy, Unfinished, Witness,
+    Command, Configuration, Deadline, Format8, OutsideTime, RowMaker, SealCheck, Sheet, SheetsFor, Statuses,
+    Tidy, Unfinished, Witness,
     recovery::given_up::GivenUp,
-    state::{format::Head, migrate, second_check::take_unsigned},
+    state::{command::has_sheets, format::Head, migrate, second_check::find_unsigned},
     time::running::{Horizon, RunningTime, TimeBounds},
 };
 
@@ -29,6 +31,8 @@ pub const FIRST_FREE_STREAM: u8 = 4;
 
 /// Statuses stay in memory for this long after their ids expire, for those who ask just after.
 const RETIRE_AFTER_MS: u64 = 5000;
+/// The sheets of a shorter entry take less to decode than a worker takes to wake.
+const MIN_DECODED_AHEAD_BYTES: usize = 24 << 10;
 
 /// A role's replicated state. Every method must depend on its arguments and on `self` alone.
 pub trait RoleState: Sized + Send + 'static {
@@ -76,6 +80,16 @@ pub trait RoleState: Sized + Send + 'static {
     /// Takes a bundle that is new and has not expired.
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change);
 
+    /// The same for one that is a `row` of a logged sheet.
+    fn save_row(&mut self, sheet: &Arc<Sheet>, row: usize, change: &Change) {
+        self.save(sheet.bundles()[row].clone(), change);
+    }
+
+    /// What workers are to do with each sheet, so that its [rows](Sheet::rows) are ready.
+    fn row_maker(&self, _network: &Arc<Network>) -> Option<RowMaker> {
+        None
+    }
+
     /// Fails a pending bundle for `reason`, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change);
 
@@ -116,6 +130,8 @@ pub struct Change<'a> {
     pub round_ms: u64,
     /// The replica's store.
     pub store: &'a mut Store,
+    /// Those of a [`Command::Sheets`].
+    pub sheets: &'a [Arc<Sheet>],
     network: Option<&'a Network>,
     has_history_store: bool,
     statuses: &'a mut Statuses,
@@ -244,7 +260,7 @@ pub struct Applied<E> {
     pub tidied: bool,
     /// The time and the content of a [`Command::Pace`].
     pub pace: Option<(u64, i64)>,
-    /// The bundles that a [`Command::VerifyAndSave`] has left out.
+    /// The bundles that have failed their second check, and are left out.
     pub unsigned: Vec<BundleId>,
 }
 
@@ -277,17 +293,17 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) given_up: GivenUp,
     /// The last that a [`Command::TrustArchives`] has named of each archive.
     pub(crate) trusted_archives: Incarnations,
-    /// Not part of the state: the entries of bundles that this replica has proposed and not yet applied, oldest first.
-    pub(crate) proposed: RefCell<VecDeque<ProposedBundles<C::Command>>>,
+    /// Not part of the state: entries of bundles that it has yet to apply, oldest first.
+    pub(crate) decoded: RefCell<VecDeque<Decoded<C::Command>>>,
     /// Not part of the state: the code with which this replica checks singles again. No result depends on it.
     pub(crate) signature_code: Cell<SignatureCode>,
     /// Not part of the state: the last key that the role has been told to [use](RoleState::use_key).
     pub(crate) later_key: Option<PublicKey>,
 }
 
-/// A leader has the bundles of its own entry already, and need not decode them again.
-pub(crate) struct ProposedBundles<C> {
-    pub(crate) entry: Vec<u8>,
+/// An entry whose bundles need not be decoded: it is a leader's own, or a worker has been asked to do that.
+pub(crate) struct Decoded<C> {
+    pub(crate) entry: Bytes,
     pub(crate) time_ms: u64,
     pub(crate) command: Command<C>,
 }
@@ -329,7 +345,7 @@ impl<C: RoleState> GroupMachine<C> {
             digest,
             given_up,
             trusted_archives,
-            proposed: RefCell::default(),
+            decoded: RefCell::default(),
             signature_code: Cell::default(),
             later_key: None,
         })
@@ -346,6 +362,11 @@ impl<C: RoleState> GroupMachine<C> {
             Some(_) => self.core.told(id),
             None => self.statuses.in_memory(id),
         }
+    }
+
+    /// As [`RoleState::row_maker`].
+    pub(crate) fn row_maker(&self) -> Option<RowMaker> {
+        self.core.row_maker(&self.configuration.as_ref()?.network)
     }
 
     /// How much history stays on the disk. With a retention all does, since nothing ever leaves the history store.
@@ -392,6 +413,8 @@ impl<C: RoleState> GroupMachine<C> {
             self.witness.extend(std::mem::take(marks));
         }
         self.change_history(store, &command);
+        let sheets =
+            if let Command::Sheets(sheets, _) = &mut command { mem::take(sheets) } else { Vec::new() };
         let Self { core, statuses, running, digest, .. } = self;
         let (bounds, outcomes, told) = Default::default();
         let (configuration, format) = (self.configuration.clone(), self.format.number);
@@ -402,6 +425,7 @@ impl<C: RoleState> GroupMachine<C> {
             format,
             round_ms: self.round_ms,
             store,
+            sheets: &sheets,
             network,
             has_history_store,
             statuses,
@@ -411,17 +435,16 @@ impl<C: RoleState> GroupMachine<C> {
             outcomes,
             told,
         };
-        let (mut event, mut tidied, mut pace) = (None, false, None);
-        let unsigned = match &mut command {
-            Command::VerifyAndSave(bundles, count) => {
-                take_unsigned(bundles, *count as usize, change.network(), self.signature_code.get())
-            }
-            _ => Vec::new(),
-        };
+        let (mut event, mut tidied, mut pace, mut saved) = (None, false, None, Saved::default());
+        let code = self.signature_code.get();
         match command {
             Command::Compressed(_) => unreachable!("it is expanded as it is decoded"),
-            Command::Save(bundles) | Command::VerifyAndSave(bundles, _) => {
-                self.latest_saved_s = self.latest_saved_s.max(save(core, &mut change, bundles));
+            Command::Save(bundles) => saved = save(core, &mut change, &[Sheet::of(bundles)], (0, code)),
+            Command::VerifyAndSave(bundles, verified) => {
+                saved = save(core, &mut change, &[Sheet::of(bundles)], (verified, code));
+            }
+            Command::Sheets(_, SheetsFor::Save { verified }) => {
+                saved = save(core, &mut change, &sheets, (verified, code));
             }
             Command::Cancel(id) => core.withdraw(&id, Reason::Cancelled, &mut change),
             Command::Lost { singles, is_complete, has_forked } => {
@@ -477,26 +500,60 @@ impl<C: RoleState> GroupMachine<C> {
                 change.bounds.earliest_ms = passed_ms;
                 event = Some(core.apply(&mut change, command))
             }
-            Command::Own(command) | Command::OwnWithMarks(command, _) => {
-                event = Some(core.apply(&mut change, command))
-            }
+            Command::Own(command)
+            | Command::OwnWithMarks(command, _)
+            | Command::Sheets(_, SheetsFor::Own(command)) => event = Some(core.apply(&mut change, command)),
         }
-        Applied { outcomes: change.outcomes, told: change.told, event, tidied, pace, unsigned }
+        self.latest_saved_s = self.latest_saved_s.max(saved.latest_expiry_s);
+        Applied {
+            outcomes: change.outcomes,
+            told: change.told,
+            event,
+            tidied,
+            pace,
+            unsigned: saved.unsigned,
+        }
     }
 }
 
-/// Saves those of `bundles` that are new and have not expired, and returns their latest expiry.
-fn save(core: &mut impl RoleState, change: &mut Change, bundles: Vec<Arc<CheckedBundle>>) -> u32 {
-    let mut saved = Vec::with_capacity(bundles.len());
-    for bundle in bundles {
-        let id = &bundle.id;
-        if !id.is_expired_at(change.time_ms) && change.is_new(id) && core.pending(id).is_none() {
-            saved.push(*id);
-            core.save(bundle, change);
+/// What has come of an entry of bundles to save.
+#[derive(Default)]
+struct Saved {
+    latest_expiry_s: u32,
+    unsigned: Vec<BundleId>,
+}
+
+/// Saves the rows that are new and have not expired. The first so many are `verified` again.
+fn save(
+    core: &mut impl RoleState,
+    change: &mut Change,
+    sheets: &[Arc<Sheet>],
+    (verified, code): (u32, SignatureCode),
+) -> Saved {
+    let all = sheets.iter().flat_map(|sheet| sheet.bundles());
+    let unsigned = find_unsigned(all.clone().take(verified as usize), change.network(), code);
+    let (mut saved, mut places) = (Vec::with_capacity(all.count()), 0..);
+    for sheet in sheets {
+        let bundles = sheet.bundles();
+        for ((row, bundle), place) in bundles.iter().enumerate().zip(&mut places) {
+            if row.is_multiple_of(CheckedBundle::WARM_BATCH) {
+                change.warm_statuses(bundles[row..].iter().take(CheckedBundle::WARM_BATCH).map(|it| &it.id));
+            }
+            let id = &bundle.id;
+            let may_be_saved = !unsigned.contains_key(&place) && !id.is_expired_at(change.time_ms);
+            if may_be_saved && change.is_new(id) && core.pending(id).is_none() {
+                saved.push(*id);
+                if change.sheets.is_empty() {
+                    core.save(bundle.clone(), change);
+                } else {
+                    core.save_row(sheet, row, change);
+                }
+            }
         }
     }
     change.compare(&saved);
-    saved.iter().map(BundleId::expiry_s).max().unwrap_or(0)
+    let latest_expiry_s = saved.iter().map(BundleId::expiry_s).max().unwrap_or(0);
+    Saved { latest_expiry_s, unsigned: unsigned.into_values().collect() }
 }
 
 fn fail_as_lost(core: &mut impl RoleState, change: &mut Change, id: BundleId) {
@@ -549,24 +606,40 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         Self::open(setup, store, Head::decode(head).expect("a head that passed its checksum"))
     }
 
-    fn check_format_8(head: &[u8], epoch: u64, commands: &[bytes::Bytes]) -> Result<(), String> {
+    fn check_format_8(head: &[u8], epoch: u64, commands: &[Bytes]) -> Result<(), String> {
         migrate::check::<C>(head, epoch, commands).map_err(|unfinished| unfinished.to_string())
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
-        if let Some(own) = self.proposed.get_mut().pop_front_if(|it| it.entry == command) {
-            return self.run(store, own.time_ms, own.command);
+        // Any before it have been replaced by another leader's entries.
+        let decoded = self.decoded.get_mut();
+        let place = decoded.iter().position(|it| it.entry == command);
+        if let Some(ready) = place.and_then(|place| decoded.drain(..=place).next_back()) {
+            return self.run(store, ready.time_ms, ready.command);
         }
         let (time_ms, mut command) = wire::decode(command).expect("a command that a leader wrote");
         if let Command::Compressed(bytes) = &command {
             let plain = lz4_flex::block::decompress_size_prepended(bytes).expect("a leader compressed it");
             command = wire::decode(&plain).expect("a command that a leader wrote");
         }
-        if matches!(command, Command::Save(_) | Command::VerifyAndSave(..)) {
-            // Another leader's entry has taken their place.
-            self.proposed.get_mut().clear();
-        }
         self.run(store, time_ms, command)
+    }
+
+    fn look_ahead(&self, entry: &Bytes) -> Option<Preparation> {
+        if entry.len() < MIN_DECODED_AHEAD_BYTES || !has_sheets(entry) {
+            return None;
+        }
+        let (time_ms, command) = wire::decode(entry).ok()?;
+        let Command::Sheets(sheets, _) = &command else { return None };
+        let (sheets, row_maker) = (Vec::from_iter(sheets.iter().map(Arc::downgrade)), self.row_maker());
+        self.decoded.borrow_mut().push_back(Decoded { entry: entry.clone(), time_ms, command });
+        // It begins at the end, so that a thread which applies the entry meanwhile seldom waits for it.
+        Some(Box::new(move || {
+            for sheet in sheets.iter().rev().filter_map(Weak::upgrade) {
+                sheet.bundles();
+                row_maker.iter().for_each(|make| make(&sheet));
+            }
+        }))
     }
 
     fn head(&self) -> EncodeHead {

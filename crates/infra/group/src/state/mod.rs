@@ -7,4 +7,5 @@ pub(crate) mod inspect;
 pub(crate) mod machine;
 pub(crate) mod migrate;
 pub(crate) mod second_check;
+pub(crate) mod sheet;
 pub(crate) mod statuses;

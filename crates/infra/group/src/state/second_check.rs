@@ -5,7 +5,7 @@
 //! applies the entry. That takes no round trip, but it does take the node's own thread, so it has a budget.
 //! Journal: journal/bugs/06-one-replicas-word.md.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_protocol::{BundleId, CheckedBundle, Checks, Network, SignatureCode, Vectors};
 
@@ -45,21 +45,17 @@ impl SecondCheckBudget {
     }
 }
 
-/// Takes out those of the first so many `bundles` that their signers have not signed, and returns their ids.
+/// The places and the ids of those `bundles` that their signers have not signed.
 /// Each has passed a full check, so the vector code's one yes will do. Every no is the library's, on any replica.
-pub(crate) fn take_unsigned(
-    bundles: &mut Vec<Arc<CheckedBundle>>,
-    count: usize,
+pub(crate) fn find_unsigned<'a>(
+    bundles: impl Iterator<Item = &'a Arc<CheckedBundle>> + Clone,
     network: &Network,
     code: SignatureCode,
-) -> Vec<BundleId> {
-    let again = bundles.iter().take(count).map(|it| it.to_signed()).collect();
-    let mut verdicts =
-        Checks { vectors: Vectors::once(code), ..Checks::default() }.run(again, network).into_iter();
-    let is_unsigned = |bundle: &mut Arc<CheckedBundle>| {
-        !verdicts.next().expect("a verdict for each").is_ok_and(|it| it.id == bundle.id)
-    };
-    bundles.extract_if(..count.min(bundles.len()), is_unsigned).map(|bundle| bundle.id).collect()
+) -> BTreeMap<usize, BundleId> {
+    let again = bundles.clone().map(|it| it.to_signed()).collect();
+    let verdicts = Checks { vectors: Vectors::once(code), ..Checks::default() }.run(again, network);
+    let ids = bundles.map(|bundle| bundle.id).enumerate().zip(verdicts);
+    ids.filter(|((_, id), verdict)| !verdict.as_ref().is_ok_and(|it| it.id == *id)).map(|it| it.0).collect()
 }
 
 #[cfg(test)]
