@@ -68,6 +68,9 @@ pub mod since {
     pub const SHEETS: u16 = 11;
     /// A network file can set `round_ms`, which splits each slot's link into rounds.
     pub const ROUNDS: u16 = 11;
+    /// Blocks are shelved in the [`packed`](crate::packed) form, and statuses without what their neighbours share.
+    /// A table copies nothing forward while its journal is short.
+    pub const SHORT_RECORDS: u16 = 11;
     /// A ticketing ledger takes `sell-ticket` steps.
     pub const SIGNED_SALES: u16 = 11;
     /// A ledger signs a block's own section by itself, for the proof of a single's place.

@@ -58,6 +58,7 @@ mod gap;
 mod hash_index;
 mod hashes;
 mod id_index;
+mod id_journal;
 mod laps;
 mod manifest;
 mod map;

@@ -56,6 +56,7 @@ pub struct Store {
     hash_frames: BTreeMap<StreamId, Range<u64>>,
     writer: Arc<Writer>,
     unfinished_jobs: usize,
+    pub(crate) tables_rest: bool,
 }
 
 impl Store {
@@ -117,6 +118,12 @@ impl Store {
         self.stream(StreamId(0));
         let frames = self.streams.iter().map(|stream| self.config.layout.frame_at(stream.end()));
         self.first_hashed.get_or_insert_with(|| frames.collect());
+    }
+
+    /// Lets tables copy nothing forward while their journals are short. It changes what they write, and no checkpoint
+    /// keeps it. So every replica must call it before each tidying from the same point of its log on.
+    pub fn rest_between_rounds(&mut self) {
+        self.tables_rest = true;
     }
 
     /// A job that writes what was appended, if that is enough and no other job is unfinished.
@@ -225,7 +232,16 @@ impl Store {
     fn new(disk: Arc<dyn Disk>, config: StoreConfig, streams: Vec<Stream>, hashes: Hashes) -> Self {
         let (first_hashed, hash_frames) = (hashes.first_frames.clone(), BTreeMap::new());
         let writer = Arc::new(Writer::new(Arc::clone(&disk), config, &streams, hashes));
-        Self { disk, config, streams, first_hashed, hash_frames, writer, unfinished_jobs: 0 }
+        Self {
+            disk,
+            config,
+            streams,
+            first_hashed,
+            hash_frames,
+            writer,
+            unfinished_jobs: 0,
+            tables_rest: false,
+        }
     }
 
     fn job(&mut self, manifest: Option<Manifest>) -> StoreJob {

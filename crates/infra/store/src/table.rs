@@ -6,7 +6,7 @@
 //!
 //! Tidying goes round the positions and journals each entry whole again. When a round ends, what
 //! was journaled before it began is of no more use. So the journal holds at most two rounds, and no
-//! step ever walks the whole table.
+//! step ever walks the whole table. A store may [rest](Store::rest_between_rounds) between rounds.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,10 @@ pub type Key = [u8; USUAL_KEY_BYTES];
 
 /// The most that one call to `tidy` copies.
 const MAX_TIDY_BYTES: u64 = 8 << 20;
+
+/// A table that rests begins a round only once its journal has so many times the bytes of its keys. For small values that is
+/// about three times what a round copies. Tidying then writes half as much, and the journal grows by up to a quarter more.
+const REST_UNTIL_KEYS_TIMES: u64 = 4;
 
 /// How many entries `load` adds between writes.
 const LOAD_BATCH_ENTRIES: usize = 1 << 14;
@@ -126,10 +130,16 @@ impl<V: Value, const KEY_BYTES: usize> Table<V, KEY_BYTES> {
 
     /// Copies as many bytes forward as were journaled since the last call. Call it once a slot.
     pub fn tidy(&mut self, store: &mut Store) {
+        let may_rest = store.tables_rest && self.round.position == 0;
         let journal = store.stream(self.journal);
         let budget_bytes = journal.end().saturating_sub(self.round.tidied_offset).min(MAX_TIDY_BYTES);
         if budget_bytes == 0 {
             return;
+        }
+        if may_rest
+            && journal.end() - journal.start() < REST_UNTIL_KEYS_TIMES * (self.len() * KEY_BYTES) as u64
+        {
+            return self.mark_tidied(store);
         }
         if self.round.position == 0 {
             self.round.start_offset = journal.end();

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use sb_host::{HistoryStore, HistoryUse, Host};
-use sb_protocol::format::Format;
+use sb_protocol::format::{Format, since};
 use sb_protocol::{
     BundleId, CheckedBundle, Failure, GroupKey, HistorySettings, Name, Network, PublicKey, Reach, Reason,
     SignatureCode, Status, wire,
@@ -566,6 +566,10 @@ fn fail_as_lost(core: &mut impl RoleState, change: &mut Change, id: BundleId) {
 
 /// Retires and prunes by the running time.
 fn keep_house(core: &mut impl RoleState, change: &mut Change, tidy: &Tidy) {
+    if change.format >= since::SHORT_RECORDS {
+        change.statuses.shorten(change.store);
+        change.store.rest_between_rounds();
+    }
     let ids_in_memory = change.statuses.count_in_memory();
     let believed_ms = change.running.advance(change.time_ms, tidy, ids_in_memory, change.format);
     change.hear(&tidy.outside_time);

@@ -12,11 +12,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use sb_protocol::{CheckedBundle, wire};
+use sb_protocol::{CheckedBundle, packed};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-/// Enough for a single of one step.
-const USUAL_ROW_BYTES: usize = 200;
 
 /// Works out a role's [`Sheet::rows`], on a worker.
 pub type RowMaker = Arc<dyn Fn(&Sheet) + Send + Sync>;
@@ -24,18 +21,10 @@ pub type RowMaker = Arc<dyn Fn(&Sheet) + Send + Sync>;
 /// Some checked bundles, each of which is a *row*. It is encoded as its [packed](Self::packed) bytes.
 #[derive(Default)]
 pub struct Sheet {
-    /// It has these two from the start, or else `packed`.
+    /// It has these from the start, or else `packed`.
     bundles: OnceLock<Vec<Arc<CheckedBundle>>>,
-    plain: OnceLock<Plain>,
     packed: OnceLock<Bytes>,
     rows: OnceLock<Box<dyn Any + Send + Sync>>,
-}
-
-/// The rows' encodings, one after the other.
-struct Plain {
-    bytes: Vec<u8>,
-    /// Where each ends.
-    ends: Vec<usize>,
 }
 
 impl Sheet {
@@ -46,40 +35,21 @@ impl Sheet {
 
     /// Its rows' bundles.
     pub fn bundles(&self) -> &[Arc<CheckedBundle>] {
-        self.bundles.get_or_init(|| {
-            let (bundles, plain) = unpack(self.packed()).expect("a sheet that a leader packed");
-            self.plain.get_or_init(|| plain);
-            bundles
-        })
+        self.bundles.get_or_init(|| unpack(self.packed()).expect("a sheet that a leader packed"))
     }
 
-    /// The [`wire`] encoding of the bundle in this `row`.
-    pub fn bytes_of(&self, row: usize) -> &[u8] {
-        let Plain { bytes, ends } = self.plain();
-        &bytes[row.checked_sub(1).map_or(0, |before| ends[before])..ends[row]]
-    }
-
-    /// What a log holds: the length of all rows' encodings, and then those in LZ4's block format.
+    /// What a log holds: the length of the [`packed`] rows, and then those in LZ4's block format, which shortens their data.
     pub fn packed(&self) -> &Bytes {
-        self.packed.get_or_init(|| lz4_flex::block::compress_prepend_size(&self.plain().bytes).into())
+        self.packed.get_or_init(|| {
+            let rows = packed::pack(self.bundles().iter().map(Arc::as_ref));
+            lz4_flex::block::compress_prepend_size(&rows).into()
+        })
     }
 
     /// What a role works out of the bundles before it needs that. It must follow from them alone, whoever calls `make`.
     /// A role has one such type.
     pub fn rows<T: Any + Send + Sync>(&self, make: impl FnOnce() -> T) -> &T {
         self.rows.get_or_init(|| Box::new(make())).downcast_ref().expect("a role has one type of rows")
-    }
-
-    fn plain(&self) -> &Plain {
-        let bundles = self.bundles();
-        self.plain.get_or_init(|| {
-            let mut bytes = Vec::with_capacity(bundles.len() * USUAL_ROW_BYTES);
-            let add = |bundle| {
-                wire::encode_onto(&mut bytes, bundle);
-                bytes.len()
-            };
-            Plain { ends: bundles.iter().map(add).collect(), bytes }
-        })
     }
 
     /// Sheets whose rows are just these `bundles`, in this order.
@@ -106,16 +76,9 @@ impl Sheet {
     }
 }
 
-fn unpack(packed: &[u8]) -> Option<(Vec<Arc<CheckedBundle>>, Plain)> {
+fn unpack(packed: &[u8]) -> Option<Vec<Arc<CheckedBundle>>> {
     let bytes = lz4_flex::block::decompress_size_prepended(packed).ok()?;
-    let usual_rows = bytes.len() / USUAL_ROW_BYTES + 1;
-    let (mut bundles, mut ends) = (Vec::with_capacity(usual_rows), Vec::with_capacity(usual_rows));
-    let mut rest = &bytes[..];
-    while !rest.is_empty() {
-        bundles.push(wire::take(&mut rest).ok()?);
-        ends.push(bytes.len() - rest.len());
-    }
-    Some((bundles, Plain { bytes, ends }))
+    packed::unpack(&bytes).map(|bundle| bundle.ok().map(Arc::new)).collect()
 }
 
 impl fmt::Debug for Sheet {

@@ -1,4 +1,4 @@
-use sb_protocol::{Address, Bundle, BundleId, Name, Salt, Signature, Step};
+use sb_protocol::{Address, Bundle, BundleId, Name, Salt, Signature, Step, wire};
 
 use super::*;
 use crate::{Command, SheetsFor, state::command::has_sheets};
@@ -14,14 +14,12 @@ fn bundles(count: u8) -> Vec<Arc<CheckedBundle>> {
 }
 
 #[test]
-fn a_logged_sheet_gives_the_same_bundles_and_bytes_to_a_follower() {
+fn a_logged_sheet_gives_the_same_bundles_to_a_follower() {
     let all = bundles(9);
     let sheets = vec![Sheet::of(all[..7].to_vec()), Sheet::of(all[7..].to_vec())];
     let entry = Bytes::from(Command::<()>::Sheets(sheets, SheetsFor::Save { verified: 3 }).entry(1234));
 
     let Ok((1234u64, Command::<()>::Sheets(sheets, _))) = wire::decode(&entry) else { panic!("not sheets") };
-    let rows = sheets.iter().flat_map(|sheet| (0..sheet.bundles().len()).map(|row| sheet.bytes_of(row)));
-    assert!(rows.eq(all.iter().map(wire::encode)));
     assert!(sheets.iter().flat_map(|sheet| sheet.bundles()).eq(&all));
     assert!(has_sheets(&entry) && !has_sheets(&Command::<()>::Save(all).entry(1234)));
 }

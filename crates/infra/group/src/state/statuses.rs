@@ -140,6 +140,11 @@ impl Statuses {
         self.id_index.ids_in_memory()
     }
 
+    /// See [`IdIndex::shorten`].
+    pub(crate) fn shorten(&mut self, store: &mut Store) {
+        self.id_index.shorten(store);
+    }
+
     /// Moves those that expired before `time_ms` to the disk.
     pub(crate) fn retire(&mut self, store: &mut Store, time_ms: u64) {
         self.id_index.retire_below(store, second_of(time_ms));

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use sb_host::MemoryDisk;
 use sb_store::{Manifest, Store, StoreConfig, StoreError};
 
-use crate::machine::{Machine, Random, random_log};
+use crate::machine::{Machine, Random, random_log, shortened_log};
 use crate::replica::Replica;
 
 #[test]
@@ -24,8 +24,8 @@ fn answers_match_the_model_while_writes_are_under_way() {
 
 #[test]
 fn a_replica_that_crashes_again_and_again_ends_identical_to_one_that_never_did() {
-    for seed in 0..200 {
-        let log = random_log(seed, 1_000);
+    for seed in 0..350 {
+        let log = if seed < 200 { random_log(seed, 1_000) } else { shortened_log(seed, 1_000) };
         let random = &mut Random::seed_from_u64(seed);
         let disk = Arc::new(MemoryDisk::new());
         let mut promised = 0;

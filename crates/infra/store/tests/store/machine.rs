@@ -35,6 +35,7 @@ pub(crate) enum Command {
     Remove(Key),
     Put(u64, Bytes),
     Insert(Id, PackedStatus),
+    Shorten,
     EndSlot {
         retire_below_s: u32,
     },
@@ -77,6 +78,21 @@ pub(crate) fn random_log(seed: u64, length: usize) -> Vec<Command> {
     (0..length).map(command).collect()
 }
 
+/// That log, but that its id index is shortened on the way, and that rows of its ids differ only in expiry and hash.
+pub(crate) fn shortened_log(seed: u64, length: usize) -> Vec<Command> {
+    let (mut log, random) = (random_log(seed, length), &mut Random::seed_from_u64(seed));
+    let mut kind = (0, [0; 8]);
+    for command in &mut log {
+        let Command::Insert(id, mark) = command else { continue };
+        if random.random_ratio(1, 6) {
+            kind = (random.random_range(0..2), [random.random_range(0..3); 8]);
+        }
+        ([id[4], id[5]], *mark) = ([kind.0; 2], kind.1);
+    }
+    (0..2).for_each(|_| log[random.random_range(0..length)] = Command::Shorten);
+    log
+}
+
 pub(crate) struct Machine {
     counters: Table<u64>,
     cells: Table<Bytes>,
@@ -107,6 +123,7 @@ impl Machine {
             Command::Remove(key) => _ = (self.counters.remove(store, &key), self.cells.remove(store, &key)),
             Command::Put(key, record) => self.record_log.put(store, key, record),
             Command::Insert(id, mark) => self.id_index.insert(store, id, mark),
+            Command::Shorten => self.id_index.shorten(store),
             Command::EndSlot { retire_below_s } => {
                 self.counters.tidy(store);
                 self.cells.tidy(store);
@@ -136,8 +153,10 @@ impl Machine {
             );
         }
         let id_index = self.id_index.reader(store);
-        let with_a_stranger = |id: &Id| [*id, std::array::from_fn(|at| id[at] ^ u8::from(at == 10))];
-        for id in model.marks.keys().flat_map(with_a_stranger) {
+        let with_strangers = |id: &Id| {
+            [usize::MAX, 5, 10].map(|changed| std::array::from_fn(|at| id[at] ^ u8::from(at == changed)))
+        };
+        for id in model.marks.keys().flat_map(with_strangers) {
             let expiry_s = u32::from_be_bytes(*id.first_chunk().unwrap());
             assert_eq!(self.id_index.is_retired(&id), expiry_s < model.retired_s);
             match self.id_index.is_retired(&id) {
@@ -176,6 +195,7 @@ impl Model {
                 Command::Remove(key) => _ = (model.counters.remove(&key), model.cells.remove(&key)),
                 Command::Put(key, record) => _ = model.records.insert(key, record),
                 Command::Insert(id, mark) => _ = model.marks.insert(id, mark),
+                Command::Shorten => {}
                 Command::EndSlot { retire_below_s } => model.retired_s = retire_below_s,
                 Command::Prune { key, expiry_s } => {
                     model.pruned_key = model.pruned_key.max(key);

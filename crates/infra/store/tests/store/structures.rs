@@ -67,6 +67,32 @@ fn a_journal_stays_in_proportion_to_its_table() {
 }
 
 #[test]
+fn a_table_that_rests_copies_half_as_much_and_its_journal_stays_in_proportion() {
+    let [(eager_bytes, eager_peak), (resting_bytes, resting_peak)] = [false, true].map(|rests| {
+        let (disk, mut store) = create(StoreConfig::TINY);
+        let (random, balance) = (&mut Random::seed_from_u64(1), 1_000_000_000);
+        let mut table = Table::open(&mut store, STREAM).unwrap();
+        table.load(&mut store, (0..1_000).map(|number| (key(number), balance)));
+        let (mut copied_bytes, mut peak_bytes) = (0, 0);
+        for slot in 0..500 {
+            (0..200)
+                .for_each(|_| _ = table.set(&mut store, key(random.random_range(0..1_000)), balance + slot));
+            rests.then(|| store.rest_between_rounds());
+            let before = store.unwritten_bytes();
+            table.tidy(&mut store);
+            copied_bytes += store.unwritten_bytes() - before;
+            checkpoint(&mut store);
+            peak_bytes = peak_bytes.max(disk_bytes(&disk));
+        }
+        reopen(&disk, &mut store);
+        assert!(Table::<u64>::open(&mut store, STREAM).unwrap().iter().eq(table.iter()));
+        (copied_bytes, peak_bytes)
+    });
+    assert!(resting_bytes < eager_bytes * 55 / 100, "{resting_bytes} against {eager_bytes}");
+    assert!(resting_peak < eager_peak * 13 / 10, "{resting_peak} against {eager_peak}");
+}
+
+#[test]
 fn removed_keys_leave_the_disk_and_stay_removed_across_restarts() {
     let (disk, mut store) = create(StoreConfig::TINY);
     let mut table = Table::open(&mut store, STREAM).unwrap();
@@ -212,6 +238,64 @@ fn ids_that_are_not_evenly_spread_are_found_too() {
         let expected = if number % 2 == 0 { Found::Present([1; 8]) } else { Found::Absent };
         assert_eq!(reader.get(&id(number)).unwrap(), expected);
     }
+}
+
+#[test]
+fn a_shortened_index_writes_27_bytes_twice_for_an_id_and_finds_it_among_any_number_of_kinds() {
+    for (kinds, entry_bytes) in [(1, 26), (256, 27), (257, 28)] {
+        let (_disk, mut store) = create(StoreConfig::STANDARD);
+        let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+        id_index.shorten(&mut store);
+        let marked = |number: u64| {
+            let mut id = hash(number);
+            id[..6].fill(0);
+            (id, (number * kinds / 50_000).to_be_bytes())
+        };
+        (0..50_000).map(marked).for_each(|(id, mark)| id_index.insert(&mut store, id, mark));
+        assert_eq!((store.unwritten_bytes() + 25_000) / 50_000, 27);
+        checkpoint(&mut store);
+        id_index.retire_below(&mut store, 1);
+        assert_eq!((store.unwritten_bytes() + 25_000) / 50_000, entry_bytes);
+        let reader = id_index.reader(&store);
+        let is_found = |(id, mark)| reader.get(&id).unwrap() == Found::Present(mark);
+        assert!((0..50_000).step_by(7).map(marked).all(is_found));
+    }
+}
+
+#[test]
+fn a_shortened_index_tells_apart_ids_that_share_their_hash() {
+    let (_disk, mut store) = create(StoreConfig::STANDARD);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    id_index.shorten(&mut store);
+    let id = |number: u64| {
+        let mut id = hash(number / 500);
+        id[..6].copy_from_slice(&(number % 500).to_be_bytes()[2..]);
+        id
+    };
+    (0..3000).step_by(2).for_each(|number| id_index.insert(&mut store, id(number), number.to_be_bytes()));
+    id_index.retire_below(&mut store, 1);
+    let reader = id_index.reader(&store);
+    for number in 0..3000u64 {
+        let expected = if number % 2 == 0 { Found::Present(number.to_be_bytes()) } else { Found::Absent };
+        assert_eq!(reader.get(&id(number)).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_shortened_journal_can_start_at_a_second_that_was_copied_forward() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    id_index.shorten(&mut store);
+    // It differs only in its hash from the sign that comes before its copy.
+    let far = std::array::from_fn(|at| if at < 6 { 0xff } else { 1 });
+    id_index.insert(&mut store, far, [0; 8]);
+    let random = &mut Random::seed_from_u64(1);
+    for expiry_s in 0..100 {
+        (0..1000).for_each(|_| id_index.insert(&mut store, id(expiry_s + 2, random), [1; 8]));
+        id_index.retire_below(&mut store, expiry_s);
+    }
+    reopen(&disk, &mut store);
+    assert_eq!(IdIndex::open(&mut store, STREAM).unwrap().recent(&far), Some([0; 8]));
 }
 
 #[test]

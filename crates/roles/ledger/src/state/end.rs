@@ -96,13 +96,14 @@ impl LedgerState {
         let link = self.rounds.links.get_mut(&height).filter(|_| is_due);
         let Some(Ending { evidence, listed_at }) = link.and_then(|link| link.end.take()) else { return };
         let is_void = |(_, (_, decision)): &(u32, Place)| *decision == Decision::Void;
-        let void = (0..).zip(self.places_at(height)).filter(is_void).map(|(at, (id, _))| (at, id)).collect();
+        let void: Vec<_> =
+            (0..).zip(self.places_at(height)).filter(is_void).map(|(at, (id, _))| (at, id)).collect();
         let LinkOfRounds { link, record, kept, .. } =
             self.rounds.links.remove(&height).expect("it has ended");
         let unsettled = self.head.unsettled.remove(&height);
         assert!(unsettled.is_some_and(|rounds| rounds.is_empty()), "an end settles every round");
         let shelved = Shelved { group: link.group, places: listed_at, evidence, disowned: None };
-        let record = record.finish(link.group, void, change.time_ms);
+        let record = record.into_linked(link.group, &void, change.time_ms);
         self.history.put_linked(change.store, height, record, &([shelved].as_slice(), kept));
     }
 

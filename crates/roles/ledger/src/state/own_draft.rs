@@ -23,7 +23,7 @@ pub(super) struct Prepared {
 /// One transaction of an own section.
 pub(super) struct InOwn<'a> {
     pub(super) id: BundleId,
-    bundle: &'a CheckedBundle,
+    pub(super) bundle: &'a CheckedBundle,
     prepared: Option<&'a Prepared>,
 }
 

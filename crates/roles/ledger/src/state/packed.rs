@@ -1,205 +1,129 @@
-//! A block's linked sections as they are shelved: each name once in a record, and each address once in a bundle.
-//!
-//! Six disks write a bundle for each of its ledgers, and at a peak their bandwidth runs out. Replicas' records must be equal
-//! byte for byte, so a library's compressor would make its version part of the format. Journal: journal/the-on-sale.md.
+//! A block's sections as they are shelved. From format 11 their bundles are [packed](sb_protocol::packed).
 
-use std::{cell::RefCell, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use indexmap::IndexSet;
 use sb_protocol::{
-    Address, Bundle, BundleId, CheckedBundle, Data, Intact, LinkedSection, Name, Salt, Signature, Step, wire,
+    BundleId, CheckedBundle, Intact, LinkedSection, Name,
+    format::since,
+    packed::{self, Packer, USUAL_BUNDLE_BYTES},
+    wire,
 };
-use serde::{Deserialize, Serialize, Serializer, ser::SerializeSeq};
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize};
 
-/// Enough for a bundle of three steps, so that a record is seldom moved as it grows.
-const USUAL_BUNDLE_BYTES: usize = 220;
-/// The busiest names come first, and looking through so many is quicker than hashing one.
-const FEW_NAMES: usize = 12;
+use super::packed_10;
 
-type Names = IndexSet<Name, foldhash::fast::RandomState>;
+const CHECKED: &str = "a record that passed its checksum";
 
-#[derive(Serialize, Deserialize)]
-struct PackedSection<Bundles> {
-    group: Name,
-    committed: Bundles,
-    void: Vec<(u32, BundleId)>,
-    settled_at_ms: u64,
-}
-
-/// A name is its place in the record's list.
-#[derive(Serialize, Deserialize)]
-struct PackedBundle {
-    id: BundleId,
-    network: u32,
-    expires_at: u32,
-    salt: Salt,
-    signatures: SmallVec<[Signature; 1]>,
-    addresses: SmallVec<[Address; 4]>,
-    steps: SmallVec<[PackedStep; 4]>,
-}
-
-/// An address is its number in the bundle's list, or 0 for the zero address.
-#[derive(Serialize, Deserialize)]
-struct PackedStep {
-    ledger: u32,
-    action: u32,
-    from: usize,
-    to: usize,
-    asset: u32,
-    amount: u64,
-    price: u64,
-    seat: u32,
-    payment: u8,
-    accepts: SmallVec<[u32; 4]>,
-    data: Data,
-}
-
-pub(super) fn pack(sections: &[LinkedSection]) -> Vec<u8> {
-    let names = &RefCell::default();
-    let packed =
-        sections.iter().map(|LinkedSection { group, committed, void, settled_at_ms }| PackedSection {
-            group: *group,
-            committed: Packing { bundles: committed, names },
-            void: void.clone(),
-            settled_at_ms: *settled_at_ms,
-        });
-    let bundles: usize = sections.iter().map(|section| section.committed.len()).sum();
-    let mut record = Vec::with_capacity(bundles * USUAL_BUNDLE_BYTES);
-    // The names come last, since encoding the sections is what lists them.
-    wire::encode_onto(&mut record, &wire::tagged((Vec::from_iter(packed), names)));
-    record
-}
-
-/// One section that is packed piece by piece, while its bundles are still in the processor's cache.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// A list of bundles that is packed piece by piece, while they are still in the processor's cache.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct GrowingRecord {
-    names: Names,
     pieces: Vec<Intact<Bytes>>,
-    bundles: usize,
+    /// It follows from the pieces, so a copy for a checkpoint has none.
+    #[serde(skip)]
+    packer: Option<Packer>,
+}
+
+impl Clone for GrowingRecord {
+    fn clone(&self) -> Self {
+        Self { pieces: self.pieces.clone(), packer: None }
+    }
 }
 
 impl GrowingRecord {
-    pub(super) fn push(&mut self, committed: &[&CheckedBundle]) {
-        let mut piece = Vec::with_capacity(committed.len() * USUAL_BUNDLE_BYTES);
-        for bundles in committed.chunks(CheckedBundle::WARM_BATCH) {
+    pub(super) fn push(&mut self, bundles: &[&CheckedBundle]) {
+        let packer = match self.packer.take() {
+            Some(packer) => self.packer.insert(packer),
+            None => self.packer.insert(Packer::after(&self.joined(Vec::new())).expect("it packed them")),
+        };
+        let mut piece = Vec::with_capacity(bundles.len() * USUAL_BUNDLE_BYTES);
+        for bundles in bundles.chunks(CheckedBundle::WARM_BATCH) {
             CheckedBundle::warm(bundles.iter().copied());
-            bundles
-                .iter()
-                .for_each(|it| wire::encode_onto(&mut piece, &PackedBundle::of(it, &mut self.names)));
+            bundles.iter().for_each(|bundle| packer.push(&mut piece, bundle));
         }
         self.pieces.push(Bytes::from(piece).into());
-        self.bundles += committed.len();
     }
 
-    /// What [`pack`] makes of that section alone.
-    pub(super) fn finish(self, group: Name, void: Vec<(u32, BundleId)>, settled_at_ms: u64) -> Vec<u8> {
-        // A list is encoded as its length and then its items, and a struct as its fields in a row.
-        let start = wire::encode(&wire::tagged((1usize, group, self.bundles)));
-        let end = wire::encode(&(void, settled_at_ms, self.names));
-        let pieces = self.pieces.iter().map(|piece| &piece[..]);
-        Vec::from_iter([&start[..]].into_iter().chain(pieces).chain([&end[..]])).concat()
+    /// The record of an own section.
+    pub(super) fn into_own(self) -> Vec<u8> {
+        self.joined(lead())
     }
-}
 
-/// The sections in a `record` of [`pack`]'s, or in their plain encoding, which format 8 shelved.
-pub(super) fn unpack(record: &[u8]) -> Vec<LinkedSection> {
-    let read = wire::decode_tagged(record, |plain| wire::decode(plain).map(Unpacked));
-    read.expect("a record that passed its checksum").0
-}
+    /// The record of a block that has only this linked section.
+    pub(super) fn into_linked(self, group: Name, void: &[(u32, BundleId)], settled_at_ms: u64) -> Vec<u8> {
+        self.onto_linked(lead(), (group, void, settled_at_ms))
+    }
 
-type Record = (Vec<PackedSection<Vec<PackedBundle>>>, Vec<Name>);
+    fn onto_linked(self, mut record: Vec<u8>, rest: (Name, &[(u32, BundleId)], u64)) -> Vec<u8> {
+        wire::encode_onto(&mut record, &(rest, self.bytes()));
+        self.joined(record)
+    }
 
-#[derive(Deserialize)]
-#[serde(from = "Record")]
-struct Unpacked(Vec<LinkedSection>);
+    fn bytes(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.len()).sum()
+    }
 
-impl From<Record> for Unpacked {
-    fn from((sections, names): Record) -> Self {
-        let unpack = |PackedSection::<Vec<PackedBundle>> { group, committed, void, settled_at_ms }| {
-            let committed = committed.into_iter().map(|it| Arc::new(it.unpack(&names))).collect();
-            LinkedSection { group, committed, void, settled_at_ms }
-        };
-        Self(sections.into_iter().map(unpack).collect())
+    fn joined(&self, mut start: Vec<u8>) -> Vec<u8> {
+        start.reserve(self.bytes());
+        self.pieces.iter().for_each(|piece| start.extend_from_slice(piece));
+        start
     }
 }
 
-/// Packs its bundles as it is encoded.
-struct Packing<'a> {
-    bundles: &'a [Arc<CheckedBundle>],
-    names: &'a RefCell<Names>,
+/// No record of an earlier format begins like this.
+fn lead() -> Vec<u8> {
+    wire::encode(&wire::versioned(since::SHORT_RECORDS, ()))
 }
 
-impl Serialize for Packing<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut list, names) =
-            (serializer.serialize_seq(Some(self.bundles.len()))?, &mut self.names.borrow_mut());
-        for bundles in self.bundles.chunks(CheckedBundle::WARM_BATCH) {
-            CheckedBundle::warm(bundles.iter().map(Arc::as_ref));
-            bundles.iter().try_for_each(|it| list.serialize_element(&PackedBundle::of(it, names)))?;
-        }
-        list.end()
+/// The record of these `sections`, for a log that has come to this `format`, which is 9 or later.
+pub(super) fn pack_linked(sections: &[LinkedSection], format: u16) -> Vec<u8> {
+    if format < since::SHORT_RECORDS {
+        return packed_10::pack(sections);
+    }
+    sections.iter().fold(lead(), |record, LinkedSection { group, committed, void, settled_at_ms }| {
+        let mut section = GrowingRecord::default();
+        section.push(&Vec::from_iter(committed.iter().map(Arc::as_ref)));
+        section.onto_linked(record, (*group, void, *settled_at_ms))
+    })
+}
+
+/// The linked sections in a `record` of any format.
+pub(super) fn unpack_linked(record: &[u8]) -> Vec<LinkedSection> {
+    let (Some(_), mut rest) = wire::split_version(record).expect(CHECKED) else {
+        return packed_10::unpack(record);
+    };
+    let mut sections = Vec::new();
+    while !rest.is_empty() {
+        let (group, void, settled_at_ms, bundles) = wire::take(&mut rest).expect(CHECKED);
+        sections.push(LinkedSection { group, committed: unpack(bundles), void, settled_at_ms });
+    }
+    sections
+}
+
+/// The own section in a `record` of any format.
+pub(super) fn unpack_own(record: &[u8]) -> Vec<Arc<CheckedBundle>> {
+    match wire::split_version(record).expect(CHECKED) {
+        (Some(_), bundles) => unpack(bundles),
+        (None, plain) => wire::decode(plain).expect(CHECKED),
     }
 }
 
-impl PackedBundle {
-    fn of(checked: &CheckedBundle, names: &mut Names) -> Self {
-        let Bundle { network, ref steps, expires_at, salt } = checked.bundle;
-        let mut addresses = SmallVec::new();
-        let mut place = |name| {
-            let early = names.iter().take(FEW_NAMES).position(|known| *known == name);
-            early.unwrap_or_else(|| names.insert_full(name).0) as u32
-        };
-        let mut number = |address| match addresses.iter().position(|&known| known == address) {
-            Some(place) => place + 1,
-            None if address == Address::default() => 0,
-            None => {
-                addresses.push(address);
-                addresses.len()
-            }
-        };
-        let pack = |&Step {
-                        ledger,
-                        action,
-                        from,
-                        to,
-                        asset,
-                        amount,
-                        price,
-                        seat,
-                        payment,
-                        ref accepts,
-                        ref data,
-                    }| {
-            let ([ledger, action, asset], [from, to]) =
-                ([ledger, action, asset].map(&mut place), [from, to].map(&mut number));
-            let (accepts, data) = (accepts.iter().copied().map(&mut place).collect(), data.clone());
-            PackedStep { ledger, action, from, to, asset, amount, price, seat, payment, accepts, data }
-        };
-        let (steps, signatures) = (steps.iter().map(pack).collect(), checked.signatures.clone());
-        Self { id: checked.id, network: place(network), expires_at, salt, signatures, addresses, steps }
-    }
+/// The plain encoding of that section. This holds only one decoded bundle at a time.
+pub(super) fn plain_own(record: Bytes) -> Bytes {
+    let (Some(_), bundles) = wire::split_version(&record).expect(CHECKED) else { return record };
+    let mut items = Vec::with_capacity(2 * bundles.len());
+    let count = packed::unpack(bundles).map(|it| wire::encode_onto(&mut items, &it.expect(CHECKED))).count();
+    [wire::encode(&count), items].concat().into()
+}
 
-    fn unpack(self, names: &[Name]) -> CheckedBundle {
-        let Self { id, network, expires_at, salt, signatures, addresses, steps } = self;
-        let name = |place: u32| names[place as usize];
-        let address =
-            |number: usize| number.checked_sub(1).map_or_else(Address::default, |place| addresses[place]);
-        let unpack =
-            |PackedStep { ledger, action, from, to, asset, amount, price, seat, payment, accepts, data }| {
-                let ([ledger, action, asset], [from, to]) =
-                    ([ledger, action, asset].map(name), [from, to].map(address));
-                let accepts = accepts.into_iter().map(name).collect();
-                Step { ledger, action, from, to, asset, amount, price, seat, payment, accepts, data }
-            };
-        let steps = steps.into_iter().map(unpack).collect();
-        CheckedBundle::new(id, Bundle { network: name(network), steps, expires_at, salt }, signatures)
-    }
+fn unpack(bundles: &[u8]) -> Vec<Arc<CheckedBundle>> {
+    packed::unpack(bundles).map(|bundle| Arc::new(bundle.expect(CHECKED))).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use sb_protocol::{Address, Bundle, Salt, Signature, Step};
+
     use super::*;
 
     /// Every field has a value of its own, and names and addresses come again in other roles.
@@ -234,21 +158,40 @@ mod tests {
         LinkedSection { group: name(count), committed, void, settled_at_ms: count.into() }
     }
 
-    #[test]
-    fn a_section_that_is_packed_in_pieces_gives_the_same_record() {
-        let (whole, mut record) = (section(100), GrowingRecord::default());
-        for round in whole.committed.chunks(70) {
-            record.push(&Vec::from_iter(round.iter().map(Arc::as_ref)));
-            record = wire::decode(&wire::encode(&record)).unwrap();
+    fn grown(section: &LinkedSection, piece_bundles: usize) -> GrowingRecord {
+        let mut record = GrowingRecord::default();
+        for (number, piece) in section.committed.chunks(piece_bundles).enumerate() {
+            record.push(&Vec::from_iter(piece.iter().map(Arc::as_ref)));
+            if number % 2 == 1 {
+                record = wire::decode(&wire::encode(&record)).unwrap();
+            }
         }
-        assert_eq!(record.finish(whole.group, whole.void.clone(), whole.settled_at_ms), pack(&[whole]));
+        record
     }
 
     #[test]
-    fn sections_come_back_whole_from_a_shorter_record_and_from_one_of_format_8() {
+    fn a_section_that_is_packed_in_pieces_and_through_restarts_gives_the_same_record() {
+        let whole = section(100);
+        let record = grown(&whole, 15).into_linked(whole.group, &whole.void, whole.settled_at_ms);
+        assert_eq!(record, pack_linked(&[whole], since::SHORT_RECORDS));
+    }
+
+    #[test]
+    fn linked_sections_come_back_whole_from_each_format_and_plain_ones_are_longest() {
         let sections = [100, 0, 3].map(section);
-        let (packed, plain) = (pack(&sections), wire::encode(&sections[..]));
-        assert_eq!([unpack(&packed), unpack(&plain)], [&sections; 2]);
-        assert!(packed.len() < plain.len() * 2 / 3, "{} of {}", packed.len(), plain.len());
+        let records = [wire::encode(&sections[..]), pack_linked(&sections, 10), pack_linked(&sections, 11)];
+        records.iter().for_each(|record| assert_eq!(unpack_linked(record), sections));
+        assert!(records[1..].iter().all(|record| record.len() < records[0].len() * 2 / 3));
+    }
+
+    #[test]
+    fn an_own_section_comes_back_whole_from_each_format() {
+        for whole in [0, 100].map(section) {
+            let plain = wire::encode(&whole.committed);
+            for record in [plain.clone(), grown(&whole, 15).into_own()] {
+                assert_eq!(unpack_own(&record), whole.committed);
+                assert_eq!(plain_own(record.into()), plain);
+            }
+        }
     }
 }
