@@ -3,7 +3,7 @@
 //! Six disks write the log, and at a peak their bandwidth runs out. Each replica makes the certificate whole again and
 //! checks that, so a wrong place fails like a wrong id.
 
-use std::cell::LazyCell;
+use std::{borrow::Borrow, cell::LazyCell};
 
 use hashbrown::HashMap;
 use sb_group::Change;
@@ -20,41 +20,49 @@ pub struct Abridged {
     parts: Vec<(Named, Decision)>,
 }
 
+/// An id, by its place in a list that the reader has too.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-enum Named {
+pub(super) enum Named {
     /// By the place after the last that was named, or else the first.
     Next,
     At(u32),
-    /// The block has vetoed it, or has missed its round.
+    /// The list lacks it.
     Whole(BundleId),
 }
 
 impl Abridged {
     fn of(mut certificate: Certificate, known: &[BundleId]) -> Self {
-        let places = LazyCell::new(|| known.iter().zip(0..).collect::<HashMap<_, u32>>());
+        let places = LazyCell::new(|| known.iter().zip(0..).collect::<HashMap<_, usize>>());
         let mut next = 0;
         let name = |(id, decision)| {
-            let named = match known.get(next) == Some(&id) {
-                true => Named::Next,
-                false => places.get(&id).map_or(Named::Whole(id), |&at| Named::At(at)),
-            };
-            named.advance(&mut next);
-            (named, decision)
+            let place = if known.get(next) == Some(&id) { Some(next) } else { places.get(&id).copied() };
+            (Named::of(id, place, &mut next), decision)
         };
         Self { parts: certificate.parts.drain(..).map(name).collect(), rest: certificate }
     }
 
     fn whole(self, known: &[BundleId]) -> Option<Certificate> {
         let mut next = 0;
-        let find = |(named, decision): (Named, Decision)| {
-            named.advance(&mut next);
-            Some((if let Named::Whole(id) = named { id } else { *known.get(next - 1)? }, decision))
-        };
+        let find = |(named, decision): (Named, Decision)| Some((named.id(known, &mut next)?, decision));
         Some(Certificate { parts: self.parts.into_iter().map(find).collect::<Option<_>>()?, ..self.rest })
     }
 }
 
 impl Named {
+    /// For an `id` that the list may have at a `place`.
+    pub(super) fn of(id: BundleId, place: Option<usize>, next: &mut usize) -> Self {
+        let named =
+            place.map_or(Self::Whole(id), |at| if at == *next { Self::Next } else { Self::At(at as u32) });
+        named.advance(next);
+        named
+    }
+
+    /// `None` if the `known` ids are too few.
+    pub(super) fn id(self, known: &[impl Borrow<BundleId>], next: &mut usize) -> Option<BundleId> {
+        self.advance(next);
+        Some(if let Self::Whole(id) = self { id } else { *known.get(*next - 1)?.borrow() })
+    }
+
     /// Moves `next` to just after the place that this names, if it names one.
     fn advance(self, next: &mut usize) {
         match self {

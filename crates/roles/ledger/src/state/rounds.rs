@@ -13,7 +13,8 @@ use sb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord, round_evidence::KeptRound,
+    Batch, LatelyStaged, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord,
+    round_evidence::KeptRound,
 };
 
 /// What rounds add to a checkpoint's head.
@@ -26,6 +27,7 @@ pub(super) struct Rounds {
     last_vote: Option<CastOnRound>,
     /// By height, from a block's first place until it is finalized.
     pub(super) links: BTreeMap<u64, LinkOfRounds>,
+    pub(super) lately_staged: LatelyStaged,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -89,7 +89,10 @@ impl Voters {
             let batch = review(cx, staging, round, offer, (limit, held));
             // The bundles go into the log with their round, and so share its write to the disk.
             staging.flush(cx);
-            cx.propose(LedgerCommand::Round { height: base.height, batch })
+            cx.propose(LedgerCommand::RoundAbridged {
+                height: base.height,
+                batch: staging.lately.abridge(batch),
+            })
         });
         match entry {
             Some(entry) => self.0.push(Voter { call, round, base, entry }),
