@@ -1,12 +1,20 @@
 //! Writing the journal: one batch is on its way to the disk while the next gathers, so all groups share an fsync.
 
-use std::{collections::BTreeMap, io, mem, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io, mem,
+    ops::Range,
+    sync::Arc,
+};
 
 use sb_host::{Disk, Host, Lane};
 use sb_protocol::Name;
 use sb_replica::{Runway, record};
 
-use super::format::{Change, Owner, Record};
+use super::{
+    Span,
+    format::{Change, Owner, Record},
+};
 use crate::{
     Sizes,
     job::{self, Finished},
@@ -59,6 +67,10 @@ pub(crate) struct Journal {
     segments: BTreeMap<Segment, u64>,
     /// Where the records of the last one end. `None` at first: a process writes only to segments that it has begun.
     end: Option<u64>,
+    /// Those that are no longer needed, oldest first, and are kept to be written over. An fsync then has no file to lengthen.
+    spares: VecDeque<Segment>,
+    /// No segment below this number becomes one. It may have a sector that cannot be read, and so not be written in part.
+    first_sound: u64,
     gathered: Vec<(Name, Change)>,
     gathered_bytes: u64,
     writing_since_ms: Option<u64>,
@@ -79,8 +91,10 @@ impl Journal {
             owner,
             sizes,
             runway: Runway::new(sizes.runway_bytes),
+            first_sound: segments.last_key_value().map_or(0, |(last, _)| last.number + 1),
             segments,
             end: None,
+            spares: VecDeque::new(),
             gathered: Vec::new(),
             gathered_bytes: 0,
             writing_since_ms: None,
@@ -127,13 +141,15 @@ impl Journal {
         let (changes, runway) = (mem::take(&mut self.gathered), self.runway);
         let batch = match (self.segments.last_key_value(), self.end) {
             (Some((&segment, &file_bytes)), Some(at)) if at < self.sizes.segment_bytes => {
-                Batch { segment, owner: None, at, file_bytes, runway, changes }
+                Batch { segment, owner: None, spare: None, at, file_bytes, runway, changes }
             }
             (last, _) => {
                 let number = last.map_or(0, |(last, _)| last.number + 1);
                 let segment = Segment { number, salt: host.random() as u32 };
                 let changes = restate().into_iter().chain(changes).collect();
-                Batch { runway, ..Batch::first(segment, self.owner.clone(), changes) }
+                let spare = self.spares.pop_front();
+                let file_bytes = spare.and_then(|spare| self.segments.remove(&spare)).unwrap_or(0);
+                Batch { spare, file_bytes, runway, ..Batch::first(segment, self.owner.clone(), changes) }
             }
         };
         (self.gathered_bytes, self.writing_since_ms) = (0, Some(host.uptime_ms()));
@@ -150,10 +166,24 @@ impl Journal {
         written.changes
     }
 
-    /// Removes the segments that hold no entry which is still kept. The last stays for its fences and ends.
+    /// Learns that these `spans` could not be read.
+    pub(crate) fn distrust(&mut self, spans: &[Span]) {
+        self.first_sound = spans.iter().map(|span| span.segment.number + 1).fold(self.first_sound, u64::max);
+        self.spares.retain(|spare| spare.number >= self.first_sound);
+    }
+
+    /// Gives up the segments that hold no entry which is still kept. The last stays for its fences and ends.
+    ///
+    /// They come free in bursts of up to half of those in use, so that many are kept as spares.
     pub(crate) fn remove_unused(&mut self, host: &mut dyn Host, is_used: impl Fn(&Segment) -> bool) {
         let Some((&last, _)) = self.segments.last_key_value() else { return };
-        for (segment, _) in self.segments.extract_if(..last, |segment, _| !is_used(segment)) {
+        let (used, unused): (Vec<Segment>, Vec<Segment>) =
+            self.segments.keys().partition(|&&it| it == last || is_used(&it));
+        let spares = unused.iter().rev().take_while(|it| it.number >= self.first_sound).take(used.len() / 2);
+        let (unwanted, spares) = unused.split_at(unused.len() - spares.count());
+        self.spares = spares.iter().copied().collect();
+        for &segment in unwanted {
+            self.segments.remove(&segment);
             let disk = self.disk.clone();
             job::spawn(host, Lane::Store, move || disk.remove(&segment.file()).map(|()| Finished::Tidied));
         }
@@ -165,6 +195,8 @@ pub(crate) struct Batch {
     segment: Segment,
     /// Present if the batch begins its segment.
     owner: Option<Owner>,
+    /// The file to begin it in. The new salt makes what that holds unreadable.
+    spare: Option<Segment>,
     at: u64,
     file_bytes: u64,
     runway: Runway,
@@ -173,12 +205,20 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub(crate) fn first(segment: Segment, owner: Owner, changes: Vec<(Name, Change)>) -> Self {
-        Self { segment, owner: Some(owner), at: 0, file_bytes: 0, runway: Runway::default(), changes }
+        Self {
+            segment,
+            owner: Some(owner),
+            spare: None,
+            at: 0,
+            file_bytes: 0,
+            runway: Runway::default(),
+            changes,
+        }
     }
 
     /// Blocks.
     pub(crate) fn write(self, disk: &dyn Disk) -> io::Result<Written> {
-        let Self { segment, owner, at, file_bytes, mut runway, changes } = self;
+        let Self { segment, owner, spare, at, file_bytes, mut runway, changes } = self;
         let (file, mut buffer) = (segment.file(), Vec::new());
         if let Some(owner) = owner {
             record::append(&mut buffer, segment.salt, &Record::<Change>::Owner(owner));
@@ -198,9 +238,13 @@ impl Batch {
         if let Some(zeros) = runway.ahead_of(end - at, file_bytes - at) {
             buffer.resize(zeros as usize, 0);
         }
+        if let Some(spare) = spare {
+            disk.rename(&spare.file(), &file)?;
+            disk.sync_directory()?;
+        }
         disk.write(&file, at, &buffer)?;
         disk.sync(&file)?;
-        if at == 0 {
+        if at == 0 && spare.is_none() {
             disk.sync_directory()?;
         }
         Ok(Written { segment, end, file_bytes: file_bytes.max(at + buffer.len() as u64), runway, changes })

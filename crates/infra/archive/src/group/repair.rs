@@ -62,6 +62,7 @@ impl Repair {
 impl Group {
     pub(super) fn lose_spans(&mut self, context: &mut Context, spans: &[Span]) {
         if spans.iter().filter(|span| self.kept.log.lose(span)).count() > 0 {
+            context.shared.journal.distrust(spans);
             report_damage(context, "its journal");
         }
     }

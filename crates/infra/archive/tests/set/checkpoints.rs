@@ -39,6 +39,36 @@ fn only_new_frames_are_fetched_and_the_old_log_is_dropped() {
 }
 
 #[test]
+fn files_of_the_journal_are_written_over_and_a_power_loss_then_brings_nothing_back() {
+    let journal = |world: &mut World| {
+        let files = world.machine(A).disk.list().unwrap().into_iter();
+        Vec::from_iter(files.filter(|(file, _)| file.starts_with("journal-")))
+    };
+    for seed in 0..4 {
+        let (mut world, start) = World::seeded(seed);
+        let history = start.with('b', 2000);
+        world.ship(&ALL, &history.up_to(1500), 10);
+        offer_and_wait(&mut world, &history.up_to(600));
+        let (before, mut end) = (journal(&mut world), 1500);
+        while journal(&mut world).last().unwrap().0 == before.last().unwrap().0 {
+            world.ship(&ALL, &history.up_to(end + 10), end);
+            end += 10;
+        }
+        let after = journal(&mut world);
+        assert_eq!(
+            (after.len(), after.last().unwrap().1),
+            (before.len(), before[0].1),
+            "the oldest is taken"
+        );
+        world.cut_power(A);
+        world.boot(A);
+        world.wait_ms(3000);
+        world.ship(&ALL, &history, end);
+        world.assert_holds(&ALL, &history);
+    }
+}
+
+#[test]
 fn a_checkpoint_is_refused_that_is_not_archived_or_of_another_log_or_not_as_signed() {
     let (mut world, start) = World::seeded(0);
     let history = start.with('b', 20);

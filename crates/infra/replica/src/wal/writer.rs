@@ -39,8 +39,10 @@ pub(crate) struct Writer {
     runway: Runway,
     /// Oldest first. Once a batch is durable, the last is the one being filled.
     segments: VecDeque<Segment>,
-    /// A segment that is no longer needed, kept to be written over.
-    spare: Option<Segment>,
+    /// Segments that are no longer needed, oldest first, kept to be written over. An fsync then has no file to lengthen.
+    spares: VecDeque<Segment>,
+    /// Enough for the log between two checkpoints, since that is given up at once.
+    max_spares: usize,
     gathered: Vec<Entry>,
     /// Whether the next batch is to replace all the segments.
     is_starting_over: bool,
@@ -58,7 +60,8 @@ impl Writer {
             segment_bytes: config.segment_bytes,
             runway: Runway::new(config.runway_bytes as u64),
             segments: VecDeque::new(),
-            spare: None,
+            spares: VecDeque::new(),
+            max_spares: config.checkpoint_after_bytes.div_ceil(config.segment_bytes) as usize,
             gathered: Vec::new(),
             is_starting_over: false,
             is_gathering: false,
@@ -120,10 +123,10 @@ impl Writer {
             }
         };
         let owner = (segment.bytes == 0).then(|| self.owner.clone());
-        let spare = self.spare.take_if(|_| segment.bytes == 0);
+        let spare = self.spares.pop_front_if(|_| segment.bytes == 0);
         let (entries, runway) = (mem::take(&mut self.gathered), self.runway);
         let replaced = if mem::take(&mut self.is_starting_over) {
-            mem::take(&mut self.segments)
+            self.spares.drain(..).chain(self.segments.drain(..)).collect()
         } else {
             VecDeque::new()
         };
@@ -152,8 +155,12 @@ impl Writer {
             && self.segments.len() > 1
             && let Some(segment) = self.segments.pop_front_if(|oldest| oldest.highest_index <= index)
         {
-            let unwanted =
-                if segment.has_unreadable_sector { Some(segment) } else { self.spare.replace(segment) };
+            let unwanted = if segment.has_unreadable_sector {
+                Some(segment)
+            } else {
+                self.spares.push_back(segment);
+                (self.spares.len() > self.max_spares).then(|| self.spares.pop_front()).flatten()
+            };
             let Some(segment) = unwanted else { continue };
             let disk = self.disk.clone();
             job::spawn(host, Lane::Store, move || {
@@ -237,5 +244,71 @@ impl Batch {
             disk.sync_directory()?;
         }
         Ok(Written { segment, runway, last: summary.last })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_host::{MemoryDisk, MemoryHost};
+    use sb_protocol::{Name, NodeId};
+
+    use super::*;
+    use crate::{Payload, wal::recover};
+
+    struct Log {
+        disk: Arc<MemoryDisk>,
+        config: ReplicaConfig,
+        host: MemoryHost,
+        writer: Writer,
+    }
+
+    impl Log {
+        /// With one entry in each of six segments, of which it has given up five. It may keep three of those.
+        fn with_spares() -> Self {
+            let (name, disk) = (Name::new("cash"), Arc::new(MemoryDisk::new()));
+            let tiny = ReplicaConfig::tiny(NodeId { group: name, number: 0 }, vec![0], name);
+            let config = ReplicaConfig { checkpoint_after_bytes: 3 * tiny.segment_bytes, ..tiny };
+            let writer = Writer::new(disk.clone(), &config);
+            let mut log = Self { disk, config, host: MemoryHost::new(0), writer };
+            (1..=6).for_each(|index| log.write(index));
+            log.writer.remove_up_to(&mut log.host, 5);
+            log.host.jobs.drain(..).for_each(|(_, job)| drop(job()));
+            log
+        }
+
+        fn write(&mut self, index: u64) {
+            let (position, bytes) = (Position { term: 1, index }, self.config.segment_bytes as usize);
+            self.writer.append(Entry {
+                position,
+                previous_term: 1,
+                payload: Payload::Command(vec![1; bytes].into()),
+            });
+            self.writer.write(&mut self.host, Summary { last: position, ..Summary::default() });
+            let (_, job) = self.host.jobs.pop_back().unwrap();
+            let news = job::take(&mut Some(job())).unwrap();
+            let Some(LogNews::Written(written)) = news else { panic!("it was a batch") };
+            self.writer.written(&mut self.host, written);
+        }
+
+        /// The last index that a start would find in each file.
+        fn files(&self) -> Vec<u64> {
+            recover(&*self.disk, &self.config).unwrap().segments.iter().map(|it| it.highest_index).collect()
+        }
+    }
+
+    #[test]
+    fn the_segments_of_one_checkpoint_are_written_over_before_another_file_is_made() {
+        let mut log = Log::with_spares();
+        assert_eq!(log.files(), [3, 4, 5, 6]);
+        (7..=10).for_each(|index| log.write(index));
+        assert_eq!(log.files(), [6, 7, 8, 9, 10]);
+    }
+
+    #[test]
+    fn no_spare_keeps_entries_of_a_history_that_is_given_up() {
+        let mut log = Log::with_spares();
+        log.writer.start_over();
+        log.write(1);
+        assert_eq!(log.files(), [1]);
     }
 }

@@ -172,8 +172,9 @@ fn three_different_states_stop_the_group_until_two_are_corrected() {
         world.run(500);
         assert_eq!(world.time_to_commit_ms(5_000), None);
         assert!(world.numbers().all(|number| world.status(number).disputed_by.len() == 2));
+        [0, 2].into_iter().for_each(|number| correct(&mut world, number));
+        // One may have made a checkpoint of its wrong state before it heard of the dispute.
         for number in [0, 2] {
-            correct(&mut world, number);
             let _unless_it_agrees_now = world.operate(number, Operation::Rebuild);
         }
         world.assert_recovers();

@@ -93,12 +93,14 @@ fn a_replica_whose_checkpoint_is_damaged_keeps_all_the_entries_that_its_files_ho
         let (file, length) = newest_journal_file(&mut world, 0);
         let disk = world.node(0).disk.clone();
         disk.flip_byte(&file, length - 1);
-        let logs = disk.list().unwrap().into_iter().filter(|(file, _)| file.starts_with("log-"));
-        // The newest file is an old one that is being written over.
-        let has_copy = logs.rev().skip(1).any(|(file, length)| {
+        let mut logs = disk.list().unwrap().into_iter().filter(|(file, _)| file.starts_with("log-"));
+        // A file that has been written over may still have the command's bytes, but under another salt.
+        let has_copy = logs.any(|(file, length)| {
             let mut bytes = vec![0; length as usize];
             disk.read(&file, 0, &mut bytes).unwrap();
-            bytes.windows(command.len()).any(|it| it == command)
+            let salt = u32::from_str_radix(file.rsplit('-').next().unwrap(), 16).unwrap();
+            let mut entries = sb_replica::record::scan::<(u8, sb_replica::Entry)>(&bytes, salt).flatten();
+            entries.any(|(_, entry)| entry.payload.commands().iter().any(|it| *it == command))
         });
         world.numbers().for_each(|number| world.start(number));
         if has_copy {

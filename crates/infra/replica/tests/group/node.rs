@@ -181,8 +181,9 @@ impl Process {
                     );
                     history.acknowledged_ms.push((proposed_ms, now_ms));
                 }
+                let is_wrong = self.replica.machine().is_some_and(|(tally, _)| tally.is_wrong);
                 match history.applied.get(sequence as usize) {
-                    _ if self.build != Build::default() => {}
+                    _ if self.build != Build::default() || is_wrong => {}
                     _ if history.is_open => drop(self.candidate.insert(sequence, (command, digest))),
                     Some(first) => {
                         assert!(*first == (command, digest), "replicas differ at command {sequence}")

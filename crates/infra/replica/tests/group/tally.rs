@@ -24,6 +24,8 @@ pub(crate) struct Tally {
     pub(crate) count: u64,
     /// A digest of them all, which passes through the table.
     pub(crate) digest: u64,
+    /// Whether a wrong build has applied the rare command, also one that ran before the last checkpoint.
+    pub(crate) is_wrong: bool,
     build: Build,
     has_ballast: bool,
     table: Table<u64>,
@@ -42,7 +44,7 @@ fn ballast(count: u64) -> Vec<u8> {
 impl Tally {
     fn open(build: Build, store: &mut Store, count: u64, digest: u64) -> Result<Self, StoreError> {
         let (table, commands) = (Table::open(store, StreamId(0))?, RecordLog::open(store, StreamId(4))?);
-        Ok(Self { count, digest, build, has_ballast: false, table, commands })
+        Ok(Self { count, digest, is_wrong: false, build, has_ballast: false, table, commands })
     }
 
     /// Reads a command back from the history.
@@ -66,9 +68,9 @@ impl Machine for Tally {
     }
 
     fn restore(build: &Build, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
-        let (count, digest, found): (_, _, Vec<u8>) = sb_protocol::wire::decode(head).unwrap();
+        let (count, digest, found, is_wrong): (_, _, Vec<u8>, _) = sb_protocol::wire::decode(head).unwrap();
         assert!(found.is_empty() || found == ballast(count));
-        Ok(Self { has_ballast: !found.is_empty(), ..Self::open(*build, store, count, digest)? })
+        Ok(Self { is_wrong, has_ballast: !found.is_empty(), ..Self::open(*build, store, count, digest)? })
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
@@ -78,6 +80,7 @@ impl Machine for Tally {
         self.table.set(store, key(self.count), self.digest);
         self.table.tidy(store);
         self.commands.put(store, self.count, Bytes::copy_from_slice(command));
+        self.is_wrong |= command == RARE_COMMAND && self.build != Build::default();
         self.has_ballast |= command == BALLAST_COMMAND;
         self.count += 1;
         (self.count - 1, command.to_vec(), self.digest)
@@ -85,7 +88,7 @@ impl Machine for Tally {
 
     fn head(&self) -> EncodeHead {
         let ballast = if self.has_ballast { ballast(self.count) } else { Vec::new() };
-        let head = (self.count, self.digest, ballast);
+        let head = (self.count, self.digest, ballast, self.is_wrong);
         Box::new(move || sb_protocol::wire::encode(&head))
     }
 }
